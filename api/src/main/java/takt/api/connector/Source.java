@@ -1,0 +1,53 @@
+package takt.api.connector;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.OptionalLong;
+
+/**
+ * A partitioned log that can be read again. All methods are thread-safe, and may block unless they
+ * say otherwise.
+ */
+public interface Source extends Closeable {
+  /** The number of partitions now. It never falls. The coordinator asks every few seconds. */
+  int partitions() throws IOException;
+
+  /**
+   * The Unix time at which batch 0 opens, or empty while that is not known. The coordinator asks
+   * until it has an answer, and stores that.
+   */
+  default OptionalLong origin(long nowMs) throws IOException {
+    return OptionalLong.of(nowMs);
+  }
+
+  /** Whether batch b waits until {@code origin + (b + 1) * interval}. Does not block. */
+  boolean paced();
+
+  /** Whether every partition ends. Does not block. */
+  boolean bounded();
+
+  /** Where a partition starts. Always gives the same answer, and does not block. */
+  default Position start(int partition) {
+    return new Position(partition, 0, 0);
+  }
+
+  /** Makes a decoder for one partition's records, for use by one thread. */
+  <T> Decoder<T> decoder(int partition, Class<T> type) throws IOException;
+
+  /**
+   * Opens a reader for some partitions, without waiting for the network.
+   *
+   * @param from where each partition stands before the first batch that the reader will cut
+   */
+  SourceReader open(List<Position> from, ReaderContext context) throws IOException;
+
+  /** Hears, about once a second and in one process, how far committed output has read. */
+  default void committed(List<Position> positions) throws IOException {}
+
+  /** Hears that no recovery will read anything before these positions. */
+  default void released(List<Position> positions) throws IOException {}
+
+  @Override
+  default void close() throws IOException {}
+}

@@ -1,0 +1,34 @@
+package takt.api.connector;
+
+import java.io.Closeable;
+import java.io.IOException;
+
+/** Reads some partitions, batch by batch. One thread calls everything but {@link #ready}. */
+public interface SourceReader extends Closeable {
+  /**
+   * Whether {@link #read} can cut this batch in every partition without waiting. Called from
+   * another thread, after the batch before has been read and, for a paced source, once the interval
+   * is over. Must not block. A reader that has failed says true, and throws from {@link #read}.
+   */
+  default boolean ready(long batch) {
+    return true;
+  }
+
+  /**
+   * Cuts a batch and hands over its records in offset order. Batches come in rising order, with
+   * gaps only where {@link Cut#nextBatch} allowed them.
+   *
+   * @param from the end of the partition's last cut
+   * @throws InputLostException to stop the job; any other failure is tried again by a recovery
+   */
+  Cut read(long batch, Position from, RecordSink into) throws IOException;
+
+  /**
+   * Hands over the records of a past cut again. May block. All such calls come before the first
+   * {@link #read}, and do not move the reader.
+   */
+  void reread(Position from, Position to, RecordSink into) throws IOException;
+
+  @Override
+  default void close() throws IOException {}
+}

@@ -1,0 +1,87 @@
+package takt.base;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.stream.IntStream;
+
+/**
+ * Lays a roster out in rows and columns. A worker keeps links open to those in its row and its
+ * column, so a large cluster needs about 2·√n links a worker. A small cluster is one row. A worker
+ * that is down leaves a hole, so that nobody else's neighbours change.
+ */
+public final class Grid {
+  /** The largest cluster that is one row unless a job asks otherwise. */
+  public static final int DIRECT_LIMIT = 24;
+
+  private final int[] seatAt;
+  private final int[] placeOf;
+  private final int columns;
+
+  public static Grid of(Roster roster) {
+    return new Grid(roster, roster.seats(s -> s != Roster.Standing.GONE).length > DIRECT_LIMIT);
+  }
+
+  public Grid(Roster roster, boolean routed) {
+    seatAt =
+        Arrays.stream(roster.seats(s -> s != Roster.Standing.GONE))
+            .boxed()
+            .sorted(Comparator.comparing(seat -> roster.member(seat).host()))
+            .mapToInt(seat -> seat)
+            .toArray();
+    placeOf = new int[roster.members().size()];
+    Arrays.fill(placeOf, -1);
+    for (int place = 0; place < seatAt.length; place++) {
+      placeOf[seatAt[place]] = place;
+    }
+    columns = Math.max(1, routed ? widthForWholeHosts(roster) : seatAt.length);
+  }
+
+  /**
+   * The width nearest to a square's at which rows hold whole hosts, if the hosts are alike and fit.
+   */
+  private int widthForWholeHosts(Roster roster) {
+    int square = (int) Math.ceil(Math.sqrt(seatAt.length));
+    long hosts =
+        Arrays.stream(seatAt).mapToObj(seat -> roster.member(seat).host()).distinct().count();
+    int perHost = (int) Math.max(1, Math.round((double) seatAt.length / Math.max(1, hosts)));
+    boolean fits = hosts > 1 && perHost <= 2 * square;
+    return fits ? Math.max(1, Math.round((float) square / perHost)) * perHost : square;
+  }
+
+  public int columns() {
+    return columns;
+  }
+
+  public int rows() {
+    return (seatAt.length + columns - 1) / columns;
+  }
+
+  public int row(int seat) {
+    return placeOf[seat] / columns;
+  }
+
+  public int column(int seat) {
+    return placeOf[seat] % columns;
+  }
+
+  /** The seat at a place, or -1 past the end of the last row. */
+  public int seatAt(int row, int column) {
+    int place = row * columns + column;
+    return place < seatAt.length ? seatAt[place] : -1;
+  }
+
+  /**
+   * The other seats in a seat's row and column, whatever their standing. None for a seat that is
+   * gone.
+   */
+  public int[] neighbours(int seat) {
+    if (placeOf[seat] < 0) {
+      return new int[0];
+    }
+    return IntStream.concat(
+            IntStream.range(0, columns).map(column -> seatAt(row(seat), column)),
+            IntStream.range(0, rows()).map(row -> seatAt(row, column(seat))))
+        .filter(other -> other >= 0 && other != seat)
+        .toArray();
+  }
+}

@@ -1,0 +1,37 @@
+package takt.base;
+
+import io.netty.buffer.ByteBuf;
+
+/**
+ * Messages between nodes, used on the loop. Only holders of the cluster's secret can take part. A
+ * message arrives whole or not at all, and may be lost when its link breaks or is full.
+ */
+public interface Network {
+  int MAX_MESSAGE_BYTES = 1 << 30;
+
+  /**
+   * How others reach this node. A client that does not listen has a unique name, good for replies.
+   */
+  String address();
+
+  void listen(Receiver receiver);
+
+  /** Opens a link ahead of its first message. */
+  void connect(String address);
+
+  /** Sends a message to another node, opening a link if need be, and releases it. */
+  void send(String address, ByteBuf message);
+
+  /** Called on the loop. */
+  interface Receiver {
+    /** The message is released after the call. */
+    void receive(String from, ByteBuf message);
+
+    /**
+     * A link was reset or could not be opened.
+     *
+     * @param refused whether the machine answered that nothing listens there
+     */
+    void broken(String address, boolean refused);
+  }
+}

@@ -1,0 +1,47 @@
+package takt.base;
+
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/**
+ * A record type that outlives a release. Its bytes are a version byte, the {@link Wire} form, and a
+ * CRC-32C of both.
+ */
+public record StoredFormat<M extends Record>(String name, int version, Class<M> type) {
+  public StoredFormat {
+    Wire.of(type);
+  }
+
+  public byte[] encode(M value) {
+    byte[] body = Wire.encode(value);
+    ByteBuffer bytes =
+        ByteBuffer.allocate(1 + body.length + Integer.BYTES).put((byte) version).put(body);
+    return bytes.putInt(checksum(bytes.array(), bytes.position())).array();
+  }
+
+  /** Throws {@link DamagedException} for damaged bytes, and for those of a later release. */
+  public M decode(byte[] bytes) {
+    int end = bytes.length - Integer.BYTES;
+    if (end < 1 || ByteBuffer.wrap(bytes).getInt(end) != checksum(bytes, end)) {
+      throw new DamagedException("a stored " + name + " is damaged: its checksum is wrong");
+    }
+    if (bytes[0] != version) {
+      throw new DamagedException(
+          "a stored "
+              + name
+              + " has format version "
+              + bytes[0]
+              + ", and this release reads version "
+              + version
+              + "; run the release that wrote it, or a later one");
+    }
+    return Wire.decode(type, Unpooled.wrappedBuffer(bytes, 1, end - 1));
+  }
+
+  private static int checksum(byte[] bytes, int length) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, 0, length);
+    return (int) crc.getValue();
+  }
+}

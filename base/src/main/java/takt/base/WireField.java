@@ -1,0 +1,189 @@
+package takt.base;
+
+import io.netty.buffer.ByteBuf;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** How {@link Wire} writes and reads a value of one type. */
+record WireField(
+    BiConsumer<Object, WireWriter> writer, Function<ByteBuf, @Nullable Object> reader) {
+  private static final WireField BYTES =
+      new WireField(
+          (v, out) -> {
+            out.number(((byte[]) v).length);
+            out.bytes().writeBytes((byte[]) v);
+          },
+          WireField::bytes);
+
+  private static final Map<Type, WireField> PLAIN =
+      Map.of(
+          long.class, new WireField((v, out) -> out.number((long) v), WireField::number),
+          int.class, new WireField((v, out) -> out.number((int) v), WireField::integer),
+          boolean.class,
+              new WireField((v, out) -> out.number((boolean) v ? 1 : 0), in -> number(in) != 0),
+          byte[].class, BYTES,
+          String.class,
+              new WireField(
+                  (v, out) ->
+                      BYTES.writer.accept(((String) v).getBytes(StandardCharsets.UTF_8), out),
+                  in -> new String(bytes(in), StandardCharsets.UTF_8)),
+          BitSet.class,
+              new WireField(
+                  (v, out) -> BYTES.writer.accept(((BitSet) v).toByteArray(), out),
+                  in -> BitSet.valueOf(bytes(in))),
+          ByteBuf.class,
+              new WireField((v, out) -> out.buffer((ByteBuf) v), in -> in.readSlice(length(in))),
+          long[].class,
+              new WireField(
+                  (v, out) -> {
+                    out.number(((long[]) v).length);
+                    for (long value : (long[]) v) {
+                      out.number(value);
+                    }
+                  },
+                  in -> {
+                    long[] values = new long[length(in)];
+                    Arrays.setAll(values, i -> number(in));
+                    return values;
+                  }),
+          int[].class,
+              new WireField(
+                  (v, out) -> {
+                    out.number(((int[]) v).length);
+                    for (int value : (int[]) v) {
+                      out.number(value);
+                    }
+                  },
+                  in -> {
+                    int[] values = new int[length(in)];
+                    Arrays.setAll(values, i -> integer(in));
+                    return values;
+                  }));
+
+  static WireField of(RecordComponent component) {
+    WireField field = of(component.getGenericType());
+    return component.getAnnotatedType().isAnnotationPresent(Nullable.class)
+        ? nullable(field)
+        : field;
+  }
+
+  private static WireField of(Type type) {
+    WireField plain = PLAIN.get(type);
+    if (plain != null) {
+      return plain;
+    }
+    if (type instanceof ParameterizedType generic) {
+      Type[] arguments = generic.getActualTypeArguments();
+      if (generic.getRawType() == List.class) {
+        return list(of(arguments[0]));
+      }
+      if (generic.getRawType() == Map.class) {
+        return map(of(arguments[0]), of(arguments[1]));
+      }
+    } else if (type instanceof Class<?> named && named.isEnum()) {
+      Object[] constants = named.getEnumConstants();
+      return new WireField(
+          (v, out) -> out.number(((Enum<?>) v).ordinal()), in -> constants[integer(in)]);
+    } else if (type instanceof Class<?> named && named.isRecord()) {
+      Wire<?> wire = Wire.of(named.asSubclass(Record.class));
+      return new WireField(wire::writeFields, wire::read);
+    }
+    throw new IllegalArgumentException("no wire form for " + type);
+  }
+
+  private static WireField nullable(WireField field) {
+    return new WireField(
+        (v, out) -> {
+          out.number(v == null ? 0 : 1);
+          if (v != null) {
+            field.writer.accept(v, out);
+          }
+        },
+        in -> number(in) == 0 ? null : field.reader.apply(in));
+  }
+
+  private static WireField list(WireField element) {
+    return new WireField(
+        (v, out) -> {
+          out.number(((List<?>) v).size());
+          for (Object value : (List<?>) v) {
+            element.writer.accept(value, out);
+          }
+        },
+        in -> {
+          List<Object> values = new ArrayList<>();
+          for (int left = length(in); left > 0; left--) {
+            values.add(element.reader.apply(in));
+          }
+          return Collections.unmodifiableList(values);
+        });
+  }
+
+  /** Keys must be comparable. They are written sorted, so that equal maps give equal bytes. */
+  private static WireField map(WireField key, WireField value) {
+    return new WireField(
+        (v, out) -> {
+          out.number(((Map<?, ?>) v).size());
+          new TreeMap<Object, Object>((Map<?, ?>) v)
+              .forEach(
+                  (k, e) -> {
+                    key.writer.accept(k, out);
+                    value.writer.accept(e, out);
+                  });
+        },
+        in -> {
+          Map<Object, Object> entries = new TreeMap<>();
+          for (int left = length(in); left > 0; left--) {
+            entries.put(key.reader.apply(in), value.reader.apply(in));
+          }
+          return Collections.unmodifiableMap(entries);
+        });
+  }
+
+  private static byte[] bytes(ByteBuf in) {
+    byte[] bytes = new byte[length(in)];
+    in.readBytes(bytes);
+    return bytes;
+  }
+
+  private static int length(ByteBuf in) {
+    long length = number(in);
+    if (length < 0 || length > in.readableBytes()) {
+      throw new DamagedException(
+          "a length of " + length + " with " + in.readableBytes() + " bytes left");
+    }
+    return (int) length;
+  }
+
+  private static int integer(ByteBuf in) {
+    long value = number(in);
+    if (value != (int) value) {
+      throw new DamagedException(value + " does not fit in 32 bits");
+    }
+    return (int) value;
+  }
+
+  private static long number(ByteBuf in) {
+    long zigzag = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      byte next = in.readByte();
+      zigzag |= (next & 0x7fL) << shift;
+      if (next >= 0) {
+        return (zigzag >>> 1) ^ -(zigzag & 1);
+      }
+    }
+    throw new DamagedException("a number of more than 64 bits");
+  }
+}

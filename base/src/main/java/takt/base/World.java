@@ -1,0 +1,27 @@
+package takt.base;
+
+import io.netty.buffer.ByteBufAllocator;
+import java.util.random.RandomGenerator;
+
+/**
+ * A node's clock, threads, network, disk and randomness. Protocol code uses nothing else of the
+ * machine, so the simulator can run it from a seed.
+ */
+public interface World {
+  Loop loop();
+
+  Network network();
+
+  /** The node's own folder. */
+  Disk disk();
+
+  Metastore metastore();
+
+  /** For the loop's thread only. */
+  RandomGenerator random();
+
+  ByteBufAllocator allocator();
+
+  /** Starts a thread for work that computes or blocks. */
+  Strand strand(String name);
+}

@@ -1,0 +1,96 @@
+package takt.runtime;
+
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntFunction;
+import takt.api.connector.RecordSink;
+
+/**
+ * One thread's share of a job: some key groups, with their state in every stage, and the source
+ * partitions that belong to them. One thread makes all calls.
+ *
+ * <p>A lane runs a batch's stages in order, and each stage's batches in order, but may start a
+ * batch before it has finished earlier ones. Batches may be skipped where no input and no {@link
+ * StageResult#nextBatch} falls in them. Methods throw {@link JobFailedException} if the job cannot
+ * go on.
+ */
+public interface Lane extends AutoCloseable {
+  /**
+   * Says which key groups the coming batches run on, and where their records go. Groups outside the
+   * set keep their state untouched, since they may stand at another batch. A group that the lane
+   * has not seen starts empty. Called only when no batch is half run.
+   *
+   * @param replaying whether the coming batches are committed already, so that they need no undo
+   */
+  void assign(BitSet groups, Routing routing, boolean replaying);
+
+  /** Runs stage 0. The input is not called if the step does not read the source. */
+  StageResult runFirst(Step step, Input input) throws IOException;
+
+  /** Runs a later stage on all its parcels. The caller still owns them. */
+  StageResult run(Step step, int stage, List<Parcel> parcels);
+
+  /** Says that batches up to this one will never be undone. */
+  void committed(long batch);
+
+  /** Undoes all that was run after this batch, and abandons a checkpoint under way. */
+  void undoAfter(long batch);
+
+  /**
+   * Starts a checkpoint of the state after {@code batch}, before the lane runs any part of a later
+   * batch.
+   *
+   * @param sinceBatch the checkpoint to build on, or -1 for a full one
+   */
+  void beginCheckpoint(long batch, long sinceBatch);
+
+  /**
+   * Does a few milliseconds of the checkpoint, once every stage has run its batch. Later batches
+   * may run between calls. Chunks are about 1 MB at most, and a group with nothing to store has
+   * none.
+   *
+   * @return whether the checkpoint is complete
+   */
+  boolean continueCheckpoint(ChunkSink into);
+
+  /** Says that a checkpoint counts, so that no later one builds on an older one. */
+  void checkpointCounted(long batch);
+
+  /**
+   * Gives all of a group's state, such that its next owner can go on with deltas, and forgets it.
+   * Called only when nothing could be undone.
+   */
+  void handOver(int group, ChunkSink into);
+
+  /**
+   * Loads a chunk, which the caller still owns. A group's chunks come in the order they were made,
+   * oldest checkpoint first.
+   */
+  void restore(int group, ByteBuf chunk);
+
+  /** Forgets a group. */
+  void drop(int group);
+
+  /** Adds to each group's entry the estimated nanoseconds spent on it since the last call. */
+  void takeLoad(long[] nanosByGroup);
+
+  /** The memory that a group's state takes. */
+  long stateBytes(int group);
+
+  /** Frees all memory. */
+  @Override
+  void close();
+
+  /** A batch's share of the source. */
+  interface Input {
+    /** Asks for a sink for each partition in turn, in rising order, and fills it. */
+    void read(IntFunction<RecordSink> sinkOfPartition) throws IOException;
+  }
+
+  /** Takes over chunks of state. */
+  interface ChunkSink {
+    void accept(int group, ByteBuf chunk);
+  }
+}

@@ -1,0 +1,82 @@
+package takt.runtime;
+
+import io.netty.buffer.ByteBufAllocator;
+import java.util.List;
+import java.util.Set;
+import takt.api.connector.Source;
+
+/**
+ * A job as the engine sees it: a straight line of stages with a shuffle between each two. Stage 0
+ * reads the source, or what an iterative job has cached. Thread-safe.
+ *
+ * <p>A job that {@link #feedsBack} passes a <em>carry</em> from each batch to the next: the
+ * watermark, or an iteration's phase and model. Lanes give partials, the engine merges them up a
+ * tree, and the root makes the next carry. Every carry is stored as lineage. Methods that run user
+ * code throw {@link JobFailedException} if it fails.
+ */
+public interface Program {
+  int MAX_CARRY_BYTES = 128 << 10;
+
+  /** The record class that the input is decoded to. */
+  Class<?> inputType();
+
+  /** The fields of {@link #inputType} that the input may lack. */
+  Set<String> optionalInputFields();
+
+  /** The job's outputs in the order of their definition, then {@code rejects}. */
+  List<OutputSchema> outputs();
+
+  /** Whether a batch must wait for the carry of the one before. If not, every carry is empty. */
+  boolean feedsBack();
+
+  /** Whether the job loads its input and then iterates over it. */
+  boolean iterates();
+
+  /** The carry that batch 0 gets. */
+  byte[] firstCarry();
+
+  /** The names of the stages that a batch with this carry runs. Never empty. */
+  List<String> stages(byte[] carry);
+
+  /** Whether a batch with this carry reads the source. False for an iteration. */
+  boolean readsSource(byte[] carry);
+
+  /**
+   * Merges two of a batch's partials. Commutative and associative; an empty array is the identity.
+   */
+  byte[] merge(byte[] carry, byte[] left, byte[] right);
+
+  /**
+   * Ends a batch of a job that feeds back, at the root.
+   *
+   * @param inputEnded whether the source has no record after this batch
+   */
+  Advance advance(Step step, byte[] partial, boolean inputEnded);
+
+  /**
+   * Checks a value for a parameter of a running job; throws {@link IllegalArgumentException} with a
+   * message for the user.
+   */
+  void checkParameter(String name, String json);
+
+  /**
+   * Describes the job's state, cache, carry and outputs, to be stored and given to a later {@link
+   * #checkUpgrade}.
+   */
+  String shape();
+
+  /**
+   * Throws {@link IllegalArgumentException}, naming the change, unless this program can go on from
+   * a checkpoint of one with that shape.
+   */
+  void checkUpgrade(String olderShape);
+
+  /** Makes a lane that holds no state yet. */
+  Lane newLane(int keyGroups, Source source, ByteBufAllocator allocator);
+
+  /**
+   * Sorts the records of a kept parcel anew, dropping those whose key group goes to {@link
+   * Routing#NOWHERE}. The caller still owns the parcel, and owns the results.
+   */
+  List<Parcel> reroute(Parcel kept, Routing routing, ByteBufAllocator allocator);
+}

@@ -1,0 +1,30 @@
+package takt.runtime;
+
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+
+/**
+ * What a lane made in one stage of one batch. The caller owns the buffers. Digests are sums over
+ * records, so that their totals over all lanes do not depend on placement.
+ *
+ * @param parcels for the next stage
+ * @param rows output rows; the rows of several results may be joined end to end
+ * @param records how many input records stage 0 took; 0 in other stages
+ * @param rejects how many of the rows are rejects
+ * @param inputDigest covers the source's bytes, with their partitions and offsets
+ * @param workDigest covers the stage's state writes, shuffled records, rows and part in the partial
+ * @param outputDigest covers the rows, as docs/formats.md defines
+ * @param partial see {@link Program#merge}
+ * @param nextBatch the first later batch in which this stage would do something even if no input
+ *     came, or {@link Long#MAX_VALUE}
+ */
+public record StageResult(
+    List<Parcel> parcels,
+    ByteBuf rows,
+    long records,
+    long rejects,
+    long inputDigest,
+    long workDigest,
+    long outputDigest,
+    byte[] partial,
+    long nextBatch) {}

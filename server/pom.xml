@@ -1,0 +1,28 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.takt</groupId>
+    <artifactId>takt</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>takt-server</artifactId>
+  <dependencies>
+    <dependency>
+      <groupId>dev.takt</groupId>
+      <artifactId>takt-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.takt</groupId>
+      <artifactId>takt-connectors</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.takt</groupId>
+      <artifactId>takt-kafka</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.takt</groupId>
+      <artifactId>takt-jobs</artifactId>
+    </dependency>
+  </dependencies>
+</project>

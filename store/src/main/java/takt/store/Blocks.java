@@ -1,0 +1,51 @@
+package takt.store;
+
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import java.util.function.Consumer;
+import takt.base.Roster;
+
+/**
+ * Writes and reads blocks wherever their copies are. Any node or client has one. Used on the loop;
+ * callbacks come later, on the loop.
+ */
+public interface Blocks {
+  /** Tells of a newer roster. Requests under way move to the new holders. */
+  void use(Roster roster);
+
+  /**
+   * Stores a block, and keeps trying until it has all its copies or is cancelled. Takes over the
+   * caller's reference to the bytes.
+   *
+   * @param durable called once the block is fsynced on two holders, on two hosts if its holders
+   *     span two; on one if one copy was asked for, or the cluster has only one worker
+   * @param copied called after that, once it is fsynced on all its holders
+   */
+  Request put(BlockId id, ByteBuf bytes, Consumer<BlockRef> durable, Runnable copied);
+
+  /**
+   * Fetches a block from any worker that has a matching copy, and keeps trying until one does or it
+   * is cancelled. The callback must release the bytes.
+   */
+  Request get(BlockRef ref, Consumer<ByteBuf> found);
+
+  /**
+   * The blocks that {@link #get} has asked every worker in reach for, in vain, and still waits for.
+   */
+  List<BlockId> missing();
+
+  /** The workers that hold a shelf's copies under the current roster, best first. */
+  int[] holders(int shelf);
+
+  /**
+   * A shelf whose first holder is this seat. Successive turns spread the other copies over its
+   * neighbours.
+   */
+  int shelfOf(int seat, long turn);
+
+  /** A put or get under way. */
+  interface Request {
+    /** No callback comes after this. */
+    void cancel();
+  }
+}
