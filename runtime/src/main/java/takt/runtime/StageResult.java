@@ -13,7 +13,7 @@ import java.util.List;
  * @param rejects how many of the rows are rejects
  * @param inputDigest covers the source's bytes, with their partitions and offsets
  * @param workDigest covers the stage's state writes, shuffled records, rows and part in the partial
- * @param outputDigest covers the rows, as docs/formats.md defines
+ * @param outputDigest covers the rows, as docs/formats/rows.md defines
  * @param partial see {@link Program#merge}
  * @param nextBatch the first later batch in which this stage would do something even if no input
  *     came, or {@link Long#MAX_VALUE}

@@ -1,0 +1,18 @@
+package takt.api;
+
+/** Where the current record stands. Valid only during the call that it was passed to. */
+public interface Context {
+  long batch();
+
+  /** The batch's number times the batch interval. It never runs backward. */
+  long clockMs();
+
+  /** The partition of the input record that this one came from. */
+  int partition();
+
+  /** The offset of the input record that this one came from. */
+  long offset();
+
+  /** The parameter's value in this batch. Do not change it. */
+  <P> P get(Parameter<P> parameter);
+}

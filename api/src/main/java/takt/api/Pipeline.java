@@ -1,0 +1,35 @@
+package takt.api;
+
+import java.util.function.Consumer;
+
+/**
+ * Where a job's definition starts.
+ *
+ * <p>A <em>value</em> is a primitive, a boxed primitive, a string, an enum, or an array, {@link
+ * java.util.List} or record of values. References inside a value may be null. A record may not
+ * contain its own type. Outside Java, a component {@code amountCents} is called {@code
+ * amount_cents}.
+ */
+public interface Pipeline {
+  /**
+   * The job's input, which is chosen at submit. A record that cannot be decoded goes to {@code
+   * rejects}. A job has one source.
+   *
+   * @param optionalFields the fields that the input may lack, by their snake_case names; they then
+   *     read as zero or null
+   */
+  <T extends Record> Stream<T> source(Class<T> type, String... optionalFields);
+
+  /**
+   * Declares a value that can be set as JSON while the job runs. A new value applies from one batch
+   * on, on every worker. Functions read it with {@link Context#get}.
+   *
+   * @param check throws {@link IllegalArgumentException} to refuse a value
+   */
+  <P> Parameter<P> parameter(String name, Class<P> type, P initial, Consumer<? super P> check);
+
+  /** Declares a parameter that takes any value of its type. */
+  default <P> Parameter<P> parameter(String name, Class<P> type, P initial) {
+    return parameter(name, type, initial, value -> {});
+  }
+}

@@ -1,0 +1,41 @@
+package takt.api;
+
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+
+/**
+ * Records of one type. A stream may be used any number of times, and each use sees every record.
+ *
+ * <p>The steps between two shuffles form a stage. If any of them throws, the record that entered
+ * the stage goes to {@code rejects}, and all that the stage did for it is taken back.
+ */
+public interface Stream<T> {
+  /** Turns each record into another, which must not be null. */
+  <R> Stream<R> map(Class<R> type, Function<? super T, ? extends R> function);
+
+  /** Like {@link #map(Class, Function)}, for a function that needs the clock or a parameter. */
+  <R> Stream<R> map(Class<R> type, BiFunction<? super T, Context, ? extends R> function);
+
+  Stream<T> filter(Predicate<? super T> keep);
+
+  /** Turns each record into any number of others, which keep the order they were emitted in. */
+  <R> Stream<R> flatMap(Class<R> type, BiConsumer<? super T, Emitter<R>> function);
+
+  /** Shuffles the records by a key, which may be any value but null. */
+  <K> KeyedStream<K, T> keyBy(Class<K> type, Function<? super T, ? extends K> key);
+
+  /** Shuffles the records by a whole number. */
+  KeyedStream<Long, T> keyBy(ToLongFunction<? super T> key);
+
+  /**
+   * Writes the records to an output. A record's components are its columns; any other value is one
+   * column, {@code value}.
+   */
+  void output(String name);
+
+  /** Like {@link #output}, led by the columns {@code batch, partition, offset}. */
+  void outputWithOrigin(String name);
+}

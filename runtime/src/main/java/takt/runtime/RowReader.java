@@ -1,0 +1,183 @@
+package takt.runtime;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import takt.runtime.codec.ByteReader;
+import takt.runtime.codec.Packer;
+import takt.runtime.rows.RowFormat;
+
+/**
+ * A cursor over one output's rows in any number of {@link StageResult#rows} joined end to end. It
+ * passes over other outputs' rows, and needs no class of the job. For one thread; may be reused.
+ *
+ * <pre>{@code
+ * reader.open(bytes);
+ * while (reader.next()) {
+ *   total += reader.getLong(4);
+ * }
+ * }</pre>
+ */
+public final class RowReader {
+  private final OutputSchema schema;
+  private final byte[] name;
+  private final Column[] columns;
+  private final ByteReader block = new ByteReader("output rows");
+  private final Packer packer = new Packer();
+  private ByteBuf input = Unpooled.EMPTY_BUFFER;
+  private int nextBlock;
+  private int end;
+  private int rows;
+  private int row;
+
+  public RowReader(OutputSchema schema) {
+    this.schema = schema;
+    name = schema.name().getBytes(UTF_8);
+    columns = new Column[schema.columns().size()];
+    Arrays.setAll(columns, i -> new Column());
+  }
+
+  /** Starts before the first row. The caller keeps the buffer, whose indexes stay as they are. */
+  public RowReader open(ByteBuf bytes) {
+    input = bytes;
+    nextBlock = bytes.readerIndex();
+    end = bytes.writerIndex();
+    rows = 0;
+    row = 0;
+    return this;
+  }
+
+  public RowReader open(byte[] bytes) {
+    return open(Unpooled.wrappedBuffer(bytes));
+  }
+
+  /** Moves to the next row, if there is one. May throw {@link DamagedDataException}. */
+  public boolean next() {
+    row++;
+    while (row >= rows) {
+      if (nextBlock == end) {
+        return false;
+      }
+      readBlock();
+    }
+    return true;
+  }
+
+  public boolean isNull(int column) {
+    Column values = columns[column];
+    return values.hasNulls && values.nulls[row] != 0;
+  }
+
+  /** The value of an {@code INTEGER} column that is not null. */
+  public long getLong(int column) {
+    return columns[column].values[row];
+  }
+
+  public double getDouble(int column) {
+    return Double.longBitsToDouble(getLong(column));
+  }
+
+  public boolean getBoolean(int column) {
+    return getLong(column) != 0;
+  }
+
+  /** The UTF-8 of a {@code TEXT} or {@code JSON} column that is not null. Do not change it. */
+  public byte[] getUtf8(int column) {
+    return columns[column].dictionary[(int) getLong(column)];
+  }
+
+  public String getText(int column) {
+    return new String(getUtf8(column), UTF_8);
+  }
+
+  /** Any column's value, as a Long, Double, Boolean or String. */
+  public @Nullable Object get(int column) {
+    if (isNull(column)) {
+      return null;
+    }
+    return switch (schema.columns().get(column).type()) {
+      case INTEGER -> Long.valueOf(getLong(column));
+      case DOUBLE -> Double.valueOf(getDouble(column));
+      case BOOLEAN -> Boolean.valueOf(getBoolean(column));
+      case TEXT, JSON -> getText(column);
+    };
+  }
+
+  /** The whole row, as {@link #get} gives it. */
+  public List<@Nullable Object> values() {
+    List<@Nullable Object> values = new ArrayList<>(columns.length);
+    for (int column = 0; column < columns.length; column++) {
+      values.add(get(column));
+    }
+    return values;
+  }
+
+  private void readBlock() {
+    rows = 0;
+    row = 0;
+    block.load(input, nextBlock, Math.min(RowFormat.HEADER_BYTES, end - nextBlock));
+    int version = block.getByte();
+    if (version != RowFormat.VERSION) {
+      throw block.damaged("format version " + version + " is unknown to this release");
+    }
+    long length = block.getLow(Integer.BYTES);
+    int start = nextBlock + RowFormat.HEADER_BYTES;
+    if (length > end - start) {
+      throw block.damaged("a block of " + length + " bytes where " + (end - start) + " are left");
+    }
+    nextBlock = start + (int) length;
+    block.load(input, start, (int) length);
+    if (!Arrays.equals(block.getBytes(), name)) {
+      return;
+    }
+    int count = block.getCount(RowFormat.MAX_ROWS);
+    for (int i = 0; i < columns.length; i++) {
+      columns[i].read(schema.columns().get(i).type(), count);
+    }
+    block.expectEnd();
+    rows = count;
+  }
+
+  private final class Column {
+    long[] values = {};
+    long[] nulls = {};
+    byte[][] dictionary = {};
+    boolean hasNulls;
+
+    void read(OutputSchema.Type type, int count) {
+      boolean text = type == OutputSchema.Type.TEXT || type == OutputSchema.Type.JSON;
+      int flags = block.getByte();
+      if ((flags & ~RowFormat.HAS_NULLS) != (text ? RowFormat.HAS_DICTIONARY : 0)) {
+        throw block.damaged("a column is not of type " + type);
+      }
+      if (values.length < count) {
+        values = new long[count];
+        nulls = new long[count];
+      }
+      hasNulls = (flags & RowFormat.HAS_NULLS) != 0;
+      if (hasNulls) {
+        packer.unpack(block, nulls, 0, 1, count);
+      }
+      packer.unpack(block, values, 0, 1, count);
+      if (text) {
+        readDictionary(count);
+      }
+    }
+
+    private void readDictionary(int count) {
+      dictionary = new byte[block.getCount(count)][];
+      Arrays.setAll(dictionary, i -> block.getBytes());
+      for (int i = 0; i < count; i++) {
+        boolean known = values[i] >= 0 && values[i] < dictionary.length;
+        if (!known && !(hasNulls && nulls[i] != 0)) {
+          throw block.damaged("a text is missing from its column's dictionary");
+        }
+      }
+    }
+  }
+}

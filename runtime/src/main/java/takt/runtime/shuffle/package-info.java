@@ -1,0 +1,5 @@
+/** Packs records into parcels, and puts received ones in the order of their origins. */
+@NullMarked
+package takt.runtime.shuffle;
+
+import org.jspecify.annotations.NullMarked;
