@@ -1,0 +1,45 @@
+package takt.engine.coordinator;
+
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import takt.engine.job.Submission;
+
+/**
+ * What an operator can ask of the leading coordinator. Thread-safe. A future completes once the
+ * change is stored. It fails with {@link IllegalArgumentException} and a message for the user if
+ * the request is wrong, or with {@link NotLeaderException}.
+ */
+public interface Admin {
+  CompletableFuture<Void> submit(Submission submission);
+
+  /** Ends a job at once. Its committed output stays. */
+  CompletableFuture<Void> cancel(String job);
+
+  /** Has a job take a checkpoint at its last committed batch; it is {@code STOPPED} after that. */
+  CompletableFuture<Void> stop(String job);
+
+  /** Goes on with a stopped, failed or cancelled job. */
+  CompletableFuture<Void> resume(String job);
+
+  /**
+   * Has a job go on with other code from a batch boundary. A change that its state does not allow
+   * is refused, and the job runs on.
+   *
+   * @param jar empty for a built-in job
+   */
+  CompletableFuture<Void> upgrade(String job, String code, byte[] jar, Map<String, String> options);
+
+  /** Removes a job that is not active, with all its output. */
+  CompletableFuture<Void> delete(String job);
+
+  /** Sets a running job's parameter, and gives the first batch that has the value. */
+  CompletableFuture<Long> setParameter(String job, String name, String json);
+
+  /**
+   * Has a worker hand over its work and its copies; it is {@code GONE} in the roster after that.
+   * One that is down is gone at once.
+   */
+  CompletableFuture<Void> retire(String worker);
+
+  CompletableFuture<Insight> insight();
+}

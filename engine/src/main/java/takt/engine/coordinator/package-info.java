@@ -1,0 +1,5 @@
+/** Election, membership, placement, group plans and recovery. */
+@NullMarked
+package takt.engine.coordinator;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,18 @@
+package takt.engine.job;
+
+import java.io.IOException;
+
+/**
+ * Turns names, jars and addresses into running code. Calls block, and come from several threads.
+ * They throw {@link IllegalArgumentException} or {@link takt.runtime.JobFailedException} with a
+ * message for the user if the job cannot run, and {@link IOException} if trying again may help.
+ */
+public interface JobLoader {
+  /** Checks a submission's program, source and sink. */
+  Pinned pin(long jobId, Submission submission) throws IOException;
+
+  /** Loads a job. The jar is empty for a built-in one. */
+  LoadedJob load(JobSpec spec, byte[] jar) throws IOException;
+
+  record Pinned(Endpoint source, Endpoint sink) {}
+}

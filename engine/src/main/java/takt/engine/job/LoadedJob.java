@@ -1,0 +1,12 @@
+package takt.engine.job;
+
+import java.io.Closeable;
+import takt.api.connector.Source;
+import takt.runtime.Program;
+
+/** A job's code in one process. Closing it closes the source and lets the classes go. */
+public interface LoadedJob extends Closeable {
+  Program program();
+
+  Source source();
+}

@@ -1,0 +1,18 @@
+package takt.engine.job;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** A value that a running job's parameter has from one batch on. Part of the lineage. */
+public record Parameter(String name, String json, long fromBatch) {
+  /** The values in force at a batch, given a history that is oldest first. */
+  public static Map<String, String> valuesAt(List<Parameter> history, long batch) {
+    Map<String, String> values = new TreeMap<>();
+    history.stream()
+        .filter(p -> p.fromBatch() <= batch)
+        .forEach(p -> values.put(p.name(), p.json()));
+    return Collections.unmodifiableMap(values);
+  }
+}

@@ -1,0 +1,21 @@
+package takt.engine.log;
+
+import java.util.Arrays;
+
+/**
+ * What a replay of a batch must give again. Each is a sum over records, so the parts of any
+ * placement add up to the same.
+ *
+ * @param work one for each stage
+ */
+public record Digests(long input, long[] work) {
+  public static final Digests NONE = new Digests(0, new long[0]);
+
+  public Digests plus(Digests other) {
+    long[] sum = Arrays.copyOf(work, Math.max(work.length, other.work.length));
+    for (int stage = 0; stage < other.work.length; stage++) {
+      sum[stage] += other.work[stage];
+    }
+    return new Digests(input + other.input, sum);
+  }
+}

@@ -1,0 +1,81 @@
+package takt.engine.log;
+
+import java.util.List;
+import takt.base.Fence;
+import takt.base.StoredFormat;
+import takt.store.Floors;
+
+/**
+ * The root of a job's commit log. Writing it is the only thing that makes output visible or a
+ * checkpoint count.
+ *
+ * @param committed the last committed batch, or -1
+ * @param ended whether that is the job's last
+ * @param firstIteration the batch that is an iterative job's iteration 0, or -1 while it loads
+ * @param older the checkpoint before {@code checkpoint}; it and the lineage since are kept too
+ * @param pages the sealed batches, oldest first
+ * @param tail the first batch of each entry that is still in the metastore
+ */
+public record Head(
+    Fence writtenBy,
+    long committed,
+    boolean ended,
+    long firstIteration,
+    Totals totals,
+    Checkpoint checkpoint,
+    Checkpoint older,
+    List<Page> pages,
+    long[] tail) {
+  public static final StoredFormat<Head> FORMAT = new StoredFormat<>("log head", 1, Head.class);
+  public static final Head EMPTY =
+      new Head(
+          Fence.NONE,
+          -1,
+          false,
+          -1,
+          Totals.ZERO,
+          Checkpoint.NONE,
+          Checkpoint.NONE,
+          List.of(),
+          new long[0]);
+
+  /** The oldest batch that retention has left. */
+  public long firstKept() {
+    if (!pages.isEmpty()) {
+      return pages.get(0).firstBatch();
+    }
+    return tail.length > 0 ? tail[0] : committed + 1;
+  }
+
+  /**
+   * The last committed batch as users count them: an iterative job's batches are its iterations.
+   */
+  public long shownCommitted(boolean iterates) {
+    if (!iterates) {
+      return committed;
+    }
+    return firstIteration < 0 ? -1 : committed - firstIteration;
+  }
+
+  public Floors floors(long job, List<Floors.Spent> spent) {
+    return new Floors(job, firstKept(), older.baseBatch(), firstKept(), spent, false);
+  }
+
+  public Head withCheckpoint(Checkpoint next) {
+    return new Head(
+        writtenBy, committed, ended, firstIteration, totals, next, checkpoint, pages, tail);
+  }
+
+  public Head withLog(List<Page> nextPages, long[] nextTail) {
+    return new Head(
+        writtenBy,
+        committed,
+        ended,
+        firstIteration,
+        totals,
+        checkpoint,
+        older,
+        nextPages,
+        nextTail);
+  }
+}

@@ -1,0 +1,32 @@
+package takt.engine.log;
+
+/**
+ * The longest single step on a batch's way to its commit.
+ *
+ * @param seat the worker where it happened
+ * @param fromSeat the other end, for a link
+ */
+public record Holdup(Kind kind, long ms, int seat, int fromSeat, int stage) {
+  public static final Holdup NONE = new Holdup(Kind.START, 0, -1, -1, 0);
+
+  /** What took the time. */
+  public enum Kind {
+    /**
+     * From the end of the interval until the worker began: a backlog, a pause, or a source that was
+     * not ready.
+     */
+    START,
+    /** A stage, with its wait for the lanes. */
+    STAGE,
+    /** A frame on its way. */
+    LINK,
+    /** The output's way to two disks. */
+    STORE,
+    /** The wait for the commit before. */
+    METASTORE
+  }
+
+  public Holdup max(Holdup other) {
+    return other.ms > ms ? other : this;
+  }
+}

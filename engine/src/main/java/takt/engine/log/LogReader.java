@@ -1,0 +1,203 @@
+package takt.engine.log;
+
+import io.netty.buffer.ByteBufUtil;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import takt.base.StoredFormat;
+import takt.engine.meta.Meta;
+import takt.engine.meta.Paths;
+import takt.engine.meta.Scope;
+import takt.store.BlockRef;
+import takt.store.Blocks;
+
+/**
+ * Reads a job's committed manifests, wherever they are by now. Used on the loop; waits out failures
+ * until its scope ends.
+ */
+public final class LogReader {
+  private static final long RECHECK_MS = 2000;
+
+  /** What a read found. */
+  public sealed interface Result {}
+
+  /** Consecutive manifests, of which the first covers the batch that was asked for. */
+  public record Batches(Head head, List<Manifest> manifests) implements Result {}
+
+  /** The batch is not committed, as far as this node has heard. */
+  public record NotYet(Head head) implements Result {}
+
+  /** Retention has removed the batch. */
+  public record Trimmed(Head head) implements Result {}
+
+  /** The job has been deleted. */
+  public record Deleted() implements Result {}
+
+  private final Scope scope;
+  private final Meta meta;
+  private final Blocks blocks;
+  private final long job;
+
+  public LogReader(Scope scope, Blocks blocks, long job) {
+    this.scope = scope;
+    this.blocks = blocks;
+    this.job = job;
+    meta = new Meta(scope);
+  }
+
+  /**
+   * Reads from a batch on, as many manifests as come in one go. To follow a log, watch its head and
+   * call this.
+   */
+  public void read(long batch, Consumer<Result> answer) {
+    meta.recent(
+        Paths.head(job),
+        found -> {
+          if (found == null) {
+            readLatest(batch, answer);
+          } else {
+            read(Head.FORMAT.decode(found.data()), batch, answer);
+          }
+        });
+  }
+
+  /** Like {@link #read}, but sees every commit made before the call. */
+  public void readLatest(long batch, Consumer<Result> answer) {
+    meta.latest(
+        Paths.head(job),
+        found -> {
+          if (found == null) {
+            answer.accept(new Deleted());
+          } else {
+            read(Head.FORMAT.decode(found.data()), batch, answer);
+          }
+        });
+  }
+
+  /**
+   * Reads the manifests that cover a range of batches which the head names and nothing trims
+   * meanwhile.
+   */
+  public void readAll(Head head, long first, long last, Consumer<List<Manifest>> answer) {
+    collect(head, first, last, new ArrayList<>(), answer);
+  }
+
+  /** Fetches a block whose bytes are one of the engine's records. */
+  public <M extends Record> Blocks.Request fetch(
+      BlockRef block, StoredFormat<M> format, Consumer<M> answer) {
+    return blocks.get(
+        block,
+        bytes -> {
+          byte[] copy = ByteBufUtil.getBytes(bytes);
+          bytes.release();
+          if (scope.isOpen()) {
+            answer.accept(format.decode(copy));
+          }
+        });
+  }
+
+  private void collect(
+      Head head, long next, long last, List<Manifest> all, Consumer<List<Manifest>> answer) {
+    if (next > last) {
+      answer.accept(all);
+      return;
+    }
+    read(
+        head,
+        next,
+        result -> {
+          // Anything else means that a later attempt has trimmed the range, so the caller is stale.
+          if (result instanceof Batches batches) {
+            batches.manifests().stream().filter(m -> m.batch() <= last).forEach(all::add);
+            collect(batches.head(), all.get(all.size() - 1).lastBatch() + 1, last, all, answer);
+          }
+        });
+  }
+
+  private void read(Head head, long batch, Consumer<Result> answer) {
+    if (batch > head.committed()) {
+      answer.accept(new NotYet(head));
+    } else if (batch < head.firstKept()) {
+      answer.accept(new Trimmed(head));
+    } else if (head.tail().length > 0 && batch >= head.tail()[0]) {
+      readTail(head, batch, answer);
+    } else {
+      readPage(head, head.pages(), batch, answer);
+    }
+  }
+
+  private void readTail(Head head, long batch, Consumer<Result> answer) {
+    int at = Arrays.binarySearch(head.tail(), batch);
+    long[] wanted = Arrays.copyOfRange(head.tail(), at >= 0 ? at : -at - 2, head.tail().length);
+    NavigableMap<Long, List<Manifest>> entries = new TreeMap<>();
+    for (long first : wanted) {
+      meta.recent(
+          Paths.tail(job, first),
+          found -> {
+            entries.put(
+                first, found == null ? List.of() : Segment.FORMAT.decode(found.data()).manifests());
+            if (entries.size() < wanted.length) {
+              return;
+            }
+            if (entries.values().stream().anyMatch(List::isEmpty)) {
+              readLatest(batch, answer);
+            } else {
+              answer.accept(
+                  from(head, batch, entries.values().stream().flatMap(List::stream).toList()));
+            }
+          });
+    }
+  }
+
+  private void readPage(Head head, List<Page> pages, long batch, Consumer<Result> answer) {
+    Page page = pages.stream().filter(p -> p.lastBatch() >= batch).findFirst().orElseThrow();
+    Scope waiting = scope.child();
+    Blocks.Request request =
+        fetch(
+            page.block(),
+            Segment.FORMAT,
+            segment -> {
+              waiting.close();
+              if (page.level() > 0) {
+                readPage(head, segment.pages(), batch, answer);
+              } else {
+                answer.accept(from(head, batch, segment.manifests()));
+              }
+            });
+    watchForTrimming(waiting, request, batch, answer);
+  }
+
+  /** A block that retention has just removed would be waited for without end. */
+  private void watchForTrimming(
+      Scope waiting, Blocks.Request request, long batch, Consumer<Result> answer) {
+    scope
+        .world()
+        .loop()
+        .schedule(
+            RECHECK_MS,
+            () -> {
+              if (!waiting.isOpen()) {
+                request.cancel();
+                return;
+              }
+              watchForTrimming(waiting, request, batch, answer);
+              new Meta(waiting)
+                  .latest(
+                      Paths.head(job),
+                      found -> {
+                        if (found == null || Head.FORMAT.decode(found.data()).firstKept() > batch) {
+                          waiting.close();
+                          request.cancel();
+                          readLatest(batch, answer);
+                        }
+                      });
+            });
+  }
+
+  private static Batches from(Head head, long batch, List<Manifest> manifests) {
+    return new Batches(head, manifests.stream().filter(m -> m.lastBatch() >= batch).toList());
+  }
+}

@@ -1,0 +1,69 @@
+package takt.engine.log;
+
+import java.util.List;
+import takt.api.connector.Position;
+import takt.store.BlockRef;
+
+/**
+ * A committed batch, or a run of empty ones: its output and its lineage.
+ *
+ * @param lastBatch equal to {@code batch} but for a run
+ * @param closedAtMs when the batch was cut; for a paced source, when its interval was due to end
+ * @param committedAtMs the cluster's time when the commit was sent
+ * @param digest of the output
+ * @param blocks the workers' rows
+ * @param rows the root's own rows
+ * @param cuts where each partition stood after the batch; none for an iteration
+ * @param carry what the next batch gets
+ */
+public record Manifest(
+    long batch,
+    long lastBatch,
+    long closedAtMs,
+    long committedAtMs,
+    Totals totals,
+    long digest,
+    List<BlockRef> blocks,
+    byte[] rows,
+    List<Position> cuts,
+    byte[] carry,
+    Digests replay,
+    Holdup holdup) {
+  /** Whether this stands for batches that were never run, because they would have done nothing. */
+  public boolean isRun() {
+    return lastBatch > batch;
+  }
+
+  public Manifest committedAt(long timeMs, Holdup wait) {
+    return new Manifest(
+        batch,
+        lastBatch,
+        closedAtMs,
+        timeMs,
+        totals,
+        digest,
+        blocks,
+        rows,
+        cuts,
+        carry,
+        replay,
+        holdup.max(wait));
+  }
+
+  /** The run of empty batches from the one after this to {@code last}. */
+  public Manifest emptyUntil(long last) {
+    return new Manifest(
+        lastBatch + 1,
+        last,
+        closedAtMs,
+        0,
+        Totals.ZERO,
+        0,
+        List.of(),
+        new byte[0],
+        cuts,
+        carry,
+        Digests.NONE,
+        Holdup.NONE);
+  }
+}

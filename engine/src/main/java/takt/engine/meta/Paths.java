@@ -1,0 +1,42 @@
+package takt.engine.meta;
+
+import takt.base.Roster;
+import takt.base.StoredFormat;
+
+/** Where things are in the metastore. */
+public final class Paths {
+  /**
+   * A {@link Leader}. Its version is the epoch less one, and every coordinator's write checks it.
+   */
+  public static final String LEADER = "/leader";
+
+  /** A {@link Leader} that is rewritten several times a second. */
+  public static final String LEASE = "/lease";
+
+  public static final String COORDINATORS = "/coordinators";
+  public static final String ROSTER = "/roster";
+  public static final String JOBS = "/jobs";
+  public static final String LOGS = "/logs";
+  public static final String PUBLISHED = "/published";
+
+  public static final StoredFormat<Roster> ROSTER_FORMAT =
+      new StoredFormat<>("roster", 1, Roster.class);
+
+  private Paths() {}
+
+  public static String job(String name) {
+    return JOBS + "/" + name;
+  }
+
+  public static String head(long job) {
+    return LOGS + "/" + job;
+  }
+
+  public static String tail(long job, long firstBatch) {
+    return head(job) + "/" + firstBatch;
+  }
+
+  public static String published(long job) {
+    return PUBLISHED + "/" + job;
+  }
+}

@@ -1,0 +1,98 @@
+package takt.engine.plan;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import takt.base.Fence;
+import takt.base.Roster;
+import takt.store.BlockId;
+
+/**
+ * All that a worker tells the coordinators unasked. It comes on a timer, and at once when something
+ * in it matters. Since each one tells everything, a lost one costs only time.
+ *
+ * @param self the worker, as it would stand in the roster
+ * @param sequence rises within an incarnation
+ * @param epoch the highest that the worker has seen
+ * @param storedJobs the jobs that it holds blocks of; listed only now and then
+ * @param missingBlocks blocks that it waits for and no worker in reach has
+ */
+public record Heartbeat(
+    Roster.Member self,
+    long sequence,
+    long epoch,
+    long rosterVersion,
+    DiskState disk,
+    List<Job> jobs,
+    long[] storedJobs,
+    List<BlockId> missingBlocks) {
+  /**
+   * The time between a worker's heartbeats, which keeps a coordinator's load the same for any large
+   * cluster.
+   */
+  public static long intervalMs(int workers) {
+    return Math.max(500, workers * 8L);
+  }
+
+  /**
+   * A worker's share of the block store.
+   *
+   * @param stalledMs the age of its oldest write that is not synced
+   * @param blocksShort blocks that it has not seen on all their holders
+   */
+  public record DiskState(long storedBytes, long freeBytes, long stalledMs, int blocksShort) {}
+
+  /**
+   * A job on a worker.
+   *
+   * @param loaded whether the worker can take part in an attempt at once
+   * @param started the fence of the attempt that it runs
+   * @param plannedThrough the last batch that it has a plan for
+   * @param committer present on the attempt's committer
+   */
+  public record Job(
+      long id,
+      int revision,
+      boolean loaded,
+      Fence started,
+      long plannedThrough,
+      @Nullable Commits committer,
+      @Nullable Trouble trouble,
+      Load load) {}
+
+  /**
+   * The committer's view.
+   *
+   * @param rebuilding whether the attempt still replays
+   * @param checkpointed the batch of the checkpoint that counts
+   * @param metastoreStalledMs how long its current write has gone unanswered
+   */
+  public record Commits(
+      long committed,
+      boolean rebuilding,
+      boolean ended,
+      long checkpointed,
+      boolean checkpointing,
+      long metastoreStalledMs) {}
+
+  /**
+   * Why a job does not go on.
+   *
+   * @param fence the attempt that met it, or none for a failure to load
+   * @param fatal whether the job must stop, rather than try again
+   */
+  public record Trouble(Fence fence, String message, boolean fatal) {}
+
+  /**
+   * The recent cost of a worker's key groups, in arrays of equal length.
+   *
+   * @param microsPerSecond a lane's time spent on each
+   * @param keptBytes the parcels kept for a recovery
+   */
+  public record Load(int[] groups, long[] microsPerSecond, long[] stateBytes, long keptBytes) {
+    public static final Load NONE = new Load(new int[0], new long[0], new long[0], 0);
+  }
+
+  public @Nullable Job job(long id) {
+    return jobs.stream().filter(job -> job.id() == id).findFirst().orElse(null);
+  }
+}
