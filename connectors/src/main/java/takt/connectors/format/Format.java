@@ -1,0 +1,45 @@
+package takt.connectors.format;
+
+import java.util.Locale;
+import java.util.Set;
+import takt.api.connector.Decoder;
+
+/** How a record is laid out in bytes. */
+public enum Format {
+  /** The components in order, little-endian, without padding. */
+  BINARY,
+  /** One line of comma-separated values, with the components in order. */
+  CSV,
+  /** One object, whose keys are the components' names in snake case. */
+  JSON;
+
+  /** The format that an address names, such as {@code json}. */
+  public static Format named(String name) {
+    for (Format format : values()) {
+      if (format.toString().equals(name)) {
+        return format;
+      }
+    }
+    throw new IllegalArgumentException("unknown format '" + name + "': use json, csv or binary");
+  }
+
+  /**
+   * Makes a decoder for use by one thread. It throws {@link DecodeException} for a bad record.
+   *
+   * @param optionalFields components, by either spelling, that read as zero or null when a text
+   *     record lacks them or holds a bad value for them
+   * @throws IllegalArgumentException with a message for the user, if the class cannot be decoded
+   */
+  public <T> Decoder<T> decoder(Class<T> type, Set<String> optionalFields) {
+    return switch (this) {
+      case BINARY -> BinaryDecoders.of(type);
+      case CSV -> CsvDecoder.inComponentOrder(type, optionalFields);
+      case JSON -> new JsonDecoder<>(type, optionalFields);
+    };
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

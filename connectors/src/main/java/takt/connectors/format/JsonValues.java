@@ -1,0 +1,119 @@
+package takt.connectors.format;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonStreamContext;
+import com.fasterxml.jackson.core.JsonToken;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads JSON text as a value of a given type. No kind of token is converted to another. */
+final class JsonValues {
+  private static final JsonFactory JSON = new JsonFactory();
+
+  private JsonValues() {}
+
+  static Object parse(ValueType type, char[] text, int start, int end) throws IOException {
+    try (JsonParser parser = JSON.createParser(text, start, end - start)) {
+      if (parser.nextToken() == null) {
+        throw new DecodeException("not JSON: it is empty");
+      }
+      Object value = value(type, parser);
+      if (parser.nextToken() != null) {
+        throw new DecodeException("not JSON: more follows the first value");
+      }
+      return value;
+    } catch (JsonProcessingException e) {
+      // Jackson's first clause says what is wrong; the rest advises programmers.
+      throw new DecodeException("not JSON: " + e.getOriginalMessage().split(": | \\(start", 2)[0]);
+    }
+  }
+
+  private static Object value(ValueType type, JsonParser parser) throws IOException {
+    if (type instanceof Scalar scalar) {
+      return scalar(scalar, parser);
+    }
+    if (type instanceof RecordShape shape) {
+      return record(shape, parser);
+    }
+    return sequence((ValueType.Sequence) type, parser);
+  }
+
+  private static Object scalar(Scalar type, JsonParser parser) throws IOException {
+    JsonToken token = parser.currentToken();
+    switch (type.kind()) {
+      case STRING, ENUM -> expect(token == JsonToken.VALUE_STRING, "a string", parser);
+      case BOOLEAN -> expect(token.isBoolean(), "true or false", parser);
+      default -> expect(token.isNumeric(), "a number", parser);
+    }
+    char[] text = parser.getTextCharacters();
+    int start = parser.getTextOffset();
+    Object value = type.parse(text, start, start + parser.getTextLength());
+    if (value instanceof String string
+        && string.codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {
+      // It has no UTF-8 form, so different strings would become one key.
+      throw new DecodeException("the string has half of a surrogate pair");
+    }
+    return value;
+  }
+
+  private static Object sequence(ValueType.Sequence type, JsonParser parser) throws IOException {
+    expect(parser.isExpectedStartArrayToken(), "an array", parser);
+    List<Object> elements = new ArrayList<>();
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      elements.add(value(type.element(), parser));
+    }
+    return type.make(elements);
+  }
+
+  private static Object record(RecordShape shape, JsonParser parser) throws IOException {
+    expect(parser.isExpectedStartObjectToken(), "an object", parser);
+    JsonStreamContext object = parser.getParsingContext();
+    @Nullable Object[] values = new Object[shape.size()];
+    boolean[] seen = new boolean[shape.size()];
+    int likely = 0;
+    for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
+      boolean inOrder = likely < seen.length && shape.field(likely).name().equals(key);
+      int index = inOrder ? likely : shape.indexOf(key);
+      JsonToken token = parser.nextToken();
+      if (index < 0) {
+        parser.skipChildren();
+        continue;
+      }
+      likely = index + 1;
+      RecordShape.Field field = shape.field(index);
+      try {
+        if (seen[index]) {
+          throw new DecodeException("given twice");
+        }
+        seen[index] = true;
+        values[index] = token == JsonToken.VALUE_NULL ? null : value(field.type(), parser);
+      } catch (DecodeException e) {
+        if (!field.optional()) {
+          throw e.in(key);
+        }
+        values[index] = null;
+        skipBackTo(object, parser);
+      }
+    }
+    return shape.make(values);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A context stands for one open object or array.
+  private static void skipBackTo(JsonStreamContext object, JsonParser parser) throws IOException {
+    while (parser.getParsingContext() != object) {
+      parser.nextToken();
+    }
+  }
+
+  private static void expect(boolean found, String wanted, JsonParser parser) throws IOException {
+    if (!found) {
+      String kind = parser.currentToken() == JsonToken.VALUE_STRING ? "the string " : "";
+      throw new DecodeException(
+          "expected " + wanted + ", found " + kind + DecodeException.quoted(parser.getText()));
+    }
+  }
+}

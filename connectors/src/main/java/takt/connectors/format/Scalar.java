@@ -1,0 +1,115 @@
+package takt.connectors.format;
+
+import com.fasterxml.jackson.core.io.NumberInput;
+import java.lang.invoke.MethodType;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A type whose value is one piece of text. Parsing never rounds, wraps or guesses. */
+record Scalar(Kind kind, Class<?> javaClass, Map<String, Object> constants) implements ValueType {
+  enum Kind {
+    BYTE,
+    SHORT,
+    INT,
+    LONG,
+    FLOAT,
+    DOUBLE,
+    BOOLEAN,
+    STRING,
+    ENUM
+  }
+
+  private static final Map<Class<?>, Kind> KINDS =
+      Map.of(
+          byte.class, Kind.BYTE,
+          short.class, Kind.SHORT,
+          int.class, Kind.INT,
+          long.class, Kind.LONG,
+          float.class, Kind.FLOAT,
+          double.class, Kind.DOUBLE,
+          boolean.class, Kind.BOOLEAN,
+          String.class, Kind.STRING);
+
+  /** Null if the class is not a scalar. */
+  static @Nullable Scalar of(Class<?> type) {
+    if (type.isEnum()) {
+      Map<String, Object> constants = new LinkedHashMap<>();
+      for (Object constant : type.getEnumConstants()) {
+        constants.put(((Enum<?>) constant).name(), constant);
+      }
+      return new Scalar(Kind.ENUM, type, constants);
+    }
+    Kind kind = KINDS.get(MethodType.methodType(type).unwrap().returnType());
+    return kind == null ? null : new Scalar(kind, type, Map.of());
+  }
+
+  Object parse(char[] text, int start, int end) throws DecodeException {
+    return switch (kind) {
+      case BYTE -> Byte.valueOf((byte) integer(text, start, end, Byte.MAX_VALUE));
+      case SHORT -> Short.valueOf((short) integer(text, start, end, Short.MAX_VALUE));
+      case INT -> Integer.valueOf((int) integer(text, start, end, Integer.MAX_VALUE));
+      case LONG -> Long.valueOf(integer(text, start, end, Long.MAX_VALUE));
+      case FLOAT, DOUBLE -> floating(text, start, end);
+      case BOOLEAN -> truth(text, start, end);
+      case STRING -> new String(text, start, end - start);
+      case ENUM -> constant(text, start, end);
+    };
+  }
+
+  private static long integer(char[] text, int start, int end, long max) throws DecodeException {
+    boolean negative = start < end && text[start] == '-';
+    int first = negative || (start < end && text[start] == '+') ? start + 1 : start;
+    boolean digits = first < end;
+    boolean fits = true;
+    long negated = 0; // Negative, since the least long has no positive twin.
+    for (int i = first; i < end; i++) {
+      int digit = text[i] - '0';
+      digits &= digit >= 0 && digit <= 9;
+      fits &= negated >= Long.MIN_VALUE / 10;
+      negated = negated * 10 - digit;
+      fits &= negated <= 0;
+    }
+    if (!digits) {
+      throw DecodeException.ofValue(text, start, end, "is not a whole number");
+    }
+    if (!fits || negated < (negative ? -max - 1 : -max)) {
+      throw DecodeException.ofValue(text, start, end, "is outside " + (-max - 1) + " to " + max);
+    }
+    return negative ? negated : -negated;
+  }
+
+  private Object floating(char[] text, int start, int end) throws DecodeException {
+    String digits = new String(text, start, end - start);
+    if (!NumberInput.looksLikeValidNumber(digits)) {
+      throw DecodeException.ofValue(text, start, end, "is not a number");
+    }
+    Number value;
+    if (kind == Kind.FLOAT) {
+      value = NumberInput.parseFloat(digits, true);
+    } else {
+      value = NumberInput.parseDouble(digits, true);
+    }
+    if (Double.isInfinite(value.doubleValue())) {
+      throw DecodeException.ofValue(text, start, end, "is too large");
+    }
+    return value;
+  }
+
+  private static Boolean truth(char[] text, int start, int end) throws DecodeException {
+    String word = new String(text, start, end - start);
+    boolean value = word.equalsIgnoreCase("true");
+    if (!value && !word.equalsIgnoreCase("false")) {
+      throw DecodeException.ofValue(text, start, end, "is not true or false");
+    }
+    return value;
+  }
+
+  private Object constant(char[] text, int start, int end) throws DecodeException {
+    Object constant = constants.get(new String(text, start, end - start));
+    if (constant == null) {
+      throw DecodeException.ofValue(text, start, end, "is not a " + javaClass.getSimpleName());
+    }
+    return constant;
+  }
+}

@@ -1,0 +1,55 @@
+package takt.connectors.format;
+
+import java.lang.reflect.Array;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.util.List;
+import java.util.Set;
+
+/** The Java types that input can be decoded to. */
+sealed interface ValueType permits Scalar, RecordShape, ValueType.Sequence {
+  Class<?> javaClass();
+
+  /**
+   * Describes a component's type.
+   *
+   * @param enclosing the records being described, outermost first
+   */
+  static ValueType of(Type type, String place, List<Class<?>> enclosing) {
+    if (type instanceof ParameterizedType generic && generic.getRawType().equals(List.class)) {
+      return new Sequence(List.class, of(generic.getActualTypeArguments()[0], place, enclosing));
+    }
+    if (type instanceof Class<?> plain) {
+      if (plain.isArray()) {
+        return new Sequence(plain, of(plain.getComponentType(), place, enclosing));
+      }
+      if (plain.isRecord()) {
+        return new RecordShape(plain, Set.of(), enclosing);
+      }
+      Scalar scalar = Scalar.of(plain);
+      if (scalar != null) {
+        return scalar;
+      }
+    }
+    throw new IllegalArgumentException(
+        place
+            + " has the type "
+            + type.getTypeName()
+            + ", which input cannot be decoded to: use numbers, booleans, strings, enums, arrays,"
+            + " lists and records");
+  }
+
+  /** An array or a list. */
+  record Sequence(Class<?> javaClass, ValueType element) implements ValueType {
+    Object make(List<Object> elements) {
+      if (!javaClass.isArray()) {
+        return List.copyOf(elements);
+      }
+      Object array = Array.newInstance(javaClass.getComponentType(), elements.size());
+      for (int i = 0; i < elements.size(); i++) {
+        Array.set(array, i, elements.get(i));
+      }
+      return array;
+    }
+  }
+}

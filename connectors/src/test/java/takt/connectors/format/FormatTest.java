@@ -1,0 +1,180 @@
+package takt.connectors.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import takt.api.connector.Decoder;
+
+class FormatTest {
+  private enum Colour {
+    RED,
+    GREEN
+  }
+
+  private record Point(int x, float y) {}
+
+  private record Flat(long txnId, short country, byte label) {}
+
+  private record Fixed(long a, Point at, boolean on, Colour colour, Double d) {}
+
+  private record Rich(String userName, List<Point> path, Colour colour, @Nullable String note) {}
+
+  private record One(long value) {}
+
+  private record Counts(int[] counts) {}
+
+  private static <T> T decode(Decoder<T> decoder, byte[] record) throws IOException {
+    byte[] padded = new byte[record.length + 6];
+    System.arraycopy(record, 0, padded, 3, record.length);
+    return decoder.decode(padded, 3, record.length);
+  }
+
+  private static <T> T decode(Format format, Class<T> type, String text) throws IOException {
+    return decode(format.decoder(type, Set.of("label")), text.getBytes(UTF_8));
+  }
+
+  private static ByteBuffer buffer(int size) {
+    return ByteBuffer.allocate(size).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  @Test
+  void binaryIsLittleEndianWithNaturalWidths() throws IOException {
+    Decoder<Fixed> decoder = Format.BINARY.decoder(Fixed.class, Set.of());
+    byte[] record =
+        buffer(26).putLong(-5).putInt(7).putFloat(1.5f).putShort((short) 257).putDouble(2).array();
+    assertThat(decode(decoder, record))
+        .isEqualTo(new Fixed(-5, new Point(7, 1.5f), true, Colour.GREEN, 2.0));
+    record[17] = 2;
+    assertThatThrownBy(() -> decode(decoder, record)).hasMessage("an enum of 2 has no constant 2");
+    assertThatThrownBy(() -> decode(decoder, new byte[25]))
+        .hasMessage("the record has 25 bytes, not 26");
+  }
+
+  @Test
+  void binaryCountsPrecedeStringsAndListsAndAreChecked() throws IOException {
+    Decoder<Rich> decoder = Format.BINARY.decoder(Rich.class, Set.of());
+    ByteBuffer record = ByteBuffer.allocate(23);
+    record.order(ByteOrder.LITTLE_ENDIAN).putInt(2).put("é".getBytes(UTF_8));
+    record.putInt(1).putInt(3).putFloat(4).put((byte) 0).putInt(0);
+    assertThat(decode(decoder, record.array()))
+        .isEqualTo(new Rich("é", List.of(new Point(3, 4)), Colour.RED, ""));
+    record.putInt(6, Integer.MAX_VALUE);
+    assertThatThrownBy(() -> decode(decoder, record.array()))
+        .hasMessage("path: a length of 2147483647 with 13 bytes left");
+  }
+
+  @Test
+  void textFormatsReadStringsEnumsListsAndNestedRecords() throws IOException {
+    Rich expected = new Rich(" a,\"b\"\nc", List.of(new Point(1, 2.5f)), Colour.RED, null);
+    String json =
+        """
+        {"colour":"RED","extra":{"colour":[1]},"path":[{"x":1,"y":2.5}],
+         "user_name":" a,\\"b\\"\\nc"}
+        """;
+    String csv = " \" a,\"\"b\"\"\nc\" ,\"[{\"\"x\"\":1,\"\"y\"\":2.5}]\", RED ,\r\n";
+    assertThat(decode(Format.JSON, Rich.class, json)).isEqualTo(expected);
+    assertThat(decode(Format.CSV, Rich.class, csv)).isEqualTo(expected);
+    assertThat(decode(Format.JSON, Counts.class, "{\"counts\":[1,2]}").counts())
+        .containsExactly(1, 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          CSV  | 1.0,2                               | txn_id: '1.0' is not a whole number
+          CSV  | -,2                                 | txn_id: '-' is not a whole number
+          CSV  | 1,32768                             | country: '32768' is outside -32768 to 32767
+          CSV  | ,2                                  | txn_id: no value
+          CSV  | 1                                   | country: no value
+          CSV  | 1,234,2,0                           | 4 values for 3 columns
+          CSV  | 1,"2                                | not CSV: a quote is never closed
+          CSV  | "1"2,3                              | not CSV: text follows a closing quote
+          JSON | {"txn_id":1e3,"country":2}          | txn_id: '1e3' is not a whole number
+          JSON | {"txn_id":"1","country":2}          | txn_id: expected a number, found the string '1'
+          JSON | {"txn_id":null,"country":2}         | txn_id: no value
+          JSON | {"txn_id":1}                        | country: no value
+          JSON | {"txn_id":1,"country":2,"txn_id":1} | txn_id: given twice
+          JSON | {"txn_id":1,"country":2}{}          | not JSON: more follows the first value
+          JSON | {"txn_id":1,"country":2             | not JSON: Unexpected end-of-input
+          JSON | {"label":[[1                        | not JSON: Unexpected end-of-input
+          JSON | [1]                                 | expected an object, found '['
+          """)
+  void aBadRecordHasAShortReasonAndLeavesTheDecoderUsable(Format format, String text, String reason)
+      throws IOException {
+    Decoder<Flat> decoder = format.decoder(Flat.class, Set.of("label"));
+    assertThatThrownBy(() -> decode(decoder, text.getBytes(UTF_8)))
+        .isInstanceOf(DecodeException.class)
+        .hasMessage(reason);
+    String good = format == Format.CSV ? "1,2,3" : "{\"txn_id\":1,\"country\":2,\"label\":3}";
+    assertThat(decode(decoder, good.getBytes(UTF_8))).isEqualTo(new Flat(1, (short) 2, (byte) 3));
+  }
+
+  @Test
+  void twoLinesAreNotOneCsvRecord() {
+    assertThatThrownBy(() -> decode(Format.CSV, Flat.class, "1,2,3\r4,5,6"))
+        .hasMessage("not CSV: more than one line");
+  }
+
+  @Test
+  void anOptionalFieldNeverRejectsARecord() throws IOException {
+    Flat expected = new Flat(1, (short) 2, (byte) 0);
+    for (String label : List.of("", ",", ",yes", ",999", ",0.5")) {
+      assertThat(decode(Format.CSV, Flat.class, "1,2" + label)).isEqualTo(expected);
+    }
+    for (String label : List.of("null", "true", "\"x\"", "999", "{\"a\":[1]}", "1,\"label\":1")) {
+      String json = "{\"txn_id\":1,\"label\":" + label + ",\"country\":2}";
+      assertThat(decode(Format.JSON, Flat.class, json)).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void integersAreExactOrRefusedAtEveryMagnitude() throws IOException {
+    Random random = new Random(1);
+    for (int i = 0; i < 4000; i++) {
+      BigInteger size =
+          i % 2 == 0
+              ? new BigInteger(56 + random.nextInt(20), random)
+              : BigInteger.TWO.pow(63 + random.nextInt(3)).add(BigInteger.valueOf(i % 21 - 10));
+      BigInteger value = random.nextBoolean() ? size : size.negate();
+      if (value.bitLength() < 64) {
+        assertThat(decode(Format.CSV, One.class, value.toString()).value())
+            .isEqualTo(value.longValueExact());
+      } else {
+        assertThatThrownBy(() -> decode(Format.CSV, One.class, value.toString()))
+            .hasMessageContaining("is outside");
+      }
+    }
+  }
+
+  @Test
+  void invalidUtf8IsRefusedNotReplaced() {
+    for (Format format : List.of(Format.CSV, Format.JSON)) {
+      assertThatThrownBy(() -> decode(format.decoder(One.class, Set.of()), new byte[] {'1', -23}))
+          .hasMessage("not UTF-8 at byte 1");
+    }
+  }
+
+  @Test
+  void aTypeThatCannotBeDecodedIsRefusedByName() {
+    record Tagged(Map<String, String> tags) {}
+    assertThatThrownBy(() -> Format.JSON.decoder(Tagged.class, Set.of()))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("Tagged.tags");
+  }
+}
