@@ -16,5 +16,9 @@
       <groupId>dev.takt</groupId>
       <artifactId>takt-reference</artifactId>
     </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
   </dependencies>
 </project>

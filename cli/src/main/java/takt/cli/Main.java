@@ -1,0 +1,98 @@
+package takt.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+import takt.client.TaktException;
+
+/** The root of the command line. Results go to stdout, progress and errors to stderr. */
+@Command(
+    name = "takt",
+    description = "Runs streaming and iterative jobs as small, deterministic batches.",
+    footer = "%nNew here? Try 'takt demo'. For a command's options: 'takt COMMAND --help'.")
+public final class Main {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Shows this help.")
+  boolean help;
+
+  private Main() {}
+
+  /** In the order in which the help lists them. */
+  private static List<Class<?>> commands() {
+    List<Class<?>> all = new ArrayList<>();
+    all.add(CommandLine.HelpCommand.class);
+    return all;
+  }
+
+  public static void main(String[] args) {
+    System.exit(commandLine(args).execute(args));
+  }
+
+  /**
+   * Builds only the command that the arguments name, since picocli takes long to model them all.
+   */
+  public static CommandLine commandLine(String... args) {
+    List<Class<?>> named =
+        commands().stream()
+            .filter(type -> args.length > 0 && !args[0].equals("help"))
+            .filter(type -> type.getAnnotation(Command.class).name().equals(args[0]))
+            .toList();
+    CommandLine root = new CommandLine(new Main());
+    (named.isEmpty() ? commands() : named).forEach(root::addSubcommand);
+    return root.setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setParameterExceptionHandler((e, unused) -> misused(e))
+        .setExecutionExceptionHandler((e, command, parsed) -> failed(e, command));
+  }
+
+  private static int misused(ParameterException e) {
+    CommandLine command = e.getCommandLine();
+    command.getErr().println("takt: " + e.getMessage());
+    UnmatchedArgumentException.printSuggestions(e, command.getErr());
+    command.getErr().printf("See '%s --help'.%n", command.getCommandSpec().qualifiedName());
+    return CommandLine.ExitCode.USAGE;
+  }
+
+  private static int failed(Exception e, CommandLine command) {
+    String message = messageForUser(e);
+    if (message == null) {
+      command.getErr().println("takt: this is a bug; please report it, with the trace below");
+      e.printStackTrace(command.getErr());
+    } else {
+      command.getErr().println("takt: " + message);
+    }
+    command.getErr().flush();
+    return CommandLine.ExitCode.SOFTWARE;
+  }
+
+  /** Null for an exception that no mistake of the user's and no fault of the cluster explains. */
+  private static @Nullable String messageForUser(Throwable e) {
+    if (e instanceof UncheckedIOException unchecked) {
+      return messageForUser(unchecked.getCause());
+    } else if (e instanceof NoSuchFileException missing) {
+      return "there is no file " + missing.getFile();
+    } else if (e instanceof AccessDeniedException denied) {
+      return "this user may not open " + denied.getFile();
+    }
+    // All of Takt's own exception types carry a message for the user.
+    boolean expected =
+        e instanceof TaktException
+            || e instanceof IllegalArgumentException
+            || e instanceof IOException
+            || e.getClass().getName().startsWith("takt.");
+    return expected ? e.getMessage() : null;
+  }
+}

@@ -1,0 +1,5 @@
+/** The {@code takt} command. */
+@NullMarked
+package takt.cli;
+
+import org.jspecify.annotations.NullMarked;
