@@ -80,8 +80,8 @@ public final class Main {
 
   /** Null for an exception that no mistake of the user's and no fault of the cluster explains. */
   private static @Nullable String messageForUser(Throwable e) {
-    if (e instanceof UncheckedIOException unchecked) {
-      return messageForUser(unchecked.getCause());
+    if (e instanceof UncheckedIOException && e.getCause() != null) {
+      return messageForUser(e.getCause());
     } else if (e instanceof NoSuchFileException missing) {
       return "there is no file " + missing.getFile();
     } else if (e instanceof AccessDeniedException denied) {
