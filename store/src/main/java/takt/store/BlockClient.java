@@ -3,39 +3,66 @@ package takt.store;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.function.Consumer;
+import takt.base.Network;
 import takt.base.Post;
 import takt.base.Roster;
 import takt.base.World;
 
-/** Signatures only: the implementation follows. */
+/** Talks to the {@link BlockServer}s. It needs no disk, so any node can have one. */
 public final class BlockClient implements Blocks {
-  public BlockClient(World world, Post post) {}
+  /** The largest block, which leaves room for a message's other fields. */
+  public static final int MAX_BLOCK_BYTES = Network.MAX_MESSAGE_BYTES - (1 << 20);
+
+  private final Routes routes;
+  private final Uploads uploads;
+  private final Downloads downloads;
+  private Placement placement = new Placement(Roster.EMPTY);
+
+  public BlockClient(World world, Post post) {
+    routes = new Routes(world);
+    uploads = new Uploads(world, post, routes, placement);
+    downloads = new Downloads(world, post, routes, placement);
+  }
 
   @Override
-  public void use(Roster roster) {}
+  public void use(Roster roster) {
+    if (placement.isBefore(roster)) {
+      placement = new Placement(roster);
+      routes.use(placement);
+      uploads.use(placement);
+      downloads.use(placement);
+    }
+  }
 
   @Override
   public Request put(BlockId id, ByteBuf bytes, Consumer<BlockRef> durable, Runnable copied) {
-    throw new IllegalStateException("not written yet");
+    int sizeBytes = bytes.readableBytes();
+    if (sizeBytes > MAX_BLOCK_BYTES) {
+      bytes.release();
+      throw new IllegalArgumentException(
+          "%s has %d bytes, and a block holds at most %d; split it"
+              .formatted(id, sizeBytes, MAX_BLOCK_BYTES));
+    }
+    return uploads.start(new BlockRef(id, sizeBytes, Checksum.of(bytes)), bytes, durable, copied);
   }
 
   @Override
   public Request get(BlockRef ref, Consumer<ByteBuf> found) {
-    throw new IllegalStateException("not written yet");
+    return downloads.start(ref, found);
   }
 
   @Override
   public List<BlockId> missing() {
-    return List.of();
+    return downloads.missing();
   }
 
   @Override
   public int[] holders(int shelf) {
-    throw new IllegalStateException("not written yet");
+    return placement.holders(shelf).clone();
   }
 
   @Override
   public int shelfOf(int seat, long turn) {
-    throw new IllegalStateException("not written yet");
+    return Placement.shelfOf(seat, turn);
   }
 }

@@ -1,25 +1,217 @@
 package takt.store;
 
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import takt.base.Loop;
 import takt.base.Post;
+import takt.base.Post.Route;
 import takt.base.Roster;
 import takt.base.World;
+import takt.store.Messages.Ask;
+import takt.store.Messages.Block;
+import takt.store.Messages.Copies;
+import takt.store.Messages.Fetch;
+import takt.store.Messages.Fetched;
+import takt.store.Messages.Here;
+import takt.store.Messages.NotHere;
+import takt.store.Messages.Offer;
+import takt.store.Messages.Put;
+import takt.store.Messages.Receipts;
+import takt.store.Messages.Seek;
+import takt.store.Messages.Status;
 
-/** Signatures only: the implementation follows. */
+/**
+ * A worker's share of the block store: it keeps copies on its disk, serves them, and sees to it
+ * that the other holders have them too. Used on the loop. It answers nothing until it knows what is
+ * on its disk, and confirms only what is fsynced there.
+ */
 public final class BlockServer {
+  private static final long TICK_MS = 1000;
+
+  /** Past this much waiting to be read, fetches go unanswered and their clients turn elsewhere. */
+  private static final long READ_QUEUE_BYTES = 128 << 20;
+
+  private static final int READ_OVERHEAD_BYTES = 8 << 10;
+
+  /**
+   * How a server is doing.
+   *
+   * @param storedBytes the size of its segments
+   * @param stalledMs the age of the oldest write that is not fsynced yet, or keeps failing
+   * @param blocksShort blocks here that not all of their holders have confirmed. New blocks count
+   *     for some seconds, so it reaches zero only when writes stop
+   */
   public record Health(long storedBytes, long freeBytes, long stalledMs, int blocksShort) {}
 
-  public BlockServer(World world, Post post, String workerId, Runnable opened) {}
+  private record Receipt(long ticket, Status status) {}
 
-  public void use(Roster roster) {}
+  private final Loop loop;
+  private final Post post;
+  private final String workerId;
+  private final Ledger ledger;
+  private final Storage storage;
+  private final Repair repair;
+  private final Intake intake;
+  private final Scrub scrub;
+  private final Map<Route, List<Receipt>> receipts = new LinkedHashMap<>();
+  private final Set<Map.Entry<Route, Long>> fetching = new HashSet<>();
+  private long fetchingBytes;
+  private boolean isOpen;
 
-  public void trim(Floors floors) {}
+  /**
+   * @param opened called on the loop once the disk has been scanned
+   */
+  public BlockServer(World world, Post post, String workerId, Runnable opened) {
+    this.loop = world.loop();
+    this.post = post;
+    this.workerId = workerId;
+    ledger = new Ledger(loop, workerId);
+    storage = new Storage(world, ledger);
+    repair = new Repair(world, post, workerId, storage, ledger);
+    intake = new Intake(loop, workerId, storage);
+    scrub = new Scrub(loop, storage);
+    on(Put.class, this::put);
+    on(Ask.class, this::ask);
+    on(Fetch.class, (from, fetch) -> fetch(from, fetch, new HashSet<>()));
+    on(Seek.class, this::seek);
+    on(Offer.class, this::offer);
+    on(Copies.class, (from, copies) -> intake.take(copies));
+    long firstTickMs = world.random().nextLong(TICK_MS);
+    storage.open(
+        () -> {
+          isOpen = true;
+          loop.schedule(firstTickMs, this::tick);
+          repair.hurry();
+          opened.run();
+        });
+  }
 
+  /** Tells of a newer roster. An older one is ignored. */
+  public void use(Roster roster) {
+    if (ledger.placement().isBefore(roster)) {
+      repair.use(new Placement(roster));
+      repair.hurry();
+    }
+  }
+
+  /** Lets blocks go. Floors are not stored, so they must be told again after a restart. */
+  public void trim(Floors floors) {
+    storage.trim(floors);
+  }
+
+  /** The jobs of which it has blocks, in rising order. */
   public List<Long> jobs() {
-    return List.of();
+    return storage.catalog.jobs();
   }
 
   public Health health() {
-    return new Health(0, 0, 0, 0);
+    return new Health(
+        storage.storedBytes(),
+        storage.freeBytes(),
+        storage.stalledMs(),
+        ledger.blocksShort() + storage.blocksWriting());
+  }
+
+  private <M extends Record> void on(Class<M> type, BiConsumer<Route, M> handler) {
+    post.on(
+        type,
+        (from, message) -> {
+          if (isOpen) {
+            handler.accept(from, message);
+          }
+        });
+  }
+
+  private void tick() {
+    storage.tick();
+    repair.tick();
+    scrub.tick();
+    loop.schedule(TICK_MS, this::tick);
+  }
+
+  private void put(Route from, Put put) {
+    if (put.worker().equals(workerId)) {
+      long ticket = put.ticket();
+      storage.write(
+          new Block(put.ref(), put.bytes()), false, s -> acknowledge(from, new Receipt(ticket, s)));
+    }
+  }
+
+  /** Receipts for all that one fsync saved go out together. */
+  private void acknowledge(Route to, Receipt receipt) {
+    if (receipts.isEmpty()) {
+      loop.execute(this::sendReceipts);
+    }
+    receipts.computeIfAbsent(to, unused -> new ArrayList<>()).add(receipt);
+  }
+
+  private void sendReceipts() {
+    receipts.forEach(
+        (to, all) -> {
+          long[] tickets = all.stream().mapToLong(Receipt::ticket).toArray();
+          post.send(to, new Receipts(false, tickets, all.stream().map(Receipt::status).toList()));
+        });
+    receipts.clear();
+  }
+
+  private void ask(Route from, Ask ask) {
+    if (ask.worker().equals(workerId)) {
+      List<Status> statuses = ask.refs().stream().map(ref -> storage.status(ref, false)).toList();
+      post.send(from, new Receipts(true, ask.tickets(), statuses));
+    }
+  }
+
+  private void fetch(Route from, Fetch fetch, Set<Run.Place> tried) {
+    Run.Place place =
+        storage.catalog.find(fetch.ref()).stream()
+            .filter(p -> !tried.contains(p))
+            .findFirst()
+            .orElse(null);
+    if (place == null) {
+      post.send(from, new NotHere(fetch.ticket()));
+      return;
+    }
+    Map.Entry<Route, Long> request = Map.entry(from, fetch.ticket());
+    if (fetchingBytes >= READ_QUEUE_BYTES || !fetching.add(request)) {
+      return;
+    }
+    long costBytes = READ_OVERHEAD_BYTES + (long) fetch.ref().sizeBytes();
+    fetchingBytes += costBytes;
+    storage.read(
+        List.of(place),
+        false,
+        results -> {
+          fetching.remove(request);
+          fetchingBytes -= costBytes;
+          ByteBuf bytes = results.get(0);
+          if (bytes == null) {
+            tried.add(place);
+            fetch(from, fetch, tried);
+          } else {
+            post.send(from, new Fetched(fetch.ticket(), bytes));
+          }
+        });
+  }
+
+  private void seek(Route from, Seek seek) {
+    if (!storage.catalog.find(seek.ref()).isEmpty()) {
+      post.send(from, new Here(seek.ticket()));
+    }
+  }
+
+  private void offer(Route from, Offer offer) {
+    if (offer.worker().equals(workerId)) {
+      post.send(from, intake.answer(offer, ledger.placement().roster().version()));
+      Peer peer = ledger.peer(offer.from());
+      if (peer != null && !ledger.vouches(peer, offer.generation())) {
+        repair.hurry();
+      }
+    }
   }
 }

@@ -1,0 +1,244 @@
+package takt.store;
+
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import takt.base.Loop;
+import takt.base.Post;
+import takt.base.Post.Route;
+import takt.base.World;
+import takt.store.Messages.Fetch;
+import takt.store.Messages.Fetched;
+import takt.store.Messages.Here;
+import takt.store.Messages.NotHere;
+import takt.store.Messages.Seek;
+
+/**
+ * A client's gets. Each tries its own node and then the holders, one after another. Then it
+ * searches, in rounds that back off: first around the shelf's home, then among all workers. That a
+ * worker lacks a block proves nothing, so a get never gives up.
+ */
+final class Downloads {
+  /** How much is being fetched from holders at once. Further gets wait their turn. */
+  private static final long WINDOW_BYTES = 32 << 20;
+
+  private static final int LEAST_COST_BYTES = 128 << 10;
+  private static final long HEDGE_MS = 30;
+  private static final long ASSUMED_BYTES_PER_MS = 100_000;
+
+  private final Loop loop;
+  private final Post post;
+  private final Routes routes;
+  private final Map<Long, Download> byTicket = new LinkedHashMap<>();
+  private final Set<Download> queue = new LinkedHashSet<>();
+
+  /** Addresses that let a fetch wait and have not delivered since. They are tried last. */
+  private final Set<String> silent = new HashSet<>();
+
+  private Placement placement;
+  private long nextTicket;
+  private long windowBytes;
+  private int searching;
+
+  Downloads(World world, Post post, Routes routes, Placement placement) {
+    this.loop = world.loop();
+    this.post = post;
+    this.routes = routes;
+    this.placement = placement;
+    nextTicket = world.random().nextLong();
+    post.on(Fetched.class, (from, m) -> with(m.ticket(), d -> d.fetched(from, m.bytes())));
+    post.on(NotHere.class, (from, m) -> with(m.ticket(), d -> d.notHere(from)));
+    post.on(Here.class, (from, m) -> with(m.ticket(), d -> d.here(from)));
+  }
+
+  Blocks.Request start(BlockRef ref, Consumer<ByteBuf> found) {
+    Download download = new Download(ref, found);
+    byTicket.put(download.ticket, download);
+    queue.add(download);
+    admit();
+    return download;
+  }
+
+  void use(Placement next) {
+    placement = next;
+    silent.clear();
+    for (Download download : List.copyOf(byTicket.values())) {
+      download.rosterChanged();
+    }
+  }
+
+  List<BlockId> missing() {
+    return byTicket.values().stream()
+        .filter(download -> download.isMissing)
+        .map(download -> download.ref.id())
+        .distinct()
+        .toList();
+  }
+
+  private void with(long ticket, Consumer<Download> action) {
+    Download download = byTicket.get(ticket);
+    if (download != null) {
+      action.accept(download);
+    }
+  }
+
+  private void admit() {
+    while (!queue.isEmpty() && windowBytes < WINDOW_BYTES) {
+      Download download = queue.iterator().next();
+      queue.remove(download);
+      download.begin();
+    }
+  }
+
+  private final class Download implements Blocks.Request {
+    private final long ticket = nextTicket++;
+    private final BlockRef ref;
+    private final Consumer<ByteBuf> found;
+    private final Deque<Route> sources = new ArrayDeque<>();
+
+    /** Who said in this round that it has the block, and has not taken that back. */
+    private final Set<String> claims = new HashSet<>();
+
+    private @Nullable Route awaited;
+    private Loop.Timer timer = Loop.Timer.NONE;
+    private long costBytes;
+    private int rounds;
+    private long nextRoundMs = Long.MIN_VALUE;
+    private boolean askedEveryone;
+    private boolean isMissing;
+
+    Download(BlockRef ref, Consumer<ByteBuf> found) {
+      this.ref = ref;
+      this.found = found;
+    }
+
+    @Override
+    public void cancel() {
+      if (byTicket.remove(ticket) != null) {
+        timer.cancel();
+        queue.remove(this);
+        searching -= rounds > 0 ? 1 : 0;
+        leaveWindow();
+      }
+    }
+
+    void begin() {
+      costBytes = Math.max(LEAST_COST_BYTES, ref.sizeBytes());
+      windowBytes += costBytes;
+      listHolders();
+      advanceIn(0);
+    }
+
+    void rosterChanged() {
+      if (!queue.contains(this) && awaited == null) {
+        askedEveryone = false;
+        nextRoundMs = Long.MIN_VALUE;
+        listHolders();
+        advanceIn(0);
+      }
+    }
+
+    void fetched(Route from, ByteBuf bytes) {
+      if (!Checksum.matches(ref, bytes)) {
+        notHere(from);
+        return;
+      }
+      silent.remove(from.address());
+      routes.heard(from, rounds > 0);
+      cancel();
+      found.accept(bytes.retain());
+    }
+
+    void notHere(Route from) {
+      claims.remove(from.address());
+      if (from.equals(awaited)) {
+        advance();
+      }
+    }
+
+    void here(Route from) {
+      if (claims.add(from.address())) {
+        sources.add(from);
+        if (awaited == null) {
+          advance();
+        }
+      }
+    }
+
+    private void listHolders() {
+      sources.clear();
+      List<Route> holders =
+          IntStream.concat(
+                  IntStream.of(routes.ownSeat()).filter(seat -> seat >= 0),
+                  Arrays.stream(placement.holders(ref.id().shelf())))
+              .distinct()
+              .mapToObj(seat -> routes.to(seat, 0))
+              .toList();
+      holders.stream().filter(to -> !silent.contains(to.address())).forEach(sources::add);
+      holders.stream().filter(to -> silent.contains(to.address())).forEach(sources::add);
+    }
+
+    private void advance() {
+      awaited = sources.poll();
+      if (awaited != null) {
+        post.send(awaited, new Fetch(ticket, ref));
+        long hedgeMs = HEDGE_MS + Math.max(windowBytes, ref.sizeBytes()) / ASSUMED_BYTES_PER_MS;
+        advanceIn(hedgeMs << Math.min(rounds, 5));
+        return;
+      }
+      if (loop.millis() >= nextRoundMs) {
+        search();
+      }
+      advanceIn(nextRoundMs - loop.millis());
+    }
+
+    private void advanceIn(long delayMs) {
+      timer.cancel();
+      timer =
+          loop.schedule(
+              delayMs,
+              () -> {
+                if (awaited != null && !awaited.address().equals(post.address())) {
+                  silent.add(awaited.address());
+                }
+                advance();
+              });
+    }
+
+    private void search() {
+      leaveWindow();
+      isMissing = askedEveryone && claims.isEmpty();
+      claims.clear();
+      searching += rounds++ == 0 ? 1 : 0;
+      int[] holders = placement.holders(ref.id().shelf());
+      int[] others = rounds == 1 ? placement.nearHome(ref.id().shelf()) : placement.answering();
+      int[] asked =
+          IntStream.concat(Arrays.stream(holders), Arrays.stream(others)).distinct().toArray();
+      for (int i = 0; i < asked.length; i++) {
+        // The holders have just been tried directly, and the others have not.
+        int tries = i < holders.length ? rounds : rounds - 1;
+        post.send(routes.to(asked[i], tries), new Seek(ticket, ref));
+      }
+      askedEveryone = asked.length == placement.answering().length && asked.length > 0;
+      // All searches together send about one message a millisecond at most.
+      long waitMs = Math.max(Routes.backoffMs(50, rounds, 2000), (long) searching * asked.length);
+      nextRoundMs = loop.millis() + waitMs;
+    }
+
+    private void leaveWindow() {
+      windowBytes -= costBytes;
+      costBytes = 0;
+      admit();
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package takt.store;
+
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+
+/**
+ * What block clients and servers say to each other.
+ *
+ * <p>A ticket is a number that the asker never uses again. It stands for a question to one
+ * incarnation of one worker, so an answer can never be credited to a later one. A question that
+ * leads to a confirmation names the worker, because another may have taken over its address.
+ */
+final class Messages {
+  private Messages() {}
+
+  /** What a server has of a block. */
+  enum Status {
+    /** It is fsynced here. */
+    STORED,
+    /** It is on its way to the disk. */
+    WRITING,
+    /** It is not here: send it. */
+    ABSENT,
+    /** It is not here, and cannot be taken now. */
+    REFUSED,
+    /** Nobody needs it any more. */
+    TRIMMED
+  }
+
+  record Put(String worker, long ticket, BlockRef ref, ByteBuf bytes) {}
+
+  /** Asks what became of puts. */
+  record Ask(String worker, long[] tickets, List<BlockRef> refs) {}
+
+  /** Answers an {@link Ask} if {@code asked}, and otherwise some {@link Put}s. */
+  record Receipts(boolean asked, long[] tickets, List<Status> statuses) {}
+
+  /** Answered by {@link Fetched} or {@link NotHere}. */
+  record Fetch(long ticket, BlockRef ref) {}
+
+  record Fetched(long ticket, ByteBuf bytes) {}
+
+  record NotHere(long ticket) {}
+
+  /** Answered by {@link Here}, or not at all. */
+  record Seek(long ticket, BlockRef ref) {}
+
+  record Here(long ticket) {}
+
+  /**
+   * Tells a holder of blocks that it should have.
+   *
+   * @param generation changes whenever the sender may have lost a block that it had confirmed
+   */
+  record Offer(String worker, long ticket, String from, long generation, List<BlockRef> refs) {}
+
+  /**
+   * Answers an {@link Offer}.
+   *
+   * @param floors those by which some of the blocks are trimmed
+   */
+  record Reply(
+      String from,
+      long ticket,
+      long generation,
+      long rosterVersion,
+      List<Status> statuses,
+      List<Floors> floors) {}
+
+  /** Blocks that a {@link Reply} asked for. The next offer finds out whether they were stored. */
+  record Copies(List<Block> blocks) {}
+
+  record Block(BlockRef ref, ByteBuf bytes) {}
+}

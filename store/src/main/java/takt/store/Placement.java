@@ -1,0 +1,142 @@
+package takt.store;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import takt.base.Grid;
+import takt.base.Roster;
+import takt.base.Roster.Standing;
+
+/**
+ * Which workers hold each shelf under one roster: a pure function, the same on every node. The
+ * arrays it returns are shared, and must not be changed.
+ */
+final class Placement {
+  /** How many different sets of holders a seat's own shelves have. */
+  private static final int TURNS = 16;
+
+  private final Roster roster;
+  private final Grid grid;
+  private final Homes homes;
+  private final int[] up;
+  private final int[] leaving;
+  private final int[] answering;
+  private final int[] hostOf;
+  private final int hostsUp;
+  private final int quorum;
+  private final Map<Integer, int[]> neighboursUp = new HashMap<>();
+  private final Map<Integer, int[]> holders = new HashMap<>();
+
+  Placement(Roster roster) {
+    this.roster = roster;
+    grid = Grid.of(roster);
+    homes = Homes.of(Math.max(1, roster.members().size()));
+    up = roster.seats(s -> s == Standing.UP);
+    leaving = roster.seats(s -> s == Standing.LEAVING);
+    answering = roster.seats(Standing::answers);
+    Map<String, Integer> hosts = new HashMap<>();
+    hostOf = new int[roster.members().size()];
+    for (int seat = 0; seat < hostOf.length; seat++) {
+      int next = hosts.size();
+      hostOf[seat] = hosts.computeIfAbsent(roster.member(seat).host(), unused -> next);
+    }
+    hostsUp = hosts(up);
+    int seated = roster.seats(s -> s != Standing.GONE).length;
+    quorum = Math.max(1, Math.min(2, Math.min(roster.copies(), seated)));
+  }
+
+  static int shelfOf(int seat, long turn) {
+    return (1 + Math.floorMod(turn, TURNS)) * Homes.PINNED + seat;
+  }
+
+  Roster roster() {
+    return roster;
+  }
+
+  /** Whether a roster is news: rosters can arrive out of order, and more than once. */
+  boolean isBefore(Roster next) {
+    return next.version() > roster.version() || roster.members().isEmpty();
+  }
+
+  /** Whether this very process still has the seat, and answers. */
+  boolean isSameProcess(int seat, Roster.Member known) {
+    return seat < hostOf.length
+        && roster.member(seat).standing().answers()
+        && roster.member(seat).with(known.standing()).equals(known);
+  }
+
+  int[] answering() {
+    return answering;
+  }
+
+  int[] holders(int shelf) {
+    return holders.computeIfAbsent(shelf, this::choose);
+  }
+
+  /** Whether copies on these of a shelf's holders make a block durable. */
+  boolean isDurable(int shelf, int[] seats) {
+    return seats.length >= quorum && hosts(seats) >= Math.min(quorum, hosts(holders(shelf)));
+  }
+
+  /** Where copies that have not reached the holders yet most likely are. */
+  int[] nearHome(int shelf) {
+    return hostOf.length == 0 ? up : neighboursUp(homes.home(shelf));
+  }
+
+  int[] neighboursUp(int seat) {
+    return neighboursUp.computeIfAbsent(
+        seat, unused -> Arrays.stream(grid.neighbours(seat)).filter(this::isUp).toArray());
+  }
+
+  private int[] choose(int shelf) {
+    int[] chosen = new int[Math.min(roster.copies(), answering.length)];
+    int[] near = nearHome(shelf);
+    for (int n = 0; n < chosen.length; n++) {
+      int seat = n == 0 && isUp(homes.home(shelf)) ? homes.home(shelf) : -1;
+      // While a host is left, each copy takes a new one: so one is left exactly if n < hostsUp.
+      boolean newHost = n < hostsUp;
+      seat = seat >= 0 ? seat : best(shelf, near, chosen, n, newHost);
+      seat = seat >= 0 ? seat : best(shelf, up, chosen, n, newHost);
+      seat = seat >= 0 ? seat : best(shelf, leaving, chosen, n, true);
+      chosen[n] = seat >= 0 ? seat : best(shelf, leaving, chosen, n, false);
+    }
+    return chosen;
+  }
+
+  /** Rendezvous hashing: the heaviest candidate that is not among the first n chosen, or -1. */
+  private int best(int shelf, int[] candidates, int[] chosen, int n, boolean newHost) {
+    int best = -1;
+    long heaviest = Long.MIN_VALUE;
+    for (int seat : candidates) {
+      long weight = weight(shelf, seat);
+      if (weight >= heaviest && isFree(seat, chosen, n, newHost)) {
+        best = seat;
+        heaviest = weight;
+      }
+    }
+    return best;
+  }
+
+  private boolean isFree(int seat, int[] chosen, int n, boolean newHost) {
+    for (int i = 0; i < n; i++) {
+      if (chosen[i] == seat || (newHost && hostOf[chosen[i]] == hostOf[seat])) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static long weight(int shelf, int seat) {
+    long h = (((long) shelf << 32) | seat) * 0x9E3779B97F4A7C15L;
+    h = (h ^ (h >>> 32)) * 0xBF58476D1CE4E5B9L;
+    return (h ^ (h >>> 29)) * 0x94D049BB133111EBL;
+  }
+
+  private boolean isUp(int seat) {
+    return roster.member(seat).standing() == Standing.UP;
+  }
+
+  private int hosts(int[] seats) {
+    return (int) Arrays.stream(seats).map(seat -> hostOf[seat]).distinct().count();
+  }
+}

@@ -1,0 +1,95 @@
+package takt.store;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import takt.base.Post.Route;
+import takt.base.Roster;
+import takt.base.World;
+
+/** Picks the way to a worker, so that a dead or stalled link to it is routed around. */
+final class Routes {
+  private static final long REMEMBER_MS = 5000;
+
+  /** Up to this many tries, a detour keeps to links that the grid has open already. */
+  private static final int NEAR_TRIES = 4;
+
+  private record Detour(Route route, long untilMs) {}
+
+  private final World world;
+  private final Map<String, Detour> detours = new HashMap<>();
+  private Placement placement = new Placement(Roster.EMPTY);
+  private int ownSeat = -1;
+
+  Routes(World world) {
+    this.world = world;
+  }
+
+  void use(Placement next) {
+    placement = next;
+    detours.clear();
+    ownSeat =
+        Arrays.stream(next.answering())
+            .filter(seat -> address(seat).equals(world.network().address()))
+            .findFirst()
+            .orElse(-1);
+  }
+
+  /** The seat of the worker that this node is, or -1. */
+  int ownSeat() {
+    return ownSeat;
+  }
+
+  /** The first try goes the way that worked last. Then detours alternate with the direct link. */
+  Route to(int seat, int tries) {
+    String address = address(seat);
+    if (tries == 0) {
+      Detour detour = detours.get(address);
+      return detour != null && world.loop().millis() < detour.untilMs
+          ? detour.route
+          : Route.to(address);
+    }
+    int[] thirds = tries % 2 == 0 || seat == ownSeat ? new int[0] : thirds(seat, tries);
+    return thirds.length == 0
+        ? Route.to(address)
+        : new Route(address, address(thirds[world.random().nextInt(thirds.length)]));
+  }
+
+  /**
+   * Notes that an answer came this way.
+   *
+   * @param retried whether it answers a retry, and shows that the first try did not get through
+   */
+  void heard(Route from, boolean retried) {
+    if (from.via() == null) {
+      detours.remove(from.address());
+    } else if (retried) {
+      detours.put(from.address(), new Detour(from, world.loop().millis() + REMEMBER_MS));
+    }
+  }
+
+  /** A wait that doubles with each try, up to a limit. */
+  static long backoffMs(long firstMs, int tries, long longestMs) {
+    return Math.min(firstMs << Math.min(tries, 16), longestMs);
+  }
+
+  private int[] thirds(int seat, int tries) {
+    if (tries <= NEAR_TRIES && ownSeat >= 0) {
+      int[] own = placement.neighboursUp(ownSeat);
+      int[] shared =
+          Arrays.stream(placement.neighboursUp(seat))
+              .filter(third -> Arrays.stream(own).anyMatch(mine -> mine == third))
+              .toArray();
+      if (shared.length > 0) {
+        return shared;
+      }
+    }
+    return Arrays.stream(placement.answering())
+        .filter(third -> third != seat && third != ownSeat)
+        .toArray();
+  }
+
+  private String address(int seat) {
+    return placement.roster().member(seat).address();
+  }
+}

@@ -1,0 +1,343 @@
+package takt.store;
+
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import takt.base.Loop;
+import takt.base.Strand;
+import takt.base.World;
+import takt.store.Catalog.Series;
+import takt.store.Messages.Block;
+import takt.store.Messages.Status;
+import takt.store.Run.Place;
+
+/**
+ * One worker's copies, as the loop sees them. Four strands do the disk's work, so that none waits
+ * for another's: fresh output, other writes, clients' reads, and chores.
+ */
+final class Storage implements Appender.Owner {
+  private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
+  private static final int OUTPUT_PIECE_BYTES = 16 << 20;
+
+  /** An output fsync that shares the device may have to wait for one such piece. */
+  private static final int BULK_PIECE_BYTES = 1 << 20;
+
+  private static final long RETRY_MS = 2000;
+
+  /** Hears what the disk gains and loses. */
+  interface Listener {
+    /** The run's rows from this one on are new, or can be read again. */
+    void gained(Run run, int fromRow);
+
+    void removed(Run run);
+
+    void damaged(Run run);
+  }
+
+  /** A block that a strand is to read. */
+  private record Read(String file, int position, BlockRef ref) {}
+
+  final Catalog catalog = new Catalog();
+  final Wanted wanted = new Wanted();
+  private final Loop loop;
+  private final SegmentFiles files;
+  private final Listener listener;
+  private final Appender output;
+  private final Appender bulk;
+  private final Strand reads;
+  private final Strand chores;
+  private final Set<Segment> segments = new LinkedHashSet<>();
+  private final Map<BlockRef, List<Consumer<Status>>> writing = new HashMap<>();
+  private long generation;
+  private long freeBytes;
+  private boolean isMeasuring;
+
+  Storage(World world, Listener listener) {
+    this.listener = listener;
+    loop = world.loop();
+    files = new SegmentFiles(world.disk(), world.allocator());
+    output = new Appender(world, files, this, "blocks-output", OUTPUT_PIECE_BYTES);
+    bulk = new Appender(world, files, this, "blocks-bulk", BULK_PIECE_BYTES);
+    reads = world.strand("blocks-read");
+    chores = world.strand("blocks-chores");
+    generation = world.random().nextLong();
+  }
+
+  /** Finds what is on the disk. A file that cannot be read now is tried again until it can. */
+  void open(Runnable opened) {
+    measure();
+    chores.execute(
+        () -> {
+          try {
+            load(files.list(), true);
+            loop.execute(opened);
+          } catch (IOException e) {
+            LOG.warn("Cannot list the blocks, and will try again: {}", e.toString());
+            loop.execute(() -> loop.schedule(RETRY_MS, () -> open(opened)));
+          }
+        });
+  }
+
+  /** Called about once a second. */
+  void tick() {
+    output.advance();
+    bulk.advance();
+    measure();
+  }
+
+  /** Changes when a block that was {@link Status#STORED}, and belongs here, may be so no longer. */
+  long generation() {
+    return generation;
+  }
+
+  void nextGeneration() {
+    generation++;
+  }
+
+  long storedBytes() {
+    return segments.stream().mapToLong(segment -> segment.sizeBytes).sum();
+  }
+
+  long freeBytes() {
+    return freeBytes;
+  }
+
+  long stalledMs() {
+    return Math.max(output.stalledMs(), bulk.stalledMs());
+  }
+
+  int blocksWriting() {
+    return writing.size();
+  }
+
+  /**
+   * @param isRepair whether the block would come from another server, and so is in no hurry
+   */
+  Status status(BlockRef ref, boolean isRepair) {
+    if (!wanted.wants(ref.id())) {
+      return Status.TRIMMED;
+    }
+    if (catalog.has(ref)) {
+      return Status.STORED;
+    }
+    if (writing.containsKey(ref)) {
+      return Status.WRITING;
+    }
+    return appender(ref, isRepair).accepts() ? Status.ABSENT : Status.REFUSED;
+  }
+
+  /** Stores a block unless it is here. The bytes are only lent. The outcome may come at once. */
+  void write(Block block, boolean isRepair, Consumer<Status> outcome) {
+    BlockRef ref = block.ref();
+    Status status = status(ref, isRepair);
+    if (status != Status.ABSENT && status != Status.WRITING) {
+      outcome.accept(status);
+    } else if (!Checksum.matches(ref, block.bytes())) {
+      outcome.accept(Status.REFUSED);
+    } else {
+      writing.computeIfAbsent(ref, unused -> new ArrayList<>(1)).add(outcome);
+      if (status == Status.ABSENT) {
+        block.bytes().retain();
+        appender(ref, isRepair).add(block);
+      }
+    }
+  }
+
+  /**
+   * Reads and checks copies that are in the catalog. The callback gets null for each that is
+   * damaged. The others are only lent to it.
+   */
+  void read(List<Place> places, boolean isChore, Consumer<List<@Nullable ByteBuf>> done) {
+    List<Read> wishes = new ArrayList<>();
+    for (Place place : places) {
+      place.run().segment.pins++;
+      wishes.add(new Read(place.run().segment.name, place.position(), place.ref()));
+    }
+    Strand strand = isChore ? chores : reads;
+    strand.execute(
+        () -> {
+          List<@Nullable ByteBuf> results = new ArrayList<>();
+          wishes.forEach(wish -> results.add(files.read(wish.file, wish.position, wish.ref)));
+          loop.execute(() -> finishRead(places, results, done));
+        });
+  }
+
+  void trim(Floors floors) {
+    if (wanted.merge(floors)) {
+      for (BlockId.Kind kind : BlockId.Kind.values()) {
+        removeUnwanted(catalog.runs(new Series(floors.job(), kind)));
+      }
+    }
+  }
+
+  /** Gives up the copies in a sealed segment. */
+  void drop(Segment segment) {
+    List.copyOf(segment.runs).forEach(this::remove);
+  }
+
+  @Override
+  public void written(Segment segment, BlockRef ref, int position) {
+    segments.add(segment);
+    boolean isWanted = wanted.wants(ref.id());
+    if (isWanted) {
+      Place place = segment.add(ref, position);
+      place.run().grewAt(loop.millis());
+      catalog.add(place.run());
+      listener.gained(place.run(), place.row());
+    }
+    tell(ref, isWanted ? Status.STORED : Status.TRIMMED);
+  }
+
+  @Override
+  public void refused(BlockRef ref) {
+    tell(ref, Status.REFUSED);
+  }
+
+  @Override
+  public void ended(Segment segment) {
+    segments.add(segment);
+    List<Run.Stored> index = segment.seal();
+    if (!index.isEmpty()) {
+      chores.execute(() -> files.writeIndex(segment.name, index));
+    }
+    maybeDelete(segment);
+  }
+
+  @Override
+  public long oldestMs(Series series) {
+    Set<Run> runs = catalog.runs(series);
+    return runs.isEmpty() ? loop.millis() : runs.iterator().next().segment.bornMs;
+  }
+
+  private Appender appender(BlockRef ref, boolean isRepair) {
+    return ref.id().kind() == BlockId.Kind.OUTPUT && !isRepair ? output : bulk;
+  }
+
+  private void tell(BlockRef ref, Status status) {
+    List<Consumer<Status>> waiting = writing.remove(ref);
+    if (waiting != null) {
+      waiting.forEach(outcome -> outcome.accept(status));
+    }
+  }
+
+  /** Runs on a strand. */
+  private void load(List<String> names, boolean isFirstTry) {
+    for (String name : names) {
+      try {
+        Segment segment = files.load(name, loop.millis());
+        loop.execute(() -> adopt(segment));
+      } catch (IOException e) {
+        if (isFirstTry) {
+          LOG.warn("Cannot read {}, and will keep trying: {}", name, e.toString());
+        }
+        retry(() -> load(List.of(name), false));
+      }
+    }
+  }
+
+  private void adopt(Segment segment) {
+    segments.add(segment);
+    for (Run run : segment.runs) {
+      catalog.add(run);
+      listener.gained(run, 0);
+    }
+    removeUnwanted(segment.runs);
+    maybeDelete(segment);
+  }
+
+  private void finishRead(
+      List<Place> places, List<@Nullable ByteBuf> results, Consumer<List<@Nullable ByteBuf>> done) {
+    for (int i = 0; i < places.size(); i++) {
+      Place place = places.get(i);
+      judge(place, results.get(i) == null);
+      place.run().segment.pins--;
+      maybeDelete(place.run().segment);
+    }
+    done.accept(results);
+    for (ByteBuf bytes : results) {
+      if (bytes != null) {
+        bytes.release();
+      }
+    }
+  }
+
+  private void judge(Place place, boolean isDamaged) {
+    Run run = place.run();
+    if (place.isSuspect() == isDamaged || !run.segment.runs.contains(run)) {
+      return;
+    }
+    place.setSuspect(isDamaged);
+    if (!isDamaged) {
+      listener.gained(run, place.row());
+    } else if (status(place.ref(), true) != Status.TRIMMED && !catalog.has(place.ref())) {
+      LOG.warn("{} in {} is damaged, and will be copied again", place.ref().id(), run.segment.name);
+      nextGeneration();
+      listener.damaged(run);
+    }
+  }
+
+  private void removeUnwanted(Set<Run> runs) {
+    runs.stream().filter(run -> !wanted.wants(run)).toList().forEach(this::remove);
+  }
+
+  private void remove(Run run) {
+    catalog.remove(run);
+    run.segment.remove(run);
+    listener.removed(run);
+    maybeDelete(run.segment);
+  }
+
+  private void maybeDelete(Segment segment) {
+    if (segment.isSealed()
+        && segment.runs.isEmpty()
+        && segment.pins == 0
+        && segments.remove(segment)) {
+      chores.execute(() -> delete(segment.name));
+    }
+  }
+
+  /** Runs on a strand. */
+  private void delete(String name) {
+    try {
+      files.delete(name);
+    } catch (IOException e) {
+      retry(() -> delete(name));
+    }
+  }
+
+  private void retry(Runnable chore) {
+    loop.execute(() -> loop.schedule(RETRY_MS, () -> chores.execute(chore)));
+  }
+
+  private void measure() {
+    if (!isMeasuring) {
+      isMeasuring = true;
+      chores.execute(
+          () -> {
+            long measured = freeBytesOrZero();
+            loop.execute(
+                () -> {
+                  freeBytes = measured;
+                  isMeasuring = false;
+                });
+          });
+    }
+  }
+
+  private long freeBytesOrZero() {
+    try {
+      return files.freeBytes();
+    } catch (IOException e) {
+      return 0;
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package takt.store;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import takt.base.Fence;
+import takt.store.Floors.Spent;
+
+/**
+ * Which blocks are still needed, by all the {@link Floors} heard so far. It is not stored: after a
+ * restart everything is wanted until the coordinator or a peer tells the floors again.
+ */
+final class Wanted {
+  private final Map<Long, Job> jobs = new HashMap<>();
+
+  private static final class Job {
+    final NavigableMap<Fence, Spent> spent = new TreeMap<>();
+    long output = Long.MIN_VALUE;
+    long checkpoint = Long.MIN_VALUE;
+    long lineage = Long.MIN_VALUE;
+    boolean deleted;
+  }
+
+  /** Returns whether that changed anything. */
+  boolean merge(Floors floors) {
+    Floors before = floors(floors.job());
+    Job job = jobs.computeIfAbsent(floors.job(), unused -> new Job());
+    job.output = Math.max(job.output, floors.output());
+    job.checkpoint = Math.max(job.checkpoint, floors.checkpoint());
+    job.lineage = Math.max(job.lineage, floors.lineage());
+    job.deleted |= floors.deleted();
+    floors.spent().forEach(spent -> job.spent.merge(spent.fence(), spent, Wanted::shorter));
+    if (job.deleted) {
+      job.spent.clear();
+    }
+    return !floors(floors.job()).equals(before);
+  }
+
+  Floors floors(long id) {
+    Job job = jobs.getOrDefault(id, new Job());
+    List<Spent> spent = List.copyOf(job.spent.values());
+    return new Floors(id, job.output, job.checkpoint, job.lineage, spent, job.deleted);
+  }
+
+  boolean wants(BlockId id) {
+    Job job = jobs.get(id.job());
+    return job == null
+        || (!job.deleted
+            && id.batch() >= first(job, id.kind())
+            && id.batch() <= last(job, id.kind(), id.fence()));
+  }
+
+  /** False only if none of the run's blocks is wanted. */
+  boolean wants(Run run) {
+    Job job = jobs.get(run.key.job());
+    return job == null
+        || (!job.deleted
+            && run.overlaps(
+                first(job, run.key.kind()), last(job, run.key.kind(), run.key.fence())));
+  }
+
+  private static long first(Job job, BlockId.Kind kind) {
+    return switch (kind) {
+      case OUTPUT -> job.output;
+      case CHECKPOINT -> job.checkpoint;
+      case LINEAGE -> job.lineage;
+      case CODE -> Long.MIN_VALUE;
+    };
+  }
+
+  private static long last(Job job, BlockId.Kind kind, Fence fence) {
+    Spent spent = job.spent.get(fence);
+    if (spent == null) {
+      return Long.MAX_VALUE;
+    }
+    return switch (kind) {
+      case OUTPUT -> spent.lastBatch();
+      case CHECKPOINT -> spent.lastCheckpoint();
+      case LINEAGE, CODE -> Long.MAX_VALUE;
+    };
+  }
+
+  private static Spent shorter(Spent a, Spent b) {
+    return new Spent(
+        a.fence(),
+        Math.min(a.lastBatch(), b.lastBatch()),
+        Math.min(a.lastCheckpoint(), b.lastCheckpoint()));
+  }
+}
