@@ -1,0 +1,98 @@
+package takt.platform;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Makes a cluster's certificates with the JDK's keytool: an authority, whose key is then thrown
+ * away, and one certificate that all nodes and clients share, as they share the secret.
+ */
+final class Certificates {
+  /** Guards only a scratch file in a folder that nobody else can read. */
+  private static final String PASSWORD = "scratch";
+
+  private Certificates() {}
+
+  static void create(Path folder, List<Endpoint> members, List<String> hosts) throws IOException {
+    String names =
+        Stream.of(
+                members.stream().map(Endpoint::host),
+                hosts.stream(),
+                Stream.of("localhost", Endpoint.LOOPBACK))
+            .flatMap(stream -> stream)
+            .distinct()
+            .map(Certificates::subjectName)
+            .collect(Collectors.joining(","));
+    Path scratch = Files.createTempDirectory(folder, ".keys");
+    Path store = scratch.resolve("keys.p12");
+    try {
+      generate(store, "authority", "-ext", "bc:c=ca:true", "-ext", "ku:c=keyCertSign");
+      generate(
+          store,
+          "node",
+          "-signer",
+          "authority",
+          "-ext",
+          "eku=serverAuth,clientAuth",
+          "-ext",
+          "san=" + names);
+      KeyStore keys = KeyStore.getInstance(store.toFile(), PASSWORD.toCharArray());
+      PrivateFiles.write(
+          folder.resolve(Tls.AUTHORITY_FILE),
+          pem("CERTIFICATE", keys.getCertificate("authority").getEncoded()));
+      PrivateFiles.write(
+          folder.resolve(Tls.IDENTITY_FILE),
+          pem("PRIVATE KEY", keys.getKey("node", PASSWORD.toCharArray()).getEncoded())
+              + pem("CERTIFICATE", keys.getCertificate("node").getEncoded()));
+    } catch (GeneralSecurityException e) {
+      throw new IOException(e);
+    } finally {
+      Files.deleteIfExists(store);
+      Files.delete(scratch);
+    }
+  }
+
+  private static String subjectName(String host) {
+    if (NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host)) {
+      return "ip:" + host;
+    }
+    if (!host.matches("(\\*\\.)?[A-Za-z0-9][A-Za-z0-9.-]*")) {
+      throw new SetupException(
+          "'" + host + "' cannot go in a certificate; give a host name, *.domain or an address");
+    }
+    return "dns:" + host;
+  }
+
+  /** Valid from yesterday, because the machines' clocks differ, for twenty years. */
+  private static void generate(Path store, String alias, String... more) throws IOException {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
+    command.addAll(List.of("-genkeypair", "-keyalg", "EC", "-groupname", "secp256r1"));
+    command.addAll(List.of("-startdate", "-1d", "-validity", "7305"));
+    command.addAll(List.of("-keystore", store.toString(), "-storepass", PASSWORD));
+    command.addAll(List.of("-alias", alias, "-dname", "CN=Takt " + alias));
+    command.addAll(List.of(more));
+    Process keytool = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String output = new String(keytool.getInputStream().readAllBytes(), UTF_8);
+    if (keytool.onExit().join().exitValue() != 0) {
+      throw new IOException("keytool failed: " + output.strip());
+    }
+  }
+
+  private static String pem(String label, byte[] der) {
+    String lines = Base64.getMimeEncoder(64, "\n".getBytes(US_ASCII)).encodeToString(der);
+    return "-----BEGIN " + label + "-----\n" + lines + "\n-----END " + label + "-----\n";
+  }
+}

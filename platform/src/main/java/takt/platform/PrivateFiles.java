@@ -1,0 +1,43 @@
+package takt.platform;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+
+/** Small files and folders that only their owner can read. */
+public final class PrivateFiles {
+  private PrivateFiles() {}
+
+  /** Makes a folder and its missing parents, so that their names survive a power loss. */
+  public static Path createFolder(Path folder) throws IOException {
+    Path parent = folder.toAbsolutePath().getParent();
+    if (parent != null && !Files.isDirectory(folder)) {
+      createFolder(parent);
+      Files.createDirectories(
+          folder,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+      sync(parent);
+    }
+    return folder;
+  }
+
+  /** Replaces a file's text. A crash leaves the old text or the new; on return it is durable. */
+  public static void write(Path file, String text) throws IOException {
+    Path folder = file.toAbsolutePath().resolveSibling("");
+    Path draft = Files.createTempFile(folder, ".", ".draft"); // Readable by its owner alone.
+    Files.writeString(draft, text);
+    sync(draft);
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    sync(folder);
+  }
+
+  static void sync(Path fileOrFolder) throws IOException {
+    try (FileChannel channel = FileChannel.open(fileOrFolder, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+}

@@ -1,0 +1,209 @@
+package takt.platform;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.util.ResourceLeakDetector;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import takt.base.Disk;
+import takt.base.Loop;
+import takt.base.Metastore;
+import takt.base.Network;
+import takt.base.Strand;
+import takt.base.World;
+
+/** The world of a real process. Its threads are daemons, so it does not keep the JVM alive. */
+public final class RealWorld implements World, AutoCloseable {
+  /** The exit status of a node that stopped itself. */
+  public static final int HALTED = 70;
+
+  static {
+    if (System.getProperty("io.netty.leakDetection.level") == null) {
+      ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+    }
+  }
+
+  private static final ByteBufAllocator ALLOCATOR = PooledByteBufAllocator.DEFAULT;
+
+  /** For library calls that block: name look-ups, and opening and closing ZooKeeper sessions. */
+  private static final ExecutorService BLOCKING =
+      Executors.newCachedThreadPool(NettyLoop.threads("blocking"));
+
+  private final CompletableFuture<Void> ended = new CompletableFuture<>();
+  private final Set<ExecutorService> strands = ConcurrentHashMap.newKeySet();
+  private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+  private final NettyLoop loop;
+  private final NettyNetwork network;
+  private final ZooKeeperMetastore metastore;
+  private @Nullable FolderLock lock;
+  private @Nullable Disk disk;
+
+  private RealWorld(Access access, Consumer<Throwable> onFailure) {
+    loop =
+        new NettyLoop(
+            cause -> {
+              onFailure.accept(cause);
+              ended.completeExceptionally(cause);
+            });
+    network = new NettyNetwork(loop, ALLOCATOR, BLOCKING, access);
+    metastore = new ZooKeeperMetastore(loop, BLOCKING, access);
+  }
+
+  /**
+   * A world that does not listen and has no disk.
+   *
+   * @param onFailure called once if a task throws, after which no task runs
+   */
+  public static RealWorld client(Access access, Consumer<Throwable> onFailure) {
+    return new RealWorld(access, onFailure);
+  }
+
+  /**
+   * A node's world, which locks its folder and keeps its disk in {@code data} there.
+   *
+   * @param onFailure {@link #halt}, unless the node shares its process
+   */
+  public static RealWorld node(
+      Access access,
+      Path dir,
+      Endpoint listen,
+      Endpoint advertised,
+      Consumer<Throwable> onFailure) {
+    access.requireSafeToListen(listen);
+    RealWorld world = new RealWorld(access, onFailure);
+    try {
+      world.lock = FolderLock.take(dir);
+      world.disk = new FolderDisk(dir.resolve("data"));
+      world.network.bind(listen, advertised);
+      return world;
+    } catch (IOException e) {
+      world.close();
+      throw new SetupException("cannot use the folder " + dir + ": " + e, e);
+    } catch (SetupException e) {
+      world.close();
+      throw e;
+    }
+  }
+
+  /** Ends the process at once, as a crash would: half-changed state must not be acted on. */
+  public static void halt(Throwable cause) {
+    try {
+      if (cause instanceof SetupException) {
+        LoggerFactory.getLogger(RealWorld.class).error("Stopping: {}", cause.getMessage());
+      } else {
+        LoggerFactory.getLogger(RealWorld.class).error("Stopping after a failure", cause);
+      }
+    } finally {
+      Runtime.getRuntime().halt(HALTED);
+    }
+  }
+
+  /** Runs a task on the loop and waits for it. What it throws is thrown here, and stops nothing. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public <T> T call(Supplier<T> task) {
+    if (loop.events().inEventLoop()) {
+      return task.get();
+    }
+    CompletableFuture<T> result = CompletableFuture.supplyAsync(task, loop);
+    try {
+      CompletableFuture.anyOf(result, ended).join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+    if (!result.isDone()) {
+      throw new IllegalStateException("the connection to the cluster is closed");
+    }
+    return result.join();
+  }
+
+  @Override
+  public Loop loop() {
+    return loop;
+  }
+
+  @Override
+  public Network network() {
+    return network;
+  }
+
+  @Override
+  public Disk disk() {
+    if (disk == null) {
+      throw new IllegalStateException("a client has no disk");
+    }
+    return disk;
+  }
+
+  /** Connects at its first use. */
+  @Override
+  public Metastore metastore() {
+    return metastore;
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public ByteBufAllocator allocator() {
+    return ALLOCATOR;
+  }
+
+  @Override
+  public Strand strand(String name) {
+    ExecutorService thread =
+        new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            NettyLoop.threads(name),
+            new ThreadPoolExecutor.DiscardPolicy());
+    strands.add(thread);
+    return new Strand() {
+      @Override
+      public void execute(Runnable task) {
+        thread.execute(() -> loop.guarded(task));
+      }
+
+      @Override
+      public void close() {
+        thread.shutdown();
+        strands.remove(thread);
+      }
+    };
+  }
+
+  /** Stops as a crash would, but frees the threads, sockets and folder. */
+  @Override
+  public void close() {
+    loop.close(
+        () -> {
+          network.close();
+          metastore.close();
+        });
+    strands.forEach(ExecutorService::shutdown);
+    if (lock != null) {
+      lock.close();
+    }
+    ended.complete(null);
+  }
+}

@@ -1,0 +1,185 @@
+package takt.platform;
+
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.Map;
+import java.util.function.Supplier;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManager;
+import javax.net.ssl.X509ExtendedTrustManager;
+import javax.net.ssl.X509TrustManager;
+import org.apache.zookeeper.common.X509Exception;
+import org.apache.zookeeper.common.X509Util;
+
+/**
+ * A cluster's certificates. A peer is trusted because the cluster's own authority signed its
+ * certificate, whatever its host name: machines can then be added without new certificates.
+ */
+public final class Tls {
+  public static final String AUTHORITY_FILE = "ca.pem";
+  public static final String IDENTITY_FILE = "node.pem";
+
+  private static final String PROTOCOL = "TLSv1.3";
+
+  private final Path authority;
+  private final Path identity;
+
+  Tls(Path folder) {
+    authority = readable(folder.resolve(AUTHORITY_FILE));
+    identity = readable(folder.resolve(IDENTITY_FILE));
+  }
+
+  private static Path readable(Path file) {
+    if (!Files.isReadable(file)) {
+      throw new SetupException(
+          "cannot read " + file + "; copy the whole folder that 'takt cluster init' made");
+    }
+    return file;
+  }
+
+  /** For the JDK's HTTP server and client. */
+  public SSLContext jdkContext() {
+    try {
+      SSLContext context = SSLContext.getInstance(PROTOCOL);
+      X509TrustManager signed =
+          X509Util.createTrustManager(
+              authority.toString(), "", "PEM", false, false, false, false, false, true);
+      context.init(
+          new KeyManager[] {X509Util.createKeyManager(identity.toString(), "", "PEM")},
+          new TrustManager[] {new AnyHost(signed)},
+          null);
+      return context;
+    } catch (GeneralSecurityException | X509Exception e) {
+      throw unusable(e);
+    }
+  }
+
+  /** For Netty, on the side that accepts. The peer must show a certificate too. */
+  public SslContext serverContext() {
+    return build(
+        () ->
+            SslContextBuilder.forServer(identity.toFile(), identity.toFile())
+                .clientAuth(ClientAuth.REQUIRE));
+  }
+
+  /** For Netty, on the side that dials. */
+  public SslContext clientContext() {
+    return build(
+        () ->
+            SslContextBuilder.forClient()
+                .keyManager(identity.toFile(), identity.toFile())
+                .endpointIdentificationAlgorithm(null));
+  }
+
+  private SslContext build(Supplier<SslContextBuilder> builder) {
+    try {
+      return builder
+          .get()
+          .trustManager(authority.toFile())
+          .protocols(PROTOCOL)
+          .sslProvider(provider())
+          .build();
+    } catch (SSLException | IllegalArgumentException e) {
+      throw unusable(e);
+    }
+  }
+
+  /** ZooKeeper's properties for these certificates, such as {@code zookeeper.ssl.*}. */
+  public Map<String, String> zooKeeperProperties(String prefix) {
+    return Map.of(
+        prefix + "keyStore.location",
+        identity.toString(),
+        prefix + "keyStore.type",
+        "PEM",
+        prefix + "trustStore.location",
+        authority.toString(),
+        prefix + "trustStore.type",
+        "PEM",
+        prefix + "protocol",
+        PROTOCOL,
+        prefix + "enabledProtocols",
+        PROTOCOL,
+        prefix + "clientAuth",
+        "need",
+        prefix + "hostnameVerification",
+        "false",
+        prefix + "clientHostnameVerification",
+        "false",
+        prefix + "sslProvider",
+        provider().name());
+  }
+
+  /** BoringSSL, where Netty has a build of it for this machine. */
+  private static SslProvider provider() {
+    return OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK;
+  }
+
+  private SetupException unusable(Exception cause) {
+    return new SetupException(
+        "%s and %s are not usable (%s); copy them again from the cluster's folder"
+            .formatted(identity, authority, cause.getMessage()),
+        cause);
+  }
+
+  /** Checks the chain alone. The JDK checks host names only in the forms given a connection. */
+  private static final class AnyHost extends X509ExtendedTrustManager {
+    private final X509TrustManager signed;
+
+    AnyHost(X509TrustManager signed) {
+      this.signed = signed;
+    }
+
+    @Override
+    public void checkClientTrusted(X509Certificate[] chain, String type)
+        throws CertificateException {
+      signed.checkClientTrusted(chain, type);
+    }
+
+    @Override
+    public void checkClientTrusted(X509Certificate[] chain, String type, Socket socket)
+        throws CertificateException {
+      checkClientTrusted(chain, type);
+    }
+
+    @Override
+    public void checkClientTrusted(X509Certificate[] chain, String type, SSLEngine engine)
+        throws CertificateException {
+      checkClientTrusted(chain, type);
+    }
+
+    @Override
+    public void checkServerTrusted(X509Certificate[] chain, String type)
+        throws CertificateException {
+      signed.checkServerTrusted(chain, type);
+    }
+
+    @Override
+    public void checkServerTrusted(X509Certificate[] chain, String type, Socket socket)
+        throws CertificateException {
+      checkServerTrusted(chain, type);
+    }
+
+    @Override
+    public void checkServerTrusted(X509Certificate[] chain, String type, SSLEngine engine)
+        throws CertificateException {
+      checkServerTrusted(chain, type);
+    }
+
+    @Override
+    public X509Certificate[] getAcceptedIssuers() {
+      return signed.getAcceptedIssuers();
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package takt.platform.metastore;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import takt.base.Loop;
+import takt.base.Post;
+import takt.platform.Endpoint;
+import takt.platform.RealWorld;
+
+/** Asks members about themselves, over the cluster's own authenticated network. */
+final class Inquiry {
+  /**
+   * {@code thorough} asks for an exact {@link Progress}, which costs the member a read of its log.
+   */
+  record Question(long number, boolean thorough) {}
+
+  /** The steps of a member's life, in order. Only a restart goes back to the first two. */
+  enum Phase {
+    /** It has not heard from enough members to know what its disk may have forgotten. */
+    WAITING,
+    /** It will follow, or be, only a leader that has all it may have forgotten. */
+    JOINING,
+    /** It has caught up since it started, but has no leader just now. */
+    ELECTING,
+    FOLLOWING,
+    LEADING;
+
+    boolean hasCaughtUp() {
+      return compareTo(ELECTING) >= 0;
+    }
+
+    boolean isServing() {
+      return compareTo(FOLLOWING) >= 0;
+    }
+  }
+
+  /** {@code acceptedEpoch} is the highest that the member has promised to any would-be leader. */
+  record Report(Phase phase, Progress progress, long acceptedEpoch, long pid, String dir) {}
+
+  record Answer(long number, Report report) {}
+
+  private final RealWorld world;
+  private final Post post;
+  private final List<String> addresses;
+  private final Map<Integer, Report> reports = new HashMap<>();
+  private final Set<Integer> awaited = new HashSet<>();
+  private CompletableFuture<Map<Integer, Report>> result = new CompletableFuture<>();
+  private Loop.Timer limit = Loop.Timer.NONE;
+  private long number;
+
+  /** Called on the loop. */
+  Inquiry(RealWorld world, Post post, List<Endpoint> members) {
+    this.world = world;
+    this.post = post;
+    addresses = members.stream().map(m -> new MemberPorts(m).inquiries().toString()).toList();
+    post.on(
+        Answer.class,
+        (from, answer) -> {
+          int member = addresses.indexOf(from.address());
+          if (answer.number() == number && awaited.contains(member)) {
+            reports.put(member, answer.report());
+            settle(member);
+          }
+        });
+    post.onBroken((address, refused) -> settle(addresses.indexOf(address)));
+  }
+
+  /** Blocks, off the loop and one call at a time. Members that do not answer are left out. */
+  Map<Integer, Report> ask(Set<Integer> members, boolean thorough, long limitMs) {
+    return world
+        .call(
+            () -> {
+              result = new CompletableFuture<>();
+              reports.clear();
+              awaited.addAll(members);
+              Question question = new Question(++number, thorough);
+              limit = world.loop().schedule(members.isEmpty() ? 0 : limitMs, this::finish);
+              members.forEach(member -> post.send(addresses.get(member), question));
+              return result;
+            })
+        .join();
+  }
+
+  private void settle(int member) {
+    if (awaited.remove(member) && awaited.isEmpty()) {
+      finish();
+    }
+  }
+
+  private void finish() {
+    limit.cancel();
+    awaited.clear();
+    result.complete(Map.copyOf(reports));
+  }
+}

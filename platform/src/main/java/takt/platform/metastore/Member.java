@@ -1,0 +1,184 @@
+package takt.platform.metastore;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import javax.security.sasl.SaslException;
+import org.apache.commons.io.file.PathUtils;
+import org.apache.zookeeper.server.PurgeTxnLog;
+import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.admin.AdminServer.AdminServerException;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
+import org.apache.zookeeper.server.quorum.QuorumPeerMain;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import takt.base.Post;
+import takt.base.Strand;
+import takt.platform.Access;
+import takt.platform.Endpoint;
+import takt.platform.RealWorld;
+import takt.platform.SetupException;
+import takt.platform.metastore.Inquiry.Answer;
+import takt.platform.metastore.Inquiry.Phase;
+import takt.platform.metastore.Inquiry.Question;
+import takt.platform.metastore.Inquiry.Report;
+
+/** One member of the metastore. It needs a JVM to itself. */
+public final class Member {
+  private static final Logger LOG = LoggerFactory.getLogger(Member.class);
+  private static final long PURGE_GAP_MS = 30_000;
+  private static final int SNAPSHOTS_KEPT = 3;
+
+  private final Access access;
+  private final List<Endpoint> members;
+  private final int index;
+  private final Path dir;
+  private final Path data;
+  private final RealWorld world;
+  private final Strand chores;
+  private final Inquiry inquiry;
+  private volatile @Nullable GuardedPeer peer;
+  private volatile boolean damaged;
+
+  private Member(Access access, int index, Path dir, Endpoint listen) {
+    this.access = access;
+    this.index = index;
+    this.dir = dir;
+    members = access.settings().members();
+    data = dir.resolve("data");
+    Endpoint advertised = new MemberPorts(members.get(index)).inquiries();
+    world =
+        RealWorld.node(
+            access, dir, new MemberPorts(listen).inquiries(), advertised, RealWorld::halt);
+    chores = world.strand("chores");
+    inquiry =
+        world.call(
+            () -> {
+              Post post = new Post(world);
+              post.on(Question.class, (from, question) -> answer(post, from, question));
+              return new Inquiry(world, post, members);
+            });
+  }
+
+  /**
+   * Runs a member until the process ends.
+   *
+   * @param index its place in the cluster's list of members, from 0
+   * @param listenHost where to listen, if not on the host that the list names
+   * @param gone members not to wait for. What only they had is lost.
+   */
+  public static void run(
+      Access access, int index, Path dir, @Nullable String listenHost, Set<Integer> gone)
+      throws IOException, InterruptedException {
+    List<Endpoint> members = access.settings().members();
+    if (access.settings().ownZooKeeper()) {
+      throw new SetupException(
+          "this cluster uses your own ZooKeeper at " + access.metastore() + "; start that instead");
+    }
+    requireMember(index, members);
+    gone.forEach(other -> requireMember(other, members));
+    if (gone.contains(index) || gone.size() > members.size() / 2) {
+      throw new SetupException(
+          "cannot go without members " + gone + ": a majority, and this member, must remain");
+    }
+    Endpoint named = members.get(index);
+    Endpoint listen = listenHost == null ? named : new Endpoint(listenHost, named.port());
+    new Member(access, index, dir.toAbsolutePath(), listen).serve(listen, gone);
+  }
+
+  private static void requireMember(int index, List<Endpoint> members) {
+    if (index < 0 || index >= members.size()) {
+      throw new SetupException(
+          "there is no member %d in %s; they count from 0".formatted(index, members));
+    }
+  }
+
+  private void serve(Endpoint listen, Set<Integer> gone) throws IOException, InterruptedException {
+    try {
+      QuorumPeerConfig config = ServerSettings.apply(access, index, listen, data);
+      if (!isReadable()) {
+        discardOnceOthersServe();
+        config = ServerSettings.apply(access, index, listen, data);
+      }
+      world.loop().execute(this::purgeLater);
+      new QuorumPeerMain() {
+        @Override
+        protected QuorumPeer getQuorumPeer() throws SaslException {
+          GuardedPeer made = new GuardedPeer(index, members.size(), gone, inquiry, dir);
+          peer = made;
+          return made;
+        }
+      }.runFromConfig(config);
+    } catch (QuorumPeerConfig.ConfigException | AdminServerException e) {
+      throw new SetupException("ZooKeeper refuses " + access.metastore() + ": " + e, e);
+    }
+    throw new IllegalStateException("ZooKeeper's server has stopped");
+  }
+
+  private boolean isReadable() {
+    try {
+      ZKDatabase database = new ZKDatabase(new FileTxnSnapLog(data.toFile(), data.toFile()));
+      database.loadDataBase();
+      database.close();
+      return true;
+    } catch (IOException | RuntimeException e) {
+      LOG.error("Cannot read {} ({}); waiting for a quorum to copy it from", data, e.toString());
+      return false;
+    }
+  }
+
+  /** What cannot be read may yet be repaired, so it is kept for as long as it might be needed. */
+  private void discardOnceOthersServe() throws IOException, InterruptedException {
+    damaged = true;
+    Set<Integer> others = GuardedPeer.others(index, members.size());
+    while (inquiry.ask(others, false, 2_000).values().stream()
+            .filter(report -> report.phase().isServing())
+            .count()
+        <= members.size() / 2) {
+      Thread.sleep(200);
+    }
+    PathUtils.cleanDirectory(data);
+  }
+
+  /** A member that is still reading its disk says nothing, since it does not yet know. */
+  private void answer(Post post, Post.Route from, Question question) {
+    chores.execute(
+        () -> {
+          GuardedPeer running = peer;
+          boolean loaded = running != null && running.isLoaded();
+          if (!loaded && !damaged) {
+            world.loop().schedule(50, () -> answer(post, from, question));
+            return;
+          }
+          Report report =
+              running != null && loaded
+                  ? running.report(question.thorough())
+                  : new Report(
+                      Phase.WAITING, Progress.NONE, 0, ProcessHandle.current().pid(), "" + dir);
+          world.loop().execute(() -> post.send(from, new Answer(question.number(), report)));
+        });
+  }
+
+  /** ZooKeeper's own purging runs hourly at best. */
+  private void purgeLater() {
+    world.loop().schedule(PURGE_GAP_MS, () -> chores.execute(this::purge));
+  }
+
+  private void purge() {
+    GuardedPeer running = peer;
+    try {
+      if (running != null && running.isLoaded() && running.report(false).phase().isServing()) {
+        File folder = data.toFile();
+        PurgeTxnLog.purge(folder, folder, SNAPSHOTS_KEPT);
+      }
+    } catch (IOException e) {
+      LOG.warn("Cannot remove old snapshots from {}: {}", data, e.toString());
+    }
+    world.loop().execute(this::purgeLater);
+  }
+}

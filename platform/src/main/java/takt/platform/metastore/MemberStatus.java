@@ -1,0 +1,21 @@
+package takt.platform.metastore;
+
+/**
+ * How a member is doing.
+ *
+ * @param pid 0 if the member does not answer
+ * @param dir empty if the member does not answer
+ * @param serving whether it has caught up and is part of a quorum
+ */
+public record MemberStatus(
+    String id,
+    String address,
+    long pid,
+    String dir,
+    boolean alive,
+    boolean serving,
+    boolean leader) {
+  public static String id(int index) {
+    return "metastore-" + index;
+  }
+}

@@ -1,0 +1,47 @@
+package takt.platform.metastore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static takt.platform.metastore.Inquiry.Phase.ELECTING;
+import static takt.platform.metastore.Inquiry.Phase.FOLLOWING;
+import static takt.platform.metastore.Inquiry.Phase.JOINING;
+import static takt.platform.metastore.Inquiry.Phase.LEADING;
+import static takt.platform.metastore.Inquiry.Phase.WAITING;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import takt.platform.metastore.Inquiry.Phase;
+import takt.platform.metastore.Inquiry.Report;
+
+class FloorTest {
+  private final Map<Integer, Report> reports = new HashMap<>();
+
+  private void hear(int member, Phase phase, long epoch, long zxid) {
+    reports.put(member, new Report(phase, new Progress(epoch, zxid), epoch, 0, ""));
+  }
+
+  @Test
+  void ofFiveMembersThreeOthersThatCaughtUpAreEnough() {
+    hear(0, WAITING, 0, 0);
+    hear(1, LEADING, 2, 9);
+    hear(2, FOLLOWING, 2, 8);
+    hear(3, JOINING, 1, 5);
+    assertThat(Floor.of(0, 5, reports, Set.of())).isEmpty();
+    hear(3, ELECTING, 1, 5);
+    assertThat(Floor.of(0, 5, reports, Set.of())).hasValue(new Floor(new Progress(2, 9), 2));
+  }
+
+  @Test
+  void aColdStartHearsFromAllAndTheHighestEpochGoesFirst() {
+    hear(0, WAITING, 1, 9);
+    hear(1, WAITING, 2, 7);
+    assertThat(Floor.of(1, 3, reports, Set.of())).isEmpty();
+    assertThat(Floor.of(1, 3, reports, Set.of(2))).isPresent();
+    hear(2, WAITING, 0, 0);
+    assertThat(Floor.of(0, 3, reports, Set.of())).isEmpty();
+    assertThat(Floor.of(1, 3, reports, Set.of())).hasValue(new Floor(new Progress(2, 7), 2));
+    hear(1, JOINING, 2, 7);
+    assertThat(Floor.of(0, 3, reports, Set.of())).hasValue(new Floor(new Progress(2, 7), 2));
+  }
+}

@@ -1,0 +1,134 @@
+package takt.platform.metastore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.ZooKeeper;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import takt.base.Metastore;
+import takt.base.Metastore.Check;
+import takt.base.Metastore.Create;
+import takt.base.Metastore.Delete;
+import takt.base.Metastore.Found;
+import takt.base.Metastore.Missing;
+import takt.base.Metastore.Outcome;
+import takt.base.Metastore.Read;
+import takt.base.Metastore.Update;
+import takt.platform.Access;
+import takt.platform.ClusterSettings.Transport;
+import takt.platform.Secret;
+
+class MetastoreTest {
+  private static final byte[] DATA = {1};
+
+  @TempDir static Path dir;
+  static TestEnsemble ensemble;
+  static TestClient client;
+
+  @BeforeAll
+  static void start() throws Exception {
+    ensemble = new TestEnsemble(dir, Transport.LOOPBACK);
+    ensemble.awaitAll();
+    client = new TestClient(ensemble.access);
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    ensemble.close();
+    client.close();
+  }
+
+  @Test
+  void aWriteAppliesWholeOrNotAtAll() {
+    client.put("/a", "");
+    byte[] most = new byte[Metastore.MAX_WRITE_BYTES - 1];
+    assertThat(client.write(new Create("/a/z", most), new Create("/a/b", DATA)))
+        .isEqualTo(Outcome.DONE);
+    for (Metastore.Change failing :
+        List.of(
+            new Check("/a", 1),
+            new Update("/a", -1, DATA),
+            new Create("/a/b", DATA),
+            new Create("/none/b", DATA),
+            new Delete("/a"),
+            new Delete("/none"))) {
+      assertThat(client.write(new Create("/a/c", DATA), failing)).isEqualTo(Outcome.REFUSED);
+    }
+    assertThat(client.latest("/a/c")).isEqualTo(new Missing());
+    assertThat(((Found) client.latest("/a/z")).data()).hasSameSizeAs(most);
+    assertThat(client.<Optional<List<String>>>ask((m, answer) -> m.list("/a", answer)))
+        .hasValue(List.of("b", "z"));
+    assertThat(client.<Optional<List<String>>>ask((m, answer) -> m.list("/none", answer)))
+        .hasValue(List.of());
+  }
+
+  @Test
+  void writesReadsAndWatchesOutliveAKilledAndAFrozenLeader() throws Exception {
+    Semaphore changes = new Semaphore(0);
+    List<TestClient> watchers = new ArrayList<>();
+    client.put("/count", "0");
+    for (int i = 0; i < 4; i++) {
+      TestClient watcher = new TestClient(ensemble.access);
+      watchers.add(watcher);
+      Metastore metastore = watcher.world.metastore();
+      int[] seen = {0};
+      Runnable reread =
+          () ->
+              metastore.read(
+                  "/count",
+                  read -> {
+                    if (read instanceof Found found) {
+                      assertThat(found.version()).isGreaterThanOrEqualTo(seen[0]);
+                      seen[0] = found.version();
+                      changes.release(found.data().length == 4 ? 1 : 0);
+                    }
+                  });
+      watcher.world.call(() -> metastore.watch("/count", reread));
+      watcher.latest("/count");
+    }
+    int leader = ensemble.awaitAll();
+    ensemble.kill(leader);
+    client.put("/count", "1");
+    ensemble.start(leader);
+
+    leader = ensemble.awaitAll();
+    ensemble.signal(leader, "STOP");
+    client.put("/count", "last");
+    assertThat(changes.tryAcquire(watchers.size(), 60, TimeUnit.SECONDS)).isTrue();
+    ensemble.signal(leader, "CONT");
+    for (TestClient watcher : watchers) {
+      assertThat(watcher.text("/count")).isEqualTo("last");
+      assertThat(watcher.failure).isNotDone();
+      watcher.close();
+    }
+    ensemble.awaitAll();
+  }
+
+  @Test
+  void aClientWithoutTheSecretCanReadNothing() throws Exception {
+    ZooKeeper stranger = new ZooKeeper(ensemble.access.metastore(), 10_000, event -> {});
+    assertThatThrownBy(() -> stranger.getChildren("/", false)).isInstanceOf(KeeperException.class);
+    stranger.close();
+
+    Access wrong =
+        new Access(
+            ensemble.access.settings(), Secret.generate(), Optional.empty(), Optional.empty());
+    try (TestClient guesser = new TestClient(wrong)) {
+      List<Read> reads = new ArrayList<>();
+      guesser.world.loop().execute(() -> guesser.world.metastore().read("/", reads::add));
+      assertThat(guesser.failure.get(60, TimeUnit.SECONDS)).hasMessageContaining("refuses");
+      assertThat(reads).noneMatch(Found.class::isInstance);
+    }
+    assertThat(MemberProbe.askAll(wrong)).noneMatch(MemberStatus::alive);
+  }
+}
