@@ -15,6 +15,7 @@
     <module>store</module>
     <module>engine</module>
     <module>connectors</module>
+    <module>broker</module>
     <module>kafka</module>
     <module>jobs</module>
     <module>reference</module>
@@ -41,6 +42,7 @@
       <dependency><groupId>dev.takt</groupId><artifactId>takt-store</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.takt</groupId><artifactId>takt-engine</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.takt</groupId><artifactId>takt-connectors</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>dev.takt</groupId><artifactId>takt-broker</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.takt</groupId><artifactId>takt-kafka</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.takt</groupId><artifactId>takt-jobs</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.takt</groupId><artifactId>takt-reference</artifactId><version>${project.version}</version></dependency>

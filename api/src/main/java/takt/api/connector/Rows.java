@@ -1,0 +1,25 @@
+package takt.api.connector;
+
+/** A cursor over some rows of one output. It starts before the first. */
+public interface Rows {
+  /** Moves to the next row, if there is one. */
+  boolean next();
+
+  boolean isNull(int column);
+
+  /** The value of an {@code INTEGER} column that is not null; likewise the next two. */
+  long getLong(int column);
+
+  double getDouble(int column);
+
+  boolean getBoolean(int column);
+
+  /** The value of a {@code TEXT} or {@code JSON} column that is not null. */
+  String getText(int column);
+
+  /** The row as a JSON object in UTF-8, with its columns' names as keys. */
+  byte[] json();
+
+  /** The row as {@code takt read} prints it, in UTF-8, without a line end. */
+  byte[] csv();
+}

@@ -1,0 +1,46 @@
+package takt.api.connector;
+
+import java.io.Closeable;
+import java.io.IOException;
+
+/**
+ * Writes one shard in transactions, each of one or more batches. One thread calls it, and is
+ * interrupted when the shard moves. After any exception the writer is closed and the shard claimed
+ * anew, so a commit whose outcome is unknown need only throw.
+ */
+public interface ShardWriter extends Closeable {
+  /** What the shard's last commit stored, as found by {@link Sink#claim}. */
+  ShardProgress claimedAt();
+
+  /**
+   * Adds rows to the open transaction, or to a new one. Batches come in order, each in any number
+   * of calls.
+   *
+   * @param output an index into {@link SinkContext#outputs}
+   * @param rows valid only during the call
+   */
+  void write(long batch, int output, Rows rows) throws IOException;
+
+  /**
+   * Tells shard 0, in order and without gaps, of batches that are whole once its open transaction
+   * commits.
+   */
+  default void whole(WholeBatch batch) throws IOException {}
+
+  /** Stores all that was written since the last commit, with this progress, or none of it. */
+  void commit(ShardProgress progress) throws IOException;
+
+  /**
+   * The lowest {@link ShardProgress#nextBatch} that the sink's other shards have committed. A sink
+   * with several shards must implement this.
+   *
+   * @param wanted while the answer is lower, the call should wait for a change, for up to 100 ms
+   */
+  default long othersNextBatch(long wanted) throws IOException {
+    return Long.MAX_VALUE;
+  }
+
+  /** Drops what was not committed. */
+  @Override
+  default void close() throws IOException {}
+}

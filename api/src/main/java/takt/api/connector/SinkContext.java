@@ -1,0 +1,25 @@
+package takt.api.connector;
+
+import java.util.List;
+
+/**
+ * What a sink knows of the job that fills it.
+ *
+ * @param jobId unique to one submission, unlike the name
+ * @param outputs in the order of their definition, then {@code rejects}
+ */
+public record SinkContext(String jobName, long jobId, List<Output> outputs) {
+  /** One of the job's outputs, with the columns that {@code takt read} shows. */
+  public record Output(String name, List<Column> columns) {}
+
+  public record Column(String name, Type type) {}
+
+  /** Nested records and arrays are {@code JSON}; enums are {@code TEXT}. */
+  public enum Type {
+    INTEGER,
+    DOUBLE,
+    BOOLEAN,
+    TEXT,
+    JSON
+  }
+}

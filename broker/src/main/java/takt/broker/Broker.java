@@ -1,0 +1,117 @@
+package takt.broker;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Map;
+import java.util.Optional;
+import kafka.server.KafkaConfig;
+import kafka.server.KafkaRaftServer;
+import org.apache.kafka.common.utils.Time;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One running broker. */
+public final class Broker implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(Broker.class);
+
+  /** How long a broker that is told to end may take to hand over its partitions. */
+  private static final long HANDOVER_MS = 4_000;
+
+  private final FileChannel lock;
+  private final CatchUpServer catchUp;
+  private final KafkaRaftServer kafka;
+
+  private Broker(FileChannel lock, CatchUpServer catchUp, KafkaRaftServer kafka) {
+    this.lock = lock;
+    this.catchUp = catchUp;
+    this.kafka = kafka;
+  }
+
+  /** Takes the folder, the index and the ensemble of a broker on loopback. */
+  public static void main(String[] args) throws IOException, InterruptedException {
+    run(
+        new BrokerOptions(
+            Path.of(args[0]),
+            Integer.parseInt(args[1]),
+            Ensemble.parse(args[2]),
+            Optional.empty(),
+            false));
+  }
+
+  /** Runs a broker until the process ends. */
+  public static void run(BrokerOptions options) throws IOException, InterruptedException {
+    try (Broker broker = start(options, Map.of())) {
+      Runtime.getRuntime().addShutdownHook(new Thread(broker::handOver));
+      broker.kafka.awaitShutdown();
+    }
+  }
+
+  /**
+   * Returns once the broker serves clients, which needs the other members to be started too.
+   *
+   * @param overrides Kafka settings that replace Takt's
+   */
+  public static Broker start(BrokerOptions options, Map<String, String> overrides)
+      throws IOException, InterruptedException {
+    requireTlsOffLoopback(options);
+    FileChannel lock = lock(options.dir());
+    LogFolder folder = new LogFolder(options.dir());
+    folder.formatIfEmpty(options.ensemble().clusterId(), options.index());
+    CatchUpServer catchUp = new CatchUpServer(options, folder);
+    try {
+      new CatchUp(options, folder).await();
+      var settings = BrokerSettings.of(options, folder.root());
+      settings.putAll(overrides);
+      var kafka = new KafkaRaftServer(KafkaConfig.fromProps(settings, false), Time.SYSTEM);
+      kafka.startup();
+      catchUp.announceServing();
+      LOG.info("Broker {} serves clients on {}", options.index(), options.self().clientAddress());
+      return new Broker(lock, catchUp, kafka);
+    } catch (RuntimeException | InterruptedException e) {
+      catchUp.close();
+      lock.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (lock;
+        catchUp) {
+      kafka.shutdown();
+      kafka.awaitShutdown();
+    }
+  }
+
+  /** Kafka waits minutes for a quorum that has stopped too, though all it holds is on disk. */
+  private void handOver() {
+    Thread shutdown = new Thread(kafka::shutdown);
+    shutdown.start();
+    try {
+      shutdown.join(HANDOVER_MS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private static void requireTlsOffLoopback(BrokerOptions options) throws IOException {
+    if (options.tls().isEmpty() && !options.self().onLoopback()) {
+      throw new IllegalArgumentException(
+          "a broker on " + options.self().host() + " is off loopback, and needs a certificate");
+    }
+  }
+
+  private static FileChannel lock(Path dir) throws IOException {
+    Path file = Files.createDirectories(dir).resolve("broker.lock");
+    FileChannel lock = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    if (lock.tryLock() == null) {
+      lock.close();
+      throw new IOException("another broker is running in " + dir);
+    }
+    return lock;
+  }
+}

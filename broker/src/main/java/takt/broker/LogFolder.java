@@ -1,0 +1,216 @@
+package takt.broker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.io.Reader;
+import java.io.Writer;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.metadata.storage.Formatter;
+import org.apache.kafka.raft.ElectionState;
+import org.apache.kafka.raft.FileQuorumStateStore;
+import org.apache.kafka.server.common.KRaftVersion;
+
+/** A broker's partitions on disk: one folder, a log, for each. */
+final class LogFolder {
+  static final String METADATA_LOG = "__cluster_metadata-0";
+  private static final String IDENTITY = "meta.properties";
+  private static final String TOPIC_ID = "partition.metadata";
+  private static final String VOTE = "quorum-state";
+  private static final int TAIL_BYTES = 64 << 10;
+  private static final Pattern LOG = Pattern.compile("[a-zA-Z0-9._-]+-\\d+");
+
+  /** The files that make a log. Kafka builds the indexes anew when they are missing. */
+  private static final Pattern PART =
+      Pattern.compile(
+          "[\\d-]+\\.(log|snapshot|checkpoint)|partition\\.metadata|leader-epoch-checkpoint");
+
+  /**
+   * One broker's copy of a log.
+   *
+   * @param topic tells a topic from an earlier one of the same name
+   */
+  record Copy(String topic, LogEnd end) {}
+
+  private final Path root;
+  private final Path staging;
+
+  LogFolder(Path dir) {
+    root = dir.resolve("topics");
+    staging = dir.resolve("staging");
+  }
+
+  Path root() {
+    return root;
+  }
+
+  /** Prepares an empty disk for Kafka, all at once or not at all. */
+  void formatIfEmpty(String clusterId, int index) throws IOException {
+    if (Files.exists(root.resolve(IDENTITY))) {
+      return;
+    }
+    Path fresh = stage();
+    try {
+      new Formatter()
+          .setPrintStream(new PrintStream(OutputStream.nullOutputStream(), false, UTF_8))
+          .setClusterId(clusterId)
+          .setNodeId(index)
+          .setControllerListenerName(BrokerSettings.CONTROLLER_LISTENER)
+          .setMetadataLogDirectory(fresh.toString())
+          .addDirectory(fresh.toString())
+          .run();
+    } catch (Exception e) {
+      throw new IOException("cannot format " + fresh + ": " + e.getMessage(), e);
+    }
+    // The cluster knows replicas by their folder's id, so a refilled disk must keep it.
+    Properties identity = new Properties();
+    try (Reader in = Files.newBufferedReader(fresh.resolve(IDENTITY))) {
+      identity.load(in);
+    }
+    identity.setProperty("directory.id", new Uuid(1, index).toString());
+    try (Writer out = Files.newBufferedWriter(fresh.resolve(IDENTITY))) {
+      identity.store(out, null);
+    }
+    publish(root);
+  }
+
+  /** The logs here, by name; only the metadata log unless {@code all}. */
+  Map<String, Copy> copies(boolean all) throws IOException {
+    Map<String, Copy> copies = new TreeMap<>();
+    for (String log : names(root, LOG)) {
+      if (all || log.equals(METADATA_LOG)) {
+        copies.put(log, new Copy(topicOf(log), LogEnd.of(root.resolve(log))));
+      }
+    }
+    return copies;
+  }
+
+  /** The last election for the metadata's leader that this broker has heard of. */
+  int electionEpoch() {
+    return votes().readElectionState().map(ElectionState::epoch).orElse(0);
+  }
+
+  /** Moves on to an election in which this broker has neither voted nor led. */
+  void enterElection(int epoch, Set<Integer> voters) throws IOException {
+    Files.createDirectories(root.resolve(METADATA_LOG));
+    votes()
+        .writeElectionState(
+            ElectionState.withUnknownLeader(epoch, voters), KRaftVersion.KRAFT_VERSION_0);
+  }
+
+  List<String> parts(String log) throws IOException {
+    return names(root.resolve(checked(log, LOG)), PART);
+  }
+
+  /** Names come from other brokers, and must not lead out of the folder. */
+  Path part(String log, String name) throws IOException {
+    return root.resolve(checked(log, LOG)).resolve(checked(name, PART));
+  }
+
+  /** Makes the empty folder that {@link #replace} takes. */
+  Path stage() throws IOException {
+    delete(staging);
+    return Files.createDirectories(staging).toAbsolutePath();
+  }
+
+  /** Puts the staged files in a log's place. A crash leaves the old log, the new one or none. */
+  void replace(String log) throws IOException {
+    Path target = root.resolve(checked(log, LOG));
+    if (Files.exists(target.resolve(VOTE))) {
+      Files.copy(target.resolve(VOTE), staging.resolve(VOTE));
+    }
+    // Without this file Kafka checks its logs, and the controller doubts this broker's copies.
+    Files.deleteIfExists(root.resolve(".kafka_cleanshutdown"));
+    publish(target);
+  }
+
+  /** A checksum of the bytes before a position, where two segments that agree agree throughout. */
+  static int tailChecksum(FileChannel file, long end) throws IOException {
+    ByteBuffer tail = ByteBuffer.allocate((int) Math.min(end, TAIL_BYTES));
+    int read = 0;
+    while (tail.hasRemaining() && read >= 0) {
+      read = file.read(tail, end - tail.remaining());
+    }
+    CRC32C crc = new CRC32C();
+    crc.update(tail.flip());
+    return (int) crc.getValue();
+  }
+
+  private void publish(Path target) throws IOException {
+    try (Stream<Path> files = Files.walk(staging)) {
+      for (Path file : files.toList()) {
+        sync(file);
+      }
+    }
+    Path replaced = staging.resolveSibling("replaced");
+    delete(replaced);
+    if (Files.exists(target)) {
+      Files.move(target, replaced, StandardCopyOption.ATOMIC_MOVE);
+    }
+    Files.move(staging, target, StandardCopyOption.ATOMIC_MOVE);
+    sync(target.resolve(".."));
+    delete(replaced);
+  }
+
+  private FileQuorumStateStore votes() {
+    return new FileQuorumStateStore(root.resolve(METADATA_LOG).resolve(VOTE).toFile());
+  }
+
+  private String topicOf(String log) throws IOException {
+    try {
+      return log.equals(METADATA_LOG) ? "" : Files.readString(part(log, TOPIC_ID));
+    } catch (NoSuchFileException notYetWritten) {
+      return "";
+    }
+  }
+
+  private static String checked(String name, Pattern form) throws IOException {
+    if (!form.matcher(name).matches()) {
+      throw new IOException("'" + name + "' is no part of a Kafka log");
+    }
+    return name;
+  }
+
+  private static List<String> names(Path folder, Pattern form) throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files
+          .map(file -> file.getFileName().toString())
+          .filter(form.asMatchPredicate())
+          .sorted()
+          .toList();
+    }
+  }
+
+  private static void sync(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
+  }
+
+  private static void delete(Path folder) throws IOException {
+    if (Files.exists(folder)) {
+      try (Stream<Path> files = Files.walk(folder)) {
+        for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(file);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package takt.broker;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Brokers that a test can kill, each in a process of its own. */
+final class BrokerProcesses implements AutoCloseable {
+  final Ensemble ensemble;
+  private final Path root;
+  private final Process[] processes;
+
+  BrokerProcesses(Path root, int count) throws IOException {
+    this.root = root;
+    ensemble = onFreePorts(count);
+    processes = new Process[count];
+  }
+
+  static Ensemble onFreePorts(int count) throws IOException {
+    List<ServerSocket> held = new ArrayList<>();
+    for (int i = 0; i < 3 * count; i++) {
+      held.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
+    }
+    List<Ensemble.Member> members = new ArrayList<>();
+    for (int i = 0; i < held.size(); i += 3) {
+      members.add(
+          new Ensemble.Member(
+              "127.0.0.1",
+              held.get(i).getLocalPort(),
+              held.get(i + 1).getLocalPort(),
+              held.get(i + 2).getLocalPort()));
+    }
+    for (ServerSocket socket : held) {
+      socket.close();
+    }
+    return new Ensemble(Ensemble.newClusterId(count), members);
+  }
+
+  Path dir(int index) {
+    return root.resolve("broker-" + index);
+  }
+
+  void start(int... indexes) throws IOException {
+    for (int index : indexes) {
+      processes[index] =
+          new ProcessBuilder(
+                  Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                  "-Xmx512m",
+                  "-XX:TieredStopAtLevel=1",
+                  "-XX:+UseSerialGC",
+                  "-cp",
+                  System.getProperty("java.class.path"),
+                  Broker.class.getName(),
+                  dir(index).toString(),
+                  String.valueOf(index),
+                  ensemble.toString())
+              .redirectErrorStream(true)
+              .redirectOutput(
+                  ProcessBuilder.Redirect.appendTo(root.resolve(index + ".txt").toFile()))
+              .start();
+    }
+  }
+
+  void awaitReady() throws IOException, InterruptedException {
+    BrokerProbe.awaitReady(ensemble, Optional.empty(), Duration.ofSeconds(90));
+  }
+
+  void kill(int... indexes) {
+    for (int index : indexes) {
+      processes[index].destroyForcibly();
+    }
+    for (int index : indexes) {
+      processes[index].onExit().join();
+    }
+  }
+
+  static void copy(Path from, Path to) throws IOException {
+    try (Stream<Path> files = Files.walk(from)) {
+      for (Path file : files.filter(file -> !file.toString().endsWith("index")).toList()) {
+        Files.copy(file, to.resolve(from.relativize(file)));
+      }
+    }
+  }
+
+  static void delete(Path folder) throws IOException {
+    try (Stream<Path> files = Files.walk(folder)) {
+      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(file);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    for (int index = 0; index < processes.length; index++) {
+      if (processes[index] != null) {
+        kill(index);
+      }
+    }
+  }
+}
