@@ -1,6 +1,7 @@
 package takt.connectors.format;
 
 import java.util.Locale;
+import java.util.OptionalInt;
 import java.util.Set;
 import takt.api.connector.Decoder;
 
@@ -36,6 +37,12 @@ public enum Format {
       case CSV -> CsvDecoder.inComponentOrder(type, optionalFields);
       case JSON -> new JsonDecoder<>(type, optionalFields);
     };
+  }
+
+  /** The size of a class's records in the binary format, if they all have the same. */
+  public static OptionalInt binarySizeBytes(Class<?> type) {
+    FixedLayout layout = FixedLayout.of(new RecordShape(type, Set.of()));
+    return layout == null ? OptionalInt.empty() : OptionalInt.of(layout.sizeBytes());
   }
 
   @Override

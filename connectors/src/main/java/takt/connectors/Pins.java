@@ -1,0 +1,33 @@
+package takt.connectors;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+
+/** The stored form of a source: a record as a JSON object, with a {@code version} key first. */
+public final class Pins {
+  private static final ObjectMapper JSON =
+      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
+  private Pins() {}
+
+  public static String write(int version, Record pin) throws IOException {
+    ObjectNode object = JSON.createObjectNode().put("version", version);
+    object.setAll(JSON.<ObjectNode>valueToTree(pin));
+    return JSON.writeValueAsString(object);
+  }
+
+  public static <T extends Record> T read(String pinned, int version, Class<T> type)
+      throws IOException {
+    ObjectNode object = JSON.readValue(pinned, ObjectNode.class);
+    JsonNode found = object.remove("version");
+    if (found == null || found.asInt() != version) {
+      throw new IOException(
+          "the job's source is stored in version %s, and this Takt reads version %d: upgrade Takt"
+              .formatted(found, version));
+    }
+    return JSON.treeToValue(object, type);
+  }
+}

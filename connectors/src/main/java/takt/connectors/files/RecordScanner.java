@@ -1,0 +1,129 @@
+package takt.connectors.files;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.util.Arrays;
+import takt.api.connector.RecordSink;
+
+/**
+ * Finds the records in a file's bytes, without decoding them, so that a bad record spoils no other.
+ * It skips a byte order mark and blank lines. A line ends with LF, CR or both.
+ */
+final class RecordScanner {
+  /** A longer record is handed over cut to one byte more than this. */
+  static final int MAX_RECORD_BYTES = 1 << 20;
+
+  private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+  private static final int FIRST_READ_BYTES = 4 << 10;
+  private static final int MAX_READ_BYTES = 128 << 10;
+
+  /** Space that one thread's scanners use in turn. */
+  static final class Buffer {
+    private byte[] bytes = new byte[FIRST_READ_BYTES];
+  }
+
+  private final FileChannel file;
+  private final boolean csv;
+  private final char delimiter;
+  private final Buffer buffer;
+  private int readBytes = FIRST_READ_BYTES;
+
+  /** The position in the file of the buffer's first byte. */
+  private long base;
+
+  private int start;
+  private int limit;
+  private boolean atEnd;
+
+  RecordScanner(FileChannel file, long position, boolean csv, char delimiter, Buffer buffer)
+      throws IOException {
+    this.file = file;
+    this.base = position;
+    this.csv = csv;
+    this.delimiter = delimiter;
+    this.buffer = buffer;
+    int mark = BYTE_ORDER_MARK.length;
+    if (position == 0
+        && fill()
+        && Arrays.equals(buffer.bytes, 0, Math.min(mark, limit), BYTE_ORDER_MARK, 0, mark)) {
+      start = mark;
+    }
+  }
+
+  /** Where a later scanner can go on. */
+  long position() {
+    return base + start;
+  }
+
+  /** Moves past blank lines, and tells whether a record follows. */
+  boolean hasNext() throws IOException {
+    for (int blanks = 0; blanks <= MAX_RECORD_BYTES; ) {
+      if (start + blanks == limit && !fill()) {
+        start = limit;
+        return false;
+      }
+      byte next = buffer.bytes[start + blanks];
+      if (RecordEnds.isLineEnd(next)) {
+        start += blanks + 1;
+        blanks = 0;
+      } else if (next == ' ' || next == '\t') {
+        blanks++;
+      } else {
+        break;
+      }
+    }
+    return true;
+  }
+
+  /** Hands over the record that {@link #hasNext} found, without its line end. */
+  void next(long offset, RecordSink into) throws IOException {
+    int end = findEnd();
+    while (end == RecordEnds.NEED_MORE) {
+      fill();
+      end = findEnd();
+    }
+    boolean cut = end - start > MAX_RECORD_BYTES;
+    into.accept(offset, buffer.bytes, start, end - start);
+    start = end;
+    while (cut && (start < limit || fill()) && !RecordEnds.isLineEnd(buffer.bytes[start])) {
+      start++;
+    }
+  }
+
+  /** The next record, or an empty array if there is none. */
+  byte[] nextCopy() throws IOException {
+    ByteArrayOutputStream copy = new ByteArrayOutputStream();
+    if (hasNext()) {
+      next(0, (offset, bytes, from, length) -> copy.write(bytes, from, length));
+    }
+    return copy.toByteArray();
+  }
+
+  /** Looks no further than the longest record, so the answer never depends on the buffer. */
+  private int findEnd() {
+    boolean full = limit - start > MAX_RECORD_BYTES;
+    int sight = full ? start + MAX_RECORD_BYTES + 1 : limit;
+    return csv
+        ? RecordEnds.ofCsv(buffer.bytes, start, sight, full || atEnd, delimiter)
+        : RecordEnds.ofLine(buffer.bytes, start, sight, full || atEnd);
+  }
+
+  /** Reads more, keeping the bytes from {@link #start} on. False at the end of the file. */
+  private boolean fill() throws IOException {
+    int kept = limit - start;
+    byte[] old = buffer.bytes;
+    if (old.length < kept + readBytes) {
+      buffer.bytes = new byte[2 * (kept + readBytes)];
+    }
+    System.arraycopy(old, start, buffer.bytes, 0, kept);
+    base += start;
+    start = 0;
+    int count = file.read(ByteBuffer.wrap(buffer.bytes, kept, readBytes), base + kept);
+    atEnd = count < 0;
+    limit = kept + Math.max(0, count);
+    readBytes = Math.min(MAX_READ_BYTES, 2 * readBytes);
+    return !atEnd;
+  }
+}

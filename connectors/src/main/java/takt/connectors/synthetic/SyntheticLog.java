@@ -1,0 +1,71 @@
+package takt.connectors.synthetic;
+
+/**
+ * A log of 48-byte transactions in which each record is a pure function of the profile, its
+ * partition and its offset, the same on every JVM and processor. Thread-safe.
+ *
+ * <p>Stored jobs replay it, so a change to any byte or time needs a new version in {@link
+ * SyntheticProvider}.
+ */
+public final class SyntheticLog {
+  public static final int RECORD_BYTES = 48;
+
+  /** Log time 0 as Unix time: the start of 2025. */
+  public static final long EPOCH_MS = 1_735_689_600_000L;
+
+  private final Profile profile;
+  private final Schedule schedule;
+  private final Transactions[] byPhase;
+
+  public SyntheticLog(Profile profile) {
+    this.profile = profile;
+    schedule = new Schedule(profile);
+    ZipfTable cards = new ZipfTable(profile.cards(), profile.cardZipf());
+    ZipfTable merchants = new ZipfTable(profile.merchants(), profile.merchantZipf());
+    byPhase = new Transactions[profile.phases().size()];
+    for (int phase = 0; phase < byPhase.length; phase++) {
+      byPhase[phase] = new Transactions(profile, phase, cards, merchants);
+    }
+  }
+
+  public Profile profile() {
+    return profile;
+  }
+
+  public int partitions() {
+    return profile.partitions();
+  }
+
+  /** How many batches it takes to cover all phases, silent ones too. At least one. */
+  public long batches(long intervalMs) {
+    return Math.max(1, (schedule.durationMs() + intervalMs - 1) / intervalMs);
+  }
+
+  /** The number of records in a partition. */
+  public long endOffset(int partition) {
+    return schedule.endOffset(partition);
+  }
+
+  /** The first offset whose log time is not before the given one, or the partition's end. */
+  public long firstOffsetAt(int partition, long logTimeMs) {
+    return schedule.firstOffsetAt(partition, logTimeMs);
+  }
+
+  /** When a record is due, counted from the log's start and rounded down. */
+  public long logTimeMicros(int partition, long offset) {
+    Schedule.Stretch stretch = schedule.stretchOf(partition, offset);
+    long fractionOfMs = stretch.ticks(offset) << (Long.SIZE - stretch.tickBits());
+    return stretch.logTimeMs(offset) * 1000 + Bits.below(1000, fractionOfMs);
+  }
+
+  /** Writes {@code count} records with consecutive offsets side by side, from {@code start} on. */
+  public void read(int partition, long offset, int count, byte[] into, int start) {
+    for (int done = 0; done < count; ) {
+      Schedule.Stretch stretch = schedule.stretchOf(partition, offset + done);
+      int part = (int) Math.min(count - done, stretch.endOffset() - offset - done);
+      int at = start + done * RECORD_BYTES;
+      byPhase[stretch.phase()].write(partition, stretch, offset + done, part, into, at);
+      done += part;
+    }
+  }
+}

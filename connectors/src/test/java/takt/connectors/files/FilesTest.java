@@ -1,0 +1,174 @@
+package takt.connectors.files;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import takt.api.connector.Cut;
+import takt.api.connector.Decoder;
+import takt.api.connector.InputLostException;
+import takt.api.connector.Position;
+import takt.api.connector.RecordSink;
+import takt.api.connector.Source;
+import takt.api.connector.SourceContext;
+import takt.connectors.Reading;
+
+class FilesTest {
+  private record Sale(long saleId, String item, byte label) {}
+
+  private static final SourceContext CONTEXT = Reading.context(Sale.class, 100);
+
+  @TempDir Path folder;
+
+  private Source open(String options) throws IOException {
+    return Reading.open("files:" + folder + options, CONTEXT);
+  }
+
+  private Path write(String name, String text) throws IOException {
+    return Files.writeString(folder.resolve(name), text);
+  }
+
+  /** Notes each record as "batch partition offset value". */
+  private static RecordSink noting(String place, Decoder<Sale> decoder, List<String> into) {
+    return (offset, bytes, start, length) -> {
+      try {
+        Sale sale = decoder.decode(bytes, start, length);
+        into.add(place + offset + " " + sale.saleId() + "/" + sale.item());
+      } catch (IOException e) {
+        into.add(place + offset + " " + e.getMessage());
+      }
+    };
+  }
+
+  private static List<String> records(Source source) throws IOException {
+    List<String> all = new ArrayList<>();
+    for (int p = 0; p < source.partitions(); p++) {
+      String partition = " " + p + " ";
+      Decoder<Sale> decoder = source.decoder(p, Sale.class);
+      Reading.readAll(source, p, batch -> noting(batch + partition, decoder, all));
+    }
+    return all;
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sale_id,item,label\n1,tea,0\n2,é,1\n3,jam,0\n",
+        "\uFEFFsale_id,item\r\n1,tea\r\n2,é\r\n3,jam",
+        "\uFEFF\"sale_id\",\"item\"\r\"1\",\"tea\"\r\" 2 \",\"é\"\r\"3\",\"jam\"",
+        "\n \t\n Item , note, SALE_ID \n\n tea ,\"a,\n\n\"\"b\"\"\", 1\n  \r\né,5\" nail,2\njam,,3\n\n",
+        "sale_id,item,,\n 1 , \"tea\" ,,\n2,é,,,\n+3,jam\n"
+      })
+  void aMessyFileReadsTheSameAsACleanOne(String text) throws IOException {
+    write("a.csv", text);
+    assertThat(records(open("?records=2")))
+        .containsExactly("0 0 0 1/tea", "0 0 1 2/é", "1 0 2 3/jam");
+  }
+
+  @Test
+  void filesArePartitionsInStringOrderEmptyOnesToo() throws IOException {
+    write("10.jsonl", "\uFEFF{\"sale_id\":1,\"item\":\"a\"}\r\n\n{\"item\":\"b\",\"sale_id\":2}");
+    write("2.csv", "");
+    write("B.CSV", "sale_id;item\n");
+    write("a.csv", "sale_id;item\n3;c,d\n");
+    write("notes.txt", "ignored");
+    Source source = open("?records=1&delimiter=;");
+    assertThat(source.partitions()).isEqualTo(4);
+    assertThat(records(source)).containsExactly("0 0 0 1/a", "1 0 1 2/b", "0 3 0 3/c,d");
+    assertThat(Reading.readAll(source, 0, batch -> (o, b, s, l) -> {})).hasSize(2);
+  }
+
+  @Test
+  void aBadRecordSpoilsNoOther() throws IOException {
+    String text = "sale_id,item\n1,é\n2,\"open\n3,ok\n4,\"shut\"\n5,%s\n6,\"open\n7,ok";
+    Files.write(folder.resolve("a.csv"), text.formatted("x".repeat(3 << 20)).getBytes(ISO_8859_1));
+    assertThat(records(open("")))
+        .containsExactly(
+            "0 0 0 not UTF-8 at byte 2",
+            "0 0 1 not CSV: a quote is never closed",
+            "0 0 2 3/ok",
+            "0 0 3 4/shut",
+            "0 0 4 longer than 1 MiB; only its start is shown",
+            "0 0 5 not CSV: a quote is never closed",
+            "0 0 6 7/ok");
+  }
+
+  @Test
+  void recordsAreTheSameWhereverCutsAndBuffersEnd() throws IOException {
+    Random random = new Random(4);
+    StringBuilder text = new StringBuilder("sale_id,item\r\n");
+    List<String> items = new ArrayList<>();
+    for (int i = 0; i < 20_000; i++) {
+      StringBuilder item = new StringBuilder();
+      random.ints(random.nextInt(30), 0, 6).forEach(c -> item.append("\"\n\r, é".charAt(c)));
+      items.add(i + " " + i + "/" + item);
+      text.append(i).append(",\"").append(item.toString().replace("\"", "\"\"")).append("\" \r\n");
+    }
+    write("a.csv", text.toString());
+    for (int size : new int[] {3, 997, 50_000}) {
+      Source source = open("?records=" + size);
+      Decoder<Sale> decoder = source.decoder(0, Sale.class);
+      List<String> read = new ArrayList<>();
+      List<String> again = new ArrayList<>();
+      Position from = source.start(0);
+      for (Cut cut : Reading.readAll(source, 0, batch -> noting("", decoder, read))) {
+        source.open(List.of(), Reading.READER).reread(from, cut.end(), noting("", decoder, again));
+        from = cut.end();
+      }
+      assertThat(read).isEqualTo(items);
+      assertThat(again).isEqualTo(items);
+    }
+  }
+
+  @Test
+  void aMissingOrRepeatedColumnIsRefusedAtSubmitByName() throws IOException {
+    write("a.csv", "id,item\n");
+    assertThatThrownBy(() -> open(""))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContainingAll("a.csv", "no column named sale_id among 'id', 'item'");
+    write("a.csv", "sale_id,item,Item\n");
+    assertThatThrownBy(() -> open("")).hasMessageContaining("the column item appears twice");
+    assertThatThrownBy(() -> open("?records=0")).hasMessageContaining("records is '0'");
+    assertThatThrownBy(() -> open("/none")).hasMessageContaining("there is no folder at");
+  }
+
+  @Test
+  void aFileThatChangesOrGoesStopsTheJobButATouchedOneDoesNot() throws IOException {
+    Path file = write("a.csv", "sale_id,item\n1,tea\n");
+    Source source = open("");
+    Files.setLastModifiedTime(file, FileTime.fromMillis(1000));
+    assertThat(records(source)).hasSize(1);
+    for (String changed : List.of("sale_id,item\n2,tea\n", "sale_id,item\n1,tea\n2,jam\n")) {
+      write("a.csv", changed);
+      assertThatThrownBy(() -> records(source))
+          .isInstanceOf(InputLostException.class)
+          .hasMessageContaining(file.toString());
+    }
+    Files.delete(file);
+    assertThatThrownBy(() -> records(source)).isInstanceOf(InputLostException.class);
+  }
+
+  @Test
+  void aStoredSourceOfVersionOneStillOpens() throws IOException {
+    Files.write(folder.resolve("a.csv"), "sale_id;item\n1;tea\n2;jam\n".getBytes(UTF_8));
+    String pinned =
+        Files.readString(Path.of("src/test/resources/files-v1.json"))
+            .replace("/data", folder.toString());
+    assertThat(records(new FilesProvider().open(pinned, CONTEXT)))
+        .containsExactly("0 0 0 1/tea", "1 0 1 2/jam");
+    assertThatThrownBy(() -> new FilesProvider().open("{\"version\":2}", CONTEXT))
+        .hasMessageContaining("version 2");
+  }
+}
