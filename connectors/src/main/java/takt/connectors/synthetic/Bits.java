@@ -21,8 +21,13 @@ final class Bits {
   /** A one-to-one map of the longs that are not negative, which scatters neighbours. */
   static long scatter(long value) {
     long bits = (value * 0xBF58476D1CE4E5B9L) & Long.MAX_VALUE;
-    bits = ((bits ^ (bits >>> 32)) * 0x94D049BB133111EBL) & Long.MAX_VALUE;
-    return bits ^ (bits >>> 29);
+    return bits ^ (bits >>> 31);
+  }
+
+  /** More random bits from some that are already well mixed, in fewer steps than a mix. */
+  static long remix(long bits) {
+    long other = bits ^ 0xA0761D6478BD642FL;
+    return Math.multiplyHigh(bits, other) ^ (bits * other);
   }
 
   /** A number from 0 to {@code bound - 1}, from the high bits. The bound is below 2^62. */

@@ -23,6 +23,11 @@ final class Transactions {
   /** The last four fields, as one long. */
   private static final int TAIL = 40;
 
+  /** A record's random bits wait in the place of its amount until the last pass. */
+  private static final int DETAIL = AMOUNT;
+
+  private static final int RECORD_BYTES = SyntheticLog.RECORD_BYTES;
+
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -42,9 +47,7 @@ final class Transactions {
   // Multiplying one hash by each of these gives lots that are as good as independent.
   private static final long HOT_CARD_LOT = 0xD6E8FEB86659FD93L;
   private static final long HOT_MERCHANT_LOT = 0xA0761D6478BD642FL;
-  private static final long LATE_LOT = 0xE7037ED1A0B428DBL;
-  private static final long FRAUD_LOT = 0x8EBC6AF09C88C6E3L;
-  private static final long INVALID_LOT = 0x589965CC75374CC3L;
+  private static final long SHOP_LOT = 0xE7037ED1A0B428DBL;
   private static final int LOT_BITS = 53;
 
   /** A stolen card is used about {@link #BURST_RECORDS} times within this long. */
@@ -63,9 +66,9 @@ final class Transactions {
   private final long hotMerchant;
   private final long hotCardOdds;
   private final long hotMerchantOdds;
-  private final long lateOdds;
-  private final long fraudOdds;
-  private final long invalidOdds;
+  private final double invalidShare;
+  private final double unusualShare;
+  private final long unusualOdds;
   private final long victimsPerBurst;
 
   Transactions(Profile profile, int index, ZipfTable cards, ZipfTable merchants) {
@@ -81,9 +84,9 @@ final class Transactions {
     hotMerchant = Bits.scatter(merchantBase + profile.merchants() + index);
     hotCardOdds = odds(phase.hotCardShare());
     hotMerchantOdds = odds(phase.hotMerchantShare());
-    lateOdds = profile.lateMaxMs() == 0 ? 0 : odds(profile.lateShare());
-    fraudOdds = odds(profile.fraudShare());
-    invalidOdds = preload ? 0 : odds(profile.invalidShare());
+    invalidShare = preload ? 0 : profile.invalidShare();
+    unusualShare = either(profile.fraudShare(), either(profile.lateShare(), invalidShare));
+    unusualOdds = odds(unusualShare);
     double fraudsPerMs = profile.fraudShare() * phase.records() / Math.max(1, phase.durationMs());
     victimsPerBurst = 1 + (long) (fraudsPerMs / 2 * BURST_MS / BURST_RECORDS);
   }
@@ -96,54 +99,125 @@ final class Transactions {
     return (bits * lot) >>> (Long.SIZE - LOT_BITS) < odds;
   }
 
-  /** Writes consecutive records of one stretch. */
+  /**
+   * Writes consecutive records of one stretch, in several passes. One loop would be a long chain of
+   * dependent steps, and the processor could not overlap many records.
+   */
   void write(int partition, Schedule.Stretch stretch, long offset, int count, byte[] into, int at) {
-    long partitionSeed = Bits.mix(seed, partition);
-    for (int i = 0; i < count; i++) {
-      int start = at + i * SyntheticLog.RECORD_BYTES;
-      long next = offset + i;
-      put(into, start + TXN_ID, next * profile.partitions() + partition);
-      long inPhase = stretch.firstInPhase() + next - stretch.firstOffset();
-      record(Bits.mix(partitionSeed, next), stretch.logTimeMs(next), inPhase, into, start);
+    int end = at + count * RECORD_BYTES;
+    long counter = Bits.mix(seed, partition) + offset * Bits.GOLDEN;
+    drawCards(counter, into, at, end);
+    if (preload) {
+      takeCardsInTurn(stretch.firstInPhase() + offset - stretch.firstOffset(), into, at, end);
+    }
+    redirect(CARD, hotCard, HOT_CARD_LOT, hotCardOdds, into, at, end);
+    drawMerchants(into, at, end);
+    redirect(MERCHANT, hotMerchant, HOT_MERCHANT_LOT, hotMerchantOdds, into, at, end);
+    stamp(partition, stretch, offset, into, at, end);
+    finish(into, at, end);
+  }
+
+  private void drawCards(long firstCounter, byte[] into, int at, int end) {
+    long counter = firstCounter;
+    for (int start = at; start < end; start += RECORD_BYTES) {
+      long bits = Bits.mix(counter);
+      counter += Bits.GOLDEN;
+      put(into, start + CARD, Bits.scatter(cardBase + cards.rank(bits)));
+      put(into, start + DETAIL, Bits.remix(bits));
     }
   }
 
-  private void record(long bits, long logTimeMs, long inPhase, byte[] into, int start) {
-    long detail = Bits.mix(bits);
-    long card = Bits.scatter(cardBase + (preload ? inPhase : cards.rank(bits)));
-    if (wins(detail, HOT_CARD_LOT, hotCardOdds)) {
-      card = hotCard;
+  private void takeCardsInTurn(long firstRank, byte[] into, int at, int end) {
+    long rank = firstRank;
+    for (int start = at; start < end; start += RECORD_BYTES) {
+      put(into, start + CARD, Bits.scatter(cardBase + rank++));
     }
-    // One purchase in 16 is at the card's own favourite shop.
-    long favourite = ((detail & 15) - 1) >> 63;
-    long shop = ((card & favourite) | (detail & ~favourite)) * Bits.GOLDEN;
-    long merchant = Bits.scatter(merchantBase + merchants.rank(shop));
-    if (wins(detail, HOT_MERCHANT_LOT, hotMerchantOdds)) {
-      merchant = hotMerchant;
+  }
+
+  private void drawMerchants(byte[] into, int at, int end) {
+    for (int start = at; start < end; start += RECORD_BYTES) {
+      long detail = get(into, start + DETAIL);
+      // One purchase in 16 is at the card's own favourite shop.
+      long favourite = ((detail & 15) - 1) >> 63;
+      long shop = (detail ^ ((detail ^ get(into, start + CARD)) & favourite)) * SHOP_LOT;
+      put(into, start + MERCHANT, Bits.scatter(merchantBase + merchants.rank(shop)));
     }
-    long away = (((detail >>> 4) & 127) - 1) >> 63;
-    put(into, start + TIME_MS, SyntheticLog.EPOCH_MS + logTimeMs);
-    put(into, start + CARD, card);
-    put(into, start + MERCHANT, merchant);
-    put(into, start + AMOUNT, amount(card, detail));
-    put(into, start + TAIL, tail(trade(merchant), country(card + (away & 5)), channel(detail), 0));
-    if (wins(detail, LATE_LOT, lateOdds)) {
-      long lateMs = 1 + Bits.below(profile.lateMaxMs(), Bits.mix(detail, 1));
-      put(into, start + TIME_MS, SyntheticLog.EPOCH_MS + logTimeMs - lateMs);
+  }
+
+  private static void redirect(
+      int field, long hotKey, long lot, long odds, byte[] into, int at, int end) {
+    for (int start = at; start < end && odds > 0; start += RECORD_BYTES) {
+      if (wins(get(into, start + DETAIL), lot, odds)) {
+        put(into, start + field, hotKey);
+      }
     }
-    if (wins(detail, FRAUD_LOT, fraudOdds)) {
-      defraud(Bits.mix(detail, 2), logTimeMs, into, start);
+  }
+
+  private void stamp(
+      int partition, Schedule.Stretch stretch, long offset, byte[] into, int at, int end) {
+    long partitions = profile.partitions();
+    long txnId = offset * partitions + partition;
+    long startMs = SyntheticLog.EPOCH_MS + stretch.startMs();
+    long ticks = stretch.ticks(offset);
+    long stepTicks = stretch.stepTicks();
+    int tickBits = stretch.tickBits();
+    for (int start = at; start < end; start += RECORD_BYTES) {
+      put(into, start + TXN_ID, txnId);
+      put(into, start + TIME_MS, startMs + (ticks >>> tickBits));
+      txnId += partitions;
+      ticks += stepTicks;
     }
-    if (wins(detail, INVALID_LOT, invalidOdds)) {
-      spoil(Bits.mix(detail, 3), into, start);
+  }
+
+  private void finish(byte[] into, int at, int end) {
+    for (int start = at; start < end; start += RECORD_BYTES) {
+      long detail = get(into, start + DETAIL);
+      long card = get(into, start + CARD);
+      // One purchase in 128 may be abroad.
+      int country = country(card + ((((detail >>> 4) & 127) - 1) >>> 61));
+      put(into, start + AMOUNT, amount(card, detail));
+      put(
+          into,
+          start + TAIL,
+          tail(trade(get(into, start + MERCHANT)), country, channel(detail), 0));
+      if (detail >>> (Long.SIZE - LOT_BITS) < unusualOdds) {
+        makeUnusual(detail, into, start);
+      }
     }
+  }
+
+  /** Makes a record a fraud, late or invalid: at least one, and each at its own share overall. */
+  private void makeUnusual(long detail, byte[] into, int start) {
+    double late = profile.lateShare();
+    boolean isFraud = chance(Bits.mix(detail, 1)) * unusualShare < profile.fraudShare();
+    double lateOrInvalid = isFraud ? 1 : either(late, invalidShare);
+    boolean isLate = chance(Bits.mix(detail, 2)) * lateOrInvalid < late;
+    boolean isInvalid = (!isFraud && !isLate) || chance(Bits.mix(detail, 3)) < invalidShare;
+    long timeMs = get(into, start + TIME_MS);
+    if (isFraud) {
+      defraud(Bits.mix(detail, 4), timeMs, into, start);
+    }
+    if (isLate && profile.lateMaxMs() > 0) {
+      put(into, start + TIME_MS, timeMs - 1 - Bits.below(profile.lateMaxMs(), Bits.mix(detail, 5)));
+    }
+    if (isInvalid && invalidShare > 0) {
+      spoil(Bits.mix(detail, 6), into, start);
+    }
+  }
+
+  private static double chance(long bits) {
+    return (bits >>> (Long.SIZE - LOT_BITS)) / (double) (1L << LOT_BITS);
+  }
+
+  private static double either(double share, double other) {
+    return share + other - share * other;
   }
 
   /** Half of all frauds come in bursts; each of the other signs shows in half or more. */
-  private void defraud(long bits, long logTimeMs, byte[] into, int start) {
+  private void defraud(long bits, long timeMs, byte[] into, int start) {
     long card = get(into, start + CARD);
     if ((bits & 1) == 0 && card != hotCard && !preload) {
-      long burst = Bits.mix(cardBase, logTimeMs / BURST_MS);
+      long burst = Bits.mix(cardBase, timeMs / BURST_MS);
       long victim = Bits.mix(burst, Bits.below(victimsPerBurst, bits));
       card = Bits.scatter(cardBase + cards.rank(victim));
       put(into, start + CARD, card);

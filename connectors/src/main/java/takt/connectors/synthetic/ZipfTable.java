@@ -16,13 +16,13 @@ final class ZipfTable {
   private static final int BANDS = 1 << BAND_BITS;
   private static final int CHANCE_BITS = 31;
 
-  /** Band b has the ranks from {@code firstRank[b]} to just before {@code firstRank[b + 1]}. */
-  private final long[] firstRank = new long[BANDS + 1];
-
   private final int[] keepChance = new int[BANDS];
-  private final short[] alias = new short[BANDS];
+
+  /** For each slot, the first rank and the width of its alias, and then those of its own band. */
+  private final long[] choices = new long[4 * BANDS];
 
   ZipfTable(long keys, double exponent) {
+    long[] firstRank = new long[BANDS + 1];
     double[] weights = new double[BANDS];
     double total = 0;
     for (int band = 0; band < BANDS; band++) {
@@ -37,36 +37,42 @@ final class ZipfTable {
     for (int band = 0; band < BANDS; band++) {
       weights[band] *= BANDS / total;
     }
-    pair(weights);
+    int[] alias = pair(weights);
+    for (int choice = 0; choice < 2 * BANDS; choice++) {
+      int band = choice % 2 == 0 ? alias[choice / 2] : choice / 2;
+      choices[2 * choice] = firstRank[band];
+      choices[2 * choice + 1] = firstRank[band + 1] - firstRank[band];
+    }
   }
 
-  /** Fills up each light band's slot from a heavy band. The weights have a mean of 1. */
-  private void pair(double[] weights) {
+  /** Fills up each light band's slot from a heavy band, its alias. The weights have a mean of 1. */
+  private int[] pair(double[] weights) {
+    int[] alias = new int[BANDS];
     Arrays.fill(keepChance, Integer.MAX_VALUE);
     Deque<Integer> light = new ArrayDeque<>();
     Deque<Integer> heavy = new ArrayDeque<>();
     for (int band = 0; band < BANDS; band++) {
-      alias[band] = (short) band;
+      alias[band] = band;
       (weights[band] < 1 ? light : heavy).push(band);
     }
     while (!light.isEmpty() && !heavy.isEmpty()) {
       int taker = light.pop();
       int giver = heavy.pop();
       keepChance[taker] = (int) (weights[taker] * (1L << CHANCE_BITS));
-      alias[taker] = (short) giver;
+      alias[taker] = giver;
       weights[giver] -= 1 - weights[taker];
       (weights[giver] < 1 ? light : heavy).push(giver);
     }
+    return alias;
   }
 
   /** The rank for 64 random bits. Rank 0 is the most popular. */
   long rank(long bits) {
     int slot = (int) (bits >>> (Long.SIZE - BAND_BITS));
     int chance = (int) (bits << BAND_BITS >>> (Long.SIZE - CHANCE_BITS));
-    // A mask, since a branch here could not be predicted.
-    int keep = (chance - keepChance[slot]) >> 31;
-    int band = (slot & keep) | (alias[slot] & ~keep);
-    long first = firstRank[band];
-    return first + Bits.below(firstRank[band + 1] - first, bits * Bits.GOLDEN);
+    // Arithmetic, since a branch here could not be predicted.
+    int choice = 2 * slot + ((chance - keepChance[slot]) >>> 31);
+    int at = 2 * choice;
+    return choices[at] + Bits.below(choices[at + 1], bits * Bits.GOLDEN);
   }
 }

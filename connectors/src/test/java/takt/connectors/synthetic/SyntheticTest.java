@@ -132,7 +132,7 @@ class SyntheticTest {
               });
     }
     assertThat(source.paced()).isFalse();
-    assertThat(crc.getValue()).isEqualTo(2119853810L);
+    assertThat(crc.getValue()).isEqualTo(3445084880L);
   }
 
   @Test
