@@ -1,5 +1,10 @@
 package takt.connectors.synthetic;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
+
 /**
  * A log of 48-byte transactions in which each record is a pure function of the profile, its
  * partition and its offset, the same on every JVM and processor. Thread-safe.
@@ -12,6 +17,13 @@ public final class SyntheticLog {
 
   /** Log time 0 as Unix time: the start of 2025. */
   public static final long EPOCH_MS = 1_735_689_600_000L;
+
+  /** Few enough that a block is still in the first-level cache when it is next used. */
+  static final int BLOCK_RECORDS = 256;
+
+  /** Records are made as longs and then copied, which saves a bounds check at every field. */
+  private static final ThreadLocal<long[]> SCRATCH =
+      ThreadLocal.withInitial(() -> new long[BLOCK_RECORDS * Transactions.WORDS]);
 
   private final Profile profile;
   private final Schedule schedule;
@@ -60,12 +72,16 @@ public final class SyntheticLog {
 
   /** Writes {@code count} records with consecutive offsets side by side, from {@code start} on. */
   public void read(int partition, long offset, int count, byte[] into, int start) {
-    for (int done = 0; done < count; ) {
-      Schedule.Stretch stretch = schedule.stretchOf(partition, offset + done);
-      int part = (int) Math.min(count - done, stretch.endOffset() - offset - done);
-      int at = start + done * RECORD_BYTES;
-      byPhase[stretch.phase()].write(partition, stretch, offset + done, part, into, at);
-      done += part;
+    long[] words = SCRATCH.get();
+    LongBuffer out =
+        ByteBuffer.wrap(into, start, count * RECORD_BYTES).order(LITTLE_ENDIAN).asLongBuffer();
+    for (long next = offset; next < offset + count; ) {
+      Schedule.Stretch stretch = schedule.stretchOf(partition, next);
+      long end = Math.min(Math.min(offset + count, next + BLOCK_RECORDS), stretch.endOffset());
+      int part = (int) (end - next);
+      byPhase[stretch.phase()].write(partition, stretch, next, part, words);
+      out.put(words, 0, part * Transactions.WORDS);
+      next = end;
     }
   }
 }

@@ -1,5 +1,7 @@
 package takt.connectors.synthetic;
 
+import static takt.connectors.synthetic.SyntheticLog.BLOCK_RECORDS;
+
 import java.util.List;
 import takt.api.connector.Cut;
 import takt.api.connector.Decoder;
@@ -13,9 +15,6 @@ import takt.connectors.format.Format;
 
 /** A synthetic log as a job's source. It ends with the batch in which the last phase ends. */
 public final class SyntheticSource implements Source {
-  /** Few enough that a block is still in the first-level cache when it is decoded. */
-  private static final int BLOCK_RECORDS = 256;
-
   private final SyntheticLog log;
   private final boolean paced;
   private final SourceContext context;

@@ -1,9 +1,5 @@
 package takt.connectors.synthetic;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
-
 /**
  * Makes the records of one phase. A record's bits come from a hash of its partition and offset; a
  * card's habits and a merchant's trade come from the bits of its key.
@@ -15,21 +11,18 @@ import java.nio.ByteOrder;
  */
 final class Transactions {
   private static final int TXN_ID = 0;
-  private static final int TIME_MS = 8;
-  private static final int CARD = 16;
-  private static final int MERCHANT = 24;
-  private static final int AMOUNT = 32;
+  private static final int TIME_MS = 1;
+  private static final int CARD = 2;
+  private static final int MERCHANT = 3;
+  private static final int AMOUNT = 4;
 
   /** The last four fields, as one long. */
-  private static final int TAIL = 40;
+  private static final int TAIL = 5;
 
   /** A record's random bits wait in the place of its amount until the last pass. */
   private static final int DETAIL = AMOUNT;
 
-  private static final int RECORD_BYTES = SyntheticLog.RECORD_BYTES;
-
-  private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  static final int WORDS = 6;
 
   private static final int[] COUNTRIES = {
     840, 840, 840, 826, 826, 276, 276, 250, 380, 724, 528, 124, 36, 392, 76, 356
@@ -100,86 +93,81 @@ final class Transactions {
   }
 
   /**
-   * Writes consecutive records of one stretch, in several passes. One loop would be a long chain of
-   * dependent steps, and the processor could not overlap many records.
+   * Writes consecutive records of one stretch as six longs each, in several passes. One loop would
+   * be a long chain of dependent steps, and the processor could not overlap many records.
    */
-  void write(int partition, Schedule.Stretch stretch, long offset, int count, byte[] into, int at) {
-    int end = at + count * RECORD_BYTES;
+  void write(int partition, Schedule.Stretch stretch, long offset, int count, long[] into) {
+    int end = count * WORDS;
     long counter = Bits.mix(seed, partition) + offset * Bits.GOLDEN;
-    drawCards(counter, into, at, end);
+    drawCards(counter, into, end);
     if (preload) {
-      takeCardsInTurn(stretch.firstInPhase() + offset - stretch.firstOffset(), into, at, end);
+      takeCardsInTurn(stretch.firstInPhase() + offset - stretch.firstOffset(), into, end);
     }
-    redirect(CARD, hotCard, HOT_CARD_LOT, hotCardOdds, into, at, end);
-    drawMerchants(into, at, end);
-    redirect(MERCHANT, hotMerchant, HOT_MERCHANT_LOT, hotMerchantOdds, into, at, end);
-    stamp(partition, stretch, offset, into, at, end);
-    finish(into, at, end);
+    redirect(CARD, hotCard, HOT_CARD_LOT, hotCardOdds, into, end);
+    drawMerchants(into, end);
+    redirect(MERCHANT, hotMerchant, HOT_MERCHANT_LOT, hotMerchantOdds, into, end);
+    stamp(partition, stretch, offset, into, end);
+    finish(into, end);
   }
 
-  private void drawCards(long firstCounter, byte[] into, int at, int end) {
+  private void drawCards(long firstCounter, long[] into, int end) {
     long counter = firstCounter;
-    for (int start = at; start < end; start += RECORD_BYTES) {
+    for (int start = 0; start < end; start += WORDS) {
       long bits = Bits.mix(counter);
       counter += Bits.GOLDEN;
-      put(into, start + CARD, Bits.scatter(cardBase + cards.rank(bits)));
-      put(into, start + DETAIL, Bits.remix(bits));
+      into[start + CARD] = Bits.scatter(cardBase + cards.rank(bits));
+      into[start + DETAIL] = Bits.remix(bits);
     }
   }
 
-  private void takeCardsInTurn(long firstRank, byte[] into, int at, int end) {
+  private void takeCardsInTurn(long firstRank, long[] into, int end) {
     long rank = firstRank;
-    for (int start = at; start < end; start += RECORD_BYTES) {
-      put(into, start + CARD, Bits.scatter(cardBase + rank++));
+    for (int start = 0; start < end; start += WORDS) {
+      into[start + CARD] = Bits.scatter(cardBase + rank++);
     }
   }
 
-  private void drawMerchants(byte[] into, int at, int end) {
-    for (int start = at; start < end; start += RECORD_BYTES) {
-      long detail = get(into, start + DETAIL);
+  private void drawMerchants(long[] into, int end) {
+    for (int start = 0; start < end; start += WORDS) {
+      long detail = into[start + DETAIL];
       // One purchase in 16 is at the card's own favourite shop.
       long favourite = ((detail & 15) - 1) >> 63;
-      long shop = (detail ^ ((detail ^ get(into, start + CARD)) & favourite)) * SHOP_LOT;
-      put(into, start + MERCHANT, Bits.scatter(merchantBase + merchants.rank(shop)));
+      long shop = (detail ^ ((detail ^ into[start + CARD]) & favourite)) * SHOP_LOT;
+      into[start + MERCHANT] = Bits.scatter(merchantBase + merchants.rank(shop));
     }
   }
 
-  private static void redirect(
-      int field, long hotKey, long lot, long odds, byte[] into, int at, int end) {
-    for (int start = at; start < end && odds > 0; start += RECORD_BYTES) {
-      if (wins(get(into, start + DETAIL), lot, odds)) {
-        put(into, start + field, hotKey);
+  private static void redirect(int field, long hotKey, long lot, long odds, long[] into, int end) {
+    for (int start = 0; start < end && odds > 0; start += WORDS) {
+      if (wins(into[start + DETAIL], lot, odds)) {
+        into[start + field] = hotKey;
       }
     }
   }
 
-  private void stamp(
-      int partition, Schedule.Stretch stretch, long offset, byte[] into, int at, int end) {
+  private void stamp(int partition, Schedule.Stretch stretch, long offset, long[] into, int end) {
     long partitions = profile.partitions();
     long txnId = offset * partitions + partition;
     long startMs = SyntheticLog.EPOCH_MS + stretch.startMs();
     long ticks = stretch.ticks(offset);
     long stepTicks = stretch.stepTicks();
     int tickBits = stretch.tickBits();
-    for (int start = at; start < end; start += RECORD_BYTES) {
-      put(into, start + TXN_ID, txnId);
-      put(into, start + TIME_MS, startMs + (ticks >>> tickBits));
+    for (int start = 0; start < end; start += WORDS) {
+      into[start + TXN_ID] = txnId;
+      into[start + TIME_MS] = startMs + (ticks >>> tickBits);
       txnId += partitions;
       ticks += stepTicks;
     }
   }
 
-  private void finish(byte[] into, int at, int end) {
-    for (int start = at; start < end; start += RECORD_BYTES) {
-      long detail = get(into, start + DETAIL);
-      long card = get(into, start + CARD);
+  private void finish(long[] into, int end) {
+    for (int start = 0; start < end; start += WORDS) {
+      long detail = into[start + DETAIL];
+      long card = into[start + CARD];
       // One purchase in 128 may be abroad.
       int country = country(card + ((((detail >>> 4) & 127) - 1) >>> 61));
-      put(into, start + AMOUNT, amount(card, detail));
-      put(
-          into,
-          start + TAIL,
-          tail(trade(get(into, start + MERCHANT)), country, channel(detail), 0));
+      into[start + AMOUNT] = amount(card, detail);
+      into[start + TAIL] = tail(trade(into[start + MERCHANT]), country, channel(detail), 0);
       if (detail >>> (Long.SIZE - LOT_BITS) < unusualOdds) {
         makeUnusual(detail, into, start);
       }
@@ -187,18 +175,18 @@ final class Transactions {
   }
 
   /** Makes a record a fraud, late or invalid: at least one, and each at its own share overall. */
-  private void makeUnusual(long detail, byte[] into, int start) {
+  private void makeUnusual(long detail, long[] into, int start) {
     double late = profile.lateShare();
     boolean isFraud = chance(Bits.mix(detail, 1)) * unusualShare < profile.fraudShare();
     double lateOrInvalid = isFraud ? 1 : either(late, invalidShare);
     boolean isLate = chance(Bits.mix(detail, 2)) * lateOrInvalid < late;
     boolean isInvalid = (!isFraud && !isLate) || chance(Bits.mix(detail, 3)) < invalidShare;
-    long timeMs = get(into, start + TIME_MS);
+    long timeMs = into[start + TIME_MS];
     if (isFraud) {
       defraud(Bits.mix(detail, 4), timeMs, into, start);
     }
     if (isLate && profile.lateMaxMs() > 0) {
-      put(into, start + TIME_MS, timeMs - 1 - Bits.below(profile.lateMaxMs(), Bits.mix(detail, 5)));
+      into[start + TIME_MS] = timeMs - 1 - Bits.below(profile.lateMaxMs(), Bits.mix(detail, 5));
     }
     if (isInvalid && invalidShare > 0) {
       spoil(Bits.mix(detail, 6), into, start);
@@ -214,38 +202,33 @@ final class Transactions {
   }
 
   /** Half of all frauds come in bursts; each of the other signs shows in half or more. */
-  private void defraud(long bits, long timeMs, byte[] into, int start) {
-    long card = get(into, start + CARD);
+  private void defraud(long bits, long timeMs, long[] into, int start) {
+    long card = into[start + CARD];
     if ((bits & 1) == 0 && card != hotCard && !preload) {
       long burst = Bits.mix(cardBase, timeMs / BURST_MS);
       long victim = Bits.mix(burst, Bits.below(victimsPerBurst, bits));
       card = Bits.scatter(cardBase + cards.rank(victim));
-      put(into, start + CARD, card);
+      into[start + CARD] = card;
     }
     long spike = (bits & 6) == 0 ? 1 : 4 + ((bits >>> 3) & 7);
-    put(into, start + AMOUNT, amount(card, bits) * spike);
+    into[start + AMOUNT] = amount(card, bits) * spike;
     int mcc =
-        (bits & 64) == 0
-            ? RISKY_TRADES[(int) (bits >>> 7) & 3]
-            : trade(get(into, start + MERCHANT));
+        (bits & 64) == 0 ? RISKY_TRADES[(int) (bits >>> 7) & 3] : trade(into[start + MERCHANT]);
     int country = country((bits & (3 << 9)) == 0 ? card : bits >>> 24);
-    put(
-        into,
-        start + TAIL,
-        tail(mcc, country, (bits & (1 << 28)) == 0 ? ONLINE : channel(bits), 1));
+    into[start + TAIL] = tail(mcc, country, (bits & (1 << 28)) == 0 ? ONLINE : channel(bits), 1);
   }
 
   /** Puts one field out of its range. */
-  private static void spoil(long bits, byte[] into, int start) {
-    long tail = get(into, start + TAIL);
+  private static void spoil(long bits, long[] into, int start) {
+    long tail = into[start + TAIL];
     switch ((int) Bits.below(7, bits)) {
-      case 0 -> put(into, start + TIME_MS, -get(into, start + TIME_MS));
-      case 1 -> put(into, start + CARD, ~get(into, start + CARD));
-      case 2 -> put(into, start + MERCHANT, ~get(into, start + MERCHANT));
-      case 3 -> put(into, start + AMOUNT, -(bits & 1) & -get(into, start + AMOUNT));
-      case 4 -> put(into, start + TAIL, tail + tail(10_000, 0, 0, 0));
-      case 5 -> put(into, start + TAIL, tail + tail(0, 1000, 0, 0));
-      default -> put(into, start + TAIL, tail + tail(0, 0, 3, 0));
+      case 0 -> into[start + TIME_MS] = -into[start + TIME_MS];
+      case 1 -> into[start + CARD] = ~into[start + CARD];
+      case 2 -> into[start + MERCHANT] = ~into[start + MERCHANT];
+      case 3 -> into[start + AMOUNT] = -(bits & 1) & -into[start + AMOUNT];
+      case 4 -> into[start + TAIL] = tail + tail(10_000, 0, 0, 0);
+      case 5 -> into[start + TAIL] = tail + tail(0, 1000, 0, 0);
+      default -> into[start + TAIL] = tail + tail(0, 0, 3, 0);
     }
   }
 
@@ -268,13 +251,5 @@ final class Transactions {
 
   private static long tail(long mcc, long country, long channel, long label) {
     return mcc | (country << 32) | (channel << 48) | (label << 56);
-  }
-
-  private static long get(byte[] bytes, int at) {
-    return (long) LONGS.get(bytes, at);
-  }
-
-  private static void put(byte[] bytes, int at, long value) {
-    LONGS.set(bytes, at, value);
   }
 }
