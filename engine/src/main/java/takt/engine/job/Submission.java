@@ -7,6 +7,7 @@ import java.util.Map;
  *
  * @param code a built-in job's name, or the jar's file name
  * @param jar empty for a built-in job
+ * @param token tells a repeat of this request from another with the same name; may be empty
  */
 public record Submission(
     String name,
@@ -15,17 +16,40 @@ public record Submission(
     Map<String, String> options,
     String source,
     String sink,
-    Settings settings) {
+    Settings settings,
+    String token) {
   public static final int MAX_JAR_BYTES = 128 << 20;
 
   public Submission {
+    checkName(name);
+    if (token.length() > 100) {
+      throw new IllegalArgumentException("a token has at most 100 characters");
+    }
+    checkJarSize(jar.length);
+  }
+
+  public Submission(
+      String name,
+      String code,
+      byte[] jar,
+      Map<String, String> options,
+      String source,
+      String sink,
+      Settings settings) {
+    this(name, code, jar, options, source, sink, settings, "");
+  }
+
+  public static void checkName(String name) {
     if (!name.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,99}")) {
       throw new IllegalArgumentException(
           "a job's name has 1 to 100 letters, digits, dots, dashes and underscores, and starts with a letter or digit");
     }
-    if (jar.length > MAX_JAR_BYTES) {
+  }
+
+  public static void checkJarSize(long sizeBytes) {
+    if (sizeBytes > MAX_JAR_BYTES) {
       throw new IllegalArgumentException(
-          "the jar has " + jar.length + " bytes; the limit is " + MAX_JAR_BYTES);
+          "the jar has " + sizeBytes + " bytes; the limit is " + MAX_JAR_BYTES);
     }
   }
 

@@ -1,0 +1,107 @@
+package takt.client;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import takt.engine.job.Settings;
+import takt.engine.job.Submission;
+
+/** The bodies of the HTTP API, which docs/http-api.md describes. What is null has a default. */
+public final class Api {
+  private Api() {}
+
+  /**
+   * Starts a job.
+   *
+   * @param job a built-in job's name, or the jar's file name
+   * @param token makes the request safe to repeat
+   */
+  public record Submit(
+      @Nullable String name,
+      @Nullable String job,
+      @Nullable Map<String, String> options,
+      @Nullable String source,
+      @Nullable String sink,
+      @Nullable Long batchMs,
+      @Nullable Integer group,
+      @Nullable Integer keyGroups,
+      @Nullable Long checkpointMs,
+      @Nullable Long retainMs,
+      Settings.@Nullable Shuffling shuffle,
+      @Nullable Boolean fullRecovery,
+      @Nullable String token,
+      byte @Nullable [] jar) {
+
+    static Submit of(Submission submission, String token) {
+      Settings settings = submission.settings();
+      return new Submit(
+          submission.name(),
+          submission.code(),
+          submission.options(),
+          submission.source(),
+          submission.sink(),
+          settings.intervalMs(),
+          settings.group(),
+          settings.keyGroups(),
+          settings.checkpointMs(),
+          settings.retainMs(),
+          settings.shuffling(),
+          !settings.partialRecovery(),
+          token,
+          submission.jar());
+    }
+
+    public Submission toSubmission() {
+      Settings usual = Settings.DEFAULT;
+      return new Submission(
+          required(name, "name"),
+          required(job, "job"),
+          requireNonNullElse(jar, new byte[0]),
+          checked(options),
+          required(source, "source"),
+          requireNonNullElse(sink, "store"),
+          new Settings(
+              requireNonNullElse(batchMs, usual.intervalMs()),
+              requireNonNullElse(group, usual.group()),
+              requireNonNullElse(keyGroups, usual.keyGroups()),
+              requireNonNullElse(checkpointMs, usual.checkpointMs()),
+              requireNonNullElse(retainMs, usual.retainMs()),
+              requireNonNullElse(shuffle, usual.shuffling()),
+              !requireNonNullElse(fullRecovery, false)),
+          requireNonNullElse(token, ""));
+    }
+
+    /** Leaves out the addresses, which may hold passwords. */
+    @Override
+    public String toString() {
+      return "submit " + name;
+    }
+  }
+
+  /** Gives a job other code. */
+  public record Upgrade(
+      @Nullable String job, @Nullable Map<String, String> options, byte @Nullable [] jar) {}
+
+  /** Names the refit whose weights a job is to score with. */
+  public record Weights(@Nullable String refit) {}
+
+  /** The first batch that has a parameter's new value. */
+  public record Applied(long fromBatch) {}
+
+  /** The body of every answer that is not a success. */
+  public record Problem(String error) {}
+
+  public static <T> T required(@Nullable T value, String key) {
+    if (value == null) {
+      throw new IllegalArgumentException("the request lacks '" + key + "'");
+    }
+    return value;
+  }
+
+  public static Map<String, String> checked(@Nullable Map<String, String> options) {
+    Map<String, String> given = requireNonNullElse(options, Map.of());
+    given.forEach((name, value) -> required(value, "options." + name));
+    return given;
+  }
+}

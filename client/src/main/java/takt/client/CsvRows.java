@@ -1,0 +1,147 @@
+package takt.client;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import takt.runtime.OutputSchema;
+import takt.runtime.RowReader;
+
+/**
+ * Rows as RFC 4180 CSV in UTF-8, with LF line ends. A null is an empty field, and an empty text is
+ * {@code ""}. Doubles parse back to the same bits. Integers and texts are written without
+ * allocating, which a CSV library's strings would not allow.
+ */
+public final class CsvRows implements RowWriter {
+  private static final int MAX_DIGITS = 19;
+  private static final byte[] TRUE = "true".getBytes(US_ASCII);
+  private static final byte[] FALSE = "false".getBytes(US_ASCII);
+  private static final byte[] EMPTY = {};
+
+  private final OutputSchema schema;
+  private final OutputSchema.Type[] types;
+  private final OutputStream out;
+  private final byte[] buffer = new byte[64 << 10];
+  private int used;
+
+  public CsvRows(OutputSchema schema, OutputStream out) {
+    this.schema = schema;
+    this.out = out;
+    types =
+        schema.columns().stream().map(OutputSchema.Column::type).toArray(OutputSchema.Type[]::new);
+  }
+
+  /** Writes the line of column names. */
+  public CsvRows header() {
+    for (int column = 0; column < types.length; column++) {
+      if (column > 0) {
+        put(',');
+      }
+      text(schema.columns().get(column).name().getBytes(UTF_8));
+    }
+    put('\n');
+    return this;
+  }
+
+  @Override
+  public void write(RowReader row) {
+    for (int column = 0; column < types.length; column++) {
+      if (column > 0) {
+        put(',');
+      }
+      if (!row.isNull(column)) {
+        value(row, column);
+      } else if (types.length == 1) {
+        text(EMPTY); // Parsers skip a blank line.
+      }
+    }
+    put('\n');
+  }
+
+  @Override
+  public void flush() throws IOException {
+    out.write(buffer, 0, used);
+    used = 0;
+    out.flush();
+  }
+
+  private void value(RowReader row, int column) {
+    switch (types[column]) {
+      case INTEGER -> integer(row.getLong(column));
+      case DOUBLE -> text(Double.toString(row.getDouble(column)).getBytes(US_ASCII));
+      case BOOLEAN -> text(row.getBoolean(column) ? TRUE : FALSE);
+      case TEXT, JSON -> text(row.getUtf8(column));
+    }
+  }
+
+  private void integer(long value) {
+    reserve(MAX_DIGITS + 1);
+    if (value < 0) {
+      buffer[used++] = '-';
+    }
+    // Every long has a negative counterpart, but not a positive one.
+    long rest = value < 0 ? value : -value;
+    int digits = 1;
+    for (long power = -10; digits < MAX_DIGITS && rest <= power; power *= 10) {
+      digits++;
+    }
+    used += digits;
+    for (int at = used - 1; at >= used - digits; at--) {
+      long tens = rest / 10;
+      buffer[at] = (byte) ('0' + tens * 10 - rest);
+      rest = tens;
+    }
+  }
+
+  private void text(byte[] utf8) {
+    if (utf8.length <= buffer.length && !needsQuotes(utf8)) {
+      reserve(utf8.length);
+      System.arraycopy(utf8, 0, buffer, used, utf8.length);
+      used += utf8.length;
+      return;
+    }
+    put('"');
+    for (byte next : utf8) {
+      if (next == '"') {
+        put('"');
+      }
+      put(next);
+    }
+    put('"');
+  }
+
+  /** Padding is quoted too, since many parsers strip it. */
+  private static boolean needsQuotes(byte[] utf8) {
+    if (utf8.length == 0 || isPadding(utf8[0]) || isPadding(utf8[utf8.length - 1])) {
+      return true;
+    }
+    for (byte next : utf8) {
+      if (next == ',' || next == '"' || next == '\n' || next == '\r') {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isPadding(byte next) {
+    return next == ' ' || next == '\t';
+  }
+
+  private void put(int next) {
+    reserve(1);
+    buffer[used++] = (byte) next;
+  }
+
+  private void reserve(int bytes) {
+    if (used + bytes > buffer.length) {
+      try {
+        out.write(buffer, 0, used);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      used = 0;
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package takt.client;
+
+import org.jspecify.annotations.Nullable;
+import takt.store.BlockRef;
+
+/** What passes from the {@link LogFollower} through the {@link Prefetcher} to the reader. */
+sealed interface Item {
+  int OVERHEAD_BYTES = 512;
+
+  /** What the item counts against the bound on prefetched bytes. */
+  default long weightBytes() {
+    return OVERHEAD_BYTES;
+  }
+
+  /**
+   * A batch, which {@code pieces} items of rows follow; or {@code count} empty batches.
+   *
+   * @param stepMs the time from one batch's close to the next
+   */
+  record Start(Batch first, long count, long stepMs, int pieces) implements Item {
+    Batch batch(long index) {
+      return new Batch(
+          first.number() + index,
+          first.records(),
+          first.rejects(),
+          first.digest(),
+          first.closedAtMs() + index * stepMs,
+          first.committedAtMs(),
+          first.holdup());
+    }
+  }
+
+  /**
+   * Rows that are yet to be fetched.
+   *
+   * @param batch as the log counts them
+   */
+  record Stored(BlockRef block, long batch) implements Item {
+    @Override
+    public long weightBytes() {
+      return OVERHEAD_BYTES + (long) block.sizeBytes();
+    }
+  }
+
+  record Rows(byte[] bytes) implements Item {
+    @Override
+    public long weightBytes() {
+      return OVERHEAD_BYTES + (long) bytes.length;
+    }
+  }
+
+  /** Nothing follows. */
+  record End(@Nullable TaktException failure) implements Item {}
+}

@@ -1,0 +1,189 @@
+package takt.client;
+
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import takt.base.World;
+import takt.engine.job.Endpoint;
+import takt.engine.job.JobRecord;
+import takt.engine.meta.Scope;
+import takt.runtime.OutputSchema;
+import takt.runtime.RowReader;
+import takt.store.Blocks;
+
+/**
+ * A job's committed batches, each once and in order, with their rows. It needs no coordinator, and
+ * waits out any failure. For one thread, which is not the loop; any thread may close it.
+ *
+ * <pre>{@code
+ * try (JobReader reader = client.read("payments", Reading.from(0).following(true))) {
+ *   RowReader row = new RowReader(reader.output("decisions"));
+ *   while (reader.next() != null) {
+ *     reader.forEachRow(row, r -> System.out.println(r.values()));
+ *   }
+ * }
+ * }</pre>
+ */
+public final class JobReader implements AutoCloseable {
+  private final World world;
+  private final Scope scope;
+  private final JobRecord job;
+
+  /** Bounded by the prefetcher. */
+  private final BlockingQueue<Item> items = new LinkedBlockingQueue<>();
+
+  /** Used on the loop. */
+  private @Nullable Prefetcher prefetcher;
+
+  private Item.@Nullable Start current;
+  private long taken;
+  private int piecesLeft;
+  private Item.@Nullable End end;
+
+  /**
+   * Starts to prefetch.
+   *
+   * @param blocks must be kept up to date with the roster
+   */
+  public JobReader(World world, Blocks blocks, JobRecord job, Reading reading) {
+    this.world = world;
+    this.job = job;
+    scope = new Scope(world);
+    scope.execute(() -> prefetcher = new Prefetcher(scope, blocks, job, reading, items::add));
+  }
+
+  /** The job as it stood when the reader was opened. */
+  public JobRecord job() {
+    return job;
+  }
+
+  /** The columns of an output whose rows are kept. */
+  public OutputSchema output(String name) {
+    List<OutputSchema> outputs = job.traits().outputs();
+    String jobName = job.spec().name();
+    if (job.spec().sink().equals(Endpoint.DISCARD)) {
+      throw new NotFoundException(
+          "job '"
+              + jobName
+              + "' keeps no rows, as its sink is 'discard'; only its batches can be read");
+    }
+    return outputs.stream()
+        .filter(output -> output.name().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new NotFoundException(
+                    "job '%s' has no output '%s'; its outputs are %s"
+                        .formatted(
+                            jobName, name, outputs.stream().map(OutputSchema::name).toList())));
+  }
+
+  /**
+   * Waits for the next batch, and passes over any rows left of the one before.
+   *
+   * @return null after the last
+   * @throws NotFoundException if retention overtakes the reader, or the job is deleted
+   * @throws JobFailure after the last batch of a followed job that has failed
+   */
+  public @Nullable Batch next() {
+    while (piecesLeft > 0) {
+      nextRows();
+    }
+    if (current == null || taken == current.count()) {
+      if (!(take() instanceof Item.Start start)) {
+        return null;
+      }
+      current = start;
+      taken = 0;
+      piecesLeft = start.pieces();
+    }
+    return current.batch(taken++);
+  }
+
+  /**
+   * Waits for more rows of the current batch. They are of any outputs, and for {@link
+   * RowReader#open}.
+   *
+   * @return null after the batch's last
+   */
+  public byte @Nullable [] nextRows() {
+    if (piecesLeft == 0) {
+      return null;
+    }
+    piecesLeft--;
+    return ((Item.Rows) take()).bytes();
+  }
+
+  /** Moves a cursor over those rows of the current batch that belong to its output. */
+  public void forEachRow(RowReader row, Consumer<RowReader> action) {
+    for (byte[] bytes = nextRows(); bytes != null; bytes = nextRows()) {
+      row.open(bytes);
+      while (row.next()) {
+        action.accept(row);
+      }
+    }
+  }
+
+  /** Whether {@link #next} would have to wait, once the current batch's rows are read. */
+  public boolean isCaughtUp() {
+    return (current == null || taken == current.count()) && items.isEmpty();
+  }
+
+  @Override
+  public void close() {
+    abort(new TaktException("the reader of job '" + job.spec().name() + "' is closed"));
+  }
+
+  boolean isOpen() {
+    return scope.isOpen();
+  }
+
+  /** Has the reading thread fail once it has taken what is prefetched. */
+  void abort(TaktException cause) {
+    if (!scope.isOpen()) {
+      return;
+    }
+    scope.close();
+    items.add(new Item.End(cause));
+    world
+        .loop()
+        .execute(
+            () -> {
+              if (prefetcher != null) {
+                prefetcher.close();
+              }
+            });
+  }
+
+  private Item take() {
+    Item item = end != null ? end : dequeue();
+    if (item instanceof Item.End last) {
+      end = last;
+      if (last.failure() != null) {
+        throw last.failure();
+      }
+    }
+    return item;
+  }
+
+  private Item dequeue() {
+    Item item;
+    try {
+      item = items.take();
+    } catch (InterruptedException e) {
+      throw Waits.interrupted(e);
+    }
+    long weightBytes = item.weightBytes();
+    if (scope.isOpen()) {
+      scope.execute(
+          () -> {
+            if (prefetcher != null) {
+              prefetcher.consumed(weightBytes);
+            }
+          });
+    }
+    return item;
+  }
+}

@@ -1,0 +1,76 @@
+package takt.client;
+
+import java.util.List;
+import java.util.Locale;
+import takt.engine.job.JobRecord;
+import takt.engine.job.JobState;
+import takt.engine.job.Parameter;
+import takt.engine.log.Head;
+import takt.runtime.OutputSchema;
+
+/**
+ * A job at one moment. Batches are as users count them.
+ *
+ * @param committedBatch -1 before the first
+ * @param failure empty unless the job has failed
+ * @param job a built-in job's name, or the jar's file name
+ * @param revision 0 at submit, and one more with each upgrade
+ * @param attempt the epoch and a count, which every recovery raises
+ * @param firstKeptBatch the oldest that retention has left
+ * @param checkpointBatch the last batch that the latest checkpoint covers, or -1
+ * @param late records that surfaced after their own batch had closed
+ */
+public record JobStatus(
+    String name,
+    JobState state,
+    long committedBatch,
+    String failure,
+    String job,
+    int revision,
+    String source,
+    String sink,
+    List<String> outputs,
+    long batchMs,
+    int partitions,
+    int keyGroups,
+    String attempt,
+    long firstKeptBatch,
+    long checkpointBatch,
+    long records,
+    long rejects,
+    long late,
+    long outputBytes,
+    long submittedAtMs,
+    List<Parameter> parameters) {
+
+  public static JobStatus of(JobRecord job, Head head) {
+    boolean iterates = job.traits().iterates();
+    long zero = !iterates ? 0 : head.firstIteration() < 0 ? Long.MAX_VALUE : head.firstIteration();
+    return new JobStatus(
+        job.spec().name(),
+        job.state(),
+        head.shownCommitted(iterates),
+        job.failure(),
+        job.spec().code().name(),
+        job.spec().code().revision(),
+        job.spec().source().label(),
+        job.spec().sink().label(),
+        job.traits().outputs().stream().map(OutputSchema::name).toList(),
+        job.spec().settings().intervalMs(),
+        job.partitions(),
+        job.spec().settings().keyGroups(),
+        job.fence().toString(),
+        head.firstKept() == 0 ? 0 : Math.max(1, head.firstKept() - zero),
+        Math.max(-1, head.checkpoint().batch() - zero),
+        head.totals().records(),
+        head.totals().rejects(),
+        head.totals().late(),
+        head.totals().outputBytes(),
+        job.traits().submittedAtMs(),
+        job.parameters());
+  }
+
+  public String stateName() {
+    return state.name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,241 @@
+package takt.client;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import takt.base.Metastore;
+import takt.engine.job.JobRecord;
+import takt.engine.job.JobState;
+import takt.engine.log.Head;
+import takt.engine.log.LogReader;
+import takt.engine.log.Manifest;
+import takt.engine.meta.Meta;
+import takt.engine.meta.Paths;
+import takt.engine.meta.Scope;
+import takt.store.Blocks;
+
+/**
+ * Turns a job's manifests into the batches that users see, as fast as they are asked for. Used on
+ * the loop.
+ *
+ * <p>An iterative job's load is not shown: its rows, rejects and digests count in iteration 0.
+ */
+final class LogFollower {
+  private static final long UNKNOWN = -1;
+
+  private final Scope scope;
+  private final Meta meta;
+  private final LogReader log;
+  private final Reading reading;
+  private final Consumer<List<Item>> out;
+  private final List<Metastore.Watch> watches = new ArrayList<>();
+  private JobRecord job;
+
+  /** The next batch to pass on, as the log counts them; unknown while an iterative job loads. */
+  private long next = UNKNOWN;
+
+  /** The batch that users see as batch 0. */
+  private long zero;
+
+  /** The last batch to pass on, as far as is known. */
+  private long last = Long.MAX_VALUE;
+
+  /** Whether a fresh head has told how far the log goes for this reading. */
+  private boolean foundEnd;
+
+  private boolean wanted;
+  private boolean stale = true;
+  private boolean ended;
+  private @Nullable TaktException failure;
+  private long busySinceMs;
+  private boolean busy;
+
+  private final List<Item> pieces = new ArrayList<>();
+  private long digest;
+  private long rejects;
+
+  LogFollower(
+      Scope scope, Blocks blocks, JobRecord job, Reading reading, Consumer<List<Item>> out) {
+    this.scope = scope;
+    this.job = job;
+    this.reading = reading;
+    this.out = out;
+    meta = new Meta(scope);
+    log = new LogReader(scope, blocks, job.id());
+    if (reading.follow()) {
+      Metastore store = scope.world().metastore();
+      watches.add(store.watch(Paths.head(job.id()), scope.guard(this::headChanged)));
+      watches.add(store.watch(Paths.job(job.spec().name()), scope.guard(this::readJob)));
+      readJob();
+    }
+  }
+
+  /** Asks for one more list of items. */
+  void demand() {
+    wanted = true;
+    maybeRead();
+  }
+
+  /** How long the current read has gone unanswered. */
+  long stalledMs() {
+    return busy ? scope.millis() - busySinceMs : 0;
+  }
+
+  /** Why a batch that the head no longer names cannot be read. */
+  TaktException overtaken(Head head) {
+    long oldest = head.firstKept() - zero;
+    return new NotFoundException(
+        "retention has removed batches of job '"
+            + job.spec().name()
+            + "' that are not read yet; read from batch "
+            + (job.traits().iterates() ? Math.max(1, oldest) : oldest)
+            + " or later with --from-batch, and submit with a longer --retain to keep more");
+  }
+
+  void close() {
+    watches.forEach(Metastore.Watch::cancel);
+  }
+
+  private void headChanged() {
+    stale = true;
+    maybeRead();
+  }
+
+  private void readJob() {
+    meta.recent(Paths.job(job.spec().name()), this::jobRead);
+  }
+
+  private void jobRead(Metastore.@Nullable Found found) {
+    JobRecord now = found == null ? null : JobRecord.FORMAT.decode(found.data());
+    if (now == null || now.id() != job.id()) {
+      end(NotFoundException.deleted(job.spec().name()));
+    } else {
+      job = now;
+      headChanged();
+    }
+  }
+
+  private void maybeRead() {
+    if (!wanted || !stale || busy || ended) {
+      return;
+    }
+    busy = true;
+    busySinceMs = scope.millis();
+    stale = false;
+    // The write that ended the job fenced its commits, so a head that is read after it is final.
+    boolean findsEnd = !foundEnd && (!reading.follow() || hasEnded(job));
+    if (findsEnd && reading.follow() && job.state() == JobState.FAILED) {
+      failure = JobFailure.of(job);
+    }
+    long batch =
+        next != UNKNOWN ? next : job.traits().iterates() ? Long.MAX_VALUE : reading.fromBatch();
+    if (findsEnd) {
+      log.readLatest(batch, result -> answered(result, true));
+    } else {
+      log.read(batch, result -> answered(result, false));
+    }
+  }
+
+  /** A job that stops only to be upgraded goes on. */
+  static boolean hasEnded(JobRecord job) {
+    return !job.state().isActive() && !(job.state() == JobState.STOPPED && job.upgrade() != null);
+  }
+
+  private void answered(LogReader.Result result, boolean findsEnd) {
+    if (job.traits().paced()
+        && job.originMs() == JobRecord.NO_ORIGIN
+        && result instanceof LogReader.Batches) {
+      // The origin was stored before any batch, so the record has it by now.
+      meta.recent(
+          Paths.job(job.spec().name()),
+          found -> {
+            jobRead(found);
+            take(result, findsEnd);
+          });
+    } else {
+      take(result, findsEnd);
+    }
+  }
+
+  private void take(LogReader.Result result, boolean findsEnd) {
+    busy = false;
+    if (result instanceof LogReader.Batches batches) {
+      take(batches.head(), batches.manifests(), findsEnd);
+    } else if (result instanceof LogReader.NotYet notYet) {
+      take(notYet.head(), List.of(), findsEnd);
+    } else if (result instanceof LogReader.Trimmed trimmed) {
+      end(overtaken(trimmed.head()));
+    } else {
+      end(NotFoundException.deleted(job.spec().name()));
+    }
+    maybeRead();
+  }
+
+  private void take(Head head, List<Manifest> manifests, boolean findsEnd) {
+    if (findsEnd || head.ended()) {
+      foundEnd = true;
+      last = Math.min(last, head.committed());
+    }
+    boolean iterates = job.traits().iterates();
+    if (next == UNKNOWN && head.shownCommitted(iterates) >= reading.fromBatch()) {
+      zero = iterates ? head.firstIteration() : 0;
+      next = reading.fromBatch() == 0 ? 0 : zero + reading.fromBatch();
+      last = Math.min(last, zero + Math.min(reading.throughBatch(), Long.MAX_VALUE - zero));
+    }
+    List<Item> items = new ArrayList<>();
+    for (Manifest manifest : manifests) {
+      if (next <= last) {
+        add(manifest, items);
+      }
+    }
+    stale |= next != UNKNOWN && next <= head.committed();
+    if (!items.isEmpty() && !ended) {
+      wanted = false;
+      out.accept(items);
+    }
+    if (next == UNKNOWN ? foundEnd : next > last) {
+      end(failure);
+    }
+  }
+
+  private void add(Manifest manifest, List<Item> items) {
+    long first = Math.max(next, zero);
+    long through = Math.min(manifest.lastBatch(), last);
+    next = through + 1;
+    digest += manifest.digest();
+    rejects += manifest.totals().rejects();
+    if (reading.rows()) {
+      manifest.blocks().forEach(block -> pieces.add(new Item.Stored(block, manifest.batch())));
+      if (manifest.rows().length > 0) {
+        pieces.add(new Item.Rows(manifest.rows()));
+      }
+    }
+    if (through < zero) {
+      return;
+    }
+    boolean scheduled = job.traits().paced() && !job.traits().iterates();
+    Batch batch =
+        new Batch(
+            first - zero,
+            manifest.totals().records(),
+            rejects,
+            digest,
+            scheduled ? job.closesAtMs(first) : manifest.closedAtMs(),
+            manifest.committedAtMs(),
+            manifest.holdup());
+    long stepMs = scheduled ? job.spec().settings().intervalMs() : 0;
+    items.add(new Item.Start(batch, through - first + 1, stepMs, pieces.size()));
+    items.addAll(pieces);
+    pieces.clear();
+    digest = 0;
+    rejects = 0;
+  }
+
+  private void end(@Nullable TaktException cause) {
+    if (!ended) {
+      ended = true;
+      out.accept(List.of(new Item.End(cause)));
+    }
+  }
+}

@@ -1,0 +1,187 @@
+package takt.client;
+
+import io.netty.buffer.ByteBufUtil;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import takt.engine.job.JobRecord;
+import takt.engine.log.Head;
+import takt.engine.meta.Meta;
+import takt.engine.meta.Paths;
+import takt.engine.meta.Scope;
+import takt.store.BlockId;
+import takt.store.Blocks;
+
+/**
+ * Fetches the blocks of a {@link LogFollower}'s items side by side, and passes the items on in
+ * order. What is on its way, or passed on and not yet {@link #consumed}, stays within a bound. Used
+ * on the loop.
+ */
+final class Prefetcher {
+  /** One item is always let through, so that a larger block can be read too. */
+  static final long MAX_BYTES = 32 << 20;
+
+  private static final int MAX_REQUESTS = 256;
+  private static final long INQUIRY_MS = 1000;
+  private static final long NOTICE_AFTER_MS = 5000;
+
+  private static final class Slot {
+    Item item;
+    Blocks.@Nullable Request request;
+
+    Slot(Item item) {
+      this.item = item;
+    }
+  }
+
+  private final Scope scope;
+  private final Blocks blocks;
+  private final JobRecord job;
+  private final Consumer<String> notices;
+  private final Consumer<Item> out;
+  private final LogFollower follower;
+  private final Deque<Item> waiting = new ArrayDeque<>();
+  private final Deque<Slot> admitted = new ArrayDeque<>();
+  private final Set<String> noticed = new HashSet<>();
+  private long heldBytes;
+  private int requests;
+  private long movedAtMs;
+  private boolean inquiring;
+
+  Prefetcher(Scope scope, Blocks blocks, JobRecord job, Reading reading, Consumer<Item> out) {
+    this.scope = scope;
+    this.blocks = blocks;
+    this.job = job;
+    this.out = out;
+    notices = reading.notices();
+    follower = new LogFollower(scope, blocks, job, reading, this::add);
+    scope.every(INQUIRY_MS, this::inquire);
+    follower.demand();
+  }
+
+  void consumed(long weightBytes) {
+    heldBytes -= weightBytes;
+    advance();
+  }
+
+  void close() {
+    scope.close();
+    follower.close();
+    for (Slot slot : admitted) {
+      if (slot.request != null) {
+        slot.request.cancel();
+      }
+    }
+    admitted.clear();
+    waiting.clear();
+  }
+
+  private void add(List<Item> items) {
+    waiting.addAll(items);
+    scope.execute(this::advance);
+  }
+
+  private void advance() {
+    while (!waiting.isEmpty() && hasRoomFor(waiting.getFirst())) {
+      admit(waiting.removeFirst());
+    }
+    while (!admitted.isEmpty() && admitted.getFirst().request == null) {
+      out.accept(admitted.removeFirst().item);
+      movedAtMs = scope.millis();
+      noticed.clear();
+    }
+    if (waiting.isEmpty()) {
+      follower.demand();
+    }
+  }
+
+  private boolean hasRoomFor(Item item) {
+    return heldBytes == 0
+        || (requests < MAX_REQUESTS && heldBytes + item.weightBytes() <= MAX_BYTES);
+  }
+
+  private void admit(Item item) {
+    if (admitted.isEmpty()) {
+      movedAtMs = scope.millis();
+    }
+    Slot slot = new Slot(item);
+    admitted.add(slot);
+    heldBytes += item.weightBytes();
+    if (item instanceof Item.Stored stored) {
+      requests++;
+      slot.request =
+          blocks.get(
+              stored.block(),
+              bytes -> {
+                slot.item = new Item.Rows(ByteBufUtil.getBytes(bytes));
+                bytes.release();
+                slot.request = null;
+                requests--;
+                advance();
+              });
+    }
+  }
+
+  /** Says what the reader waits for, and finds out whether it waits in vain. */
+  private void inquire() {
+    long waitedMs = scope.millis() - movedAtMs;
+    List<BlockId> missing = blocks.missing().stream().filter(id -> id.job() == job.id()).toList();
+    if (!admitted.isEmpty() && admitted.getFirst().item instanceof Item.Stored stored) {
+      if (waitedMs >= INQUIRY_MS) {
+        checkStillKept(stored);
+      }
+      if (waitedMs >= NOTICE_AFTER_MS || missing.contains(stored.block().id())) {
+        noticeMissing(stored.block().id());
+      }
+    } else if (follower.stalledMs() >= INQUIRY_MS && !missing.isEmpty()) {
+      noticeMissing(missing.get(0));
+    } else if (follower.stalledMs() >= NOTICE_AFTER_MS) {
+      notice(
+          "waiting for the commit log, which is out of reach; 'takt status' shows which nodes are down");
+    }
+  }
+
+  private void checkStillKept(Item.Stored stored) {
+    if (inquiring) {
+      return;
+    }
+    inquiring = true;
+    new Meta(scope)
+        .recent(
+            Paths.head(job.id()),
+            found -> {
+              inquiring = false;
+              if (admitted.isEmpty() || !admitted.getFirst().item.equals(stored)) {
+                return;
+              }
+              Head head = found == null ? null : Head.FORMAT.decode(found.data());
+              if (head == null) {
+                abort(NotFoundException.deleted(job.spec().name()));
+              } else if (head.firstKept() > stored.batch()) {
+                abort(follower.overtaken(head));
+              }
+            });
+  }
+
+  private void abort(TaktException cause) {
+    close();
+    out.accept(new Item.End(cause));
+  }
+
+  private void noticeMissing(BlockId block) {
+    notice(
+        "waiting for block "
+            + block
+            + ", of which no worker in reach has a copy; start the workers that are down");
+  }
+
+  private void notice(String text) {
+    if (noticed.add(text)) {
+      notices.accept(text);
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package takt.client;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import takt.base.Roster;
+import takt.base.World;
+import takt.client.ClusterStatus.Node;
+import takt.engine.meta.Coordinators;
+import takt.engine.meta.Leader;
+import takt.platform.Access;
+import takt.platform.metastore.MemberProbe;
+import takt.platform.metastore.MemberStatus;
+
+/** Asks the metastore and every node side by side, and never waits long for any. */
+final class Survey {
+  private static final Duration PATIENCE = Duration.ofSeconds(8);
+
+  /** For a metastore whose members have just shown that they have no quorum. */
+  private static final Duration LITTLE_PATIENCE = Duration.ofMillis(500);
+
+  private static final Executor OWN_THREAD =
+      task -> {
+        Thread thread = new Thread(task, "takt-survey");
+        thread.setDaemon(true);
+        thread.start();
+      };
+
+  private record Stored(
+      Optional<Leader> leader, List<Node> nodes, List<JobStatus> jobs, @Nullable String problem) {
+    static Stored unknown() {
+      return new Stored(
+          Optional.empty(),
+          List.of(),
+          List.of(),
+          "the metastore does not answer, so the epoch and the jobs are unknown; most of its members must run");
+    }
+  }
+
+  private Survey() {}
+
+  /** See {@link TaktClient#status(List)}. */
+  static ClusterStatus take(Access access, World world, Pinger pinger, List<Node> known) {
+    CompletableFuture<List<MemberStatus>> members =
+        CompletableFuture.supplyAsync(() -> MemberProbe.askAll(access), OWN_THREAD);
+    CompletableFuture<Stored> reading =
+        CompletableFuture.supplyAsync(() -> read(new Catalog(world, PATIENCE)), OWN_THREAD);
+    CompletableFuture<Set<String>> knownAnswers = pinger.ask(addresses(known));
+    CompletableFuture<Set<String>> otherAnswers =
+        reading.thenCompose(
+            stored -> {
+              List<String> others = new ArrayList<>(addresses(stored.nodes()));
+              others.removeAll(addresses(known));
+              return pinger.ask(others);
+            });
+
+    boolean quorum =
+        members.join().isEmpty() || members.join().stream().anyMatch(MemberStatus::serving);
+    Optional<Stored> read = Waits.atMost(quorum ? PATIENCE : LITTLE_PATIENCE, reading);
+    Stored stored = read.orElseGet(Stored::unknown);
+    Set<String> others = read.isPresent() ? otherAnswers.join() : Set.of();
+
+    Map<String, Node> byId = new LinkedHashMap<>();
+    known.forEach(node -> byId.put(node.id(), node));
+    stored.nodes().forEach(node -> byId.put(node.id(), node));
+    List<Node> nodes = new ArrayList<>(members.join().stream().map(Survey::node).toList());
+    String leaderId = stored.leader().map(leader -> leader.coordinator().id()).orElse("");
+    for (Node node : byId.values()) {
+      boolean alive =
+          knownAnswers.join().contains(node.address()) || others.contains(node.address());
+      boolean leads = alive && node.role().equals("coordinator") && node.id().equals(leaderId);
+      nodes.add(
+          new Node(
+              node.id(), node.role(), node.address(), null, null, alive, leads, node.standing()));
+    }
+    return new ClusterStatus(
+        stored.leader().map(Leader::epoch).orElse(0L),
+        "",
+        stored.leader().map(leader -> leader.coordinator().http()).orElse(""),
+        nodes,
+        stored.jobs(),
+        stored.problem());
+  }
+
+  private static Stored read(Catalog catalog) {
+    try {
+      // Comes first, since it brings the later reads up to date.
+      List<JobStatus> jobs =
+          catalog.jobs().stream().map(job -> JobStatus.of(job, catalog.head(job))).toList();
+      List<Node> nodes = new ArrayList<>();
+      for (Coordinators.Entry entry : catalog.coordinators()) {
+        nodes.add(
+            new Node(entry.id(), "coordinator", entry.address(), null, null, false, false, null));
+      }
+      for (Roster.Member member : catalog.roster().members()) {
+        String standing = member.standing().name().toLowerCase(Locale.ROOT);
+        nodes.add(
+            new Node(member.id(), "worker", member.address(), null, null, false, false, standing));
+      }
+      return new Stored(catalog.leader(), nodes, jobs, null);
+    } catch (UnavailableException e) {
+      return Stored.unknown();
+    }
+  }
+
+  private static Node node(MemberStatus member) {
+    return new Node(
+        member.id(),
+        "metastore",
+        member.address(),
+        member.alive() ? member.pid() : null,
+        member.alive() ? member.dir() : null,
+        member.alive(),
+        member.leader(),
+        null);
+  }
+
+  private static List<String> addresses(List<Node> nodes) {
+    return nodes.stream().map(Node::address).toList();
+  }
+}

@@ -1,0 +1,294 @@
+package takt.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLEncoder;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import takt.base.Post;
+import takt.base.Roster;
+import takt.engine.job.JobRecord;
+import takt.engine.job.JobState;
+import takt.engine.job.Parameter;
+import takt.engine.job.Submission;
+import takt.engine.meta.Meta;
+import takt.engine.meta.Paths;
+import takt.engine.meta.Scope;
+import takt.platform.Access;
+import takt.platform.RealWorld;
+import takt.store.BlockClient;
+import takt.store.Blocks;
+
+/**
+ * A connection to a cluster. Calls block, are thread-safe, and ride out a change of leader. They
+ * throw {@link TaktException} or {@link IllegalArgumentException} with a message for the user.
+ */
+public final class TaktClient implements AutoCloseable {
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final long POLL_MS = 20;
+
+  private final Access access;
+  private final Set<JobReader> readers = ConcurrentHashMap.newKeySet();
+  private final RealWorld world;
+  private final Catalog catalog;
+  private final Pinger pinger;
+  private final Blocks blocks;
+  private @Nullable LeaderLink link;
+
+  /** Does not wait for the cluster. */
+  public TaktClient(Access access) {
+    this.access = access;
+    world =
+        RealWorld.client(
+            access,
+            e -> abortReaders(new TaktException("reading has failed: " + e.getMessage(), e)));
+    catalog = new Catalog(world, PATIENCE);
+    Post post = world.call(() -> new Post(world));
+    pinger = world.call(() -> new Pinger(world, post));
+    blocks = world.call(() -> watchRoster(world, new BlockClient(world, post)));
+  }
+
+  /** Connects to a cluster's folder, or to its metastore's {@code host:port,...} list. */
+  public static TaktClient connect(String cluster) {
+    return new TaktClient(Access.resolve(cluster));
+  }
+
+  public Access access() {
+    return access;
+  }
+
+  public Catalog catalog() {
+    return catalog;
+  }
+
+  /** Answers within seconds, whatever is down. */
+  public ClusterStatus status() {
+    return status(List.of());
+  }
+
+  /** Also asks these workers and coordinators, which the metastore may not be able to name. */
+  public ClusterStatus status(List<ClusterStatus.Node> known) {
+    return Survey.take(access, world, pinger, known);
+  }
+
+  public JobStatus job(String name) {
+    JobRecord job = catalog.jobOrThrow(name);
+    return JobStatus.of(job, catalog.head(job));
+  }
+
+  public JobReader read(String name, Reading reading) {
+    JobReader reader = new JobReader(world, blocks, catalog.jobOrThrow(name), reading);
+    readers.removeIf(other -> !other.isOpen());
+    readers.add(reader);
+    return reader;
+  }
+
+  /** Finds what held up those of a job's last batches that took more than {@code lateMs}. */
+  public Explanation explain(String name, long lastBatches, long lateMs) {
+    if (lastBatches < 1) {
+      throw new IllegalArgumentException(
+          "cannot explain the last " + lastBatches + " batches; give 1 or more");
+    }
+    JobStatus job = job(name);
+    long from = Math.max(job.firstKeptBatch(), job.committedBatch() + 1 - lastBatches);
+    try (JobReader reader = read(name, Reading.from(from).withoutRows())) {
+      return Explanation.of(reader, catalog.roster(), lateMs);
+    }
+  }
+
+  /** Returns once the job is stored. The source's and sink's paths must be absolute. */
+  public void submit(Submission submission) {
+    String token = submission.token().isEmpty() ? UUID.randomUUID().toString() : submission.token();
+    Api.Submit body = Api.Submit.of(submission, token);
+    // The token lets the leader tell a repeat from another job of the same name.
+    link().send("POST", "/v1/jobs", Json.text(body), Optional::empty);
+  }
+
+  /**
+   * Waits, through any outage, until a job is no longer at work.
+   *
+   * @param progress hears of the job many times a second
+   * @throws JobFailure if it has failed
+   */
+  public JobStatus awaitEnd(String name, Consumer<JobStatus> progress) {
+    return await(name, LogFollower::hasEnded, progress);
+  }
+
+  /** Ends a job at once. Its committed output stays. */
+  public void cancel(String name) {
+    act(name, "cancel", "", job -> job.state() == JobState.CANCELLED);
+  }
+
+  /** Has a job take a checkpoint and stop; {@link #awaitEnd} waits for that. */
+  public void stop(String name) {
+    act(
+        name,
+        "stop",
+        "",
+        job -> job.state() == JobState.STOPPING || job.state() == JobState.STOPPED);
+  }
+
+  /** Goes on with a stopped, failed or cancelled job. */
+  public void resume(String name) {
+    act(
+        name,
+        "resume",
+        "",
+        job -> job.state() == JobState.RUNNING || job.state() == JobState.FINISHED);
+  }
+
+  /**
+   * Gives a job other code, and returns once that has replaced the old.
+   *
+   * @param jar empty for a built-in job
+   */
+  public JobStatus upgrade(String name, String code, byte[] jar, Map<String, String> options) {
+    int revision = catalog.jobOrThrow(name).spec().code().revision();
+    act(
+        name,
+        "upgrade",
+        Json.text(new Api.Upgrade(code, options, jar)),
+        job -> job.upgrade() != null || job.spec().code().revision() > revision);
+    JobStatus job =
+        await(name, now -> now.upgrade() == null || LogFollower.hasEnded(now), now -> {});
+    if (job.revision() == revision) {
+      throw new TaktException(
+          "job '" + name + "' is " + job.stateName() + ", and was not upgraded");
+    }
+    return job;
+  }
+
+  /** Removes a job that is not at work, with all its output. */
+  public void delete(String name) {
+    long id = catalog.jobOrThrow(name).id();
+    change(
+        "DELETE",
+        jobPath(name),
+        "",
+        () -> catalog.latestJob(name).filter(job -> job.id() == id).isEmpty());
+  }
+
+  /** Sets a running job's parameter, and gives the first batch that has the value. */
+  public long setParameter(String name, String parameter, String json) {
+    List<Parameter> before = catalog.jobOrThrow(name).parameters();
+    String answer =
+        link()
+            .send(
+                "PUT",
+                jobPath(name) + "/parameters/" + encode(parameter),
+                json,
+                () ->
+                    catalog.jobOrThrow(name).parameters().stream()
+                        .filter(p -> p.name().equals(parameter) && p.json().equals(json))
+                        .filter(p -> !before.contains(p))
+                        .findFirst()
+                        .map(p -> Json.text(new Api.Applied(p.fromBatch()))));
+    return LeaderLink.parse(answer, Api.Applied.class).fromBatch();
+  }
+
+  /** Has a worker hand over its work and its copies, and returns once it may be shut down. */
+  public void retire(String worker) {
+    change(
+        "POST",
+        "/v1/workers/" + encode(worker) + "/retire",
+        "",
+        () ->
+            standing(worker) == Roster.Standing.LEAVING
+                || standing(worker) == Roster.Standing.GONE);
+    while (standing(worker) != Roster.Standing.GONE) {
+      Waits.sleep(POLL_MS);
+    }
+  }
+
+  @Override
+  public void close() {
+    abortReaders(new TaktException("the client is closed"));
+    world.close();
+  }
+
+  private JobStatus await(String name, Predicate<JobRecord> over, Consumer<JobStatus> progress) {
+    long id = catalog.jobOrThrow(name).id();
+    while (true) {
+      JobRecord job;
+      JobStatus status;
+      try {
+        job =
+            catalog
+                .job(name)
+                .filter(now -> now.id() == id)
+                .orElseThrow(() -> NotFoundException.deleted(name));
+        status = JobStatus.of(job, catalog.head(job));
+      } catch (UnavailableException e) {
+        continue; // The job outlives an outage, and so does this wait.
+      }
+      if (over.test(job)) {
+        if (job.state() == JobState.FAILED) {
+          throw JobFailure.of(job);
+        }
+        return status;
+      }
+      progress.accept(status);
+      Waits.sleep(POLL_MS);
+    }
+  }
+
+  private Roster.Standing standing(String worker) {
+    Roster roster = catalog.roster();
+    int seat = roster.seatOf(worker);
+    return seat < 0 ? Roster.Standing.GONE : roster.member(seat).standing();
+  }
+
+  private void act(String name, String action, String body, Predicate<JobRecord> done) {
+    catalog.jobOrThrow(name);
+    change("POST", jobPath(name) + "/" + action, body, () -> done.test(catalog.jobOrThrow(name)));
+  }
+
+  private void change(String method, String path, String body, BooleanSupplier done) {
+    link().send(method, path, body, () -> done.getAsBoolean() ? Optional.of("") : Optional.empty());
+  }
+
+  /** Made on first use, since readers need no HTTP and its start is slow. */
+  private synchronized LeaderLink link() {
+    if (link == null) {
+      link = new LeaderLink(access, catalog);
+    }
+    return link;
+  }
+
+  private void abortReaders(TaktException cause) {
+    readers.forEach(reader -> reader.abort(cause));
+  }
+
+  private static Blocks watchRoster(RealWorld world, Blocks blocks) {
+    Meta meta = new Meta(new Scope(world));
+    Runnable read =
+        () ->
+            meta.recent(
+                Paths.ROSTER,
+                found -> {
+                  if (found != null) {
+                    blocks.use(Paths.ROSTER_FORMAT.decode(found.data()));
+                  }
+                });
+    world.metastore().watch(Paths.ROSTER, read);
+    read.run();
+    return blocks;
+  }
+
+  private static String jobPath(String name) {
+    return "/v1/jobs/" + encode(name);
+  }
+
+  private static String encode(String segment) {
+    return URLEncoder.encode(segment, UTF_8).replace("+", "%20");
+  }
+}
