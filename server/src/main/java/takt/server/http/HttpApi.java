@@ -1,0 +1,120 @@
+package takt.server.http;
+
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import takt.client.TaktClient;
+import takt.engine.coordinator.Admin;
+import takt.platform.Access;
+import takt.platform.Endpoint;
+import takt.platform.SetupException;
+
+/**
+ * A coordinator's HTTP server. It has its own threads, and reads the cluster through a client of
+ * its own, so no request holds up the coordinator's loop.
+ */
+public final class HttpApi implements AutoCloseable {
+  /** A connection beyond this many requests at once is closed. */
+  private static final int MAX_THREADS = 256;
+
+  private static final int BACKLOG = 128;
+
+  static {
+    // The JDK's server takes these only as properties. The times are in seconds, and free the
+    // threads of clients that stall.
+    Map.of("nodelay", "true", "maxReqTime", "120", "maxRspTime", "3600")
+        .forEach(
+            (name, value) ->
+                System.getProperties().putIfAbsent("sun.net.httpserver." + name, value));
+  }
+
+  private final Access access;
+  private final HttpServer server;
+  private final String url;
+  private final TaktClient client;
+  private final Routes routes = new Routes();
+  private final ExecutorService threads =
+      new ThreadPoolExecutor(
+          0,
+          MAX_THREADS,
+          10,
+          TimeUnit.SECONDS,
+          new SynchronousQueue<>(),
+          task -> {
+            Thread thread = new Thread(task, "http");
+            thread.setDaemon(true);
+            return thread;
+          });
+
+  private HttpApi(Access access, HttpServer server, String advertisedHost) {
+    this.access = access;
+    this.server = server;
+    String scheme = access.tls().isPresent() ? "https://" : "http://";
+    url = scheme + new Endpoint(advertisedHost, server.getAddress().getPort());
+    client = new TaktClient(access);
+  }
+
+  /** Takes the port, or a free one for 0. It uses TLS if the cluster has certificates. */
+  public static HttpApi bind(
+      Access access, String id, String bindHost, String advertisedHost, int port) {
+    Endpoint listen = new Endpoint(bindHost, port);
+    access.requireSafeToListen(listen);
+    try {
+      if (access.tls().isEmpty()) {
+        return new HttpApi(access, HttpServer.create(listen.resolve(), BACKLOG), advertisedHost);
+      }
+      HttpsServer server = HttpsServer.create(listen.resolve(), BACKLOG);
+      server.setHttpsConfigurator(new HttpsConfigurator(access.tls().get().jdkContext()));
+      return new HttpApi(access, server, advertisedHost);
+    } catch (IOException e) {
+      throw new SetupException(
+          "%s cannot serve HTTP on %s (%s); stop what holds the port, or choose another"
+              .formatted(id, listen, e.getMessage()),
+          e);
+    }
+  }
+
+  public String url() {
+    return url;
+  }
+
+  public Routes routes() {
+    return routes;
+  }
+
+  /** For handlers that read the cluster. */
+  public TaktClient client() {
+    return client;
+  }
+
+  public void start(Admin admin) {
+    new JobRoutes(admin, client).addTo(routes);
+    new ReadRoutes(client).addTo(routes);
+    new WatchRoutes(admin, client).addTo(routes);
+    server.createContext("/", new Gate(access.secret(), routes, this::otherLeader));
+    server.setExecutor(threads);
+    server.start();
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+    threads.shutdownNow();
+    client.close();
+  }
+
+  private Optional<String> otherLeader() {
+    return client
+        .catalog()
+        .leader()
+        .map(leader -> leader.coordinator().http())
+        .filter(other -> !other.equals(url));
+  }
+}

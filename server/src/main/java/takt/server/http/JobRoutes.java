@@ -1,0 +1,85 @@
+package takt.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import takt.client.Api;
+import takt.client.TaktClient;
+import takt.engine.coordinator.Admin;
+import takt.engine.job.Submission;
+import takt.server.job.RefitWeights;
+
+/** The requests that change something. Only the leader meets them. */
+final class JobRoutes {
+  private static final int MAX_JSON_BYTES = 1 << 20;
+
+  /** Base64 makes four bytes of three. */
+  private static final int MAX_WITH_JAR_BYTES = Submission.MAX_JAR_BYTES / 3 * 4 + MAX_JSON_BYTES;
+
+  private final Admin admin;
+  private final TaktClient client;
+
+  JobRoutes(Admin admin, TaktClient client) {
+    this.admin = admin;
+    this.client = client;
+  }
+
+  void addTo(Routes routes) {
+    routes.add("POST", "/v1/jobs", this::submit);
+    routes.add("POST", "/v1/jobs/{name}/cancel", request -> act(request, admin::cancel));
+    routes.add("POST", "/v1/jobs/{name}/stop", request -> act(request, admin::stop));
+    routes.add("POST", "/v1/jobs/{name}/resume", request -> act(request, admin::resume));
+    routes.add("POST", "/v1/jobs/{name}/upgrade", this::upgrade);
+    routes.add("DELETE", "/v1/jobs/{name}", request -> act(request, admin::delete));
+    routes.add("PUT", "/v1/jobs/{name}/parameters/{parameter}", this::setParameter);
+    routes.add("POST", "/v1/jobs/{name}/weights", this::weights);
+    routes.add(
+        "POST",
+        "/v1/workers/{id}/retire",
+        request -> done(request, admin.retire(request.path("id"))));
+  }
+
+  private void submit(Request request) throws IOException {
+    done(request, admin.submit(request.json(Api.Submit.class, MAX_WITH_JAR_BYTES).toSubmission()));
+  }
+
+  private void upgrade(Request request) throws IOException {
+    Api.Upgrade body = request.json(Api.Upgrade.class, MAX_WITH_JAR_BYTES);
+    String code = Api.required(body.job(), "job");
+    byte[] jar = requireNonNullElse(body.jar(), new byte[0]);
+    Submission.checkJarSize(jar.length);
+    act(request, name -> admin.upgrade(name, code, jar, Api.checked(body.options())));
+  }
+
+  private void setParameter(Request request) throws IOException {
+    set(request, request.path("parameter"), new String(request.body(MAX_JSON_BYTES), UTF_8));
+  }
+
+  private void weights(Request request) throws IOException {
+    String refit = Api.required(request.json(Api.Weights.class, MAX_JSON_BYTES).refit(), "refit");
+    set(request, RefitWeights.PARAMETER, RefitWeights.of(client, refit));
+  }
+
+  private void set(Request request, String parameter, String json) throws IOException {
+    long batch = Answers.toChange(admin.setParameter(existing(request), parameter, json));
+    request.reply(200, new Api.Applied(batch));
+  }
+
+  private void act(Request request, Function<String, CompletableFuture<Void>> action)
+      throws IOException {
+    done(request, action.apply(existing(request)));
+  }
+
+  private String existing(Request request) {
+    return client.catalog().jobOrThrow(request.path("name")).spec().name();
+  }
+
+  private static void done(Request request, CompletableFuture<Void> change) throws IOException {
+    Answers.toChange(change);
+    request.reply(200, Map.of());
+  }
+}

@@ -1,0 +1,155 @@
+package takt.server.http;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+import takt.base.Roster;
+import takt.engine.job.JobState;
+
+/** The metrics, in Prometheus's text format. A name that ends in {@code _total} is a counter. */
+final class Metrics {
+  static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+  private static final List<Double> QUANTILES = List.of(0.5, 0.99, 1.0);
+
+  private final StringBuilder text = new StringBuilder();
+  private String name = "";
+
+  private Metrics(boolean leads) {
+    family("leader", "Whether this coordinator leads. A standby has no other metric.");
+    sample(leads ? 1 : 0);
+  }
+
+  static String ofStandby() {
+    return new Metrics(false).text.toString();
+  }
+
+  /** The delays are those from close to commit of each job's latest batches, in rising order. */
+  static String ofLeader(Overview overview, Map<String, long[]> delaysMs) {
+    Metrics metrics = new Metrics(true);
+    metrics.cluster(overview);
+    metrics.workers(overview.workers());
+    metrics.jobs(overview.jobs());
+    metrics.delays(delaysMs);
+    return metrics.text.toString();
+  }
+
+  private void cluster(Overview overview) {
+    family("epoch", "Rises with each takeover.");
+    sample(overview.epoch());
+    family("coordinator_messages_sent_total", "Messages to other nodes.");
+    sample(overview.messagesSent());
+    family("coordinator_messages_received_total", "Messages from other nodes.");
+    sample(overview.messagesReceived());
+    family("workers", "Workers by their standing.");
+    for (Roster.Standing standing :
+        List.of(Roster.Standing.UP, Roster.Standing.LEAVING, Roster.Standing.DOWN)) {
+      sample(
+          overview.workers().stream().filter(w -> w.standing() == standing).count(),
+          "standing",
+          lower(standing));
+    }
+  }
+
+  private void workers(List<Overview.Worker> all) {
+    Each<Overview.Worker> each = new Each<>(all, "worker", Overview.Worker::id);
+    each.add("up", "Whether the worker answers.", w -> w.standing().answers() ? 1 : 0);
+    each.add("load_ratio", "The share of its lanes' time that jobs take.", Overview.Worker::load);
+    each.add("state_bytes", "Keyed state in memory.", Overview.Worker::stateBytes);
+    each.add("stored_bytes", "Blocks on its disk.", w -> w.disk().storedBytes());
+    each.add("free_bytes", "Room left on its disk.", w -> w.disk().freeBytes());
+    each.add(
+        "disk_stall_seconds",
+        "The age of its oldest write that is not synced.",
+        w -> w.disk().stalledMs() / 1e3);
+    each.add("blocks_short", "Its blocks that lack a copy.", w -> w.disk().blocksShort());
+    each.add(
+        "blocks_missing",
+        "Blocks that it waits for and nobody in reach has.",
+        Overview.Worker::missingBlocks);
+  }
+
+  private void jobs(List<Overview.Job> all) {
+    family("job_state", "1 for the state that the job is in.");
+    for (Overview.Job job : all) {
+      for (JobState state : JobState.values()) {
+        sample(
+            job.status().state() == state ? 1 : 0,
+            "name",
+            job.status().name(),
+            "state",
+            lower(state));
+      }
+    }
+    Each<Overview.Job> each = new Each<>(all, "job", job -> job.status().name());
+    each.add("committed_batch", "The last committed batch.", job -> job.status().committedBatch());
+    each.add(
+        "checkpoint_batch",
+        "The last batch that a checkpoint covers.",
+        job -> job.status().checkpointBatch());
+    each.add(
+        "backlog_seconds",
+        "Input that is due and not committed.",
+        job -> job.backlogBatches() * job.status().batchMs() / 1e3);
+    each.add("group_batches", "The size of the group that runs.", Overview.Job::groupSize);
+    each.add("records_total", "Input records in committed batches.", job -> job.status().records());
+    each.add("rejects_total", "Those that were rejected.", job -> job.status().rejects());
+    each.add(
+        "late_records_total",
+        "Those that surfaced after their own batch.",
+        job -> job.status().late());
+    each.add("output_bytes_total", "Committed output.", job -> job.status().outputBytes());
+  }
+
+  private void delays(Map<String, long[]> delaysMs) {
+    family(
+        "job_commit_delay_seconds", "From a batch's close to its commit, over the latest batches.");
+    delaysMs.forEach(
+        (job, delays) -> {
+          for (double quantile : delays.length == 0 ? List.<Double>of() : QUANTILES) {
+            long delayMs = delays[(int) Math.ceil(quantile * delays.length) - 1];
+            sample(delayMs / 1e3, "name", job, "quantile", Double.toString(quantile));
+          }
+        });
+  }
+
+  /** Families that have one sample for each job or worker. */
+  private final class Each<T> {
+    private final List<T> all;
+    private final String kind;
+    private final Function<T, String> nameOf;
+
+    Each(List<T> all, String kind, Function<T, String> nameOf) {
+      this.all = all;
+      this.kind = kind;
+      this.nameOf = nameOf;
+    }
+
+    /** The label is not called {@code job}, which Prometheus uses itself. */
+    void add(String suffix, String help, Function<T, Number> value) {
+      family(kind + "_" + suffix, help);
+      all.forEach(one -> sample(value.apply(one), "name", nameOf.apply(one)));
+    }
+  }
+
+  private void family(String suffix, String help) {
+    name = "takt_" + suffix;
+    String type = name.endsWith("_total") ? "counter" : "gauge";
+    text.append("# HELP %s %s\n# TYPE %s %s\n".formatted(name, help, name, type));
+  }
+
+  /** Labels come as names and values in turn. */
+  private void sample(Number value, String... labels) {
+    text.append(name);
+    for (int i = 0; i < labels.length; i += 2) {
+      String escaped =
+          labels[i + 1].replace("\\", "\\\\").replace("\"", "\\\"").replace("\n", "\\n");
+      text.append(i == 0 ? '{' : ',').append(labels[i]).append("=\"").append(escaped).append('"');
+    }
+    text.append(labels.length > 0 ? "} " : " ").append(value).append('\n');
+  }
+
+  private static String lower(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,151 @@
+package takt.server.http;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import takt.base.Roster;
+import takt.client.Catalog;
+import takt.client.JobStatus;
+import takt.engine.coordinator.Insight;
+import takt.engine.job.JobRecord;
+import takt.engine.log.Head;
+import takt.engine.plan.Heartbeat;
+
+/**
+ * What the leader knows of load and progress, summed up for the status page and the metrics.
+ *
+ * @param nowMs the cluster's clock
+ */
+record Overview(
+    long epoch,
+    long nowMs,
+    List<Worker> workers,
+    List<Job> jobs,
+    List<Insight.Event> events,
+    long messagesSent,
+    long messagesReceived) {
+  private static final int HOT_GROUPS = 8;
+  private static final Heartbeat.DiskState NO_DISK = new Heartbeat.DiskState(0, 0, 0, 0);
+
+  /**
+   * One worker.
+   *
+   * @param load the share of its lanes' time that all jobs take
+   */
+  record Worker(
+      String id,
+      String host,
+      Roster.Standing standing,
+      int lanes,
+      double load,
+      long stateBytes,
+      Heartbeat.DiskState disk,
+      int missingBlocks) {}
+
+  /**
+   * One job.
+   *
+   * @param backlogBatches those that have closed and are not committed, for a paced job at work
+   */
+  record Job(
+      JobStatus status,
+      List<String> stages,
+      boolean paced,
+      boolean iterates,
+      long backlogBatches,
+      String waitingFor,
+      String committer,
+      int workers,
+      long groupStart,
+      long groupSize,
+      long checkpointStartedAtMs,
+      List<KeyGroup> hotKeyGroups) {}
+
+  /**
+   * One key group.
+   *
+   * @param load the share of one lane's time that it takes
+   */
+  record KeyGroup(int group, String worker, double load, long stateBytes) {}
+
+  static Overview of(Insight insight, Catalog catalog) {
+    return new Overview(
+        insight.epoch(),
+        insight.nowMs(),
+        insight.roster().members().stream()
+            .filter(member -> member.standing() != Roster.Standing.GONE)
+            .map(member -> worker(member, insight))
+            .toList(),
+        insight.jobs().stream().map(job -> job(job, catalog.head(job.record()), insight)).toList(),
+        insight.events(),
+        insight.messagesSent(),
+        insight.messagesReceived());
+  }
+
+  private static Worker worker(Roster.Member member, Insight insight) {
+    Heartbeat beat = member.standing().answers() ? insight.heartbeats().get(member.id()) : null;
+    long micros = 0;
+    long stateBytes = 0;
+    for (Heartbeat.Job job : beat == null ? List.<Heartbeat.Job>of() : beat.jobs()) {
+      micros += Arrays.stream(job.load().microsPerSecond()).sum();
+      stateBytes += Arrays.stream(job.load().stateBytes()).sum();
+    }
+    return new Worker(
+        member.id(),
+        member.host(),
+        member.standing(),
+        member.lanes(),
+        micros / 1e6 / member.lanes(),
+        stateBytes,
+        beat == null ? NO_DISK : beat.disk(),
+        beat == null ? 0 : beat.missingBlocks().size());
+  }
+
+  private static Job job(Insight.Job job, Head head, Insight insight) {
+    JobRecord record = job.record();
+    return new Job(
+        JobStatus.of(record, head),
+        record.spec().code().stages(),
+        record.traits().paced(),
+        record.traits().iterates(),
+        backlog(record, head, insight.nowMs()),
+        job.waitingFor(),
+        job.committer(),
+        job.workers(),
+        job.groupStart(),
+        job.groupSize(),
+        head.checkpoint().startedAtMs(),
+        hotKeyGroups(record.id(), insight));
+  }
+
+  private static long backlog(JobRecord job, Head head, long nowMs) {
+    boolean scheduled = job.traits().paced() && job.originMs() != JobRecord.NO_ORIGIN;
+    if (!scheduled || !job.state().isActive() || head.ended() || head.firstIteration() >= 0) {
+      return 0;
+    }
+    long closed = Math.floorDiv(nowMs - job.originMs(), job.spec().settings().intervalMs());
+    return Math.max(0, closed - 1 - head.committed());
+  }
+
+  private static List<KeyGroup> hotKeyGroups(long job, Insight insight) {
+    List<KeyGroup> groups = new ArrayList<>();
+    for (Roster.Member member : insight.roster().members()) {
+      Heartbeat beat = member.standing().answers() ? insight.heartbeats().get(member.id()) : null;
+      Heartbeat.Job share = beat == null ? null : beat.job(job);
+      Heartbeat.Load load = share == null ? Heartbeat.Load.NONE : share.load();
+      for (int i = 0; i < load.groups().length; i++) {
+        groups.add(
+            new KeyGroup(
+                load.groups()[i],
+                member.id(),
+                load.microsPerSecond()[i] / 1e6,
+                load.stateBytes()[i]));
+      }
+    }
+    return groups.stream()
+        .sorted(Comparator.comparingDouble(KeyGroup::load).reversed())
+        .limit(HOT_GROUPS)
+        .toList();
+  }
+}

@@ -1,0 +1,178 @@
+package takt.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import takt.base.Roster;
+import takt.client.Batch;
+import takt.client.CsvRows;
+import takt.client.Explanation;
+import takt.client.Export;
+import takt.client.JobReader;
+import takt.client.JobStatus;
+import takt.client.Json;
+import takt.client.JsonRows;
+import takt.client.Reading;
+import takt.client.RowWriter;
+import takt.client.TaktClient;
+import takt.engine.job.JobRecord;
+import takt.runtime.OutputSchema;
+import takt.runtime.RowReader;
+
+/**
+ * The requests that read jobs and their output. Any coordinator meets them.
+ *
+ * <p>An answer holds whole batches and says which comes next. So a client follows a job by asking
+ * again, and can take up exactly where it left off, on any coordinator.
+ */
+final class ReadRoutes {
+  /** Each holds some prefetched blocks in the coordinator's heap. */
+  private static final int MAX_READERS = 4;
+
+  private static final long READER_WAIT_SECONDS = 10;
+  private static final long MAX_WAIT_MS = 60_000;
+  private static final long POLL_NANOS = 10_000_000;
+  private static final String CSV = "text/csv; charset=utf-8";
+  private static final String JSON_LINES = "application/x-ndjson";
+  private static final String[] QUERY = {"from_batch", "through_batch", "wait_ms", "format"};
+
+  private record BatchLine(
+      long batch,
+      long records,
+      String digest,
+      long closedAtMs,
+      long committedAtMs,
+      long rejects,
+      String longestStep,
+      long longestStepMs) {}
+
+  private final TaktClient client;
+  private final Semaphore readers = new Semaphore(MAX_READERS, true);
+
+  ReadRoutes(TaktClient client) {
+    this.client = client;
+  }
+
+  void addTo(Routes routes) {
+    routes.add("GET", "/v1/status", request -> request.reply(200, client.status()));
+    routes.add(
+        "GET", "/v1/jobs/{name}", request -> request.reply(200, client.job(request.path("name"))));
+    routes.add("GET", "/v1/jobs/{name}/batches", this::batches, QUERY);
+    routes.add("GET", "/v1/jobs/{name}/outputs/{output}", this::rows, QUERY);
+    routes.add("GET", "/v1/jobs/{name}/explanation", this::explain, "last", "late_ms");
+  }
+
+  private void explain(Request request) throws IOException {
+    long last = request.number("last", Explanation.USUAL_BATCHES, Long.MAX_VALUE);
+    long lateMs = request.number("late_ms", Explanation.USUAL_LATE_MS, Long.MAX_VALUE);
+    request.reply(200, client.explain(request.path("name"), last, lateMs));
+  }
+
+  private void batches(Request request) throws IOException {
+    boolean json = wantsJson(request);
+    Reading reading = range(request).withoutRows();
+    try (JobReader reader = client.read(request.path("name"), reading)) {
+      if (json) {
+        writeBatches(reader, new BufferedOutputStream(request.stream(JSON_LINES)));
+      } else {
+        Export.batches(reader, request.stream(CSV));
+      }
+    }
+  }
+
+  private void writeBatches(JobReader reader, OutputStream out) throws IOException {
+    Roster roster = client.catalog().roster();
+    for (Batch batch = reader.next(); batch != null; batch = reader.next()) {
+      BatchLine line =
+          new BatchLine(
+              batch.number(),
+              batch.records(),
+              batch.digestText(),
+              batch.closedAtMs(),
+              batch.committedAtMs(),
+              batch.rejects(),
+              Explanation.describe(batch.holdup(), reader.job(), roster),
+              batch.holdup().ms());
+      out.write((Json.text(line) + "\n").getBytes(UTF_8));
+    }
+    out.flush();
+  }
+
+  private void rows(Request request) throws IOException {
+    boolean json = wantsJson(request);
+    Reading reading = range(request);
+    acquireReader();
+    try (JobReader reader = client.read(request.path("name"), reading)) {
+      OutputSchema output = reader.output(request.path("output"));
+      RowWriter out =
+          json
+              ? new JsonRows(output, request.stream(JSON_LINES))
+              : new CsvRows(output, request.stream(CSV)).header();
+      Export.rows(reader, new RowReader(output), out);
+    } finally {
+      readers.release();
+    }
+  }
+
+  private void acquireReader() {
+    try {
+      if (readers.tryAcquire(READER_WAIT_SECONDS, TimeUnit.SECONDS)) {
+        return;
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    throw new HttpError(
+        503,
+        MAX_READERS
+            + " requests are reading rows already; try again, or use 'takt read', which needs no coordinator");
+  }
+
+  /** Settles which batches the answer holds, and says so in its headers. */
+  private Reading range(Request request) {
+    long from = request.number("from_batch", 0, Long.MAX_VALUE);
+    long through = request.number("through_batch", Long.MAX_VALUE, Long.MAX_VALUE);
+    JobStatus job =
+        awaitBatch(request.path("name"), from, request.number("wait_ms", 0, MAX_WAIT_MS));
+    if (from < job.firstKeptBatch()) {
+      throw new HttpError(
+          410,
+          "retention has removed batch "
+              + from
+              + "; the oldest that is kept is "
+              + job.firstKeptBatch());
+    }
+    long last = Math.min(through, job.committedBatch());
+    request.setHeader("Takt-Next-Batch", Long.toString(Math.max(from, last + 1)));
+    request.setHeader("Takt-Job-State", job.stateName());
+    return Reading.from(from).through(last);
+  }
+
+  private JobStatus awaitBatch(String name, long batch, long waitMs) {
+    long deadline = System.nanoTime() + waitMs * 1_000_000;
+    JobStatus status = client.job(name);
+    while (status.committedBatch() < batch
+        && status.state().isActive()
+        && System.nanoTime() - deadline < 0
+        && !Thread.currentThread().isInterrupted()) {
+      LockSupport.parkNanos(POLL_NANOS);
+      JobRecord job = client.catalog().job(name).orElseGet(() -> client.catalog().jobOrThrow(name));
+      status = JobStatus.of(job, client.catalog().head(job));
+    }
+    return status;
+  }
+
+  private static boolean wantsJson(Request request) {
+    String format = request.query("format").orElse("csv");
+    if (!List.of("csv", "json").contains(format)) {
+      throw new HttpError(400, "format is '" + format + "'; give csv or json");
+    }
+    return format.equals("json");
+  }
+}

@@ -1,0 +1,149 @@
+package takt.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.exc.MismatchedInputException;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import com.sun.net.httpserver.HttpExchange;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.URLDecoder;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import takt.client.Json;
+
+/** One request, and its answer. Bad input throws {@link HttpError}. */
+public final class Request {
+  private final HttpExchange exchange;
+  private final Map<String, String> variables;
+  private final Map<String, String> query = new TreeMap<>();
+
+  Request(HttpExchange exchange, Map<String, String> variables, Collection<String> knownQuery) {
+    this.exchange = exchange;
+    this.variables = variables;
+    String raw = exchange.getRequestURI().getRawQuery();
+    for (String pair : raw == null || raw.isEmpty() ? new String[0] : raw.split("&", -1)) {
+      String[] parts = pair.split("=", 2);
+      String name = URLDecoder.decode(parts[0], UTF_8);
+      if (!knownQuery.contains(name)) {
+        throw new HttpError(
+            400, "unknown query parameter '" + name + "'; this path takes " + knownQuery);
+      }
+      if (query.put(name, parts.length < 2 ? "" : URLDecoder.decode(parts[1], UTF_8)) != null) {
+        throw new HttpError(400, "the query gives '" + name + "' twice");
+      }
+    }
+  }
+
+  /** What stands in the path for the route's {@code {name}}. */
+  public String path(String name) {
+    return Objects.requireNonNull(variables.get(name), name);
+  }
+
+  public Optional<String> query(String name) {
+    return Optional.ofNullable(query.get(name));
+  }
+
+  /** A query parameter that is a whole number from 0 to {@code max}. */
+  public long number(String name, long fallback, long max) {
+    String text = query.get(name);
+    if (text == null) {
+      return fallback;
+    }
+    if (!text.matches("[0-9]{1,18}") || Long.parseLong(text) > max) {
+      String range = max == Long.MAX_VALUE ? "0 or more" : "from 0 to " + max;
+      throw new HttpError(400, name + " is '" + text + "'; give a whole number, " + range);
+    }
+    return Long.parseLong(text);
+  }
+
+  public Optional<String> header(String name) {
+    return Optional.ofNullable(exchange.getRequestHeaders().getFirst(name));
+  }
+
+  /** Refuses a larger body, without reading it if the request states its length. */
+  public byte[] body(int maxBytes) throws IOException {
+    boolean tooLong = header("Content-Length").map(Long::parseLong).orElse(0L) > maxBytes;
+    byte[] body = tooLong ? new byte[0] : exchange.getRequestBody().readNBytes(maxBytes + 1);
+    if (tooLong || body.length > maxBytes) {
+      setHeader("Connection", "close");
+      throw new HttpError(
+          413, "the request's body is over this path's limit of " + maxBytes + " bytes");
+    }
+    return body;
+  }
+
+  /** The body as JSON. Errors do not quote it, since it may hold passwords. */
+  public <T> T json(Class<T> type, int maxBytes) throws IOException {
+    byte[] body = body(maxBytes);
+    try {
+      return Optional.ofNullable(Json.MAPPER.readValue(body, type))
+          .orElseThrow(() -> new HttpError(400, "the body is null; send a JSON object"));
+    } catch (UnrecognizedPropertyException e) {
+      throw new HttpError(
+          400,
+          "unknown key '" + e.getPropertyName() + "'; the keys are " + e.getKnownPropertyIds());
+    } catch (JsonProcessingException e) {
+      throw new HttpError(400, describe(e) + "; see docs/http-api.md");
+    }
+  }
+
+  public void setHeader(String name, String value) {
+    exchange.getResponseHeaders().set(name, value);
+  }
+
+  /** Answers with a value as JSON. */
+  public void reply(int status, Object value) throws IOException {
+    reply(exchange, status, value);
+  }
+
+  public void reply(int status, String contentType, byte[] body) throws IOException {
+    reply(exchange, status, contentType, body);
+  }
+
+  /**
+   * Starts a successful answer of unknown length. If the handler then throws, the connection is cut
+   * before the body's end, so that the client cannot take a part for the whole.
+   */
+  public OutputStream stream(String contentType) throws IOException {
+    setHeader("Content-Type", contentType);
+    exchange.sendResponseHeaders(200, 0);
+    return exchange.getResponseBody();
+  }
+
+  static void reply(HttpExchange exchange, int status, Object value) throws IOException {
+    reply(exchange, status, "application/json", (Json.text(value) + "\n").getBytes(UTF_8));
+  }
+
+  private static void reply(HttpExchange exchange, int status, String contentType, byte[] body)
+      throws IOException {
+    boolean head = exchange.getRequestMethod().equals("HEAD");
+    exchange.getResponseHeaders().set("Content-Type", contentType);
+    exchange.sendResponseHeaders(status, head ? -1 : body.length);
+    if (!head) {
+      exchange.getResponseBody().write(body);
+      exchange.getResponseBody().flush();
+    }
+  }
+
+  private static String describe(JsonProcessingException e) {
+    if (e instanceof JsonMappingException mapping && !mapping.getPath().isEmpty()) {
+      return "the value of '"
+          + mapping.getPath().stream()
+              .map(JsonMappingException.Reference::getFieldName)
+              .collect(Collectors.joining("."))
+          + "' is not one that it can have";
+    }
+    if (e instanceof MismatchedInputException || e.getLocation() == null) {
+      return "the body is not one JSON object";
+    }
+    return "the body is not valid JSON at line %d, column %d"
+        .formatted(e.getLocation().getLineNr(), e.getLocation().getColumnNr());
+  }
+}

@@ -1,0 +1,116 @@
+package takt.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import takt.client.Batch;
+import takt.client.JobReader;
+import takt.client.JobStatus;
+import takt.client.Reading;
+import takt.client.TaktClient;
+import takt.client.TaktException;
+import takt.engine.coordinator.Admin;
+import takt.engine.coordinator.Insight;
+import takt.engine.coordinator.NotLeaderException;
+
+/** The requests that watch a cluster: health checks, metrics and the status page. */
+final class WatchRoutes {
+  private static final int DELAY_BATCHES = 100;
+  private static final long DELAYS_LIMIT_MS = 2000;
+
+  private final Admin admin;
+  private final TaktClient client;
+
+  WatchRoutes(Admin admin, TaktClient client) {
+    this.admin = admin;
+    this.client = client;
+  }
+
+  void addTo(Routes routes) {
+    routes.add("GET", "/health", request -> health(request, 200));
+    routes.add("GET", "/health/leader", request -> health(request, 503));
+    routes.add("GET", "/metrics", this::metrics);
+    routes.add(
+        "GET",
+        "/v1/overview",
+        request -> request.reply(200, Overview.of(insight(), client.catalog())));
+    routes.add("GET", "/", this::page, "job");
+    routes.add("GET", "/status.css", request -> asset(request, "status.css", "text/css"));
+    routes.add("GET", "/status.js", request -> asset(request, "status.js", "text/javascript"));
+    routes.add("GET", "/charts.js", request -> asset(request, "charts.js", "text/javascript"));
+    routes.add("GET", "/icon.svg", request -> asset(request, "icon.svg", "image/svg+xml"));
+  }
+
+  /** An answer shows that the coordinator's loop turns. */
+  private void health(Request request, int standbyStatus) throws IOException {
+    boolean leads = insightIfLeading().isPresent();
+    request.reply(leads ? 200 : standbyStatus, Map.of("leader", leads));
+  }
+
+  private void metrics(Request request) throws IOException {
+    String text = insightIfLeading().map(this::leaderMetrics).orElseGet(Metrics::ofStandby);
+    request.reply(200, Metrics.CONTENT_TYPE, text.getBytes(UTF_8));
+  }
+
+  private String leaderMetrics(Insight insight) {
+    Overview overview = Overview.of(insight, client.catalog());
+    Map<String, long[]> delaysMs = new TreeMap<>();
+    for (Overview.Job job : overview.jobs()) {
+      if (job.status().state().isActive()) {
+        delaysMs.put(job.status().name(), latestDelaysMs(job.status()));
+      }
+    }
+    return Metrics.ofLeader(overview, delaysMs);
+  }
+
+  private long[] latestDelaysMs(JobStatus job) {
+    long from = Math.max(job.firstKeptBatch(), job.committedBatch() + 1 - DELAY_BATCHES);
+    LongStream.Builder delays = LongStream.builder();
+    Reading reading = Reading.from(from).through(job.committedBatch()).withoutRows();
+    try (JobReader reader = client.read(job.name(), reading)) {
+      // The other metrics matter most just when the log is out of reach.
+      CompletableFuture.delayedExecutor(DELAYS_LIMIT_MS, TimeUnit.MILLISECONDS, Runnable::run)
+          .execute(reader::close);
+      for (Batch batch = reader.next(); batch != null; batch = reader.next()) {
+        if (!batch.isEmpty()) {
+          delays.add(batch.delayMs());
+        }
+      }
+    } catch (TaktException e) {
+      return new long[0];
+    }
+    return delays.build().sorted().toArray();
+  }
+
+  private void page(Request request) throws IOException {
+    insight(); // Sends a standby's visitors to the leader.
+    asset(request, "status.html", "text/html");
+  }
+
+  private static void asset(Request request, String name, String type) throws IOException {
+    try (InputStream in =
+        Objects.requireNonNull(WatchRoutes.class.getResourceAsStream(name), name)) {
+      request.reply(200, type + "; charset=utf-8", in.readAllBytes());
+    }
+  }
+
+  private Insight insight() {
+    return Answers.toQuestion(admin.insight());
+  }
+
+  private Optional<Insight> insightIfLeading() {
+    try {
+      return Optional.of(insight());
+    } catch (NotLeaderException e) {
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package takt.server.job;
+
+import java.nio.file.Path;
+import java.util.List;
+
+/** What can be said of a source's or a sink's address without asking its connector. */
+public final class Addresses {
+  /** The schemes whose addresses are {@code scheme:PATH?options}. */
+  private static final List<String> PATH_SCHEMES = List.of("files", "synthetic");
+
+  private Addresses() {}
+
+  /** Resolves a relative path in the address, since the cluster has another working directory. */
+  public static String absolute(String address, Path workingDirectory) {
+    String scheme = scheme(address);
+    int start = scheme.length() + 1;
+    int question = address.lastIndexOf('?');
+    int end = question < 0 ? address.length() : question;
+    if (!PATH_SCHEMES.contains(scheme) || start >= end) {
+      return address;
+    }
+    String path = workingDirectory.resolve(address.substring(start, end)).toString();
+    // The options start at the last question mark, which must not be the folder's own.
+    String options = question < 0 && path.contains("?") ? "?" : address.substring(end);
+    return scheme + ":" + path + options;
+  }
+
+  static String scheme(String address) {
+    return address.split(":", 2)[0];
+  }
+
+  /** The address without the parts that may hold a password. */
+  static String label(String address) {
+    if (PATH_SCHEMES.contains(scheme(address))) {
+      return address;
+    }
+    String place = address.split("[?;#]", 2)[0];
+    if (place.contains("@")) {
+      return scheme(address) + "://" + place.substring(place.lastIndexOf('@') + 1);
+    }
+    return address.contains("@") ? scheme(address) + ":" : place;
+  }
+}

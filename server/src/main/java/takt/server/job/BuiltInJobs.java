@@ -1,0 +1,30 @@
+package takt.server.job;
+
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import takt.api.Job;
+
+/** The jobs that can be submitted by name. */
+public final class BuiltInJobs {
+  private static final Map<String, Supplier<Job>> JOBS = new TreeMap<>();
+
+  static {
+  }
+
+  private BuiltInJobs() {}
+
+  public static Set<String> names() {
+    return JOBS.keySet();
+  }
+
+  public static Job named(String name) {
+    Supplier<Job> job = JOBS.get(name);
+    if (job == null) {
+      throw new IllegalArgumentException(
+          "there is no built-in job '" + name + "'; give one of " + names() + ", or a jar");
+    }
+    return job.get();
+  }
+}

@@ -1,0 +1,99 @@
+package takt.server.job;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.ServiceConfigurationError;
+import java.util.ServiceLoader;
+import java.util.function.Supplier;
+import takt.api.Job;
+import takt.api.connector.SinkContext;
+import takt.api.connector.SourceContext;
+import takt.runtime.OutputSchema;
+import takt.runtime.Program;
+
+/** A compiled job, and the class loader that finds its connectors. */
+record JobCode(Program program, ClassLoader classes) implements Closeable {
+  /** The jar is empty for a built-in job. */
+  static JobCode open(String name, byte[] jar, Map<String, String> options, Path scratch)
+      throws IOException {
+    if (jar.length == 0) {
+      return new JobCode(compile(BuiltInJobs.named(name), options), JobCode.class.getClassLoader());
+    }
+    JarClassLoader classes = JarClassLoader.open(name, jar, scratch);
+    try {
+      return new JobCode(linking(() -> compile(jobOf(name, classes), options)), classes);
+    } catch (RuntimeException | Error e) {
+      classes.close();
+      throw e;
+    }
+  }
+
+  <P> List<P> providers(Class<P> type) {
+    return linking(
+        () -> ServiceLoader.load(type, classes).stream().map(ServiceLoader.Provider::get).toList());
+  }
+
+  SourceContext sourceContext(String jobName, long jobId, long intervalMs) {
+    return new SourceContext(
+        jobName, jobId, intervalMs, program.inputType(), program.optionalInputFields());
+  }
+
+  SinkContext sinkContext(String jobName, long jobId) {
+    return new SinkContext(
+        jobName, jobId, program.outputs().stream().map(JobCode::output).toList());
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (classes instanceof JarClassLoader jar) {
+      jar.close();
+    }
+  }
+
+  private static Program compile(Job job, Map<String, String> options) {
+    throw new IllegalStateException("waits for Programs.compile: " + job + options);
+  }
+
+  private static SinkContext.Output output(OutputSchema schema) {
+    return new SinkContext.Output(
+        schema.name(),
+        schema.columns().stream()
+            .map(c -> new SinkContext.Column(c.name(), SinkContext.Type.valueOf(c.type().name())))
+            .toList());
+  }
+
+  private static Job jobOf(String name, JarClassLoader classes) {
+    List<ServiceLoader.Provider<Job>> jobs =
+        ServiceLoader.load(Job.class, classes).stream()
+            .filter(provider -> classes.equals(provider.type().getClassLoader()))
+            .toList();
+    if (jobs.size() != 1) {
+      throw new IllegalArgumentException(
+          "'%s' names %d jobs; its file META-INF/services/%s must name one class of the jar"
+              .formatted(name, jobs.size(), Job.class.getName()));
+    }
+    return jobs.get(0).get();
+  }
+
+  /** Makes a message for the user of what goes wrong as a jar's classes are loaded. */
+  private static <T> T linking(Supplier<T> work) {
+    try {
+      return work.get();
+    } catch (UnsupportedClassVersionError e) {
+      throw new IllegalArgumentException(
+          "the jar needs a newer Java than the cluster's; compile it with --release "
+              + Runtime.version().feature(),
+          e);
+    } catch (ServiceConfigurationError | LinkageError e) {
+      throw new IllegalArgumentException(
+          "the jar's classes cannot be loaded: "
+              + e
+              + (e.getCause() == null ? "" : ", caused by " + e.getCause())
+              + "; it must hold every library that the job uses",
+          e);
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package takt.server.job;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Function;
+import takt.api.connector.SinkProvider;
+import takt.api.connector.SourceContext;
+import takt.api.connector.SourceProvider;
+import takt.engine.job.Endpoint;
+import takt.engine.job.JobLoader;
+import takt.engine.job.JobSpec;
+import takt.engine.job.Submission;
+
+/** Loads built-in jobs and users' jars, and finds their connectors by an address's scheme. */
+public final class Loader implements JobLoader {
+  private final Path scratch;
+
+  /** The scratch folder holds each jar for the moment that it takes to open it. */
+  public Loader(Path scratch) {
+    this.scratch = scratch;
+  }
+
+  @Override
+  public Pinned pin(long jobId, Submission submission) throws IOException {
+    try (JobCode code =
+        JobCode.open(submission.code(), submission.jar(), submission.options(), scratch)) {
+      String address = submission.source();
+      SourceContext context =
+          code.sourceContext(submission.name(), jobId, submission.settings().intervalMs());
+      String pinned = sourceProvider(code, Addresses.scheme(address)).pin(address, context);
+      return new Pinned(endpoint(address, pinned), pinSink(code, jobId, submission));
+    }
+  }
+
+  @Override
+  public OpenJob load(JobSpec spec, byte[] jar) throws IOException {
+    JobCode code = JobCode.open(spec.code().name(), jar, spec.code().options(), scratch);
+    try {
+      SourceContext context =
+          code.sourceContext(spec.name(), spec.id(), spec.settings().intervalMs());
+      return new OpenJob(
+          code, sourceProvider(code, spec.source().scheme()).open(spec.source().pinned(), context));
+    } catch (IOException | RuntimeException | Error e) {
+      code.close();
+      throw e;
+    }
+  }
+
+  private static Endpoint pinSink(JobCode code, long jobId, Submission submission)
+      throws IOException {
+    String address = submission.sink();
+    for (Endpoint own : List.of(Endpoint.STORE, Endpoint.DISCARD)) {
+      if (address.equals(own.label())) {
+        return own;
+      }
+    }
+    SinkProvider provider =
+        provider(
+            code.providers(SinkProvider.class),
+            SinkProvider::scheme,
+            Addresses.scheme(address),
+            "a sink is store or discard, or its address starts with");
+    return endpoint(address, provider.pin(address, code.sinkContext(submission.name(), jobId)));
+  }
+
+  private static SourceProvider sourceProvider(JobCode code, String scheme) {
+    return provider(
+        code.providers(SourceProvider.class),
+        SourceProvider::scheme,
+        scheme,
+        "a source's address starts with");
+  }
+
+  private static <P> P provider(
+      List<P> all, Function<P, String> schemeOf, String scheme, String rule) {
+    for (P provider : all) {
+      if (schemeOf.apply(provider).equals(scheme)) {
+        return provider;
+      }
+    }
+    List<String> known =
+        all.stream().map(provider -> schemeOf.apply(provider) + ":").sorted().toList();
+    throw new IllegalArgumentException(
+        "there is no connector for '"
+            + scheme
+            + "'; "
+            + rule
+            + " one of "
+            + String.join(" ", known));
+  }
+
+  private static Endpoint endpoint(String address, String pinned) {
+    return new Endpoint(Addresses.scheme(address), Addresses.label(address), pinned);
+  }
+}
