@@ -1,6 +1,9 @@
 package takt.cli;
 
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
@@ -13,6 +16,14 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
+import takt.cli.jobs.ExplainCommand;
+import takt.cli.jobs.ReadCommand;
+import takt.cli.jobs.RetireCommand;
+import takt.cli.jobs.SetCommand;
+import takt.cli.jobs.StatusCommand;
+import takt.cli.jobs.Steering;
+import takt.cli.jobs.SubmitCommand;
+import takt.cli.jobs.WeightsCommand;
 import takt.client.TaktException;
 
 /** The root of the command line. Results go to stdout, progress and errors to stderr. */
@@ -28,29 +39,50 @@ public final class Main {
       description = "Shows this help.")
   boolean help;
 
-  private Main() {}
+  private final OutputStream stdout;
+
+  private Main(OutputStream stdout) {
+    this.stdout = stdout;
+  }
+
+  /** For results. Unlike {@link System#out}, it does not hide a full disk or a closed pipe. */
+  public OutputStream stdout() {
+    return stdout;
+  }
 
   /** In the order in which the help lists them. */
   private static List<Class<?>> commands() {
     List<Class<?>> all = new ArrayList<>();
+    all.add(StatusCommand.class);
+    all.add(SubmitCommand.class);
+    all.add(ReadCommand.class);
+    all.add(Steering.Cancel.class);
+    all.add(Steering.Stop.class);
+    all.add(Steering.Resume.class);
+    all.add(Steering.Upgrade.class);
+    all.add(Steering.Delete.class);
+    all.add(SetCommand.class);
+    all.add(WeightsCommand.class);
+    all.add(ExplainCommand.class);
+    all.add(RetireCommand.class);
     all.add(CommandLine.HelpCommand.class);
     return all;
   }
 
   public static void main(String[] args) {
-    System.exit(commandLine(args).execute(args));
+    System.exit(commandLine(new FileOutputStream(FileDescriptor.out), args).execute(args));
   }
 
   /**
    * Builds only the command that the arguments name, since picocli takes long to model them all.
    */
-  public static CommandLine commandLine(String... args) {
+  public static CommandLine commandLine(OutputStream stdout, String... args) {
     List<Class<?>> named =
         commands().stream()
             .filter(type -> args.length > 0 && !args[0].equals("help"))
             .filter(type -> type.getAnnotation(Command.class).name().equals(args[0]))
             .toList();
-    CommandLine root = new CommandLine(new Main());
+    CommandLine root = new CommandLine(new Main(stdout));
     (named.isEmpty() ? commands() : named).forEach(root::addSubcommand);
     return root.setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)

@@ -1,0 +1,71 @@
+package takt.cli.jobs;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import takt.client.TaktException;
+import takt.engine.job.Submission;
+
+/** Which program to run, and its options. */
+@SuppressWarnings("NullAway.Init")
+final class CodeOptions {
+  @Parameters(
+      paramLabel = "JOB",
+      description = "A built-in job, such as fraud or refit, or the path of a jar.")
+  String job;
+
+  @Option(
+      names = "--option",
+      paramLabel = "KEY=VALUE",
+      description = "An option that the job reads. May be repeated.")
+  Map<String, String> options = new TreeMap<>();
+
+  @Option(
+      names = "--iterations",
+      paramLabel = "N",
+      description = "Short for --option iterations=N.")
+  @Nullable String iterations;
+
+  @Option(names = "--slices", paramLabel = "N", description = "Short for --option slices=N.")
+  @Nullable String slices;
+
+  String name() {
+    return isJar() ? String.valueOf(Path.of(job).getFileName()) : job;
+  }
+
+  /** Empty for a built-in job. */
+  byte[] jar() throws IOException {
+    if (!isJar()) {
+      return new byte[0];
+    }
+    Path file = Path.of(job);
+    if (!Files.isRegularFile(file) || Files.size(file) == 0) {
+      throw new TaktException(
+          "there is no jar at " + file.toAbsolutePath() + "; build it, or correct the path");
+    }
+    Submission.checkJarSize(Files.size(file));
+    return Files.readAllBytes(file);
+  }
+
+  Map<String, String> options() {
+    Map<String, String> all = new TreeMap<>(options);
+    putOnce(all, "iterations", iterations);
+    putOnce(all, "slices", slices);
+    return all;
+  }
+
+  private boolean isJar() {
+    return job.endsWith(".jar") || job.contains("/");
+  }
+
+  private static void putOnce(Map<String, String> all, String name, @Nullable String value) {
+    if (value != null && all.put(name, value) != null) {
+      throw new TaktException("both --" + name + " and --option give " + name + "; drop one");
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package takt.cli.jobs;
+
+import java.util.Locale;
+import picocli.CommandLine.Option;
+import takt.client.JobStatus;
+import takt.client.TaktClient;
+
+/** A command about one job. */
+@SuppressWarnings("NullAway.Init")
+abstract class JobCommand extends ClientCommand {
+  private static final long PROGRESS_NANOS = 1_000_000_000;
+
+  @Option(
+      names = "--name",
+      required = true,
+      paramLabel = "NAME",
+      order = 1,
+      description = "The job's name.")
+  String name;
+
+  private long toldAtNanos;
+
+  /** Waits until the job is no longer at work, and tells of its progress meanwhile. */
+  final JobStatus awaitEnd(TaktClient client) {
+    toldAtNanos = System.nanoTime();
+    JobStatus last = client.awaitEnd(name, this::maybeTell);
+    tell(progress(last));
+    return last;
+  }
+
+  private void maybeTell(JobStatus job) {
+    if (System.nanoTime() - toldAtNanos >= PROGRESS_NANOS) {
+      toldAtNanos = System.nanoTime();
+      tell(progress(job));
+    }
+  }
+
+  private static String progress(JobStatus job) {
+    String batch =
+        job.committedBatch() < 0 ? "no batch committed" : "committed batch " + job.committedBatch();
+    return String.format(
+        Locale.ROOT,
+        "%s: %s, %s, %,d records, %,d rejects",
+        job.name(),
+        job.stateName(),
+        batch,
+        job.records(),
+        job.rejects());
+  }
+}

@@ -1,0 +1,63 @@
+package takt.cli.jobs;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import takt.client.CsvRows;
+import takt.client.Export;
+import takt.client.JobReader;
+import takt.client.Reading;
+import takt.client.TaktClient;
+import takt.runtime.OutputSchema;
+import takt.runtime.RowReader;
+
+/** {@code takt read}. */
+@Command(
+    name = "read",
+    sortOptions = false,
+    description = "Prints a job's committed output, or its batches, as CSV.")
+public final class ReadCommand extends JobCommand {
+  @Option(
+      names = "--output",
+      paramLabel = "OUT",
+      order = 2,
+      description = "Prints this output's rows, batch after batch.")
+  @Nullable String output;
+
+  @Option(
+      names = "--batches",
+      order = 3,
+      description = "Prints each batch's records, digest and times instead.")
+  boolean batches;
+
+  @Option(
+      names = "--from-batch",
+      paramLabel = "B",
+      order = 4,
+      description = "The first batch to print. Default: 0.")
+  long fromBatch;
+
+  @Option(
+      names = "--follow",
+      order = 5,
+      description = "Prints batches as they are committed, until the job ends.")
+  boolean follow;
+
+  @Override
+  void run(TaktClient client) throws IOException {
+    if (batches == (output != null)) {
+      throw misuse("give either --output OUT or --batches");
+    }
+    Reading reading =
+        Reading.from(fromBatch).following(follow).noticing(text -> tell("takt: " + text));
+    try (JobReader reader = client.read(name, batches ? reading.withoutRows() : reading)) {
+      if (output == null) {
+        Export.batches(reader, stdout());
+      } else {
+        OutputSchema schema = reader.output(output);
+        Export.rows(reader, new RowReader(schema), new CsvRows(schema, stdout()).header());
+      }
+    }
+  }
+}

@@ -1,0 +1,21 @@
+package takt.cli.jobs;
+
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+import takt.client.TaktClient;
+
+/** {@code takt retire}. */
+@Command(
+    name = "retire",
+    description = "Has a worker hand over its work and its copies, and leave for good.")
+@SuppressWarnings("NullAway.Init")
+public final class RetireCommand extends ClientCommand {
+  @Parameters(paramLabel = "WORKER", description = "Its id, as 'takt status' shows it.")
+  String worker;
+
+  @Override
+  void run(TaktClient client) {
+    client.retire(worker);
+    tell(worker + ": retired; it may be shut down");
+  }
+}

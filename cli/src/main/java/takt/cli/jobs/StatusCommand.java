@@ -1,0 +1,82 @@
+package takt.cli.jobs;
+
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import takt.client.ClusterStatus;
+import takt.client.JobStatus;
+import takt.client.Json;
+import takt.client.TaktClient;
+import takt.engine.job.JobState;
+import takt.platform.Access;
+
+/** {@code takt status}. It succeeds whatever is down, since that is what it is asked to tell. */
+@Command(name = "status", description = "Shows a cluster's nodes and jobs.")
+public final class StatusCommand extends ClientCommand {
+  @Option(names = "--json", description = "Prints one JSON object, with more detail.")
+  boolean json;
+
+  @Override
+  void prepare(Access access) {}
+
+  @Override
+  void run(TaktClient client) throws IOException {
+    ClusterStatus status = LocalNodes.status(client);
+    if (status.problem() != null) {
+      tell("takt: " + status.problem());
+    }
+    if (json) {
+      print(Json.text(status));
+      return;
+    }
+    if (status.epoch() > 0) {
+      print("Epoch " + status.epoch() + ". Status page and API: " + status.http());
+    }
+    if (!status.kafka().isEmpty()) {
+      print("Kafka: " + status.kafka());
+    }
+    print("\n" + nodes(status));
+    if (status.problem() == null) {
+      print(
+          "\n"
+              + (status.jobs().isEmpty()
+                  ? "No jobs yet; start one with 'takt submit'."
+                  : jobs(status)));
+    }
+    for (JobStatus job : status.jobs()) {
+      if (job.state() == JobState.FAILED) {
+        print("\n" + job.name() + " has failed: " + job.failure());
+      }
+    }
+  }
+
+  private static Table nodes(ClusterStatus status) {
+    Table table = new Table("NODE", "STATE", "ADDRESS", "PID");
+    for (ClusterStatus.Node node : status.nodes()) {
+      String state = node.leader() ? "leader" : node.alive() ? "alive" : "no answer";
+      boolean notable =
+          node.standing() != null && !node.standing().equals(node.alive() ? "up" : "down");
+      table.add(
+          node.id(),
+          notable ? state + ", listed as " + node.standing() : state,
+          node.address(),
+          node.pid());
+    }
+    return table;
+  }
+
+  private static Table jobs(ClusterStatus status) {
+    Table table = new Table("JOB", "STATE", "BATCH", "RECORDS", "REJECTS", "CODE", "SOURCE");
+    for (JobStatus job : status.jobs()) {
+      table.add(
+          job.name(),
+          job.stateName(),
+          job.committedBatch(),
+          job.records(),
+          job.rejects(),
+          job.job(),
+          job.source());
+    }
+    return table;
+  }
+}

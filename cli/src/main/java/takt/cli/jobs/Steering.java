@@ -1,0 +1,76 @@
+package takt.cli.jobs;
+
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import takt.client.JobStatus;
+import takt.client.TaktClient;
+
+/** The commands that start and end a job's work. */
+public final class Steering {
+  private Steering() {}
+
+  /** {@code takt cancel}. */
+  @Command(name = "cancel", description = "Ends a job at once. Its committed output stays.")
+  public static final class Cancel extends JobCommand {
+    @Override
+    void run(TaktClient client) {
+      client.cancel(name);
+      tell(name + ": cancelled");
+    }
+  }
+
+  /** {@code takt stop}. */
+  @Command(
+      name = "stop",
+      description = "Stops a job with a checkpoint, so that it resumes quickly.")
+  public static final class Stop extends JobCommand {
+    @Override
+    void run(TaktClient client) {
+      client.stop(name);
+      awaitEnd(client);
+    }
+  }
+
+  /** {@code takt resume}. */
+  @Command(
+      name = "resume",
+      description = "Goes on with a stopped, failed or cancelled job, from its next batch.")
+  public static final class Resume extends JobCommand {
+    @Override
+    void run(TaktClient client) {
+      client.resume(name);
+      tell(name + ": resumed");
+    }
+  }
+
+  /** {@code takt upgrade}. */
+  @Command(
+      name = "upgrade",
+      description = {
+        "Gives a job other code at a batch boundary, keeping its state.",
+        "A change that the state does not allow is refused, and the job runs on. The old options do not carry over."
+      })
+  @SuppressWarnings("NullAway.Init")
+  public static final class Upgrade extends JobCommand {
+    @Mixin CodeOptions code;
+
+    @Override
+    void run(TaktClient client) throws IOException {
+      JobStatus job = client.upgrade(name, code.name(), code.jar(), code.options());
+      tell(name + ": " + job.stateName() + ", upgraded to revision " + job.revision());
+    }
+  }
+
+  /** {@code takt delete}. */
+  @Command(
+      name = "delete",
+      description = "Removes a job that has ended, with all its output and state.")
+  public static final class Delete extends JobCommand {
+    @Override
+    void run(TaktClient client) {
+      client.delete(name);
+      tell(name + ": deleted");
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package takt.cli.jobs;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import takt.client.JobStatus;
+import takt.client.TaktClient;
+import takt.client.TaktException;
+import takt.engine.job.JobState;
+import takt.engine.job.Settings;
+import takt.engine.job.Submission;
+import takt.server.job.Addresses;
+
+/** {@code takt submit}. */
+@Command(name = "submit", sortOptions = false, description = "Starts a job.")
+@SuppressWarnings("NullAway.Init")
+public final class SubmitCommand extends JobCommand {
+  @Mixin CodeOptions code;
+
+  @Option(
+      names = "--source",
+      required = true,
+      paramLabel = "SRC",
+      order = 2,
+      description = "synthetic:PROFILE.json, files:DIR or kafka://HOST:PORT/TOPIC?format=json.")
+  String source;
+
+  @Option(
+      names = "--sink",
+      paramLabel = "SINK",
+      order = 3,
+      description = "store (the default), discard or kafka://HOST:PORT/TOPIC?format=json.")
+  String sink = "store";
+
+  @Option(
+      names = "--wait",
+      order = 4,
+      description = "Returns when the job has ended, and fails unless it has finished.")
+  boolean wait;
+
+  @Option(
+      names = "--batch",
+      paramLabel = "TIME",
+      converter = Milliseconds.class,
+      description = "The batch interval, 1ms to 1d. Default: 100ms.")
+  long intervalMs = Settings.DEFAULT.intervalMs();
+
+  @Option(
+      names = "--group",
+      paramLabel = "N",
+      description =
+          "Batches that are planned at once; 1 sends no plan ahead. Default: tunes itself.")
+  @Nullable Integer group;
+
+  @Option(
+      names = "--checkpoint",
+      paramLabel = "TIME",
+      converter = Milliseconds.class,
+      description = "The time between checkpoints. Default: by how long a replay would take.")
+  @Nullable Long checkpointMs;
+
+  @Option(
+      names = "--retain",
+      paramLabel = "TIME",
+      converter = Milliseconds.class,
+      description = "How long output is kept at least. Default: 1d.")
+  long retainMs = Settings.DEFAULT.retainMs();
+
+  @Option(
+      names = "--key-groups",
+      paramLabel = "N",
+      description =
+          "A power of two that bounds how far the job can spread. Default: by the cluster's size.")
+  @Nullable Integer keyGroups;
+
+  @Option(
+      names = "--shuffle",
+      paramLabel = "WAY",
+      description = "direct, grid or automatic (the default).")
+  Settings.Shuffling shuffling = Settings.DEFAULT.shuffling();
+
+  @Option(
+      names = "--full-recovery",
+      description =
+          "Keeps no shuffled data, so a lost worker rebuilds all state and not only its own.")
+  boolean fullRecovery;
+
+  @Override
+  void run(TaktClient client) throws IOException {
+    Settings settings =
+        new Settings(
+            intervalMs,
+            (int) orAutomatic("--group", group),
+            (int) orAutomatic("--key-groups", keyGroups),
+            orAutomatic("--checkpoint", checkpointMs),
+            retainMs,
+            shuffling,
+            !fullRecovery);
+    Path here = Path.of("").toAbsolutePath();
+    client.submit(
+        new Submission(
+            name,
+            code.name(),
+            code.jar(),
+            code.options(),
+            Addresses.absolute(source, here),
+            Addresses.absolute(sink, here),
+            settings));
+    tell(name + ": submitted");
+    if (wait) {
+      JobStatus job = awaitEnd(client);
+      if (job.state() != JobState.FINISHED) {
+        throw new TaktException(
+            "job '"
+                + name
+                + "' was "
+                + job.stateName()
+                + " before its end; 'takt resume' goes on with it");
+      }
+    }
+  }
+
+  private long orAutomatic(String option, @Nullable Number given) {
+    if (given != null && given.longValue() < 1) {
+      throw misuse(option + " is " + given + "; give 1 or more, or leave it out");
+    }
+    return given == null ? Settings.AUTOMATIC : given.longValue();
+  }
+}

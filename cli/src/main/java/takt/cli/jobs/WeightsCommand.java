@@ -1,0 +1,63 @@
+package takt.cli.jobs;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import takt.client.TaktClient;
+import takt.client.TaktException;
+import takt.server.job.RefitWeights;
+
+/** {@code takt weights}. */
+@Command(
+    name = "weights",
+    description =
+        "Hands new weights to a running fraud job, and prints the first batch that has them.")
+public final class WeightsCommand extends JobCommand {
+  private static final int MAX_FILE_BYTES = 64 << 10;
+
+  @Option(
+      names = "--refit",
+      paramLabel = "NAME",
+      description = "Takes them from this finished refit.")
+  @Nullable String refit;
+
+  @Option(
+      names = "--file",
+      paramLabel = "FILE",
+      description = "Takes them from a JSON array of 9 integers.")
+  @Nullable Path file;
+
+  @Override
+  void run(TaktClient client) throws IOException {
+    String weights = weights(client);
+    long batch = client.setParameter(name, RefitWeights.PARAMETER, weights);
+    tell(name + ": scores with " + weights + " from batch " + batch);
+    print(Long.toString(batch));
+  }
+
+  private String weights(TaktClient client) throws IOException {
+    if (refit != null && file == null) {
+      return RefitWeights.of(client, refit);
+    }
+    if (file == null || refit != null) {
+      throw misuse("give either --refit NAME or --file FILE");
+    }
+    try (InputStream in = Files.newInputStream(file)) {
+      byte[] bytes = in.readNBytes(MAX_FILE_BYTES);
+      if (in.read() >= 0) {
+        throw new TaktException(
+            file
+                + " is over "
+                + MAX_FILE_BYTES
+                + " bytes; it should hold a JSON array of 9 integers");
+      }
+      return new String(bytes, UTF_8).strip();
+    }
+  }
+}
