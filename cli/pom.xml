@@ -10,6 +10,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.takt</groupId>
+      <artifactId>takt-broker</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.takt</groupId>
       <artifactId>takt-server</artifactId>
     </dependency>
     <dependency>

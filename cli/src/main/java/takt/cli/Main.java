@@ -16,6 +16,8 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
+import takt.cli.cluster.ClusterCommand;
+import takt.cli.cluster.NodeCommand;
 import takt.cli.jobs.ExplainCommand;
 import takt.cli.jobs.ReadCommand;
 import takt.cli.jobs.RetireCommand;
@@ -53,6 +55,8 @@ public final class Main {
   /** In the order in which the help lists them. */
   private static List<Class<?>> commands() {
     List<Class<?>> all = new ArrayList<>();
+    all.add(ClusterCommand.class);
+    all.add(NodeCommand.class);
     all.add(StatusCommand.class);
     all.add(SubmitCommand.class);
     all.add(ReadCommand.class);
@@ -65,7 +69,6 @@ public final class Main {
     all.add(WeightsCommand.class);
     all.add(ExplainCommand.class);
     all.add(RetireCommand.class);
-    all.add(CommandLine.HelpCommand.class);
     return all;
   }
 
@@ -79,7 +82,7 @@ public final class Main {
   public static CommandLine commandLine(OutputStream stdout, String... args) {
     List<Class<?>> named =
         commands().stream()
-            .filter(type -> args.length > 0 && !args[0].equals("help"))
+            .filter(type -> args.length > 0)
             .filter(type -> type.getAnnotation(Command.class).name().equals(args[0]))
             .toList();
     CommandLine root = new CommandLine(new Main(stdout));

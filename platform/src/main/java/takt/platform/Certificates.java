@@ -23,6 +23,9 @@ final class Certificates {
   /** Guards only a scratch file in a folder that nobody else can read. */
   private static final String PASSWORD = "scratch";
 
+  /** Half of what the JDK accepts in one message of a handshake. */
+  private static final int MAX_NAME_CHARACTERS = 16_000;
+
   private Certificates() {}
 
   static void create(Path folder, List<Endpoint> members, List<String> hosts) throws IOException {
@@ -35,6 +38,11 @@ final class Certificates {
             .distinct()
             .map(Certificates::subjectName)
             .collect(Collectors.joining(","));
+    if (names.length() > MAX_NAME_CHARACTERS) {
+      throw new SetupException(
+          "%d host names do not fit in a certificate; name only the coordinators, or *.domain"
+              .formatted(hosts.size()));
+    }
     Path scratch = Files.createTempDirectory(folder, ".keys");
     Path store = scratch.resolve("keys.p12");
     try {

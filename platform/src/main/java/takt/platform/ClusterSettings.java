@@ -45,9 +45,7 @@ public record ClusterSettings(
   }
 
   public ClusterSettings {
-    if (replicas < 1 || replicas > MAX_REPLICAS) {
-      throw new SetupException("replicas is " + replicas + "; choose 1 to " + MAX_REPLICAS);
-    }
+    requireReplicas(replicas);
     if (!metastore.matches("[^/]+(/[\\w-][\\w.-]*)*")) {
       throw new SetupException(
           "'" + metastore + "' is not a metastore; write host:port,... and optionally /root");
@@ -60,6 +58,13 @@ public record ClusterSettings(
 
   public ClusterSettings(String metastore, int replicas, Transport transport) {
     this(metastore, false, replicas, transport, Map.of());
+  }
+
+  public static int requireReplicas(int replicas) {
+    if (replicas < 1 || replicas > MAX_REPLICAS) {
+      throw new SetupException("replicas is " + replicas + "; choose 1 to " + MAX_REPLICAS);
+    }
+    return replicas;
   }
 
   public List<Endpoint> members() {

@@ -16,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -32,6 +33,9 @@ import takt.base.World;
 public final class RealWorld implements World, AutoCloseable {
   /** The exit status of a node that stopped itself. */
   public static final int HALTED = 70;
+
+  /** A node's log is written beside its work. */
+  private static final long LOG_WAIT_NANOS = 50_000_000;
 
   static {
     if (System.getProperty("io.netty.leakDetection.level") == null) {
@@ -109,6 +113,7 @@ public final class RealWorld implements World, AutoCloseable {
       } else {
         LoggerFactory.getLogger(RealWorld.class).error("Stopping after a failure", cause);
       }
+      LockSupport.parkNanos(LOG_WAIT_NANOS);
     } finally {
       Runtime.getRuntime().halt(HALTED);
     }

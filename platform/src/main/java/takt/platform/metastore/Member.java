@@ -105,6 +105,8 @@ public final class Member {
         discardOnceOthersServe();
         config = ServerSettings.apply(access, index, listen, data);
       }
+      LOG.info(
+          "{} listens on {}, and asks the others how far they are", MemberStatus.id(index), listen);
       world.loop().execute(this::purgeLater);
       new QuorumPeerMain() {
         @Override

@@ -1,0 +1,275 @@
+package takt.cli.cluster;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import takt.broker.Broker;
+import takt.broker.BrokerOptions;
+import takt.broker.Ensemble;
+import takt.platform.Access;
+import takt.platform.Endpoint;
+import takt.platform.PrivateFiles;
+import takt.platform.RealWorld;
+import takt.platform.SetupException;
+import takt.platform.metastore.Member;
+import takt.server.node.Logging;
+import takt.server.node.Nodes;
+import takt.server.node.Role;
+
+/** {@code takt node}. */
+@Command(
+    name = "node",
+    description = "Runs one node in the foreground. Nodes may start in any order.",
+    subcommands = {
+      NodeCommand.Metastore.class,
+      NodeCommand.Coordinator.class,
+      NodeCommand.Worker.class,
+      NodeCommand.Kafka.class
+    })
+public final class NodeCommand {
+  private static final String CLUSTER = "The cluster's folder, or a copy of it.";
+
+  static Endpoint endpoint(String text, int defaultPort) {
+    return Endpoint.parse(text.matches(".*:[0-9]+") ? text : text + ":" + defaultPort);
+  }
+
+  /** What every role takes and does. */
+  abstract static class Node implements Callable<Integer> {
+    @Option(
+        names = "--dir",
+        required = true,
+        paramLabel = "DATA",
+        description = "The node's own folder, for its data and its log.")
+    Path dir = Path.of("");
+
+    /** Logs to the folder alone. */
+    @Option(names = "--detached", hidden = true)
+    boolean detached;
+
+    /** A process that the node must not outlive. */
+    @Option(names = "--end-with", hidden = true)
+    long ownerPid;
+
+    private final Role role;
+
+    Node(Role role) {
+      this.role = role;
+    }
+
+    /** May return while the node goes on. */
+    abstract void start() throws IOException, InterruptedException;
+
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored")
+    public Integer call() throws IOException, InterruptedException {
+      dir = PrivateFiles.createFolder(dir.toAbsolutePath().normalize());
+      Logging.forNode(role, dir, detached);
+      if (ownerPid != 0) {
+        Runnable end = () -> RealWorld.halt(new SetupException("the process that owns it is gone"));
+        ProcessHandle.of(ownerPid).ifPresentOrElse(owner -> owner.onExit().thenRun(end), end);
+      }
+      start();
+      new CountDownLatch(1).await();
+      return 0;
+    }
+  }
+
+  /** A node that others find through the metastore. */
+  abstract static class Listening extends Node {
+    @Option(names = "--cluster", required = true, paramLabel = "C", description = CLUSTER)
+    String cluster = "";
+
+    @Option(
+        names = "--listen",
+        paramLabel = "HOST[:PORT]",
+        description = "Where to listen (--advertise, or else loopback).")
+    @Nullable String listen;
+
+    @Option(
+        names = "--advertise",
+        paramLabel = "HOST[:PORT]",
+        description = "How others reach it (--listen; for 0.0.0.0, this machine's name).")
+    @Nullable String advertise;
+
+    @Option(
+        names = "--id",
+        description = "Its name, which must stay the same through restarts (from its address).")
+    @Nullable String id;
+
+    private final String prefix;
+    private final int defaultPort;
+
+    Listening(Role role, int defaultPort) {
+      super(role);
+      prefix = role + "-";
+      this.defaultPort = defaultPort;
+    }
+
+    Nodes.Place place() throws IOException {
+      Access access = Access.resolve(cluster);
+      String given = listen != null ? listen : advertise;
+      if (given == null && !access.settings().members().stream().allMatch(Endpoint::isLoopback)) {
+        throw new SetupException(
+            "the cluster spans machines, and this node would listen on loopback alone;"
+                + " give --listen with this machine's name or address");
+      }
+      Endpoint bound = endpoint(given == null ? Endpoint.LOOPBACK : given, defaultPort);
+      Endpoint known = advertise != null ? endpoint(advertise, bound.port()) : bound;
+      if (isWildcard(known)) {
+        known = new Endpoint(InetAddress.getLocalHost().getHostName(), known.port());
+      }
+      if (bound.port() == 0) {
+        throw new SetupException("port 0 would change with each start; choose a fixed port");
+      }
+      String name = id != null ? id : prefix + known.toString().replaceAll("[^\\w.-]+", "-");
+      if (!name.matches("[\\w.-]{1,200}")) {
+        throw new SetupException("the id '" + name + "' may have only letters, digits and _ . -");
+      }
+      return new Nodes.Place(access, name, dir, bound, known);
+    }
+
+    private static boolean isWildcard(Endpoint endpoint) {
+      return endpoint.host().equals("0.0.0.0") || endpoint.host().equals("::");
+    }
+  }
+
+  @Command(name = "worker", description = "Computes, and keeps its share of the data (port 7420).")
+  static final class Worker extends Listening {
+    @Option(
+        names = "--host",
+        paramLabel = "NAME",
+        description = "Workers with the same name fail together (the advertised host).")
+    @Nullable String host;
+
+    @Option(names = "--cores", paramLabel = "N", description = "How many to compute on (all).")
+    int cores = Runtime.getRuntime().availableProcessors();
+
+    Worker() {
+      super(Role.WORKER, 7420);
+    }
+
+    @Override
+    void start() throws IOException {
+      if (cores < 1 || cores > LocalCluster.MAX_CORES) {
+        throw new SetupException("--cores is " + cores + "; choose 1 to " + LocalCluster.MAX_CORES);
+      }
+      Nodes.Place place = place();
+      Nodes.startWorker(place, host != null ? host : place.advertised().host(), cores);
+    }
+  }
+
+  @Command(
+      name = "coordinator",
+      description = "Plans, or stands by (port 7410, and the next for HTTP). Run two.")
+  static final class Coordinator extends Listening {
+    Coordinator() {
+      super(Role.COORDINATOR, 7410);
+    }
+
+    @Override
+    void start() throws IOException {
+      Nodes.startCoordinator(place());
+    }
+  }
+
+  @Command(name = "metastore", description = "One of the members named at 'takt cluster init'.")
+  static final class Metastore extends Node {
+    @Option(names = "--cluster", required = true, paramLabel = "C", description = CLUSTER)
+    String cluster = "";
+
+    @Option(
+        names = "--index",
+        paramLabel = "I",
+        description = "Its place in the list of members, from 0 (the one on this machine).")
+    @Nullable Integer index;
+
+    @Option(
+        names = "--listen",
+        paramLabel = "HOST",
+        description = "Where to listen (the host that the list names).")
+    @Nullable String listen;
+
+    @Option(
+        names = "--without",
+        split = ",",
+        paramLabel = "I",
+        description =
+            "Members that are gone for good, not to wait for. What only they had is lost.")
+    Set<Integer> without = Set.of();
+
+    Metastore() {
+      super(Role.METASTORE);
+    }
+
+    @Override
+    void start() throws IOException, InterruptedException {
+      Access access = Access.resolve(cluster);
+      int place = index != null ? index : localMember(access.settings().members());
+      Member.run(access, place, dir, listen, without);
+    }
+
+    private static int localMember(List<Endpoint> members) throws IOException {
+      List<Integer> local = new ArrayList<>();
+      for (int i = 0; i < members.size(); i++) {
+        InetSocketAddress address = members.get(i).resolve();
+        if (!address.isUnresolved()
+            && (address.getAddress().isLoopbackAddress()
+                || NetworkInterface.getByInetAddress(address.getAddress()) != null)) {
+          local.add(i);
+        }
+      }
+      if (local.size() != 1) {
+        throw new SetupException(
+            local.size() + " of " + members + " are on this machine; choose one with --index");
+      }
+      return local.get(0);
+    }
+  }
+
+  @Command(name = "kafka", description = "A Kafka broker on loopback, as 'cluster up' starts it.")
+  static final class Kafka extends Node {
+    @Option(
+        names = "--brokers",
+        required = true,
+        paramLabel = "ID@HOST:PORT:PORT:PORT,...",
+        description = "The Kafka cluster's id and all its brokers.")
+    String brokers = "";
+
+    @Option(
+        names = "--index",
+        required = true,
+        paramLabel = "I",
+        description = "Its place, from 0.")
+    int index;
+
+    @Option(names = "--without-missing", description = "Does not wait for brokers that are gone.")
+    boolean withoutMissing;
+
+    Kafka() {
+      super(Role.KAFKA);
+    }
+
+    @Override
+    void start() throws IOException, InterruptedException {
+      Broker.run(
+          new BrokerOptions(
+              dir.resolve("data"),
+              index,
+              Ensemble.parse(brokers),
+              Optional.empty(),
+              withoutMissing));
+      throw new SetupException("the broker has stopped");
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package takt.server.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** Sizes a node's JVM to its machine. Memory sizes are limits: a node takes what it needs. */
+public final class JvmFlags {
+  private static final long LEAST_SHARE_MB = 768;
+
+  /** Above this the JVM's references double in size. */
+  private static final long MOST_HEAP_MB = 31 << 10;
+
+  private JvmFlags() {}
+
+  /**
+   * Prints the flags for the start script, whose arguments these are: {@code node ROLE ...}. A
+   * worker with {@code --cores} gets that share of the machine's memory.
+   */
+  public static void main(String[] args) {
+    int all = Runtime.getRuntime().availableProcessors();
+    String line = String.join(" ", args);
+    String given = line.replaceFirst(".* --cores[ =]([1-9][0-9]{0,3})( .*)?", "$1");
+    int cores = given.equals(line) ? all : Integer.parseInt(given);
+    for (Role role : Role.values()) {
+      if (args.length > 1 && args[1].equals(role.toString())) {
+        System.out.println(String.join(" ", of(role, cores, Math.min(1, (double) cores / all))));
+      }
+    }
+  }
+
+  /** The flags that every JVM of Takt's needs. */
+  public static List<String> common() {
+    try (InputStream in = JvmFlags.class.getResourceAsStream("jvm.options")) {
+      String text = new String(Objects.requireNonNull(in).readAllBytes(), UTF_8);
+      return text.lines().filter(line -> line.startsWith("-")).toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * The flags for a role.
+   *
+   * @param cores how many a worker computes on
+   * @param share of the machine's memory that falls to a worker
+   */
+  public static List<String> of(Role role, int cores, double share) {
+    List<String> flags = new ArrayList<>(List.of("-XX:+ExitOnOutOfMemoryError"));
+    flags.addAll(
+        switch (role) {
+          case WORKER -> worker(cores, share);
+          // Its work is waiting for disks and sockets, so it does not repay the slow compiler.
+          case METASTORE ->
+              List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms48m", "-Xmx1g");
+          case COORDINATOR -> shortPauses(2, "-Xms64m", "-Xmx2g");
+          case KAFKA -> shortPauses(2, "-Xms256m", "-Xmx2g");
+        });
+    return flags;
+  }
+
+  /** State is on the heap, in slabs that G1 never moves. Messages and kept parcels are off it. */
+  private static List<String> worker(int cores, double share) {
+    long machineMb =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+    long ownMb = Math.max(LEAST_SHARE_MB, (long) (machineMb * 0.8 * share));
+    List<String> flags =
+        shortPauses(
+            Math.min(cores, 8),
+            "-Xms96m",
+            "-Xmx" + Math.min(MOST_HEAP_MB, ownMb * 3 / 4) + "m",
+            "-XX:G1HeapRegionSize=4m",
+            "-XX:MaxDirectMemorySize=" + ownMb * 3 / 4 + "m",
+            "-Dio.netty.allocator.numDirectArenas=" + (cores + 1));
+    if (hasHugePages()) {
+      flags.add("-XX:+UseTransparentHugePages");
+    }
+    return flags;
+  }
+
+  /** The JVM would size its own threads for the whole machine, which nodes may share. */
+  private static List<String> shortPauses(int threads, String... more) {
+    List<String> flags = new ArrayList<>(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=30"));
+    flags.add("-XX:ParallelGCThreads=" + threads);
+    flags.add("-XX:CICompilerCount=" + Math.min(4, threads + 1));
+    flags.addAll(List.of(more));
+    return flags;
+  }
+
+  private static boolean hasHugePages() {
+    try {
+      return !Files.readString(Path.of("/sys/kernel/mm/transparent_hugepage/enabled"))
+          .contains("[never]");
+    } catch (IOException e) {
+      return false;
+    }
+  }
+}
