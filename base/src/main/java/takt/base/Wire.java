@@ -56,6 +56,11 @@ public final class Wire<M extends Record> {
     return (Wire<M>) ALL.get(type);
   }
 
+  /** Looks into some record types ahead of their first use. */
+  public static void prepare(Class<?>... types) {
+    Arrays.stream(types).forEach(ALL::get);
+  }
+
   public static byte[] encode(Record value) {
     WireWriter out = new WireWriter(new UnpooledByteBufAllocator(false, true));
     write(value, out);

@@ -7,6 +7,20 @@ import java.util.TreeMap;
 
 /** A value that a running job's parameter has from one batch on. Part of the lineage. */
 public record Parameter(String name, String json, long fromBatch) {
+  /** Leaves out the values that no batch from this one on has. */
+  public static List<Parameter> neededFrom(List<Parameter> history, long batch) {
+    return history.stream()
+        .filter(
+            p ->
+                history.stream()
+                    .noneMatch(
+                        later ->
+                            later.name.equals(p.name)
+                                && later.fromBatch > p.fromBatch
+                                && later.fromBatch <= batch))
+        .toList();
+  }
+
   /** The values in force at a batch, given a history that is oldest first. */
   public static Map<String, String> valuesAt(List<Parameter> history, long batch) {
     Map<String, String> values = new TreeMap<>();

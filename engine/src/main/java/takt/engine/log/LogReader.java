@@ -86,17 +86,8 @@ public final class LogReader {
   }
 
   /** Fetches a block whose bytes are one of the engine's records. */
-  public <M extends Record> Blocks.Request fetch(
-      BlockRef block, StoredFormat<M> format, Consumer<M> answer) {
-    return blocks.get(
-        block,
-        bytes -> {
-          byte[] copy = ByteBufUtil.getBytes(bytes);
-          bytes.release();
-          if (scope.isOpen()) {
-            answer.accept(format.decode(copy));
-          }
-        });
+  public <M extends Record> void fetch(BlockRef block, StoredFormat<M> format, Consumer<M> answer) {
+    scope.fetch(blocks, block, bytes -> answer.accept(format.decode(ByteBufUtil.getBytes(bytes))));
   }
 
   private void collect(
@@ -155,46 +146,31 @@ public final class LogReader {
   private void readPage(Head head, List<Page> pages, long batch, Consumer<Result> answer) {
     Page page = pages.stream().filter(p -> p.lastBatch() >= batch).findFirst().orElseThrow();
     Scope waiting = scope.child();
-    Blocks.Request request =
-        fetch(
-            page.block(),
-            Segment.FORMAT,
-            segment -> {
-              waiting.close();
-              if (page.level() > 0) {
-                readPage(head, segment.pages(), batch, answer);
-              } else {
-                answer.accept(from(head, batch, segment.manifests()));
-              }
-            });
-    watchForTrimming(waiting, request, batch, answer);
-  }
-
-  /** A block that retention has just removed would be waited for without end. */
-  private void watchForTrimming(
-      Scope waiting, Blocks.Request request, long batch, Consumer<Result> answer) {
-    scope
-        .world()
-        .loop()
-        .schedule(
-            RECHECK_MS,
-            () -> {
-              if (!waiting.isOpen()) {
-                request.cancel();
-                return;
-              }
-              watchForTrimming(waiting, request, batch, answer);
-              new Meta(waiting)
-                  .latest(
-                      Paths.head(job),
-                      found -> {
-                        if (found == null || Head.FORMAT.decode(found.data()).firstKept() > batch) {
-                          waiting.close();
-                          request.cancel();
-                          readLatest(batch, answer);
-                        }
-                      });
-            });
+    waiting.fetch(
+        blocks,
+        page.block(),
+        bytes -> {
+          waiting.close();
+          Segment segment = Segment.FORMAT.decode(ByteBufUtil.getBytes(bytes));
+          if (page.level() > 0) {
+            readPage(head, segment.pages(), batch, answer);
+          } else {
+            answer.accept(from(head, batch, segment.manifests()));
+          }
+        });
+    // A block that retention has just removed would be waited for without end.
+    waiting.every(
+        RECHECK_MS,
+        () ->
+            new Meta(waiting)
+                .latest(
+                    Paths.head(job),
+                    found -> {
+                      if (found == null || Head.FORMAT.decode(found.data()).firstKept() > batch) {
+                        waiting.close();
+                        readLatest(batch, answer);
+                      }
+                    }));
   }
 
   private static Batches from(Head head, long batch, List<Manifest> manifests) {

@@ -44,7 +44,8 @@ public record Heartbeat(
   /**
    * A job on a worker.
    *
-   * @param loaded whether the worker can take part in an attempt at once
+   * @param session new each time the worker loads the job, and so forgets its state; 0 while it
+   *     loads
    * @param started the fence of the attempt that it runs
    * @param plannedThrough the last batch that it has a plan for
    * @param committer present on the attempt's committer
@@ -52,12 +53,17 @@ public record Heartbeat(
   public record Job(
       long id,
       int revision,
-      boolean loaded,
+      long session,
       Fence started,
       long plannedThrough,
       @Nullable Commits committer,
       @Nullable Trouble trouble,
-      Load load) {}
+      Load load) {
+    /** Whether the worker can take part in an attempt at once. */
+    public boolean loaded() {
+      return session != 0;
+    }
+  }
 
   /**
    * The committer's view.

@@ -1,0 +1,93 @@
+package takt.engine.commit;
+
+import java.util.List;
+import takt.engine.job.JobRecord;
+import takt.engine.job.Settings;
+import takt.engine.log.Checkpoint;
+import takt.engine.log.Head;
+
+/** Decides when to take a checkpoint, and whether a delta will do. */
+final class CheckpointPolicy {
+  /** A new attempt has a backlog to clear first. */
+  private static final long SETTLE_MS = 3000;
+
+  private static final long MIN_AGE_MS = 5000;
+  private static final long MAX_AGE_MS = 30_000;
+
+  /**
+   * Nobody waits on a clock for unpaced output, so only the work that a loss would repeat matters.
+   */
+  private static final long UNPACED_AGE_MS = 10_000;
+
+  /**
+   * With the time that the next checkpoint takes, this keeps even a rebuild of everything inside
+   * the promised 10 s.
+   */
+  private static final long REPLAY_BUDGET_MICROS = 3_000_000;
+
+  private static final long DIRECT_BATCH_MICROS = 1000;
+  private static final long ROUTED_BATCH_MICROS = 15_000;
+  private static final int MAX_LAYERS = 8;
+
+  private final JobRecord job;
+  private final long batchMicros;
+  private final long notBeforeMs;
+  private long lastAtMs;
+  private long replayMicros;
+  private boolean keptHalfFull;
+
+  CheckpointPolicy(JobRecord job, Head head, boolean routed, long nowMs) {
+    this.job = job;
+    batchMicros = routed ? ROUTED_BATCH_MICROS : DIRECT_BATCH_MICROS;
+    long fixedMs = job.spec().settings().checkpointMs();
+    notBeforeMs =
+        nowMs + (fixedMs == Settings.AUTOMATIC ? SETTLE_MS : Math.min(SETTLE_MS, fixedMs));
+    lastAtMs = head.checkpoint().batch() < 0 ? nowMs : head.checkpoint().startedAtMs();
+    // What earlier attempts ran since the checkpoint is unknown, and their kept parcels may be
+    // gone.
+    replayMicros = head.committed() > head.checkpoint().batch() ? REPLAY_BUDGET_MICROS : 0;
+  }
+
+  void ran(Receipt receipt) {
+    replayMicros += Math.max(batchMicros, receipt.busyMicros());
+    keptHalfFull = receipt.keptHalfFull();
+  }
+
+  boolean isDue(long nowMs) {
+    long ageMs = nowMs - lastAtMs;
+    long fixedMs = job.spec().settings().checkpointMs();
+    if (nowMs < notBeforeMs) {
+      return false;
+    }
+    if (fixedMs != Settings.AUTOMATIC) {
+      return ageMs >= fixedMs;
+    }
+    if (!job.traits().paced()) {
+      return ageMs >= (job.traits().iterates() ? MIN_AGE_MS : UNPACED_AGE_MS);
+    }
+    return ageMs >= MAX_AGE_MS
+        || (ageMs >= MIN_AGE_MS && (replayMicros >= REPLAY_BUDGET_MICROS || keptHalfFull));
+  }
+
+  /** Orders a checkpoint after a batch. One that the job waits for is written flat out. */
+  Progress.Order order(long batch, Checkpoint last, long nowMs, boolean awaited) {
+    long spreadMs = awaited ? 0 : Math.min(nowMs - lastAtMs, MAX_AGE_MS) * 3 / 4;
+    lastAtMs = nowMs;
+    replayMicros = 0;
+    return new Progress.Order(batch, canBuildOn(last) ? last.batch() : -1, spreadMs);
+  }
+
+  long orderedAtMs() {
+    return lastAtMs;
+  }
+
+  /** A rebuild reads every layer, so the deltas may not outgrow the full one. */
+  private boolean canBuildOn(Checkpoint last) {
+    List<Checkpoint.Layer> layers = last.layers();
+    return !layers.isEmpty()
+        && layers.size() < MAX_LAYERS
+        && last.revision() == job.spec().code().revision()
+        && layers.stream().skip(1).mapToLong(Checkpoint.Layer::sizeBytes).sum()
+            <= layers.get(0).sizeBytes();
+  }
+}

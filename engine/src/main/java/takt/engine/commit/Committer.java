@@ -1,0 +1,311 @@
+package takt.engine.commit;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import takt.engine.job.Endpoint;
+import takt.engine.job.JobRecord;
+import takt.engine.job.JobState;
+import takt.engine.log.Checkpoint;
+import takt.engine.log.Digests;
+import takt.engine.log.Head;
+import takt.engine.log.LogReader;
+import takt.engine.log.Manifest;
+import takt.engine.meta.Scope;
+import takt.engine.plan.ClusterClock;
+import takt.engine.plan.Heartbeat;
+import takt.engine.plan.Layout;
+import takt.engine.plan.Start;
+import takt.engine.shuffle.Routes;
+import takt.runtime.Advance;
+import takt.runtime.Program;
+import takt.store.BlockId;
+import takt.store.BlockRef;
+
+/**
+ * The root of an attempt's tree. It confirms replayed batches, commits new ones in order, orders
+ * checkpoints and makes them count, and tells the workers how far they may run.
+ */
+public final class Committer {
+  private static final long STALL_REPORT_MS = 500;
+
+  /** What the committer needs of its worker. */
+  public interface Host {
+    /** Passes news to this worker and down the tree. */
+    void announce(Progress progress);
+
+    /** Has the worker send a heartbeat now. */
+    void report();
+
+    /** The last batch that the worker has a plan for. */
+    long plannedThrough();
+
+    /** The last batch of the group that runs. The coordinator hears when it is committed. */
+    long groupEnd();
+  }
+
+  /** A batch's receipt, and what it ran with. */
+  private record Finished(Receipt receipt, byte[] carry) {}
+
+  private final ClusterClock clock;
+  private final Start start;
+  private final JobRecord job;
+  private final Program program;
+  private final Host host;
+  private final ReplayCheck check;
+  private final LogWriter log;
+  private final RootBlocks blocks;
+  private final Sealer sealer;
+  private final CheckpointPolicy policy;
+  private final Deque<Long> replays = new ArrayDeque<>();
+  private final Deque<Digests> expected;
+  private final NavigableMap<Long, Finished> finished = new TreeMap<>();
+  private final Map<Long, Advance> advances = new HashMap<>();
+  private long next;
+  private long confirmed;
+  private long limit;
+  private long sequence;
+  private long reportedThrough = Long.MIN_VALUE;
+  private boolean sawLast;
+  private byte @Nullable [] leapCarry;
+  private Progress.@Nullable Order order;
+
+  public Committer(
+      Scope scope,
+      ClusterClock clock,
+      Puts puts,
+      Start start,
+      Layout layout,
+      Routes routes,
+      Program program,
+      Host host) {
+    this.clock = clock;
+    this.start = start;
+    this.program = program;
+    this.host = host;
+    job = start.job();
+    Start.Root root = requireNonNull(start.root());
+    check = new ReplayCheck(layout, job, program);
+    log = new LogWriter(scope, clock, job, root, this::written);
+    blocks = new RootBlocks(scope, puts, job, routes.seat(routes.self()));
+    sealer =
+        new Sealer(scope, clock, job, log, blocks, new LogReader(scope, puts.blocks(), job.id()));
+    policy = new CheckpointPolicy(job, root.head(), routes.isRouted(), clock.millis());
+    expected = new ArrayDeque<>(root.expected());
+    if (start.rebuild() != null) {
+      start.rebuild().batches().forEach(replay -> replays.add(replay.after().batch()));
+    }
+    confirmed = start.firstDone();
+    next = start.committed().batch() + 1;
+    limit = start.committed().batch() + Progress.MIN_WINDOW;
+    scope.execute(this::announce);
+    scope.every(
+        STALL_REPORT_MS,
+        () -> {
+          if (log.stalledMs() >= STALL_REPORT_MS) {
+            host.report();
+          }
+        });
+  }
+
+  public Heartbeat.Commits state() {
+    Head head = log.head();
+    return new Heartbeat.Commits(
+        head.committed(),
+        !replays.isEmpty(),
+        head.ended(),
+        head.checkpoint().batch(),
+        order != null,
+        log.stalledMs());
+  }
+
+  /**
+   * Takes the root's result of a batch that feeds back. It comes before the batch's receipt, or
+   * soon after.
+   */
+  public void advanced(long batch, Advance advance) {
+    if (batch >= next) {
+      advances.put(batch, advance);
+      commitWhatIsReady();
+    }
+  }
+
+  /** Takes a whole batch's receipt. They may come in any order. */
+  public void finished(long batch, byte[] carry, Receipt receipt) {
+    if (batch >= next || batch <= start.committed().batch()) {
+      finished.put(batch, new Finished(receipt, carry));
+      confirmReplays();
+      commitWhatIsReady();
+    }
+  }
+
+  /** Takes the index of the checkpoint that was ordered, all of whose chunks have their copies. */
+  public void checkpointStored(Checkpoint.Index index) {
+    Progress.Order taken = requireNonNull(order);
+    long sizeBytes = index.chunks().stream().mapToLong(BlockRef::sizeBytes).sum();
+    blocks.put(
+        BlockId.Kind.CHECKPOINT,
+        taken.batch(),
+        -1,
+        Checkpoint.Index.FORMAT.encode(index),
+        block -> {
+          List<Checkpoint.Layer> layers =
+              new ArrayList<>(
+                  taken.sinceBatch() < 0 ? List.of() : log.head().checkpoint().layers());
+          layers.add(new Checkpoint.Layer(block, sizeBytes));
+          Checkpoint checkpoint =
+              new Checkpoint(
+                  taken.batch(), job.spec().code().revision(), policy.orderedAtMs(), layers);
+          log.edit(
+              new LogWriter.Edit(
+                  head -> head.withCheckpoint(checkpoint),
+                  List.of(),
+                  () -> {
+                    order = null;
+                    host.report();
+                  }));
+        });
+  }
+
+  private void confirmReplays() {
+    long before = confirmed;
+    while (!replays.isEmpty() && finished.containsKey(replays.element())) {
+      long batch = replays.remove();
+      Finished replayed = requireNonNull(finished.remove(batch));
+      check.confirm(batch, replayed.carry(), expected.remove(), replayed.receipt().replay());
+      confirmed = batch;
+    }
+    if (confirmed != before) {
+      announce();
+      if (replays.isEmpty()) {
+        host.report();
+      }
+    }
+  }
+
+  private void commitWhatIsReady() {
+    while (replays.isEmpty()
+        && !sawLast
+        && finished.containsKey(next)
+        && (!program.feedsBack() || advances.containsKey(next))) {
+      Finished batch = requireNonNull(finished.remove(next));
+      Advance advance = advances.remove(next);
+      append(
+          batch,
+          advance != null
+              ? advance
+              : new Advance(batch.carry(), new byte[0], 0, batch.receipt().inputEnded()));
+    }
+    log.flush();
+  }
+
+  private void append(Finished batch, Advance advance) {
+    Receipt receipt = batch.receipt();
+    boolean iteration = !program.readsSource(batch.carry());
+    long closedAtMs = job.traits().paced() && !iteration ? job.closesAtMs(next) : receipt.cutAtMs();
+    byte[] rows = job.spec().sink().equals(Endpoint.DISCARD) ? new byte[0] : advance.rows();
+    Manifest manifest =
+        new Manifest(
+            next,
+            next,
+            closedAtMs,
+            0,
+            receipt.totals(),
+            receipt.digest() + advance.outputDigest(),
+            receipt.blocks(),
+            rows,
+            receipt.cuts(),
+            advance.carry(),
+            receipt.replay(),
+            receipt.holdup());
+    log.append(new LogWriter.Entry(manifest, iteration, advance.last(), clock.millis()));
+    policy.ran(receipt);
+    sawLast = advance.last();
+    next++;
+    if (!sawLast
+        && !iteration
+        && !receipt.inputEnded()
+        && Arrays.equals(batch.carry(), advance.carry())) {
+      maybeLeap(manifest, receipt.nextBatch() - 1);
+    }
+  }
+
+  /**
+   * Commits a long run of empty batches without running them. It must end beyond any batch that a
+   * worker may have started.
+   */
+  private void maybeLeap(Manifest after, long lastEmpty) {
+    long last = lastEmpty;
+    if (job.traits().paced()) {
+      last =
+          Math.min(
+              last,
+              Math.floorDiv(clock.millis() - job.originMs(), job.spec().settings().intervalMs())
+                  - 1);
+    }
+    if (last > after.batch() + Progress.MAX_WINDOW + 1 && last < Long.MAX_VALUE - 1) {
+      log.append(new LogWriter.Entry(after.emptyUntil(last), false, false, clock.millis()));
+      next = last + 1;
+      finished.clear();
+      advances.clear();
+    }
+  }
+
+  private void written(List<Manifest> manifests, int sizeBytes) {
+    sealer.written(manifests, sizeBytes);
+    Head head = log.head();
+    if (!manifests.isEmpty()) {
+      Manifest last = manifests.get(manifests.size() - 1);
+      leapCarry = last.isRun() ? last.carry() : null;
+      if (order == null && !head.ended() && policy.isDue(clock.millis())) {
+        order =
+            policy.order(
+                Math.max(limit, head.committed()), head.checkpoint(), clock.millis(), false);
+      }
+      limit =
+          Math.max(
+              limit,
+              head.committed()
+                  + Math.max(
+                      Progress.MIN_WINDOW, Math.min(Progress.MAX_WINDOW, 4 * manifests.size())));
+    }
+    announce();
+    if (head.ended()
+        || (head.committed() >= host.groupEnd() && reportedThrough < host.groupEnd())
+        || head.committed() >= host.plannedThrough()) {
+      reportedThrough = host.groupEnd();
+      host.report();
+    }
+  }
+
+  private void announce() {
+    Head head = log.head();
+    if (job.state() == JobState.STOPPING
+        && replays.isEmpty()
+        && order == null
+        && !head.ended()
+        && head.checkpoint().batch() < head.committed()) {
+      order = policy.order(head.committed(), head.checkpoint(), clock.millis(), true);
+    }
+    long done = replays.isEmpty() ? head.committed() : confirmed;
+    host.announce(
+        new Progress(
+            ++sequence,
+            done,
+            limit,
+            head.ended(),
+            leapCarry,
+            order,
+            head.checkpoint().batch(),
+            head.floors(job.id(), start.spent())));
+  }
+}

@@ -1,0 +1,54 @@
+package takt.engine.commit;
+
+import java.util.ArrayList;
+import java.util.List;
+import takt.api.connector.Position;
+import takt.engine.log.Digests;
+import takt.engine.log.Holdup;
+import takt.engine.log.Totals;
+import takt.store.BlockRef;
+
+/**
+ * Says that some workers have finished a batch, and that its output is durable.
+ *
+ * @param nextBatch the first later batch in which they may have anything to do
+ * @param cutAtMs when the last of them began
+ * @param busyMicros the time of their busiest lane
+ * @param keptHalfFull whether one of them has used half of its room for kept parcels
+ */
+public record Receipt(
+    Totals totals,
+    long digest,
+    Digests replay,
+    List<BlockRef> blocks,
+    List<Position> cuts,
+    long nextBatch,
+    boolean inputEnded,
+    long cutAtMs,
+    long busyMicros,
+    boolean keptHalfFull,
+    Holdup holdup) {
+  public static Receipt merge(List<Receipt> parts, Holdup link) {
+    Receipt sum = parts.get(0);
+    List<BlockRef> blocks = new ArrayList<>(sum.blocks);
+    List<Position> cuts = new ArrayList<>(sum.cuts);
+    for (Receipt part : parts.subList(1, parts.size())) {
+      blocks.addAll(part.blocks);
+      cuts.addAll(part.cuts);
+      sum =
+          new Receipt(
+              sum.totals.plus(part.totals),
+              sum.digest + part.digest,
+              sum.replay.plus(part.replay),
+              blocks,
+              cuts,
+              Math.min(sum.nextBatch, part.nextBatch),
+              sum.inputEnded && part.inputEnded,
+              Math.max(sum.cutAtMs, part.cutAtMs),
+              Math.max(sum.busyMicros, part.busyMicros),
+              sum.keptHalfFull || part.keptHalfFull,
+              sum.holdup.max(part.holdup).max(link));
+    }
+    return sum;
+  }
+}

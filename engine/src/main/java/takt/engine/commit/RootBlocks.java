@@ -1,0 +1,20 @@
+package takt.engine.commit;
+
+import io.netty.buffer.Unpooled;
+import java.util.function.Consumer;
+import takt.engine.job.JobRecord;
+import takt.engine.meta.Scope;
+import takt.store.BlockId;
+import takt.store.BlockRef;
+
+/**
+ * Stores the committer's own blocks. They replace something that has all its copies, so they count
+ * only once they have theirs.
+ */
+record RootBlocks(Scope scope, Puts puts, JobRecord job, int seat) {
+  void put(BlockId.Kind kind, long batch, int index, byte[] bytes, Consumer<BlockRef> copied) {
+    BlockId id =
+        new BlockId(job.id(), job.fence(), kind, batch, puts.blocks().shelfOf(seat, batch), index);
+    puts.put(id, Unpooled.wrappedBuffer(bytes), ref -> {}, scope.guarded(copied));
+  }
+}

@@ -1,0 +1,173 @@
+package takt.engine.commit;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import takt.base.Metastore;
+import takt.base.Metastore.Change;
+import takt.engine.job.JobRecord;
+import takt.engine.log.Head;
+import takt.engine.log.LogReader;
+import takt.engine.log.Manifest;
+import takt.engine.log.Page;
+import takt.engine.log.Published;
+import takt.engine.log.Segment;
+import takt.engine.meta.Meta;
+import takt.engine.meta.Paths;
+import takt.engine.meta.Scope;
+import takt.engine.plan.ClusterClock;
+import takt.store.BlockId;
+import takt.store.BlockRef;
+
+/**
+ * Keeps a job's share of the metastore small: seals the log's tail into blocks, folds old pages
+ * into blocks of pages, and lets go of what has outlived its retention. It does one of these at a
+ * time.
+ */
+final class Sealer {
+  private static final int SEAL_ENTRIES = 64;
+  private static final int SEAL_BYTES = 256 << 10;
+  private static final int FOLD_AT = 48;
+  private static final int FOLD = 16;
+
+  private final Scope scope;
+  private final ClusterClock clock;
+  private final JobRecord job;
+  private final LogWriter log;
+  private final RootBlocks blocks;
+  private final List<Manifest> unsealed = new ArrayList<>();
+  private long unsealedBytes;
+  private boolean busy = true;
+
+  Sealer(
+      Scope scope,
+      ClusterClock clock,
+      JobRecord job,
+      LogWriter log,
+      RootBlocks blocks,
+      LogReader reader) {
+    this.scope = scope;
+    this.clock = clock;
+    this.job = job;
+    this.log = log;
+    this.blocks = blocks;
+    Head head = log.head();
+    reader.readAll(
+        head,
+        head.tail().length > 0 ? head.tail()[0] : head.committed() + 1,
+        head.committed(),
+        inherited -> {
+          unsealed.addAll(0, inherited);
+          rest();
+        });
+  }
+
+  void written(List<Manifest> manifests, int sizeBytes) {
+    unsealed.addAll(manifests);
+    unsealedBytes += sizeBytes;
+    maybeSeal();
+  }
+
+  private void rest() {
+    busy = false;
+    // Later, so that the manifests of the write that has just ended are in hand.
+    scope.execute(this::maybeSeal);
+  }
+
+  private void maybeSeal() {
+    long[] tail = log.head().tail();
+    if (busy || (tail.length < SEAL_ENTRIES && unsealedBytes < SEAL_BYTES)) {
+      return;
+    }
+    busy = true;
+    List<Manifest> sealed = List.copyOf(unsealed);
+    unsealed.clear();
+    unsealedBytes = 0;
+    Manifest last = sealed.get(sealed.size() - 1);
+    List<Change> deletions =
+        Arrays.stream(tail)
+            .<Change>mapToObj(first -> new Metastore.Delete(Paths.tail(job.id(), first)))
+            .toList();
+    store(
+        new Segment(sealed, List.of()),
+        tail[0],
+        0,
+        block -> {
+          Page page = new Page(tail[0], last.lastBatch(), 0, last.committedAtMs(), block);
+          UnaryOperator<Head> change =
+              head ->
+                  head.withLog(
+                      splice(head.pages(), head.pages().size(), 0, page),
+                      Arrays.copyOfRange(head.tail(), tail.length, head.tail().length));
+          log.edit(new LogWriter.Edit(change, deletions, this::expire));
+        });
+  }
+
+  /** Lineage is needed from the older checkpoint on, and output until it is published. */
+  private void expire() {
+    Published.read(
+        new Meta(scope),
+        job.spec(),
+        published -> {
+          Head now = log.head();
+          long beforeMs = clock.millis() - job.spec().settings().retainMs();
+          int expired =
+              (int)
+                  now.pages().stream()
+                      .takeWhile(
+                          page ->
+                              page.committedAtMs() < beforeMs
+                                  && page.lastBatch() < now.older().batch()
+                                  && page.lastBatch() <= published)
+                      .count();
+          if (expired == 0) {
+            fold(0);
+          } else {
+            editPages(pages -> List.copyOf(pages.subList(expired, pages.size())), () -> fold(0));
+          }
+        });
+  }
+
+  private void fold(int level) {
+    List<Page> pages = log.head().pages();
+    List<Page> alike = pages.stream().filter(page -> page.level() == level).toList();
+    if (alike.size() < FOLD_AT) {
+      rest();
+      return;
+    }
+    List<Page> folded = alike.subList(0, FOLD);
+    Page first = folded.get(0);
+    Page last = folded.get(FOLD - 1);
+    store(
+        new Segment(List.of(), folded),
+        first.firstBatch(),
+        level + 1,
+        block -> {
+          Page page =
+              new Page(
+                  first.firstBatch(), last.lastBatch(), level + 1, last.committedAtMs(), block);
+          editPages(
+              current -> splice(current, current.indexOf(first), FOLD, page),
+              () -> fold(level + 1));
+        });
+  }
+
+  private void editPages(UnaryOperator<List<Page>> change, Runnable done) {
+    log.edit(
+        new LogWriter.Edit(
+            head -> head.withLog(change.apply(head.pages()), head.tail()), List.of(), done));
+  }
+
+  private void store(Segment segment, long firstBatch, int level, Consumer<BlockRef> copied) {
+    blocks.put(BlockId.Kind.LINEAGE, firstBatch, level, Segment.FORMAT.encode(segment), copied);
+  }
+
+  private static List<Page> splice(List<Page> pages, int at, int removed, Page added) {
+    List<Page> result = new ArrayList<>(pages);
+    result.subList(at, at + removed).clear();
+    result.add(at, added);
+    return result;
+  }
+}

@@ -1,0 +1,114 @@
+package takt.engine.coordinator;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import takt.base.Post;
+import takt.base.Wire;
+import takt.base.World;
+import takt.engine.job.JobLoader;
+import takt.engine.job.JobRecord;
+import takt.engine.log.Checkpoint;
+import takt.engine.log.Head;
+import takt.engine.log.Segment;
+import takt.engine.meta.Coordinators;
+import takt.engine.meta.Scope;
+import takt.engine.plan.ClusterClock;
+import takt.engine.plan.Control;
+import takt.engine.plan.Heartbeat;
+import takt.engine.plan.Layout;
+import takt.engine.plan.Start;
+import takt.store.BlockClient;
+
+/**
+ * A coordinator process. As a standby it only listens to the workers; while it leads, a {@link
+ * Term} does the work. Make it on the loop.
+ */
+public final class Coordinator {
+  private final Office office;
+  private final Lease lease;
+  private final Admin admin;
+  private @Nullable Term term;
+
+  public Coordinator(World world, CoordinatorConfig config, JobLoader loader) {
+    Post post = new Post(world);
+    Scope scope = new Scope(world);
+    ClusterClock clock = new ClusterClock(world.loop(), post);
+    office =
+        new Office(
+            scope,
+            config,
+            post,
+            clock,
+            new BlockClient(world, post),
+            loader,
+            new Sightings(scope),
+            new Events(clock));
+    lease =
+        new Lease(
+            scope,
+            new Coordinators.Entry(config.id(), post.address(), config.http()),
+            clock,
+            this::lead,
+            this::standBy);
+    admin = new Requests(world.loop(), () -> term);
+
+    post.on(
+        Heartbeat.class,
+        (from, heartbeat) -> {
+          if (office.sightings().record(heartbeat)) {
+            inTerm(now -> now.heard(heartbeat));
+          }
+        });
+    post.on(
+        Control.Stopped.class,
+        (from, m) -> inTerm(now -> now.withJob(m.job(), job -> job.stopped(m))));
+    post.on(Control.Suspect.class, (from, m) -> inTerm(now -> now.suspect(m)));
+    post.onBroken(
+        (address, refused) -> {
+          lease.linkBroke(address, refused);
+          inTerm(now -> now.membership().linkBroke(address, refused));
+        });
+    // Spares the first recovery the time that these take.
+    Wire.prepare(
+        Start.class,
+        Layout.class,
+        Control.Stop.class,
+        Control.Plan.class,
+        Control.RosterIs.class,
+        JobRecord.class,
+        Head.class,
+        Segment.class,
+        Checkpoint.Index.class);
+  }
+
+  public Admin admin() {
+    return admin;
+  }
+
+  public long messagesSent() {
+    return office.post().sent();
+  }
+
+  public long messagesReceived() {
+    return office.post().received();
+  }
+
+  private void lead(long epoch) {
+    office.events().add(Insight.Kind.LEADER, "", office.config().id() + " leads epoch " + epoch);
+    term = new Term(office, epoch, lease::resign);
+  }
+
+  private void standBy() {
+    if (term != null) {
+      office.events().add(Insight.Kind.LEADER, "", office.config().id() + " no longer leads");
+      term.close();
+      term = null;
+    }
+  }
+
+  private void inTerm(Consumer<Term> action) {
+    if (term != null && term.isReady()) {
+      action.accept(term);
+    }
+  }
+}

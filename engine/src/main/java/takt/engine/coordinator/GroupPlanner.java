@@ -1,0 +1,90 @@
+package takt.engine.coordinator;
+
+import takt.engine.job.JobRecord;
+import takt.engine.job.JobState;
+import takt.engine.job.Settings;
+import takt.engine.plan.ClusterClock;
+import takt.engine.plan.Control;
+
+/**
+ * Decides how far a running attempt may go. It plans once a group, and far enough ahead that
+ * workers never wait for a plan, even while another coordinator takes over.
+ */
+final class GroupPlanner {
+  /** The time that an automatic group spans. */
+  private static final long GROUP_MS = 5000;
+
+  /** Well over what a takeover lasts. */
+  private static final long AHEAD_MS = 10_000;
+
+  private static final double FIRST_GUESS_BATCHES_A_MS = 0.2;
+
+  private final JobRecord job;
+  private final ClusterClock clock;
+  private double batchesAMs;
+  private long measuredBatch;
+  private long measuredAtMs;
+  private long groupStart;
+  private long groupSize;
+  private Control.Plan plan;
+
+  GroupPlanner(JobRecord job, long committed, ClusterClock clock) {
+    this.job = job;
+    this.clock = clock;
+    batchesAMs =
+        isOnSchedule() ? 1.0 / job.spec().settings().intervalMs() : FIRST_GUESS_BATCHES_A_MS;
+    measuredBatch = committed;
+    measuredAtMs = clock.millis();
+    plan = new Control.Plan(job.id(), job.fence(), committed, committed);
+    if (job.state() == JobState.RUNNING) {
+      extend(committed);
+    }
+  }
+
+  Control.Plan plan() {
+    return plan;
+  }
+
+  long groupStart() {
+    return groupStart;
+  }
+
+  long groupSize() {
+    return groupSize;
+  }
+
+  /** Hears how far the job has come, and returns whether there is a new plan. */
+  boolean committed(long batch) {
+    if (batch < plan.groupEnd() || job.state() != JobState.RUNNING) {
+      return false;
+    }
+    if (!isOnSchedule()) {
+      batchesAMs = (double) (batch - measuredBatch) / Math.max(1, clock.millis() - measuredAtMs);
+      measuredBatch = batch;
+      measuredAtMs = clock.millis();
+    }
+    extend(batch);
+    return true;
+  }
+
+  private boolean isOnSchedule() {
+    return job.traits().paced() && !job.traits().iterates();
+  }
+
+  private void extend(long committed) {
+    Settings settings = job.spec().settings();
+    boolean fixed = settings.group() != Settings.AUTOMATIC;
+    groupSize = fixed ? settings.group() : Math.max(2, Math.round(batchesAMs * GROUP_MS));
+    groupStart = fixed || isOnSchedule() ? (committed + 1) / groupSize * groupSize : committed + 1;
+    long groupEnd = groupStart + groupSize - 1;
+    long through = groupEnd;
+    if (settings.group() != 1) {
+      // A job with a backlog may run flat out through all that is due.
+      long due = isOnSchedule() ? (clock.millis() - job.originMs()) / settings.intervalMs() : 0;
+      long groupsAhead = (long) Math.ceil(batchesAMs * AHEAD_MS / groupSize);
+      through = Math.max(groupEnd, due) + Math.max(1, groupsAhead) * groupSize;
+    }
+    plan =
+        new Control.Plan(job.id(), job.fence(), groupEnd, Math.max(plan.throughBatch(), through));
+  }
+}

@@ -1,0 +1,174 @@
+package takt.engine.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import takt.base.Roster;
+import takt.engine.meta.Scope;
+import takt.engine.plan.Control;
+import takt.engine.plan.Heartbeat;
+
+/**
+ * Decides whether a suspected worker is lost. A wrong decision costs only time, so it errs toward
+ * speed, but grows patient where it has been wrong, and where so many are silent that the fault may
+ * be its own.
+ */
+final class Inquiries {
+  private static final long ROUND_MS = 100;
+
+  /** Rounds are counted, not time, so that the coordinator's own pause evicts nobody. */
+  private static final int ROUNDS = 7;
+
+  private static final int MOST_SILENT_ROUNDS = 30;
+  private static final int MAX_PATIENCE = 8;
+  private static final long WRONG_IF_BACK_MS = 1500;
+  private static final long FORGIVE_MS = 30_000;
+  private static final long ACCUSED_MS = 1200;
+  private static final long ACCUSATION_LAPSES_MS = 700;
+  private static final long QUARANTINE_MS = 4000;
+
+  /** Peers cannot reach a worker that the coordinator can. */
+  private static final class Accusation {
+    final Set<Integer> reporters = new TreeSet<>();
+    final long firstMs;
+    long lastMs;
+
+    Accusation(long nowMs) {
+      firstMs = nowMs;
+    }
+  }
+
+  private record Quarantine(long untilMs, long lengthMs) {}
+
+  private final Term term;
+  private final Scope scope;
+  private final BiConsumer<Integer, String> markDown;
+  private final Map<Integer, Integer> rounds = new TreeMap<>();
+  private final Map<Integer, Accusation> accusations = new TreeMap<>();
+  private final Map<Integer, Long> evictedAtMs = new HashMap<>();
+  private final Map<Integer, Quarantine> quarantines = new HashMap<>();
+  private final long begunAtMs;
+  private int patience = 1;
+  private long wrongAtMs;
+  private boolean ticking;
+
+  Inquiries(Term term, BiConsumer<Integer, String> markDown) {
+    this.term = term;
+    this.markDown = markDown;
+    scope = term.scope();
+    begunAtMs = scope.millis();
+  }
+
+  void open(int seat) {
+    if (rounds.putIfAbsent(seat, 0) == null) {
+      term.send(seat, new Control.Ping(term.epoch()));
+    }
+    if (!ticking) {
+      ticking = true;
+      scope.after(ROUND_MS, this::tick);
+    }
+  }
+
+  void answered(int seat) {
+    rounds.remove(seat);
+    Long evictedMs = evictedAtMs.remove(seat);
+    if (evictedMs != null && scope.millis() - evictedMs < WRONG_IF_BACK_MS) {
+      patience = Math.min(MAX_PATIENCE, patience + 1);
+      wrongAtMs = scope.millis();
+    }
+  }
+
+  /**
+   * A worker that is cut off from its peers accuses them as they accuse it, so the most accused
+   * goes, and one at a time.
+   */
+  void accused(int seat, int reporter) {
+    long nowMs = scope.millis();
+    accusations.values().removeIf(old -> nowMs - old.lastMs > ACCUSATION_LAPSES_MS);
+    Accusation accusation = accusations.computeIfAbsent(seat, s -> new Accusation(nowMs));
+    accusation.reporters.add(reporter);
+    accusation.lastMs = nowMs;
+    boolean anyUnanswered = rounds.values().stream().anyMatch(count -> count > 1);
+    if (nowMs - accusation.firstMs >= ACCUSED_MS * patience && !anyUnanswered) {
+      int worst = Collections.max(accusations.keySet(), Comparator.comparingLong(this::blame));
+      accusations.clear();
+      quarantine(worst, "its peers cannot reach it");
+    }
+  }
+
+  /** Marks a worker down that still answers, and keeps it out for longer each time. */
+  void quarantine(int seat, String why) {
+    long nowMs = scope.millis();
+    Quarantine last = quarantines.get(seat);
+    long lengthMs =
+        last == null || nowMs - last.untilMs() > FORGIVE_MS
+            ? QUARANTINE_MS
+            : Math.min(FORGIVE_MS, 2 * last.lengthMs());
+    quarantines.put(seat, new Quarantine(nowMs + lengthMs, lengthMs));
+    markDown.accept(seat, why);
+  }
+
+  boolean mayReturn(int seat) {
+    Quarantine last = quarantines.get(seat);
+    return last == null || scope.millis() >= last.untilMs();
+  }
+
+  private long blame(int seat) {
+    long accuses =
+        accusations.values().stream().filter(other -> other.reporters.contains(seat)).count();
+    return requireNonNull(accusations.get(seat)).reporters.size() + accuses;
+  }
+
+  private void tick() {
+    if (scope.millis() - wrongAtMs > FORGIVE_MS) {
+      patience = 1;
+    }
+    Roster roster = term.roster();
+    rounds.keySet().removeIf(seat -> !roster.member(seat).standing().answers());
+    rounds.replaceAll((seat, count) -> count + 1);
+    int[] answering = roster.seats(Roster.Standing::answers);
+    long silent = Arrays.stream(answering).filter(this::seemsSilent).count();
+    boolean mostSilent = 2 * silent > answering.length;
+    int limit = Math.max(mostSilent ? MOST_SILENT_ROUNDS : 0, ROUNDS * patience);
+    List<Integer> lost =
+        rounds.entrySet().stream()
+            .filter(entry -> entry.getValue() >= limit)
+            .map(Map.Entry::getKey)
+            .toList();
+    if (mostSilent
+        && !lost.isEmpty()
+        && scope.millis() - begunAtMs > 2 * MOST_SILENT_ROUNDS * ROUND_MS) {
+      // This coordinator may be the one that is cut off. A successor that finds the same does not
+      // resign in turn.
+      term.resign();
+      return;
+    }
+    for (int seat : lost) {
+      rounds.remove(seat);
+      evictedAtMs.put(seat, scope.millis());
+      markDown.accept(seat, "it does not answer");
+    }
+    rounds.keySet().forEach(seat -> term.send(seat, new Control.Ping(term.epoch())));
+    ticking = !rounds.isEmpty();
+    if (ticking) {
+      scope.after(ROUND_MS, this::tick);
+    }
+  }
+
+  /** Whether a worker has not answered a ping, or its heartbeat is overdue. */
+  private boolean seemsSilent(int seat) {
+    Roster roster = term.roster();
+    return rounds.getOrDefault(seat, 0) > 1
+        || term.office().sightings().silentMs(roster.member(seat).id())
+            > Heartbeat.intervalMs(roster.members().size()) + 3 * ROUND_MS;
+  }
+}

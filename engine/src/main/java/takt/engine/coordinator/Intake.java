@@ -1,0 +1,255 @@
+package takt.engine.coordinator;
+
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import takt.api.connector.Source;
+import takt.base.Fence;
+import takt.base.Metastore;
+import takt.base.Roster;
+import takt.base.Strand;
+import takt.engine.job.Code;
+import takt.engine.job.JobLoader;
+import takt.engine.job.JobRecord;
+import takt.engine.job.JobSpec;
+import takt.engine.job.JobState;
+import takt.engine.job.LoadedJob;
+import takt.engine.job.Parameter;
+import takt.engine.job.Settings;
+import takt.engine.job.Submission;
+import takt.engine.log.Head;
+import takt.engine.meta.Paths;
+import takt.runtime.Program;
+import takt.store.BlockId;
+
+/** Tries out submitted code, stores its jar, and only then lets a job have it. */
+record Intake(Term term) {
+  private static final int MIN_KEY_GROUPS = 256;
+
+  private record Tried(JobSpec spec, JobRecord.Traits traits) {}
+
+  void submit(Submission submission, CompletableFuture<Void> done) {
+    String name = submission.name();
+    if (term.reserved().containsValue(name)
+        || term.jobs().stream().anyMatch(job -> job.record().spec().name().equals(name))) {
+      throw new IllegalArgumentException(
+          "there is a job named "
+              + name
+              + " already; choose another name, or remove that job and its output with `takt delete`");
+    }
+    long id = JobSpec.newId(term.epoch(), term.scope().world().random());
+    Settings settings =
+        submission.settings().keyGroups() == Settings.AUTOMATIC
+            ? submission.settings().withKeyGroups(keyGroups())
+            : submission.settings();
+    Code code = new Code(submission.code(), null, submission.options(), 0, "", List.of());
+    term.reserved().put(id, name);
+    Callable<Tried> trial =
+        () -> {
+          JobLoader.Pinned pinned = term.office().loader().pin(id, submission);
+          return tryOut(
+              new JobSpec(id, name, code, pinned.source(), pinned.sink(), settings),
+              submission.jar(),
+              program -> {});
+        };
+    prepare(
+        trial,
+        submission.jar(),
+        tried -> create(tried, done),
+        failure -> {
+          term.reserved().remove(id);
+          done.completeExceptionally(failure);
+        });
+  }
+
+  void upgrade(
+      JobDriver job,
+      String name,
+      byte[] jar,
+      Map<String, String> options,
+      CompletableFuture<Void> done) {
+    JobRecord old = job.record();
+    Code from = old.spec().code();
+    JobSpec next =
+        old.spec().with(new Code(name, null, options, from.revision() + 1, "", List.of()));
+    Callable<Tried> trial =
+        () ->
+            tryOut(
+                next,
+                jar,
+                program -> {
+                  program.checkUpgrade(from.shape());
+                  if (!program.outputs().equals(old.traits().outputs())
+                      || program.iterates() != old.traits().iterates()) {
+                    throw new IllegalArgumentException(
+                        "the new code has other outputs or columns than the running job; submit it as a new job");
+                  }
+                  Parameter.valuesAt(old.parameters(), Long.MAX_VALUE)
+                      .forEach(program::checkParameter);
+                });
+    prepare(
+        trial,
+        jar,
+        tried ->
+            job.change(
+                record -> {
+                  Requests.requireState(
+                      record, JobState.RUNNING, JobState.STOPPED, JobState.FAILED);
+                  if (record.spec().code().revision() != from.revision()) {
+                    throw new IllegalArgumentException("the job was upgraded meanwhile; try again");
+                  }
+                  Code code = tried.spec().code();
+                  return record.state() == JobState.RUNNING
+                      ? record.withCode(from, code).withState(JobState.STOPPING, "")
+                      : record.withCode(code, null);
+                },
+                done),
+        done::completeExceptionally);
+  }
+
+  /** At least 16 for each lane, so that load can be evened out. */
+  private int keyGroups() {
+    Roster roster = term.roster();
+    int lanes =
+        Arrays.stream(roster.seats(s -> s != Roster.Standing.GONE))
+            .map(seat -> roster.member(seat).lanes())
+            .sum();
+    int wanted = Math.max(MIN_KEY_GROUPS, lanes * (lanes <= 64 ? 32 : 16));
+    return Math.min(Settings.MAX_KEY_GROUPS, Integer.highestOneBit(2 * wanted - 1));
+  }
+
+  /** Blocks. */
+  private Tried tryOut(JobSpec spec, byte[] jar, Consumer<Program> check) throws IOException {
+    try (LoadedJob job = term.office().loader().load(spec, jar)) {
+      Program program = job.program();
+      check.accept(program);
+      Source source = job.source();
+      if (program.iterates() && !source.bounded()) {
+        throw new IllegalArgumentException(
+            "an iterative job loads all its input first, and "
+                + spec.source().label()
+                + " never ends; give it a bounded source");
+      }
+      Code code = spec.code();
+      return new Tried(
+          spec.with(
+              new Code(
+                  code.name(),
+                  null,
+                  code.options(),
+                  code.revision(),
+                  program.shape(),
+                  program.stages(program.firstCarry()))),
+          new JobRecord.Traits(
+              program.outputs(),
+              program.iterates(),
+              source.paced(),
+              source.bounded(),
+              term.office().clock().millis()));
+    }
+  }
+
+  private void prepare(
+      Callable<Tried> trial,
+      byte[] jar,
+      Consumer<Tried> ready,
+      Consumer<IllegalArgumentException> refused) {
+    Strand strand = term.scope().world().strand("intake");
+    strand.execute(
+        () -> {
+          try {
+            Tried tried = trial.call();
+            term.scope().execute(() -> storeJar(tried, jar, ready));
+          } catch (Exception | LinkageError | StackOverflowError | AssertionError e) {
+            String message =
+                e instanceof Exception && e.getMessage() != null ? e.getMessage() : e.toString();
+            term.scope().execute(() -> refused.accept(new IllegalArgumentException(message, e)));
+          }
+        });
+    strand.close();
+  }
+
+  private void storeJar(Tried tried, byte[] jar, Consumer<Tried> ready) {
+    if (jar.length == 0) {
+      ready.accept(tried);
+      return;
+    }
+    Code code = tried.spec().code();
+    RandomGenerator random = term.scope().world().random();
+    BlockId id =
+        new BlockId(
+            tried.spec().id(),
+            new Fence(term.epoch(), 0),
+            BlockId.Kind.CODE,
+            code.revision(),
+            random.nextInt(MIN_KEY_GROUPS),
+            random.nextInt(Integer.MAX_VALUE));
+    term.office()
+        .blocks()
+        .put(
+            id,
+            Unpooled.wrappedBuffer(jar),
+            term.scope()
+                .guarded(
+                    block ->
+                        ready.accept(
+                            new Tried(
+                                tried
+                                    .spec()
+                                    .with(
+                                        new Code(
+                                            code.name(),
+                                            block,
+                                            code.options(),
+                                            code.revision(),
+                                            code.shape(),
+                                            code.stages())),
+                                tried.traits()))),
+            () -> {});
+  }
+
+  private void create(Tried tried, CompletableFuture<Void> done) {
+    JobSpec spec = tried.spec();
+    JobRecord record =
+        new JobRecord(
+            spec,
+            tried.traits(),
+            new Fence(term.epoch(), 0),
+            JobState.RUNNING,
+            "",
+            null,
+            JobRecord.NO_ORIGIN,
+            0,
+            List.of());
+    byte[] bytes = JobRecord.FORMAT.encode(record);
+    if (bytes.length > JobDriver.MAX_RECORD_BYTES / 2) {
+      term.reserved().remove(spec.id());
+      done.completeExceptionally(
+          new IllegalArgumentException(
+              "the job's options and its source's description take "
+                  + bytes.length
+                  + " bytes; the limit is "
+                  + JobDriver.MAX_RECORD_BYTES / 2));
+      return;
+    }
+    String path = Paths.job(spec.name());
+    term.write(
+        List.of(
+            new Metastore.Create(path, bytes),
+            new Metastore.Create(Paths.head(spec.id()), Head.FORMAT.encode(Head.EMPTY))),
+        path,
+        bytes,
+        () -> {
+          term.reserved().remove(spec.id());
+          term.add(record, 0);
+          term.office().events().add(Insight.Kind.JOB, spec.name(), "submitted");
+          done.complete(null);
+        });
+  }
+}

@@ -1,0 +1,396 @@
+package takt.engine.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import takt.base.Fence;
+import takt.base.Metastore;
+import takt.base.Roster;
+import takt.engine.job.JobRecord;
+import takt.engine.job.JobState;
+import takt.engine.job.Parameter;
+import takt.engine.log.Head;
+import takt.engine.meta.Meta;
+import takt.engine.meta.Paths;
+import takt.engine.meta.Scope;
+import takt.engine.plan.Control;
+import takt.engine.plan.Heartbeat;
+import takt.runtime.JobFailedException;
+import takt.store.Floors;
+
+/**
+ * Leads one job. Whatever happens to it, a lost worker, a new leader, a move or an operator's
+ * request, the answer is the same: write its record under a higher fence, read where its log
+ * stands, and start a new attempt from there.
+ */
+final class JobDriver implements SourceWatch.Job, Supervision.Driver {
+  static final int MAX_RECORD_BYTES = 600_000;
+
+  private static final long CHECK_MS = 50;
+  private static final int SPENT_KEPT = 8;
+
+  private record Edit(UnaryOperator<JobRecord> change, CompletableFuture<Void> done) {}
+
+  private record Setting(String name, String json, CompletableFuture<Long> done) {}
+
+  private final Term term;
+  private final Scope scope;
+  private final Crew crew;
+  private final Afterlife afterlife;
+  private final List<Edit> edits = new ArrayList<>();
+  private final List<Setting> settings = new ArrayList<>();
+  private final Deque<Floors.Spent> spent = new ArrayDeque<>();
+  private JobRecord record;
+  private int version;
+  private boolean writing;
+  private boolean checking;
+  private @Nullable SourceWatch source;
+  private long loadingSinceMs;
+
+  /** Why a new attempt is wanted; null if none is. */
+  private @Nullable Wish wish;
+
+  private @Nullable Supervision attempt;
+  private @Nullable Supervision previous;
+
+  JobDriver(Term term, JobRecord record, int version) {
+    this.term = term;
+    this.record = record;
+    this.version = version;
+    scope = term.scope().child();
+    crew = new Crew(term, () -> this.record.spec());
+    afterlife = new Afterlife(term, scope, record.id());
+    wish = new Wish("epoch " + term.epoch() + " takes the job on");
+    scope.execute(
+        () -> {
+          fitToState();
+          proceed();
+        });
+  }
+
+  @Override
+  public JobRecord record() {
+    return record;
+  }
+
+  Insight.Job insight() {
+    String waitingFor = "";
+    if (record.state().isActive()) {
+      String idle =
+          attempt != null
+              ? attempt.waitingFor()
+              : record.originMs() == JobRecord.NO_ORIGIN && workersReady()
+                  ? "the source's first record"
+                  : "workers to load the job";
+      waitingFor =
+          java.util.stream.Stream.of(crew.trouble(), source == null ? "" : source.trouble(), idle)
+              .filter(text -> !text.isEmpty())
+              .findFirst()
+              .orElse("");
+    }
+    return attempt != null
+        ? attempt.insight(waitingFor)
+        : new Insight.Job(record, waitingFor, "", 0, 0, 0, -1);
+  }
+
+  /** Whether a worker may still have state that only it has. */
+  boolean mayNeed(int seat) {
+    return record.state().isActive()
+        && (attempt == null ? previous != null : attempt.mayNeed(seat));
+  }
+
+  /**
+   * Changes the record, once earlier changes are stored. The change may throw {@link
+   * IllegalArgumentException}.
+   */
+  void change(UnaryOperator<JobRecord> change, CompletableFuture<Void> done) {
+    edits.add(new Edit(change, done));
+    proceed();
+  }
+
+  void setParameter(String name, String json, CompletableFuture<Long> done) {
+    Requests.requireState(record, JobState.RUNNING);
+    requireNonNull(source)
+        .withProgram(
+            program -> {
+              try {
+                program.checkParameter(name, json);
+                settings.add(new Setting(name, json, done));
+                restart(new Wish("parameter " + name + " is set"));
+              } catch (IllegalArgumentException | JobFailedException e) {
+                done.completeExceptionally(new IllegalArgumentException(e.getMessage(), e));
+              }
+            });
+  }
+
+  void delete(CompletableFuture<Void> done) {
+    if (writing) {
+      scope.after(CHECK_MS, () -> delete(done));
+    } else if (record.state().isActive()) {
+      done.completeExceptionally(
+          new IllegalArgumentException(
+              "job " + record.spec().name() + " is running; cancel it first"));
+    } else {
+      writing = true;
+      afterlife.delete(
+          record,
+          () -> {
+            term.remove(this);
+            done.complete(null);
+          });
+    }
+  }
+
+  void heard(int seat, Heartbeat heartbeat) {
+    if (!record.state().isActive()) {
+      afterlife.heard(seat, heartbeat);
+      return;
+    }
+    if (crew.stateOn(seat) == null) {
+      term.send(seat, new Control.Load(term.epoch(), record.spec()));
+    }
+    if (attempt != null) {
+      attempt.heard(seat);
+    }
+  }
+
+  void rosterChanged() {
+    if (attempt != null) {
+      attempt.rosterChanged();
+    }
+  }
+
+  void stopped(Control.Stopped answer) {
+    if (attempt != null) {
+      attempt.stopped(answer);
+    }
+  }
+
+  void close() {
+    scope.close();
+    closeSource();
+    edits.forEach(
+        edit ->
+            edit.done()
+                .completeExceptionally(new IllegalArgumentException("the job has been deleted")));
+  }
+
+  @Override
+  public boolean workersReady() {
+    return crew.suffices(previous != null, scope.millis() - loadingSinceMs);
+  }
+
+  @Override
+  public void inputIs(long originMs, int partitions) {
+    if (record.originMs() == JobRecord.NO_ORIGIN || partitions > record.partitions()) {
+      change(
+          now ->
+              now.withInput(
+                  now.originMs() == JobRecord.NO_ORIGIN ? originMs : now.originMs(),
+                  Math.max(partitions, now.partitions())));
+    }
+  }
+
+  @Override
+  public void fail(String why) {
+    change(
+        now ->
+            now.state().isActive()
+                ? now.withState(JobState.FAILED, why).withCode(now.spec().code(), null)
+                : now);
+  }
+
+  @Override
+  public void change(UnaryOperator<JobRecord> change) {
+    change(change, new CompletableFuture<>());
+  }
+
+  @Override
+  public void restart(Wish why) {
+    endAttempt();
+    wish = why;
+    proceed();
+  }
+
+  private void proceed() {
+    if (writing) {
+      return;
+    }
+    JobRecord next = record;
+    List<CompletableFuture<Void>> accepted = new ArrayList<>();
+    for (Edit edit : edits) {
+      try {
+        next = edit.change().apply(next);
+        accepted.add(edit.done());
+      } catch (IllegalArgumentException e) {
+        edit.done().completeExceptionally(e);
+      }
+    }
+    edits.clear();
+    Runnable stored = () -> accepted.forEach(done -> done.complete(null));
+    if (!next.equals(record)) {
+      endAttempt();
+      wish =
+          new Wish(
+              next.partitions() != record.partitions()
+                  ? "the source has " + next.partitions() + " partitions"
+                  : "the job is " + Requests.word(next.state()));
+      raiseFence(next, stored);
+      return;
+    }
+    stored.run();
+    if (wish != null && mayStart()) {
+      raiseFence(next, () -> {});
+    } else if (wish != null && record.state().isActive() && !checking) {
+      checking = true;
+      scope.after(
+          CHECK_MS / 5,
+          () -> {
+            checking = false;
+            proceed();
+          });
+    }
+  }
+
+  private boolean mayStart() {
+    return record.state().isActive() && record.originMs() != JobRecord.NO_ORIGIN && workersReady();
+  }
+
+  /** Once this is stored, no earlier attempt can commit, so the head that is read next is final. */
+  private void raiseFence(JobRecord next, Runnable stored) {
+    writing = true;
+    JobRecord before = record;
+    store(
+        next.withFence(new Fence(term.epoch(), before.fence().attempt() + 1)),
+        () -> {
+          if (record.state() != before.state()) {
+            term.office()
+                .events()
+                .add(
+                    Insight.Kind.JOB,
+                    record.spec().name(),
+                    Requests.word(record.state())
+                        + (record.failure().isEmpty() ? "" : ": " + record.failure()));
+          }
+          fitToState();
+          stored.run();
+          new Meta(scope)
+              .latest(
+                  Paths.head(record.id()),
+                  found -> {
+                    Head head = Head.FORMAT.decode(requireNonNull(found).data());
+                    spent.add(
+                        new Floors.Spent(
+                            before.fence(), head.committed(), head.checkpoint().batch()));
+                    if (spent.size() > SPENT_KEPT) {
+                      spent.remove();
+                    }
+                    afterlife.floorsAre(head.floors(record.id(), List.copyOf(spent)));
+                    storeSettings(
+                        head,
+                        () -> {
+                          writing = false;
+                          if (edits.isEmpty() && settings.isEmpty() && wish != null && mayStart()) {
+                            attempt =
+                                new Supervision(
+                                    term,
+                                    scope.child(),
+                                    this,
+                                    crew,
+                                    new Footing(
+                                        record, version, head, found.version(), List.copyOf(spent)),
+                                    wish,
+                                    previous);
+                            wish = null;
+                          }
+                          proceed();
+                        });
+                  });
+        });
+  }
+
+  /** A parameter applies from the first batch that no attempt has committed. */
+  private void storeSettings(Head head, Runnable done) {
+    List<Setting> taken = List.copyOf(settings);
+    settings.clear();
+    long from = head.committed() + 1;
+    List<Parameter> history =
+        new ArrayList<>(Parameter.neededFrom(record.parameters(), head.firstKept()));
+    taken.forEach(setting -> history.add(new Parameter(setting.name(), setting.json(), from)));
+    JobRecord next = record.withParameters(history);
+    if (taken.isEmpty()) {
+      done.run();
+    } else if (head.ended() || JobRecord.FORMAT.encode(next).length > MAX_RECORD_BYTES) {
+      String why =
+          head.ended()
+              ? "the job has ended"
+              : "the history of the job's parameters is full until retention removes older batches";
+      taken.forEach(
+          setting -> setting.done().completeExceptionally(new IllegalArgumentException(why)));
+      done.run();
+    } else {
+      store(
+          next,
+          () -> {
+            taken.forEach(
+                setting ->
+                    setting.done().complete(head.shownCommitted(record.traits().iterates()) + 1));
+            done.run();
+          });
+    }
+  }
+
+  private void store(JobRecord next, Runnable done) {
+    String path = Paths.job(next.spec().name());
+    byte[] bytes = JobRecord.FORMAT.encode(next);
+    term.write(
+        List.of(new Metastore.Update(path, version, bytes)),
+        path,
+        bytes,
+        () -> {
+          record = next;
+          version++;
+          done.run();
+        });
+  }
+
+  /** Has the job's code loaded, here and on the workers, or unloaded. */
+  private void fitToState() {
+    boolean active = record.state().isActive();
+    if (source != null && (!active || source.revision() != record.spec().code().revision())) {
+      closeSource();
+      previous = null;
+    }
+    if (active && source == null) {
+      source = new SourceWatch(term, this);
+      loadingSinceMs = scope.millis();
+    }
+    for (int seat : term.roster().seats(Roster.Standing::answers)) {
+      Heartbeat heartbeat = term.office().sightings().of(term.roster().member(seat));
+      if (heartbeat != null) {
+        heard(seat, heartbeat);
+      }
+    }
+  }
+
+  private void endAttempt() {
+    if (attempt != null) {
+      attempt.close();
+      previous = attempt;
+      attempt = null;
+    }
+  }
+
+  private void closeSource() {
+    if (source != null) {
+      source.close();
+      source = null;
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package takt.engine.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import takt.base.Roster;
+import takt.engine.plan.Heartbeat;
+import takt.engine.plan.Layout;
+
+/** The load on each lane of a layout, and moves that even it out. Planned moves count at once. */
+final class LaneLoads {
+  /** What one worker may give, or take, in one attempt, so that the pause stays short. */
+  private static final long MOVED_BYTES = 48 << 20;
+
+  /** One lane and its groups. */
+  private static final class Share {
+    final int lane;
+    final boolean leaving;
+    final List<Integer> groups = new ArrayList<>();
+    long micros;
+
+    Share(int lane, boolean leaving) {
+      this.lane = lane;
+      this.leaving = leaving;
+    }
+  }
+
+  private final Layout layout;
+  private final long[] micros;
+  private final long[] stateBytes;
+  private final Map<Integer, Share> shares = new TreeMap<>();
+  private final List<Share> takers;
+  private final Map<Integer, Long> movedBytes = new HashMap<>();
+  private final Map<Integer, Integer> moves = new TreeMap<>();
+
+  /**
+   * What any group weighs beside its measured load, so that groups are spread even when they are
+   * idle.
+   */
+  private final long baseMicros;
+
+  LaneLoads(Roster roster, Layout layout, Crew crew) {
+    this.layout = layout;
+    micros = new long[layout.laneOfGroup().length];
+    stateBytes = new long[micros.length];
+    for (int seat : layout.seats()) {
+      Roster.Member member = roster.member(seat);
+      IntStream.range(0, member.lanes())
+          .map(i -> seat * layout.laneStride() + i)
+          .forEach(
+              lane -> shares.put(lane, new Share(lane, member.standing() != Roster.Standing.UP)));
+      Heartbeat.Job state = crew.stateOn(seat);
+      Heartbeat.Load load = state == null ? Heartbeat.Load.NONE : state.load();
+      for (int i = 0; i < load.groups().length; i++) {
+        int group = load.groups()[i];
+        micros[group] = Math.max(micros[group], load.microsPerSecond()[i]);
+        stateBytes[group] = Math.max(stateBytes[group], load.stateBytes()[i]);
+      }
+    }
+    for (int group = 0; group < micros.length; group++) {
+      Share share = requireNonNull(shares.get(layout.laneOfGroup()[group]));
+      share.groups.add(group);
+      share.micros += micros[group];
+    }
+    takers = shares.values().stream().filter(share -> !share.leaving).toList();
+    baseMicros = 1 + Arrays.stream(micros).sum() / micros.length / 8;
+  }
+
+  int takers() {
+    return takers.size();
+  }
+
+  long busiestMicrosASecond() {
+    return shares.values().stream().mapToLong(share -> share.micros).max().orElse(0);
+  }
+
+  /** Whether some lane has less than this part of the mean, both in groups and in weight. */
+  boolean hasLaneBelow(double part) {
+    double groups = (double) micros.length / takers.size();
+    double weight = takers.stream().mapToLong(this::weight).average().orElse(0);
+    return takers.stream()
+        .anyMatch(
+            share -> share.groups.size() + 1 <= part * groups && weight(share) < part * weight);
+  }
+
+  Map<Integer, Integer> emptyLeavers() {
+    for (Share share : shares.values()) {
+      while (share.leaving && !share.groups.isEmpty() && hasRoom(share)) {
+        move(
+            share.groups.get(0),
+            share,
+            Collections.min(takers, Comparator.comparingLong(this::weight)));
+      }
+    }
+    return moves;
+  }
+
+  /**
+   * Moves groups from the heaviest lanes to the lightest while that narrows the gap. A hot group is
+   * left alone on its lane.
+   */
+  Map<Integer, Integer> even() {
+    List<Share> open = new ArrayList<>(takers);
+    while (open.size() > 1) {
+      Share from = Collections.max(open, Comparator.comparingLong(this::weight));
+      Share to = Collections.min(open, Comparator.comparingLong(this::weight));
+      long gap = weight(from) - weight(to);
+      if (gap <= weight(from) / 16) {
+        break;
+      }
+      Optional<Integer> best =
+          from.groups.stream()
+              .filter(group -> weight(group) <= gap * 2 / 3 && !moves.containsKey(group))
+              .min(Comparator.comparingLong(group -> Math.abs(gap - 2 * weight(group))));
+      if (best.isEmpty()) {
+        open.remove(from);
+      } else {
+        move(best.get(), from, to);
+        open.removeIf(share -> !hasRoom(share));
+      }
+    }
+    return moves;
+  }
+
+  private boolean hasRoom(Share share) {
+    return movedBytes.getOrDefault(layout.seatOfLane(share.lane), 0L) < MOVED_BYTES;
+  }
+
+  private void move(int group, Share from, Share to) {
+    from.groups.remove(Integer.valueOf(group));
+    to.groups.add(group);
+    from.micros -= micros[group];
+    to.micros += micros[group];
+    movedBytes.merge(layout.seatOfLane(from.lane), stateBytes[group], Long::sum);
+    movedBytes.merge(layout.seatOfLane(to.lane), stateBytes[group], Long::sum);
+    moves.put(group, to.lane);
+  }
+
+  private long weight(int group) {
+    return micros[group] + baseMicros;
+  }
+
+  private long weight(Share share) {
+    return share.micros + baseMicros * share.groups.size();
+  }
+}

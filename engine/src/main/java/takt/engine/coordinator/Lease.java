@@ -1,0 +1,176 @@
+package takt.engine.coordinator;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import takt.base.Metastore;
+import takt.base.Metastore.Change;
+import takt.base.Metastore.Found;
+import takt.engine.meta.Coordinators;
+import takt.engine.meta.Leader;
+import takt.engine.meta.Meta;
+import takt.engine.meta.Paths;
+import takt.engine.meta.Scope;
+import takt.engine.plan.ClusterClock;
+
+/**
+ * Elects the leader. It rewrites the lease several times a second, and a standby that sees no
+ * change for a while takes the next epoch. Safety does not rest on that timing: whoever loses the
+ * epoch can write nothing more, whatever it believes.
+ */
+final class Lease {
+  private static final long TICK_MS = 250;
+
+  /**
+   * Looks are counted, not time, so that a pause or a metastore's outage is not held against the
+   * leader.
+   */
+  private static final int QUIET_LOOKS = 8;
+
+  private final Scope scope;
+  private final Meta meta;
+  private final Coordinators.Entry self;
+  private final ClusterClock clock;
+  private final LongConsumer onLead;
+  private final Runnable onStandBy;
+  private long token;
+  private long leadingEpoch;
+  private long highestEpoch;
+  private @Nullable String leaderAddress;
+  private int seenVersion = -1;
+  private int quietLooks;
+
+  Lease(
+      Scope scope,
+      Coordinators.Entry self,
+      ClusterClock clock,
+      LongConsumer onLead,
+      Runnable onStandBy) {
+    this.scope = scope;
+    this.self = self;
+    this.clock = clock;
+    this.onLead = onLead;
+    this.onStandBy = onStandBy;
+    meta = new Meta(scope);
+    token = scope.world().random().nextLong();
+    register();
+  }
+
+  /** Gives up the lead, and lets others bid first. */
+  void resign() {
+    leadingEpoch = 0;
+    token = scope.world().random().nextLong();
+    quietLooks = -QUIET_LOOKS;
+    onStandBy.run();
+  }
+
+  /** A leader whose port is closed need not be waited for. */
+  void linkBroke(String address, boolean refused) {
+    if (address.equals(leaderAddress)) {
+      if (refused) {
+        quietLooks = Math.max(quietLooks, QUIET_LOOKS - 1);
+      } else {
+        scope.after(TICK_MS / 5, () -> scope.world().network().connect(address));
+      }
+    }
+  }
+
+  private void register() {
+    meta.latest(
+        Paths.COORDINATORS,
+        found -> {
+          List<Coordinators.Entry> all =
+              new ArrayList<>(
+                  found == null ? List.of() : Coordinators.FORMAT.decode(found.data()).all());
+          if (all.contains(self)) {
+            look();
+            return;
+          }
+          all.removeIf(
+              entry -> entry.id().equals(self.id()) || entry.address().equals(self.address()));
+          all.add(self);
+          Change change =
+              Meta.put(
+                  Paths.COORDINATORS, found, Coordinators.FORMAT.encode(new Coordinators(all)));
+          scope.world().metastore().write(List.of(change), scope.guarded(outcome -> register()));
+        });
+  }
+
+  private void look() {
+    meta.recent(
+        Paths.LEASE,
+        found -> {
+          if (found == null) {
+            byte[] first = bid(1);
+            write(
+                0,
+                List.of(
+                    new Metastore.Create(Paths.LEADER, first),
+                    new Metastore.Create(Paths.LEASE, first),
+                    new Metastore.Create(Paths.JOBS, new byte[0]),
+                    new Metastore.Create(Paths.LOGS, new byte[0]),
+                    new Metastore.Create(Paths.PUBLISHED, new byte[0])));
+            return;
+          }
+          Leader holder = Leader.FORMAT.decode(found.data());
+          if (holder.token() == token) {
+            hold(holder, found);
+          } else {
+            watch(holder, found);
+          }
+        });
+  }
+
+  private void hold(Leader holder, Found lease) {
+    if (leadingEpoch != holder.epoch()) {
+      leadingEpoch = holder.epoch();
+      highestEpoch = holder.epoch();
+      leaderAddress = null;
+      clock.follow(self.address());
+      onLead.accept(holder.epoch());
+    }
+    write(TICK_MS, List.of(Meta.put(Paths.LEASE, lease, lease.data())));
+  }
+
+  private void watch(Leader holder, Found lease) {
+    if (leadingEpoch != 0) {
+      resign();
+    }
+    boolean wasSelf = holder.coordinator().id().equals(self.id());
+    if (!wasSelf) {
+      leaderAddress = holder.coordinator().address();
+      clock.follow(leaderAddress);
+    }
+    boolean ownEarlierProcess = wasSelf && holder.epoch() > highestEpoch;
+    quietLooks = lease.version() == seenVersion ? quietLooks + 1 : Math.min(0, quietLooks + 1);
+    seenVersion = lease.version();
+    if (quietLooks < (ownEarlierProcess ? 1 : QUIET_LOOKS)) {
+      scope.after(TICK_MS, this::look);
+      return;
+    }
+    byte[] next = bid(holder.epoch() + 1);
+    write(
+        0,
+        List.of(
+            new Metastore.Update(Paths.LEADER, Term.leaderVersion(holder.epoch()), next),
+            Meta.put(Paths.LEASE, lease, next)));
+  }
+
+  private byte[] bid(long epoch) {
+    return Leader.FORMAT.encode(new Leader(epoch, self, token));
+  }
+
+  /** The next look shows what became of a write. */
+  private void write(long pauseMs, List<Change> changes) {
+    scope
+        .world()
+        .metastore()
+        .write(
+            changes,
+            scope.guarded(
+                outcome ->
+                    scope.after(
+                        outcome == Metastore.Outcome.DONE ? pauseMs : TICK_MS, this::look)));
+  }
+}

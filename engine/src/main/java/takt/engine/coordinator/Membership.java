@@ -1,0 +1,292 @@
+package takt.engine.coordinator;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import takt.base.Metastore;
+import takt.base.Roster;
+import takt.base.Roster.Member;
+import takt.base.Roster.Standing;
+import takt.base.Wire;
+import takt.engine.meta.Paths;
+import takt.engine.meta.Scope;
+import takt.engine.plan.Control;
+import takt.engine.plan.Heartbeat;
+
+/**
+ * Keeps the roster: admits workers, marks them down, and sees them out. A change counts once it is
+ * stored.
+ */
+final class Membership {
+  private static final long DISK_STALL_MS = 5000;
+  private static final long DISK_WELL_MS = 1000;
+  private static final long WATCH_MS = 250;
+
+  private final Term term;
+  private final Scope scope;
+  private final Sightings sightings;
+  private final Runnable onChange;
+  private final Inquiries inquiries;
+  private final List<Member> wanted;
+  private final Map<String, Integer> seats = new HashMap<>();
+  private Roster roster;
+  private Control.RosterIs announcement;
+  private int storedVersion;
+  private long changedAtMs;
+  private boolean writing;
+
+  Membership(Term term, Metastore.@Nullable Found stored, Runnable onChange) {
+    this.term = term;
+    this.onChange = onChange;
+    scope = term.scope();
+    sightings = term.office().sightings();
+    inquiries = new Inquiries(term, this::markDown);
+    roster =
+        stored == null
+            ? new Roster(0, term.office().config().copies(), List.of())
+            : Paths.ROSTER_FORMAT.decode(stored.data());
+    storedVersion = stored == null ? -1 : stored.version();
+    announcement = announcement();
+    wanted = new ArrayList<>(roster.members());
+    IntStream.range(0, wanted.size()).forEach(seat -> seats.put(wanted.get(seat).id(), seat));
+    changedAtMs = scope.millis();
+  }
+
+  void begin() {
+    announce();
+    sightings
+        .all()
+        .forEach(
+            (id, heartbeat) -> {
+              if (sightings.silentMs(id) <= Heartbeat.intervalMs(wanted.size())) {
+                term.heard(heartbeat);
+              }
+            });
+    scope.every(WATCH_MS, this::watch);
+  }
+
+  Roster roster() {
+    return roster;
+  }
+
+  /** How long the roster has stood as it is. */
+  long quietMs() {
+    return writing ? 0 : scope.millis() - changedAtMs;
+  }
+
+  /**
+   * Takes a heartbeat, and gives the worker's seat if the stored roster has this very process as
+   * answering; else -1.
+   */
+  int heard(Heartbeat heartbeat) {
+    Member self = heartbeat.self();
+    Integer seat = seats.get(self.id());
+    if (seat == null) {
+      admit(self);
+      return -1;
+    }
+    Member known = wanted.get(seat);
+    inquiries.answered(seat);
+    if (known.incarnation() != self.incarnation()) {
+      set(
+          seat,
+          self.with(known.standing() == Standing.LEAVING ? Standing.LEAVING : Standing.UP),
+          "has started");
+    } else if (known.standing() == Standing.DOWN
+        && heartbeat.disk().stalledMs() < DISK_WELL_MS
+        && inquiries.mayReturn(seat)) {
+      set(seat, self, "is back");
+    } else if (known.standing() == Standing.UP
+        && heartbeat.disk().stalledMs() > DISK_STALL_MS
+        && isAloneInStalling()) {
+      inquiries.quarantine(seat, "its disk takes no writes");
+    } else if (known.standing() == Standing.LEAVING && hasHandedOver(seat, heartbeat)) {
+      set(seat, known.with(Standing.GONE), "has left");
+    }
+    if (heartbeat.epoch() < term.epoch() || heartbeat.rosterVersion() < roster.version()) {
+      term.office().post().send(self.address(), announcement);
+    }
+    Member stored = seat < roster.members().size() ? roster.member(seat) : null;
+    if (stored != null && stored.standing() == Standing.GONE) {
+      heartbeat
+          .jobs()
+          .forEach(
+              job ->
+                  term.office()
+                      .post()
+                      .send(self.address(), new Control.Unload(term.epoch(), job.id())));
+    }
+    return stored != null
+            && stored.incarnation() == self.incarnation()
+            && stored.standing().answers()
+        ? seat
+        : -1;
+  }
+
+  void reported(Control.Suspect report) {
+    inquire(report.seat());
+    if (report.silent()) {
+      inquiries.accused(report.seat(), report.reporterSeat());
+    }
+  }
+
+  void inquire(int seat) {
+    if (isSettled(seat) && wanted.get(seat).standing().answers()) {
+      inquiries.open(seat);
+    }
+  }
+
+  void linkBroke(String address, boolean refused) {
+    for (int seat = 0; seat < wanted.size(); seat++) {
+      if (wanted.get(seat).address().equals(address)) {
+        if (refused) {
+          markDown(seat, "its port is closed");
+        } else {
+          inquire(seat);
+        }
+      }
+    }
+  }
+
+  void retire(String worker, Runnable stored) {
+    Integer seat = seats.get(worker);
+    if (seat == null) {
+      throw new IllegalArgumentException(
+          "there is no worker " + worker + "; `takt status` lists them");
+    }
+    Member member = wanted.get(seat);
+    if (member.standing() == Standing.UP) {
+      long others = wanted.stream().filter(m -> m.standing() == Standing.UP).count() - 1;
+      if (others < roster.copies()) {
+        throw new IllegalArgumentException(
+            "without "
+                + worker
+                + ", "
+                + others
+                + " workers would be up to hold "
+                + roster.copies()
+                + " copies; add a worker first");
+      }
+      set(seat, member.with(Standing.LEAVING), "is leaving");
+    } else if (member.standing() == Standing.DOWN) {
+      set(seat, member.with(Standing.GONE), "is written off");
+    }
+    whenSettled(seat, stored);
+  }
+
+  private void whenSettled(int seat, Runnable done) {
+    if (isSettled(seat)) {
+      done.run();
+    } else {
+      scope.after(20, () -> whenSettled(seat, done));
+    }
+  }
+
+  private boolean isSettled(int seat) {
+    return seat < roster.members().size() && roster.member(seat).equals(wanted.get(seat));
+  }
+
+  private void admit(Member member) {
+    int seat =
+        IntStream.range(0, wanted.size())
+            .filter(
+                s ->
+                    wanted.get(s).standing() == Standing.GONE
+                        && sightings.silentMs(wanted.get(s).id())
+                            > 3 * Heartbeat.intervalMs(wanted.size()))
+            .findFirst()
+            .orElse(wanted.size());
+    if (seat == wanted.size()) {
+      wanted.add(member);
+    }
+    seats.remove(wanted.get(seat).id());
+    seats.put(member.id(), seat);
+    set(seat, member, "joins");
+  }
+
+  private void markDown(int seat, String why) {
+    if (wanted.get(seat).standing().answers()) {
+      set(seat, wanted.get(seat).with(Standing.DOWN), "is down: " + why);
+    }
+  }
+
+  /** When many disks stall they share a cause, and doing without one would not help. */
+  private boolean isAloneInStalling() {
+    List<Member> up = wanted.stream().filter(member -> member.standing() == Standing.UP).toList();
+    long stalling =
+        up.stream()
+            .map(sightings::of)
+            .filter(h -> h != null && h.disk().stalledMs() >= DISK_WELL_MS)
+            .count();
+    return 3 * stalling <= up.size();
+  }
+
+  private boolean hasHandedOver(int seat, Heartbeat heartbeat) {
+    return isSettled(seat)
+        && heartbeat.rosterVersion() == roster.version()
+        && heartbeat.disk().blocksShort() == 0
+        && quietMs() > 2 * Heartbeat.intervalMs(wanted.size())
+        && term.jobs().stream().noneMatch(job -> job.mayNeed(seat));
+  }
+
+  private void watch() {
+    long patienceMs = 2 * Heartbeat.intervalMs(wanted.size()) + 500;
+    for (int seat = 0; seat < wanted.size(); seat++) {
+      if (sightings.silentMs(wanted.get(seat).id()) > patienceMs) {
+        inquire(seat);
+      }
+    }
+  }
+
+  private void set(int seat, Member member, String what) {
+    wanted.set(seat, member);
+    term.office().events().add(Insight.Kind.WORKER, "", member.id() + " " + what);
+    if (!writing) {
+      writing = true;
+      // Each change goes to every worker, so arrivals wait for company. A loss cannot.
+      scope.after(member.standing() == Standing.UP ? Math.min(wanted.size(), 500) : 0, this::store);
+    }
+  }
+
+  private void store() {
+    Roster next = new Roster(roster.version() + 1, roster.copies(), List.copyOf(wanted));
+    byte[] bytes = Paths.ROSTER_FORMAT.encode(next);
+    Metastore.Change change =
+        storedVersion < 0
+            ? new Metastore.Create(Paths.ROSTER, bytes)
+            : new Metastore.Update(Paths.ROSTER, storedVersion, bytes);
+    term.write(
+        List.of(change),
+        Paths.ROSTER,
+        bytes,
+        () -> {
+          storedVersion++;
+          roster = next;
+          changedAtMs = scope.millis();
+          if (!wanted.equals(next.members())) {
+            // Workers that fail together are found a moment apart, and one recovery serves them
+            // all.
+            scope.execute(this::store);
+          } else {
+            writing = false;
+          }
+          announcement = announcement();
+          announce();
+          onChange.run();
+        });
+  }
+
+  private Control.RosterIs announcement() {
+    return new Control.RosterIs(term.epoch(), roster.version(), Wire.pack(roster));
+  }
+
+  private void announce() {
+    term.office().blocks().use(roster);
+    for (int seat : roster.seats(Standing::answers)) {
+      term.send(seat, announcement);
+    }
+  }
+}

@@ -1,0 +1,18 @@
+package takt.engine.coordinator;
+
+import takt.base.Post;
+import takt.engine.job.JobLoader;
+import takt.engine.meta.Scope;
+import takt.engine.plan.ClusterClock;
+import takt.store.Blocks;
+
+/** The parts of a coordinator that outlast its terms as leader. */
+record Office(
+    Scope scope,
+    CoordinatorConfig config,
+    Post post,
+    ClusterClock clock,
+    Blocks blocks,
+    JobLoader loader,
+    Sightings sightings,
+    Events events) {}

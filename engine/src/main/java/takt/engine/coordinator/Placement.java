@@ -1,0 +1,155 @@
+package takt.engine.coordinator;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import takt.base.Grid;
+import takt.base.Roster;
+import takt.engine.job.JobRecord;
+import takt.engine.plan.Control;
+import takt.engine.plan.Layout;
+import takt.engine.plan.Start;
+import takt.store.Blocks;
+
+/**
+ * Lays an attempt out. A key group stays where it is unless it is to be moved. Groups that nobody
+ * holds are spread evenly over all lanes, where possible on workers that have a copy of their
+ * checkpoint.
+ */
+final class Placement {
+  private final Roster roster;
+  private final int laneStride;
+  private final int[] laneOfGroup;
+  private final List<Start.Move> moves = new ArrayList<>();
+  private final Layout layout;
+
+  Placement(
+      Roster roster,
+      Blocks blocks,
+      JobRecord job,
+      Survivors survivors,
+      Wish wish,
+      @Nullable Layout earlier) {
+    this.roster = roster;
+    laneStride = roster.members().stream().mapToInt(Roster.Member::lanes).max().orElseThrow();
+    laneOfGroup = new int[job.spec().settings().keyGroups()];
+    int[] answering = survivors.answers().stream().mapToInt(Control.Stopped::seat).toArray();
+    int[] takers = orElse(Arrays.stream(answering).filter(this::isUp).toArray(), answering);
+    List<Integer> homeless = new ArrayList<>();
+    for (int group = 0; group < laneOfGroup.length; group++) {
+      Survivors.Holder holder = survivors.holderOf(group);
+      if (holder == null) {
+        homeless.add(group);
+      } else {
+        laneOfGroup[group] = holder.seat() * laneStride + holder.lane();
+      }
+    }
+    spread(homeless, takers, blocks, job.partitions());
+    if (survivors.rebuilt().isEmpty() && earlier != null && earlier.laneStride() == laneStride) {
+      wish.moves().forEach((group, lane) -> move(group, lane, takers));
+    }
+    int[] seats =
+        survivors.answers().stream()
+            .filter(
+                answer ->
+                    Arrays.binarySearch(takers, answer.seat()) >= 0
+                        || answer.groups().length > 0
+                        || !survivors.rebuilt().isEmpty())
+            .mapToInt(Control.Stopped::seat)
+            .toArray();
+    Grid grid =
+        switch (job.spec().settings().shuffling()) {
+          case AUTOMATIC -> Grid.of(roster);
+          case DIRECT -> new Grid(roster, false);
+          case GRID -> new Grid(roster, true);
+        };
+    int[] places =
+        Arrays.stream(seats)
+            .map(seat -> grid.row(seat) * grid.columns() + grid.column(seat))
+            .toArray();
+    int committer =
+        Arrays.binarySearch(seats, committerSeat(takers, job.id(), wish.avoidSeat(), earlier));
+    layout =
+        new Layout(
+            seats, places, grid.columns(), committer, laneStride, laneOfGroup, survivors.rebuilt());
+  }
+
+  Layout layout() {
+    return layout;
+  }
+
+  List<Start.Move> moves() {
+    return moves;
+  }
+
+  /**
+   * Groups with source partitions are the heavier ones and have the lowest numbers, so they are
+   * evened out first, by themselves.
+   */
+  private void spread(List<Integer> groups, int[] takers, Blocks blocks, int partitions) {
+    int[] everyLane = Arrays.stream(takers).flatMap(this::lanesOf).toArray();
+    int[] taken = new int[roster.members().size() * laneStride];
+    int reading = (int) groups.stream().filter(group -> group < partitions).count();
+    for (List<Integer> some :
+        List.of(groups.subList(0, reading), groups.subList(reading, groups.size()))) {
+      int share =
+          (Arrays.stream(taken).sum() + some.size() + everyLane.length - 1) / everyLane.length;
+      for (int group : some) {
+        int[] near =
+            Arrays.stream(blocks.holders(group))
+                .filter(seat -> Arrays.binarySearch(takers, seat) >= 0)
+                .flatMap(this::lanesOf)
+                .filter(lane -> taken[lane] < share)
+                .toArray();
+        int lane = emptiest(orElse(near, everyLane), taken);
+        taken[lane]++;
+        laneOfGroup[group] = lane;
+      }
+    }
+  }
+
+  private static int emptiest(int[] lanes, int[] taken) {
+    int best = lanes[0];
+    for (int lane : lanes) {
+      best = taken[lane] < taken[best] ? lane : best;
+    }
+    return best;
+  }
+
+  private void move(int group, int lane, int[] takers) {
+    int seat = lane / laneStride;
+    if (laneOfGroup[group] != lane
+        && Arrays.binarySearch(takers, seat) >= 0
+        && lane % laneStride < roster.member(seat).lanes()) {
+      moves.add(new Start.Move(group, laneOfGroup[group] / laneStride, seat));
+      laneOfGroup[group] = lane;
+    }
+  }
+
+  /** The committer stays where it was if it can, since its code is warm there. */
+  private static int committerSeat(
+      int[] takers, long job, int avoidSeat, @Nullable Layout earlier) {
+    int[] fit = orElse(Arrays.stream(takers).filter(seat -> seat != avoidSeat).toArray(), takers);
+    int before = earlier == null ? -1 : earlier.seats()[earlier.committer()];
+    if (Arrays.binarySearch(fit, before) >= 0) {
+      return before;
+    }
+    return before < 0
+        ? fit[Math.floorMod(job, fit.length)]
+        : Arrays.stream(fit).filter(seat -> seat > before).findFirst().orElse(fit[0]);
+  }
+
+  private IntStream lanesOf(int seat) {
+    return IntStream.range(0, roster.member(seat).lanes()).map(lane -> seat * laneStride + lane);
+  }
+
+  private boolean isUp(int seat) {
+    return roster.member(seat).standing() == Roster.Standing.UP;
+  }
+
+  private static int[] orElse(int[] first, int[] second) {
+    return first.length > 0 ? first : second;
+  }
+}

@@ -1,0 +1,212 @@
+package takt.engine.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import takt.base.Fence;
+import takt.engine.job.JobRecord;
+import takt.engine.log.Checkpoint;
+import takt.engine.log.Head;
+import takt.engine.log.LogReader;
+import takt.engine.log.Manifest;
+import takt.engine.meta.Countdown;
+import takt.engine.meta.Scope;
+import takt.engine.plan.Control;
+import takt.engine.plan.Layout;
+import takt.engine.plan.Start;
+
+/**
+ * The one procedure that starts an attempt. The fence is raised and the committed batch known. It
+ * has every worker return to that batch and say what it holds, works out what must be rebuilt and
+ * where, reads the lineage for that, and writes each worker's start.
+ */
+final class Recovery {
+  /** The last attempt that this coordinator started. */
+  record Earlier(Fence fence, Layout layout) {}
+
+  private final Term term;
+  private final Scope scope;
+  private final Footing footing;
+  private final JobRecord job;
+  private final Head head;
+  private final Wish wish;
+  private final Map<Integer, Long> sessions;
+  private final @Nullable Earlier earlier;
+  private final Control.Plan plan;
+  private final BiConsumer<Layout, Map<Integer, Start>> done;
+  private final LogReader log;
+  private final NavigableMap<Integer, Control.Stopped> answers = new TreeMap<>();
+  private final Runnable arrived;
+  private final long begunAtMs;
+  private @Nullable Manifest last;
+
+  Recovery(
+      Term term,
+      Scope scope,
+      Footing footing,
+      Wish wish,
+      Map<Integer, Long> sessions,
+      @Nullable Earlier earlier,
+      Control.Plan plan,
+      BiConsumer<Layout, Map<Integer, Start>> done) {
+    this.term = term;
+    this.scope = scope;
+    this.footing = footing;
+    this.wish = wish;
+    this.sessions = sessions;
+    this.earlier = earlier;
+    this.plan = plan;
+    this.done = done;
+    job = footing.job();
+    head = footing.head();
+    begunAtMs = scope.millis();
+    log = new LogReader(scope, term.office().blocks(), job.id());
+    arrived = Countdown.of(sessions.size() + 1, this::place);
+    sendStops();
+    scope.every(
+        resendMs(sessions.size()),
+        () -> {
+          sendStops();
+          unanswered().forEach(term.membership()::inquire);
+        });
+    log.readAll(
+        head,
+        Math.max(0, head.committed()),
+        head.committed(),
+        manifests -> {
+          last = manifests.isEmpty() ? null : manifests.get(0);
+          arrived.run();
+        });
+  }
+
+  static long resendMs(int workers) {
+    return 200 + workers / 2;
+  }
+
+  String waitingFor() {
+    List<String> ids =
+        unanswered().stream().limit(5).map(seat -> term.roster().member(seat).id()).toList();
+    return ids.isEmpty()
+        ? "the lineage to be read"
+        : String.join(", ", ids) + " to stop the last attempt";
+  }
+
+  void stopped(Control.Stopped answer) {
+    if (answer.fence().equals(job.fence())
+        && Long.valueOf(answer.session()).equals(sessions.get(answer.seat()))
+        && answers.putIfAbsent(answer.seat(), answer) == null) {
+      arrived.run();
+    }
+  }
+
+  private List<Integer> unanswered() {
+    return sessions.keySet().stream().filter(seat -> !answers.containsKey(seat)).toList();
+  }
+
+  private void sendStops() {
+    Control.Stop stop = new Control.Stop(job.id(), job.fence(), head.committed(), head.writtenBy());
+    unanswered().forEach(seat -> term.send(seat, stop));
+  }
+
+  private void place() {
+    Survivors survivors =
+        new Survivors(
+            answers.values(),
+            job.spec().settings().keyGroups(),
+            head.checkpoint().batch(),
+            head.committed());
+    Placement placement =
+        new Placement(
+            term.roster(),
+            term.office().blocks(),
+            job,
+            survivors,
+            wish,
+            earlier == null ? null : earlier.layout());
+    StartWriter starts =
+        new StartWriter(
+            footing,
+            term.roster().version(),
+            placement.layout(),
+            placement.moves(),
+            plan,
+            earlier,
+            last);
+    if (head.ended() || survivors.rebuilt().isEmpty()) {
+      finish(placement, starts);
+      return;
+    }
+    List<Checkpoint.Layer> layers = head.checkpoint().layers();
+    Checkpoint.Index[] indexes = new Checkpoint.Index[layers.size()];
+    List<Manifest> lineage = new ArrayList<>();
+    Runnable one =
+        Countdown.of(
+            layers.size() + 1,
+            () -> {
+              starts.rebuildFrom(Arrays.asList(indexes), lineage, survivors);
+              finish(placement, starts);
+            });
+    for (int i = 0; i < indexes.length; i++) {
+      int layer = i;
+      log.fetch(
+          layers.get(layer).index(),
+          Checkpoint.Index.FORMAT,
+          index -> {
+            indexes[layer] = index;
+            one.run();
+          });
+    }
+    log.readAll(
+        head,
+        Math.max(0, head.checkpoint().batch()),
+        head.committed(),
+        manifests -> {
+          lineage.addAll(manifests);
+          one.run();
+        });
+  }
+
+  private void finish(Placement placement, StartWriter writer) {
+    Layout layout = placement.layout();
+    Map<Integer, Start> starts = new TreeMap<>();
+    for (int seat : layout.seats()) {
+      starts.put(seat, writer.startOf(requireNonNull(answers.get(seat))));
+    }
+    done.accept(layout, starts);
+    int rebuilt = head.ended() || head.committed() < 0 ? 0 : layout.rebuilt().cardinality();
+    String rebuilding =
+        rebuilt == 0
+            ? ""
+            : ", rebuilding "
+                + rebuilt
+                + " key groups from batch "
+                + (head.checkpoint().batch() + 1);
+    String moving =
+        placement.moves().isEmpty() ? "" : ", moving " + placement.moves().size() + " key groups";
+    term.office()
+        .events()
+        .add(
+            moving.isEmpty() ? Insight.Kind.RECOVERY : Insight.Kind.MOVE,
+            job.spec().name(),
+            wish.reason()
+                + "; attempt "
+                + job.fence()
+                + " goes on at batch "
+                + (head.committed() + 1)
+                + " on "
+                + starts.size()
+                + " workers"
+                + rebuilding
+                + moving
+                + " (planned in "
+                + (scope.millis() - begunAtMs)
+                + " ms)");
+  }
+}

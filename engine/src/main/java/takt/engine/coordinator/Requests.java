@@ -1,0 +1,178 @@
+package takt.engine.coordinator;
+
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import takt.base.Loop;
+import takt.engine.job.JobRecord;
+import takt.engine.job.JobState;
+import takt.engine.job.Submission;
+
+/** Checks operators' requests on the loop, and hands them to the current term. */
+final class Requests implements Admin {
+  private static final int MAX_PARAMETER_BYTES = 64 << 10;
+
+  private final Loop loop;
+  private final Supplier<@Nullable Term> current;
+
+  Requests(Loop loop, Supplier<@Nullable Term> current) {
+    this.loop = loop;
+    this.current = current;
+  }
+
+  @Override
+  public CompletableFuture<Void> submit(Submission submission) {
+    return inTerm((term, done) -> new Intake(term).submit(submission, done));
+  }
+
+  @Override
+  public CompletableFuture<Void> cancel(String job) {
+    return move(
+        job,
+        JobState.CANCELLED,
+        JobState.RUNNING,
+        JobState.STOPPING,
+        JobState.STOPPED,
+        JobState.FAILED);
+  }
+
+  @Override
+  public CompletableFuture<Void> stop(String job) {
+    return inTerm(
+        (term, done) ->
+            find(term, job)
+                .change(
+                    record -> {
+                      requireState(record, JobState.RUNNING, JobState.STOPPING, JobState.STOPPED);
+                      return record.state() == JobState.RUNNING
+                          ? record.withState(JobState.STOPPING, "")
+                          : record;
+                    },
+                    done));
+  }
+
+  @Override
+  public CompletableFuture<Void> resume(String job) {
+    return move(job, JobState.RUNNING, JobState.STOPPED, JobState.FAILED, JobState.CANCELLED);
+  }
+
+  @Override
+  public CompletableFuture<Void> upgrade(
+      String job, String code, byte[] jar, Map<String, String> options) {
+    return inTerm(
+        (term, done) -> new Intake(term).upgrade(find(term, job), code, jar, options, done));
+  }
+
+  @Override
+  public CompletableFuture<Void> delete(String job) {
+    return inTerm((term, done) -> find(term, job).delete(done));
+  }
+
+  @Override
+  public CompletableFuture<Long> setParameter(String job, String name, String json) {
+    return inTerm(
+        (term, done) -> {
+          if (json.length() > MAX_PARAMETER_BYTES) {
+            throw new IllegalArgumentException(
+                "the value has "
+                    + json.length()
+                    + " characters; the limit is "
+                    + MAX_PARAMETER_BYTES);
+          }
+          find(term, job).setParameter(name, json, done);
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> retire(String worker) {
+    return inTerm((term, done) -> term.membership().retire(worker, () -> done.complete(null)));
+  }
+
+  @Override
+  public CompletableFuture<Insight> insight() {
+    return inTerm(
+        (term, done) -> {
+          Office office = term.office();
+          done.complete(
+              new Insight(
+                  term.epoch(),
+                  office.clock().millis(),
+                  term.roster(),
+                  office.sightings().all(),
+                  term.jobs().stream().map(JobDriver::insight).toList(),
+                  office.events().list(),
+                  office.post().sent(),
+                  office.post().received()));
+        });
+  }
+
+  static void requireState(JobRecord record, JobState... allowed) {
+    if (!Arrays.asList(allowed).contains(record.state())) {
+      String states =
+          Arrays.stream(allowed).map(Requests::word).collect(Collectors.joining(" or "));
+      throw new IllegalArgumentException(
+          "job "
+              + record.spec().name()
+              + " is "
+              + word(record.state())
+              + ", and this needs one that is "
+              + states);
+    }
+  }
+
+  static String word(JobState state) {
+    return state.name().toLowerCase(Locale.ROOT);
+  }
+
+  /**
+   * A job that is in the target state already is left so, which makes a repeated request harmless.
+   */
+  private CompletableFuture<Void> move(String job, JobState to, JobState... from) {
+    return inTerm(
+        (term, done) ->
+            find(term, job)
+                .change(
+                    record -> {
+                      if (record.state() == to) {
+                        return record;
+                      }
+                      requireState(record, from);
+                      return record.withState(to, "").withCode(record.spec().code(), null);
+                    },
+                    done));
+  }
+
+  private static JobDriver find(Term term, String name) {
+    return term.jobs().stream()
+        .filter(job -> job.record().spec().name().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "there is no job " + name + "; `takt status` lists them"));
+  }
+
+  private <T> CompletableFuture<T> inTerm(BiConsumer<Term, CompletableFuture<T>> action) {
+    CompletableFuture<T> done = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          Term term = current.get();
+          if (term == null || !term.isReady()) {
+            done.completeExceptionally(new NotLeaderException());
+            return;
+          }
+          term.track(done);
+          try {
+            action.accept(term, done);
+          } catch (IllegalArgumentException e) {
+            done.completeExceptionally(e);
+          }
+        });
+    return done;
+  }
+}

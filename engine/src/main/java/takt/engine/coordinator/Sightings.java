@@ -1,0 +1,64 @@
+package takt.engine.coordinator;
+
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import takt.base.Roster;
+import takt.engine.meta.Scope;
+import takt.engine.plan.Heartbeat;
+
+/** The latest heartbeat of each worker. */
+final class Sightings {
+  /** How long a late heartbeat of a worker's earlier process is told from a return to it. */
+  private static final long REPLACED_MS = 5000;
+
+  private record Sighting(Heartbeat heartbeat, long atMs, long replaced, long replacedAtMs) {}
+
+  private final Scope scope;
+  private final Map<String, Sighting> byWorker = new TreeMap<>();
+
+  Sightings(Scope scope) {
+    this.scope = scope;
+  }
+
+  /** Returns whether the heartbeat is the worker's newest. */
+  boolean record(Heartbeat heartbeat) {
+    long nowMs = scope.millis();
+    long incarnation = heartbeat.self().incarnation();
+    Sighting last = byWorker.get(heartbeat.self().id());
+    Sighting next;
+    if (last == null) {
+      next = new Sighting(heartbeat, nowMs, incarnation, nowMs - REPLACED_MS);
+    } else if (last.heartbeat().self().incarnation() == incarnation) {
+      if (heartbeat.sequence() <= last.heartbeat().sequence()) {
+        return false;
+      }
+      next = new Sighting(heartbeat, nowMs, last.replaced(), last.replacedAtMs());
+    } else if (last.replaced() == incarnation && nowMs - last.replacedAtMs() < REPLACED_MS) {
+      return false;
+    } else {
+      next = new Sighting(heartbeat, nowMs, last.heartbeat().self().incarnation(), nowMs);
+    }
+    byWorker.put(heartbeat.self().id(), next);
+    return true;
+  }
+
+  /** The latest heartbeat of this very process, if there is one. */
+  @Nullable Heartbeat of(Roster.Member member) {
+    Sighting last = byWorker.get(member.id());
+    return last != null && last.heartbeat().self().incarnation() == member.incarnation()
+        ? last.heartbeat()
+        : null;
+  }
+
+  long silentMs(String worker) {
+    Sighting last = byWorker.get(worker);
+    return last == null ? Long.MAX_VALUE : scope.millis() - last.atMs();
+  }
+
+  Map<String, Heartbeat> all() {
+    Map<String, Heartbeat> all = new TreeMap<>();
+    byWorker.forEach((id, sighting) -> all.put(id, sighting.heartbeat()));
+    return all;
+  }
+}

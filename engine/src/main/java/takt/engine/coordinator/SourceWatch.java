@@ -1,0 +1,125 @@
+package takt.engine.coordinator;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import takt.api.connector.InputLostException;
+import takt.api.connector.Source;
+import takt.engine.job.JobCode;
+import takt.engine.job.JobRecord;
+import takt.engine.job.JobSpec;
+import takt.engine.job.LoadedJob;
+import takt.engine.meta.Scope;
+import takt.engine.plan.ClusterClock;
+import takt.runtime.Program;
+
+/**
+ * The coordinator's own copy of an active job's code. It asks the source where it begins, and
+ * whether it has new partitions.
+ */
+final class SourceWatch {
+  private static final long UNTIL_ORIGIN_MS = 50;
+  private static final long PARTITIONS_MS = 2000;
+
+  /** What the watch needs of its job. */
+  interface Job {
+    JobRecord record();
+
+    /** Whether the workers could start now. A paced source's time must not run before that. */
+    boolean workersReady();
+
+    void inputIs(long originMs, int partitions);
+
+    void fail(String why);
+  }
+
+  private final Scope scope;
+  private final ClusterClock clock;
+  private final Job job;
+  private final JobCode code;
+  private final int revision;
+  private final List<Consumer<Program>> awaitingCode = new ArrayList<>();
+  private @Nullable LoadedJob loaded;
+  private String trouble = "";
+
+  SourceWatch(Term term, Job job) {
+    this.job = job;
+    scope = term.scope().child();
+    clock = term.office().clock();
+    JobSpec spec = job.record().spec();
+    revision = spec.code().revision();
+    code =
+        new JobCode(
+            scope,
+            term.office().blocks(),
+            term.office().loader(),
+            spec,
+            this::loaded,
+            why -> trouble = why);
+  }
+
+  int revision() {
+    return revision;
+  }
+
+  /** Why the source gives no answer; empty if it does. */
+  String trouble() {
+    return trouble;
+  }
+
+  /** Calls back once the code is loaded. */
+  void withProgram(Consumer<Program> action) {
+    if (loaded == null) {
+      awaitingCode.add(action);
+    } else {
+      action.accept(loaded.program());
+    }
+  }
+
+  void close() {
+    scope.close();
+    code.close();
+  }
+
+  private void loaded(LoadedJob its) {
+    loaded = its;
+    awaitingCode.forEach(action -> action.accept(its.program()));
+    awaitingCode.clear();
+    ask(its.source());
+  }
+
+  private void ask(Source source) {
+    long knownMs = job.record().originMs();
+    long pauseMs = knownMs == JobRecord.NO_ORIGIN ? UNTIL_ORIGIN_MS : PARTITIONS_MS;
+    if (knownMs == JobRecord.NO_ORIGIN && !job.workersReady()) {
+      scope.after(10, () -> ask(source));
+      return;
+    }
+    code.strand()
+        .execute(
+            () -> {
+              Runnable outcome;
+              try {
+                int partitions = source.partitions();
+                OptionalLong origin =
+                    knownMs == JobRecord.NO_ORIGIN
+                        ? source.origin(clock.millis())
+                        : OptionalLong.of(knownMs);
+                outcome =
+                    () -> {
+                      trouble = "";
+                      origin.ifPresent(originMs -> job.inputIs(originMs, partitions));
+                    };
+              } catch (InputLostException e) {
+                outcome = () -> job.fail(String.valueOf(e.getMessage()));
+              } catch (IOException | RuntimeException e) {
+                outcome = () -> trouble = "the source: " + e.getMessage();
+              }
+              scope.execute(outcome);
+              scope.execute(() -> scope.after(pauseMs, () -> ask(source)));
+            });
+  }
+}

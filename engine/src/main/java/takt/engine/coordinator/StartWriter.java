@@ -1,0 +1,152 @@
+package takt.engine.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import takt.api.connector.Position;
+import takt.base.Fence;
+import takt.base.Wire;
+import takt.engine.log.Checkpoint;
+import takt.engine.log.Digests;
+import takt.engine.log.Manifest;
+import takt.engine.plan.Control;
+import takt.engine.plan.Layout;
+import takt.engine.plan.Start;
+import takt.runtime.Routing;
+import takt.store.BlockRef;
+
+/** Writes each worker's {@link Start}, with only that worker's share of the lineage. */
+final class StartWriter {
+  /** A manifest's lineage, with its cuts sorted by the seat that reads them. */
+  private record Lineage(
+      long batch, byte @Nullable [] carry, Map<Integer, List<Position>> cuts, Digests digests) {
+    Start.Point point(int seat, boolean withCarry) {
+      return new Start.Point(batch, withCarry ? carry : null, cuts.getOrDefault(seat, List.of()));
+    }
+  }
+
+  private record Rebuilding(
+      Lineage checkpoint,
+      List<Lineage> batches,
+      Map<Integer, List<BlockRef>> chunks,
+      Survivors survivors) {}
+
+  private final Footing footing;
+  private final long rosterVersion;
+  private final Layout layout;
+  private final List<Start.Move> moves;
+  private final Control.Plan plan;
+  private final Recovery.@Nullable Earlier earlier;
+  private final Lineage committed;
+  private final Map<Fence, byte[]> packedLayouts = new HashMap<>();
+  private final BitSet rebuildingSeats = new BitSet();
+  private @Nullable Rebuilding rebuilding;
+
+  StartWriter(
+      Footing footing,
+      long rosterVersion,
+      Layout layout,
+      List<Start.Move> moves,
+      Control.Plan plan,
+      Recovery.@Nullable Earlier earlier,
+      @Nullable Manifest last) {
+    this.footing = footing;
+    this.rosterVersion = rosterVersion;
+    this.layout = layout;
+    this.moves = moves;
+    this.plan = plan;
+    this.earlier = earlier;
+    committed = lineage(footing.head().committed(), last, group -> true);
+    layout.rebuilt().stream().forEach(group -> rebuildingSeats.set(layout.seatOfGroup(group)));
+  }
+
+  /**
+   * Adds the way from the checkpoint.
+   *
+   * @param manifests from the one that covers the checkpoint's batch, if there is a checkpoint
+   */
+  void rebuildFrom(List<Checkpoint.Index> layers, List<Manifest> manifests, Survivors survivors) {
+    long from = footing.head().checkpoint().batch();
+    IntPredicate rebuilt = layout.rebuilt()::get;
+    Map<Integer, List<BlockRef>> chunks =
+        layers.stream()
+            .flatMap(index -> index.chunks().stream())
+            .filter(chunk -> rebuilt.test(chunk.id().shelf()))
+            .collect(Collectors.groupingBy(chunk -> layout.seatOfGroup(chunk.id().shelf())));
+    List<Lineage> batches =
+        manifests.stream()
+            .filter(m -> m.batch() > from && !m.isRun())
+            .map(m -> lineage(m.batch(), m, rebuilt))
+            .toList();
+    rebuilding =
+        new Rebuilding(
+            lineage(from, from < 0 ? null : manifests.get(0), rebuilt), batches, chunks, survivors);
+  }
+
+  Start startOf(Control.Stopped worker) {
+    int seat = worker.seat();
+    boolean root = seat == layout.seats()[layout.committer()];
+    Fence relativeTo =
+        earlier != null && earlier.fence().equals(worker.layoutOf()) ? earlier.fence() : Fence.NONE;
+    byte[] packed =
+        packedLayouts.computeIfAbsent(
+            relativeTo,
+            fence ->
+                Wire.pack(
+                    fence.equals(Fence.NONE)
+                        ? layout
+                        : layout.differenceFrom(requireNonNull(earlier).layout())));
+    List<Digests> expected =
+        root && rebuilding != null
+            ? rebuilding.batches().stream().map(Lineage::digests).toList()
+            : List.of();
+    return new Start(
+        footing.job(),
+        worker.session(),
+        rosterVersion,
+        relativeTo,
+        packed,
+        committed.point(seat, true),
+        footing.head().ended(),
+        plan,
+        moves.stream().filter(move -> move.fromSeat() == seat || move.toSeat() == seat).toList(),
+        rebuilding == null ? null : rebuildOf(rebuilding, seat, root || rebuildingSeats.get(seat)),
+        root ? footing.spent() : List.of(),
+        root
+            ? new Start.Root(
+                footing.head(), footing.headVersion(), footing.recordVersion(), expected)
+            : null);
+  }
+
+  private static Start.Rebuild rebuildOf(Rebuilding all, int seat, boolean withCarry) {
+    List<Start.Replay> batches =
+        all.batches().stream()
+            .map(
+                batch ->
+                    new Start.Replay(batch.digests().work().length, batch.point(seat, withCarry)))
+            .toList();
+    return new Start.Rebuild(
+        all.checkpoint().point(seat, withCarry),
+        all.chunks().getOrDefault(seat, List.of()),
+        batches,
+        all.survivors().keptRunsOf(seat));
+  }
+
+  private Lineage lineage(long batch, @Nullable Manifest manifest, IntPredicate groups) {
+    if (manifest == null) {
+      return new Lineage(batch, null, Map.of(), Digests.NONE);
+    }
+    int keyGroups = layout.laneOfGroup().length;
+    Map<Integer, List<Position>> cuts =
+        manifest.cuts().stream()
+            .filter(cut -> groups.test(Routing.groupOfPartition(cut.partition(), keyGroups)))
+            .collect(Collectors.groupingBy(cut -> layout.seatOfPartition(cut.partition())));
+    return new Lineage(batch, manifest.carry(), cuts, manifest.replay());
+  }
+}

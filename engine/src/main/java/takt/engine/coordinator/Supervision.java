@@ -1,0 +1,295 @@
+package takt.engine.coordinator;
+
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import takt.engine.job.Code;
+import takt.engine.job.JobRecord;
+import takt.engine.job.JobState;
+import takt.engine.log.Published;
+import takt.engine.meta.Meta;
+import takt.engine.meta.Scope;
+import takt.engine.plan.Control;
+import takt.engine.plan.Heartbeat;
+import takt.engine.plan.Layout;
+import takt.engine.plan.Start;
+
+/**
+ * The coordinator's side of one attempt: it has the {@link Recovery} run, starts the workers, keeps
+ * their plans ahead, and watches for a reason to end it.
+ */
+final class Supervision {
+  private static final long REVIEW_MS = 250;
+  private static final long CALM_MS = 1000;
+  private static final long METASTORE_STALL_MS = 2000;
+  private static final long RETRY_SOURCE_MS = 1000;
+
+  /** What an attempt asks of its job. */
+  interface Driver {
+    void restart(Wish why);
+
+    void change(UnaryOperator<JobRecord> change);
+
+    void fail(String why);
+  }
+
+  /** An attempt whose starts have been sent. */
+  private record Running(
+      Layout layout, Map<Integer, Start> starts, GroupPlanner planner, long sinceMs) {
+    int committerSeat() {
+      return layout.seats()[layout.committer()];
+    }
+  }
+
+  private final Term term;
+  private final Scope scope;
+  private final Driver driver;
+  private final Crew crew;
+  private final JobRecord job;
+  private final Map<Integer, Long> sessions;
+  private final Recovery recovery;
+  private final Balancer balancer;
+  private Recovery.@Nullable Earlier earlier;
+  private @Nullable Running running;
+  private Heartbeat.@Nullable Commits commits;
+  private long checkpointed;
+  private long checkpointedAtMs;
+  private long resendAtMs;
+  private boolean ending;
+
+  Supervision(
+      Term term,
+      Scope scope,
+      Driver driver,
+      Crew crew,
+      Footing footing,
+      Wish wish,
+      @Nullable Supervision previous) {
+    this.term = term;
+    this.scope = scope;
+    this.driver = driver;
+    this.crew = crew;
+    job = footing.job();
+    sessions = crew.sessions();
+    earlier = previous == null ? null : previous.earlier;
+    balancer = previous == null ? new Balancer(term, crew) : previous.balancer;
+    checkpointed = footing.head().checkpoint().batch();
+    checkpointedAtMs = previous == null ? scope.millis() : previous.checkpointedAtMs;
+    GroupPlanner planner = new GroupPlanner(job, footing.head().committed(), term.office().clock());
+    recovery =
+        new Recovery(
+            term,
+            scope,
+            footing,
+            wish,
+            sessions,
+            earlier,
+            planner.plan(),
+            (layout, starts) -> start(new Running(layout, starts, planner, scope.millis())));
+    scope.every(REVIEW_MS, this::review);
+  }
+
+  String waitingFor() {
+    if (running == null) {
+      return recovery.waitingFor();
+    }
+    if (ending) {
+      return job.spec().sink().isOutside() ? "the sink to take the last batches" : "";
+    }
+    return commits != null && commits.rebuilding() ? "key groups to be rebuilt" : "";
+  }
+
+  Insight.Job insight(String waitingFor) {
+    if (running == null) {
+      return new Insight.Job(job, waitingFor, "", sessions.size(), 0, 0, -1);
+    }
+    GroupPlanner planner = running.planner();
+    return new Insight.Job(
+        job,
+        waitingFor,
+        term.roster().member(running.committerSeat()).id(),
+        running.starts().size(),
+        planner.groupStart(),
+        planner.groupSize(),
+        planner.plan().throughBatch());
+  }
+
+  boolean mayNeed(int seat) {
+    return running == null || running.starts().containsKey(seat);
+  }
+
+  void close() {
+    scope.close();
+  }
+
+  void stopped(Control.Stopped answer) {
+    recovery.stopped(answer);
+  }
+
+  void rosterChanged() {
+    sessions.keySet().stream().filter(this::isLost).findFirst().ifPresent(this::restartWithout);
+  }
+
+  void heard(int seat) {
+    if (isLost(seat)) {
+      restartWithout(seat);
+      return;
+    }
+    Running now = running;
+    Heartbeat.Job state = crew.stateOn(seat);
+    if (state == null) {
+      return;
+    }
+    if (state.trouble() != null && state.trouble().fence().equals(job.fence())) {
+      troubled(state.trouble());
+    } else if (now != null && state.started().equals(job.fence())) {
+      boolean replanned = state.committer() != null && committerSays(now, state.committer());
+      if (!replanned
+          && scope.isOpen()
+          && state.plannedThrough() < now.planner().plan().throughBatch()) {
+        term.send(seat, now.planner().plan());
+      }
+    }
+  }
+
+  private boolean isLost(int seat) {
+    Long session = sessions.get(seat);
+    return session != null && mayNeed(seat) && session != crew.sessionOn(seat);
+  }
+
+  private void restartWithout(int seat) {
+    driver.restart(new Wish(term.roster().member(seat).id() + " is lost"));
+  }
+
+  private void start(Running started) {
+    running = started;
+    earlier = new Recovery.Earlier(job.fence(), started.layout());
+    started.starts().forEach(term::send);
+    resendAtMs = scope.millis() + Recovery.resendMs(sessions.size());
+  }
+
+  private void troubled(Heartbeat.Trouble trouble) {
+    if (trouble.fatal()) {
+      driver.fail(trouble.message());
+    } else {
+      scope.after(
+          RETRY_SOURCE_MS,
+          () -> driver.restart(new Wish("the source failed: " + trouble.message())));
+    }
+  }
+
+  /** Returns whether a new plan has gone out. */
+  private boolean committerSays(Running now, Heartbeat.Commits latest) {
+    if (commits != null && commits.rebuilding() && !latest.rebuilding()) {
+      event(Insight.Kind.RECOVERY, "rebuilt in " + (scope.millis() - now.sinceMs()) + " ms");
+    }
+    commits = latest;
+    if (latest.checkpointed() > checkpointed) {
+      checkpointed = latest.checkpointed();
+      checkpointedAtMs = scope.millis();
+      event(Insight.Kind.CHECKPOINT, "the checkpoint after batch " + checkpointed + " counts");
+    }
+    if (latest.metastoreStalledMs() >= METASTORE_STALL_MS) {
+      driver.restart(
+          new Wish("the committer cannot reach the metastore", Map.of(), now.committerSeat()));
+    } else if (latest.ended()
+        || (job.state() == JobState.STOPPING && latest.checkpointed() == latest.committed())) {
+      end(latest);
+    } else if (now.planner().committed(latest.committed())) {
+      now.starts().keySet().forEach(seat -> term.send(seat, now.planner().plan()));
+      if (now.planner().groupSize() > 1) {
+        event(
+            Insight.Kind.GROUP,
+            "a group of "
+                + now.planner().groupSize()
+                + " from batch "
+                + now.planner().groupStart());
+      }
+      return true;
+    }
+    return false;
+  }
+
+  private void end(Heartbeat.Commits last) {
+    if (ending) {
+      return;
+    }
+    ending = true;
+    Code upgrade = job.upgrade();
+    if (upgrade != null && !last.ended()) {
+      endAs(now -> now.withCode(upgrade, null).withState(JobState.RUNNING, ""));
+    } else {
+      whenPublished(
+          last.committed(),
+          () ->
+              endAs(
+                  now ->
+                      now.withCode(now.spec().code(), null)
+                          .withState(last.ended() ? JobState.FINISHED : JobState.STOPPED, "")));
+    }
+  }
+
+  /** Unless something else has happened to the job meanwhile. */
+  private void endAs(UnaryOperator<JobRecord> change) {
+    driver.change(now -> now.equals(job) ? change.apply(now) : now);
+  }
+
+  private void whenPublished(long batch, Runnable done) {
+    Published.read(
+        new Meta(scope),
+        job.spec(),
+        through -> {
+          if (through >= batch) {
+            done.run();
+          } else {
+            scope.after(REVIEW_MS, () -> whenPublished(batch, done));
+          }
+        });
+  }
+
+  private void review() {
+    Running now = running;
+    if (now == null) {
+      return;
+    }
+    long nowMs = scope.millis();
+    if (nowMs >= resendAtMs) {
+      resendStarts(now);
+    }
+    Heartbeat.Commits latest = commits;
+    if (latest == null
+        || latest.rebuilding()
+        || ending
+        || job.state() != JobState.RUNNING
+        || nowMs - now.sinceMs() < CALM_MS) {
+      return;
+    }
+    Wish wish =
+        balancer.review(
+            job,
+            now.layout(),
+            new Balancer.Moment(
+                nowMs - now.sinceMs(), latest.checkpointing(), nowMs - checkpointedAtMs));
+    if (wish != null) {
+      driver.restart(wish);
+    }
+  }
+
+  private void resendStarts(Running now) {
+    resendAtMs = Long.MAX_VALUE;
+    now.starts()
+        .forEach(
+            (seat, start) -> {
+              Heartbeat.Job state = crew.stateOn(seat);
+              if (state == null || !state.started().equals(job.fence())) {
+                resendAtMs = scope.millis() + Recovery.resendMs(sessions.size());
+                term.send(seat, start);
+                term.membership().inquire(seat);
+              }
+            });
+  }
+
+  private void event(Insight.Kind kind, String text) {
+    term.office().events().add(kind, job.spec().name(), text);
+  }
+}

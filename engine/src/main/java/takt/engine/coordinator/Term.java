@@ -1,0 +1,201 @@
+package takt.engine.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import takt.base.Metastore;
+import takt.base.Metastore.Change;
+import takt.base.Roster;
+import takt.engine.job.JobRecord;
+import takt.engine.job.JobSpec;
+import takt.engine.meta.Countdown;
+import takt.engine.meta.Meta;
+import takt.engine.meta.Paths;
+import takt.engine.meta.Scope;
+import takt.engine.plan.Control;
+import takt.engine.plan.Heartbeat;
+import takt.store.Floors;
+
+/**
+ * One epoch's leadership: the membership and the jobs as they are stored, and the only way to
+ * change them.
+ */
+final class Term {
+  private final Office office;
+  private final long epoch;
+  private final Scope scope;
+  private final Runnable resign;
+  private final Map<Long, JobDriver> jobs = new TreeMap<>();
+
+  /** Submissions under way, by the id that they will have. */
+  private final Map<Long, String> reserved = new TreeMap<>();
+
+  private final Set<CompletableFuture<?>> open = new LinkedHashSet<>();
+  private @Nullable Membership membership;
+
+  Term(Office office, long epoch, Runnable resign) {
+    this.office = office;
+    this.epoch = epoch;
+    this.resign = resign;
+    scope = office.scope().child();
+    Meta meta = new Meta(scope);
+    meta.latest(
+        Paths.ROSTER,
+        roster ->
+            meta.list(
+                Paths.JOBS,
+                names -> {
+                  Map<String, Metastore.Found> records = new TreeMap<>();
+                  Runnable one = Countdown.of(names.size(), () -> begin(roster, records.values()));
+                  // No older than the list, and nobody else can change them now.
+                  names.forEach(
+                      name ->
+                          meta.recent(
+                              Paths.job(name),
+                              found -> {
+                                if (found != null) {
+                                  records.put(name, found);
+                                }
+                                one.run();
+                              }));
+                }));
+  }
+
+  static int leaderVersion(long epoch) {
+    return Math.toIntExact(epoch - 1);
+  }
+
+  Office office() {
+    return office;
+  }
+
+  long epoch() {
+    return epoch;
+  }
+
+  Scope scope() {
+    return scope;
+  }
+
+  boolean isReady() {
+    return membership != null;
+  }
+
+  Membership membership() {
+    return requireNonNull(membership);
+  }
+
+  Roster roster() {
+    return membership().roster();
+  }
+
+  Collection<JobDriver> jobs() {
+    return jobs.values();
+  }
+
+  Map<Long, String> reserved() {
+    return reserved;
+  }
+
+  void resign() {
+    resign.run();
+  }
+
+  void send(int seat, Record message) {
+    office.post().send(roster().member(seat).address(), message);
+  }
+
+  /**
+   * Writes on the condition that this is still the latest epoch, and resigns if it is not.
+   *
+   * @param witness an entry that the write leaves with these bytes, or deletes if they are null
+   */
+  void write(List<Change> changes, String witness, byte @Nullable [] bytes, Runnable done) {
+    List<Change> all = new ArrayList<>(changes);
+    all.add(0, new Metastore.Check(Paths.LEADER, leaderVersion(epoch)));
+    new Meta(scope)
+        .write(
+            () -> all,
+            witness,
+            found -> Arrays.equals(found == null ? null : found.data(), bytes),
+            applied -> (applied ? done : resign).run());
+  }
+
+  /** Fails the future if the term ends first. */
+  void track(CompletableFuture<?> future) {
+    open.removeIf(CompletableFuture::isDone);
+    open.add(future);
+  }
+
+  void add(JobRecord record, int version) {
+    jobs.put(record.id(), new JobDriver(this, record, version));
+  }
+
+  void remove(JobDriver job) {
+    jobs.remove(job.record().id());
+    job.close();
+  }
+
+  void withJob(long id, Consumer<JobDriver> action) {
+    JobDriver job = jobs.get(id);
+    if (job != null) {
+      action.accept(job);
+    }
+  }
+
+  void heard(Heartbeat heartbeat) {
+    int seat = membership().heard(heartbeat);
+    if (seat < 0) {
+      return;
+    }
+    jobs.values().forEach(job -> job.heard(seat, heartbeat));
+    for (Heartbeat.Job held : heartbeat.jobs()) {
+      if (isGone(held.id())) {
+        send(seat, new Control.Unload(epoch, held.id()));
+      }
+    }
+    for (long stored : heartbeat.storedJobs()) {
+      if (isGone(stored)) {
+        send(seat, new Control.Trim(epoch, new Floors(stored, 0, 0, 0, List.of(), true)));
+      }
+    }
+  }
+
+  void suspect(Control.Suspect report) {
+    withJob(
+        report.job(),
+        job -> {
+          if (job.record().fence().equals(report.fence())) {
+            membership().reported(report);
+          }
+        });
+  }
+
+  void close() {
+    scope.close();
+    jobs.values().forEach(JobDriver::close);
+    open.forEach(future -> future.completeExceptionally(new NotLeaderException()));
+  }
+
+  /** A job of a later epoch is one that this coordinator, being stale, cannot know. */
+  private boolean isGone(long job) {
+    return JobSpec.epochOf(job) <= epoch && !jobs.containsKey(job) && !reserved.containsKey(job);
+  }
+
+  private void begin(Metastore.@Nullable Found roster, Collection<Metastore.Found> records) {
+    membership =
+        new Membership(this, roster, () -> jobs.values().forEach(JobDriver::rosterChanged));
+    records.forEach(found -> add(JobRecord.FORMAT.decode(found.data()), found.version()));
+    membership.begin();
+  }
+}

@@ -1,0 +1,98 @@
+package takt.engine.job;
+
+import io.netty.buffer.ByteBufUtil;
+import java.io.IOException;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import takt.base.Strand;
+import takt.engine.meta.Scope;
+import takt.store.BlockRef;
+import takt.store.Blocks;
+
+/**
+ * Loads a job in this process, off the loop. The job loaded once, at submit, so a failure may lie
+ * with this machine and may pass: it tries again until its scope ends.
+ */
+public final class JobCode {
+  private static final Logger LOG = LoggerFactory.getLogger(JobCode.class);
+  private static final long AGAIN_MS = 2000;
+
+  private final Scope scope;
+  private final JobLoader loader;
+  private final JobSpec spec;
+  private final Consumer<LoadedJob> onLoaded;
+  private final Consumer<String> onFailure;
+  private final Strand strand;
+
+  /** Used on the strand alone. */
+  private @Nullable LoadedJob loaded;
+
+  public JobCode(
+      Scope scope,
+      Blocks blocks,
+      JobLoader loader,
+      JobSpec spec,
+      Consumer<LoadedJob> onLoaded,
+      Consumer<String> onFailure) {
+    this.scope = scope;
+    this.loader = loader;
+    this.spec = spec;
+    this.onLoaded = onLoaded;
+    this.onFailure = onFailure;
+    strand = scope.world().strand("code-" + spec.name());
+    BlockRef jar = spec.code().jar();
+    if (jar == null) {
+      load(new byte[0]);
+    } else {
+      scope.fetch(blocks, jar, bytes -> load(ByteBufUtil.getBytes(bytes)));
+    }
+  }
+
+  /** The thread that loads and closes the job. Calls into it that block belong there too. */
+  public Executor strand() {
+    return strand;
+  }
+
+  /** Lets the code go. May be called on any thread, once the scope has ended. */
+  public void close() {
+    scope
+        .world()
+        .loop()
+        .execute(
+            () -> {
+              strand.execute(this::unload);
+              strand.close();
+            });
+  }
+
+  private void load(byte[] jar) {
+    strand.execute(
+        () -> {
+          try {
+            LoadedJob job = loader.load(spec, jar);
+            loaded = job;
+            scope.execute(() -> onLoaded.accept(job));
+          } catch (IOException | RuntimeException | LinkageError e) {
+            LOG.warn("Cannot load job {}: {}", spec.name(), e.toString());
+            scope.execute(
+                () -> {
+                  onFailure.accept("cannot load the job: " + e.getMessage());
+                  scope.after(AGAIN_MS, () -> load(jar));
+                });
+          }
+        });
+  }
+
+  private void unload() {
+    try {
+      if (loaded != null) {
+        loaded.close();
+      }
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("Job {} did not close cleanly", spec.name(), e);
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package takt.engine.plan;
+
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+import takt.base.Loop;
+import takt.base.Post;
+
+/**
+ * The leading coordinator's time, as this node estimates it. Batches close, and commits are
+ * stamped, by this clock, so machines whose own clocks differ still tick together. It runs on the
+ * monotonic clock, so a jump of the machine's time does not move it, and a new leader goes on from
+ * the old one's time.
+ */
+public final class ClusterClock {
+  private static final int SAMPLES = 6;
+  private static final long QUICK_MS = 150;
+  private static final long STEADY_MS = 10_000;
+  private static final long SLEW_MICROS = 1000;
+
+  record TimeAsked(long sentMicros) {}
+
+  record TimeIs(long sentMicros, long clusterMicros) {}
+
+  private record Sample(long roundTripMicros, long offsetMicros) {}
+
+  private final Loop loop;
+  private final Post post;
+  private final Deque<Sample> samples = new ArrayDeque<>();
+  private volatile long offsetMicros;
+  private @Nullable String leader;
+  private Loop.Timer next = Loop.Timer.NONE;
+
+  public ClusterClock(Loop loop, Post post) {
+    this.loop = loop;
+    this.post = post;
+    offsetMicros = loop.wallMicros() - localMicros();
+    post.on(TimeAsked.class, (from, m) -> post.send(from, new TimeIs(m.sentMicros(), micros())));
+    post.on(TimeIs.class, this::onAnswer);
+  }
+
+  /** Unix time. May be called on any thread. */
+  public long millis() {
+    return Math.floorDiv(micros(), 1000);
+  }
+
+  public long micros() {
+    return localMicros() + offsetMicros;
+  }
+
+  /** Takes the time from this address, which may be the node's own. */
+  public void follow(String address) {
+    if (!address.equals(leader)) {
+      leader = address;
+      samples.clear();
+      next.cancel();
+      tick(address, 0);
+    }
+  }
+
+  private void tick(String address, int count) {
+    if (address.equals(post.address())) {
+      long drift = loop.wallMicros() - micros();
+      offsetMicros = offsetMicros + Math.max(-SLEW_MICROS, Math.min(SLEW_MICROS, drift));
+    } else {
+      post.send(address, new TimeAsked(localMicros()));
+    }
+    boolean settling = samples.size() < SAMPLES && count < 4 * SAMPLES;
+    next = loop.schedule(settling ? QUICK_MS : STEADY_MS, () -> tick(address, count + 1));
+  }
+
+  /** The answer with the shortest round trip has the smallest error. */
+  private void onAnswer(Post.Route from, TimeIs answer) {
+    if (!from.address().equals(leader)) {
+      return;
+    }
+    long roundTrip = localMicros() - answer.sentMicros();
+    samples.add(
+        new Sample(roundTrip, answer.clusterMicros() - answer.sentMicros() - roundTrip / 2));
+    if (samples.size() > SAMPLES) {
+      samples.remove();
+    }
+    Sample best = Collections.min(samples, Comparator.comparingLong(Sample::roundTripMicros));
+    // A slow answer proves the clock wrong only by more than half its round trip.
+    if (Math.abs(best.offsetMicros() - offsetMicros) > best.roundTripMicros() / 2) {
+      offsetMicros = best.offsetMicros();
+    }
+  }
+
+  private long localMicros() {
+    return Math.floorDiv(loop.nanos(), 1000);
+  }
+}

@@ -1,0 +1,76 @@
+package takt.engine.plan;
+
+import java.util.List;
+import takt.base.Fence;
+import takt.engine.job.JobSpec;
+import takt.store.Floors;
+
+/**
+ * The messages between a coordinator and a worker, beside the {@link Heartbeat}. Any may be lost or
+ * repeated. A worker ignores those of an epoch below the highest it has seen.
+ */
+public final class Control {
+  private Control() {}
+
+  /** A packed {@link Roster}, from the coordinator that leads this epoch. */
+  public record RosterIs(long epoch, long version, byte[] roster) {}
+
+  /** Get ready to take part in a job. */
+  public record Load(long epoch, JobSpec spec) {}
+
+  /** Forget a job. */
+  public record Unload(long epoch, long job) {}
+
+  /** Trim the blocks of a job that does not run. */
+  public record Trim(long epoch, Floors floors) {}
+
+  /**
+   * End your attempt, undo what is not committed, and say what you hold.
+   *
+   * @param writtenBy the attempt that last wrote the commit log
+   */
+  public record Stop(long job, Fence fence, long committed, Fence writtenBy) {}
+
+  /**
+   * The answer to {@link Stop}.
+   *
+   * @param layoutOf the attempt whose layout the worker still has
+   * @param groups the key groups whose state it holds at the committed batch
+   * @param lanes its lane for each of them
+   */
+  public record Stopped(
+      long job,
+      Fence fence,
+      int seat,
+      long session,
+      Fence layoutOf,
+      int[] groups,
+      int[] lanes,
+      List<KeptRun> kept) {}
+
+  /**
+   * A worker's record of all that some key groups shuffled in a range of batches. It cannot be
+   * split by group.
+   *
+   * @param id unique on its worker
+   */
+  public record KeptRun(long id, long firstBatch, long lastBatch, int[] groups) {}
+
+  /**
+   * A group plan. Workers expand it into tasks from the attempt's layout and the job's schedule.
+   *
+   * @param groupEnd the batch after whose commit the coordinator wants to plan again
+   * @param throughBatch the last batch that may run, which is groups ahead of that
+   */
+  public record Plan(long job, Fence fence, long groupEnd, long throughBatch) {}
+
+  /** Send a heartbeat now. */
+  public record Ping(long epoch) {}
+
+  /**
+   * A worker reports a peer.
+   *
+   * @param silent whether it has not answered on any path; if not, a link to it broke
+   */
+  public record Suspect(long job, Fence fence, int reporterSeat, int seat, boolean silent) {}
+}

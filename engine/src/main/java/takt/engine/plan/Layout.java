@@ -1,0 +1,56 @@
+package takt.engine.plan;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import takt.runtime.Routing;
+
+/**
+ * An attempt's workers, and where its key groups are. A worker's index in the arrays is its rank.
+ *
+ * @param places each worker's row times {@code columns}, plus its column
+ * @param committer the rank of the tree's root
+ * @param laneStride a lane's number is its worker's seat times this, plus its index there, so that
+ *     it outlasts other workers' coming and going
+ * @param rebuilt the key groups that are loaded from the checkpoint and replayed
+ */
+public record Layout(
+    int[] seats,
+    int[] places,
+    int columns,
+    int committer,
+    int laneStride,
+    int[] laneOfGroup,
+    BitSet rebuilt) {
+  public int seatOfLane(int lane) {
+    return lane / laneStride;
+  }
+
+  public int seatOfGroup(int group) {
+    return seatOfLane(laneOfGroup[group]);
+  }
+
+  public int seatOfPartition(int partition) {
+    return seatOfGroup(Routing.groupOfPartition(partition, laneOfGroup.length));
+  }
+
+  public Routing routing() {
+    return new Routing(laneOfGroup, (Arrays.stream(seats).max().orElseThrow() + 1) * laneStride);
+  }
+
+  /** The routing of a replay, in which only the rebuilt groups take records. */
+  public Routing replayRouting() {
+    int[] lanes = new int[laneOfGroup.length];
+    Arrays.setAll(lanes, group -> rebuilt.get(group) ? laneOfGroup[group] : Routing.NOWHERE);
+    return new Routing(lanes, routing().lanes());
+  }
+
+  /**
+   * Swaps the placement for its difference from another, which packs to almost nothing. Doing so
+   * twice gives the placement back.
+   */
+  public Layout differenceFrom(Layout other) {
+    int[] lanes = new int[laneOfGroup.length];
+    Arrays.setAll(lanes, group -> laneOfGroup[group] ^ other.laneOfGroup[group]);
+    return new Layout(seats, places, columns, committer, laneStride, lanes, rebuilt);
+  }
+}

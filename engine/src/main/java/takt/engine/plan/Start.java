@@ -1,0 +1,76 @@
+package takt.engine.plan;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import takt.api.connector.Position;
+import takt.base.Fence;
+import takt.engine.job.JobRecord;
+import takt.engine.log.Digests;
+import takt.engine.log.Head;
+import takt.store.BlockRef;
+import takt.store.Floors;
+
+/**
+ * One worker's part in a new attempt: the first group plan, and all that it needs to get there.
+ *
+ * @param session as the worker gave it in {@link Control.Stopped}
+ * @param layout a packed {@link Layout}, as its difference from that of {@code relativeTo} unless
+ *     that is none
+ * @param committed where the attempt goes on from
+ * @param ended whether there is nothing left to run, and only followers still work
+ * @param moves those that this worker gives or takes
+ * @param root present for the committer
+ */
+public record Start(
+    JobRecord job,
+    long session,
+    long rosterVersion,
+    Fence relativeTo,
+    byte[] layout,
+    Point committed,
+    boolean ended,
+    Control.Plan plan,
+    List<Move> moves,
+    @Nullable Rebuild rebuild,
+    List<Floors.Spent> spent,
+    @Nullable Root root) {
+  /**
+   * The lineage after a batch, as far as this worker needs it.
+   *
+   * @param carry absent before batch 0, and where the worker has no use for it
+   * @param cuts of its own partitions; one that is not listed stands at its start
+   */
+  public record Point(long batch, byte @Nullable [] carry, List<Position> cuts) {}
+
+  /** A key group whose live state goes to another lane. */
+  public record Move(int group, int fromSeat, int toSeat) {}
+
+  /**
+   * The way from the checkpoint to the committed batch.
+   *
+   * @param chunks of the groups that this worker rebuilds, oldest first
+   * @param keptRuns the ids of the runs that it sends again; it drops its others
+   */
+  public record Rebuild(
+      Point checkpoint, List<BlockRef> chunks, List<Replay> batches, long[] keptRuns) {}
+
+  /** A batch to run again. */
+  public record Replay(int stages, Point after) {}
+
+  /**
+   * What the committer goes on from.
+   *
+   * @param recordVersion of the {@link JobRecord}, which each commit checks
+   * @param expected the digests of the replayed batches, in their order
+   */
+  public record Root(Head head, int headVersion, int recordVersion, List<Digests> expected) {}
+
+  public Fence fence() {
+    return job.fence();
+  }
+
+  /** The last batch that need not be run. */
+  public long firstDone() {
+    return rebuild == null ? committed.batch() : rebuild.checkpoint().batch();
+  }
+}

@@ -1,0 +1,31 @@
+package takt.engine.shuffle;
+
+import java.util.List;
+import takt.base.Fence;
+import takt.runtime.Parcel;
+
+/**
+ * All that one worker has for another at one point of a batch. Its arrival is the only signal that
+ * the point is reached, so it is sent even when empty.
+ *
+ * @param key see {@link Keys}
+ * @param sender its rank
+ * @param sentAtMs when it was first sent, by the cluster's clock
+ */
+public record Frame(
+    long job, Fence fence, long key, int sender, long sentAtMs, List<Parcel> parcels, byte[] body) {
+  /**
+   * A worker that waits asks for frames again, through a third worker.
+   *
+   * @param needsAnswer whether to answer even without a frame, to show that the sender lives
+   */
+  public record Ask(
+      long job, Fence fence, int asker, int askerSeat, long[] keys, boolean needsAnswer) {}
+
+  /** The answer of a worker that has none of the frames yet. */
+  public record NotYet(long job, Fence fence, int seat) {}
+
+  public long sizeBytes() {
+    return body.length + Parcels.sizeBytes(parcels);
+  }
+}

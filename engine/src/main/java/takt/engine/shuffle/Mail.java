@@ -1,0 +1,270 @@
+package takt.engine.shuffle;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.random.RandomGenerator;
+import takt.base.Fence;
+import takt.base.Network;
+import takt.base.Post;
+import takt.base.Roster;
+import takt.engine.job.JobRecord;
+import takt.engine.log.Holdup;
+import takt.engine.meta.Scope;
+import takt.engine.plan.ClusterClock;
+import takt.runtime.JobFailedException;
+import takt.runtime.Parcel;
+
+/**
+ * Gets an attempt's frames through, though links stall, break or never open.
+ *
+ * <p>Nothing is acknowledged. A sender keeps each frame until its batch is committed, and a
+ * receiver that has waited too long asks for it through a third worker. A peer that answers on no
+ * path is reported. Parcels that are sent are only lent, and those that arrive stay valid, until
+ * their key is {@linkplain #forgetThrough forgotten}.
+ */
+public final class Mail {
+  static final byte[] NO_BODY = new byte[0];
+
+  private static final long TICK_MS = 8;
+  private static final long NEEDS_ANSWER_MS = 150;
+  private static final int KEYS_AN_ASK = 16;
+  private static final long BOTH_WAYS_BYTES = 256 << 10;
+  private static final long SLOW_LINK_BYTES_A_MS = 20_000;
+
+  /**
+   * The frames of one key, by their senders' rank.
+   *
+   * @param slowest the one that was longest on its way
+   */
+  public record Arrived(Collection<Frame> frames, Holdup slowest) {}
+
+  /** A frame that may be asked for again. */
+  private static final class Sent {
+    final Frame frame;
+    long patienceMs;
+    long atMs;
+
+    Sent(Frame frame, long nowMs) {
+      this.frame = frame;
+      patienceMs = 10 + frame.sizeBytes() / SLOW_LINK_BYTES_A_MS;
+      atMs = nowMs;
+    }
+  }
+
+  private final Scope scope;
+  private final Post post;
+  private final ClusterClock clock;
+  private final long job;
+  private final Fence fence;
+  private final Routes routes;
+  private final Peer[] peers;
+  private final IntConsumer onSilentSeat;
+  private final NavigableMap<Long, Map<Integer, Sent>> sent = new TreeMap<>();
+  private final NavigableMap<Long, Wait> waits = new TreeMap<>();
+  private Consumer<byte[]> onNews = body -> {};
+  private long forgottenBatches = Keys.NEWS;
+  private long forgottenCheckpoints = Keys.FIRST_CHECKPOINT - 1;
+  private boolean ticking;
+
+  public Mail(
+      Scope scope,
+      Post post,
+      ClusterClock clock,
+      JobRecord job,
+      Roster roster,
+      Routes routes,
+      IntConsumer onSilentSeat) {
+    this.scope = scope;
+    this.post = post;
+    this.clock = clock;
+    this.job = job.id();
+    this.fence = job.fence();
+    this.routes = routes;
+    this.onSilentSeat = onSilentSeat;
+    peers = new Peer[routes.size()];
+    Arrays.setAll(peers, rank -> new Peer(roster.member(routes.seat(rank)).address()));
+    for (int rank : routes.peers()) {
+      scope.world().network().connect(peers[rank].address);
+    }
+  }
+
+  public Routes routes() {
+    return routes;
+  }
+
+  /** Sends a frame, to this worker itself if need be. */
+  public void send(int rank, long key, List<Parcel> parcels, byte[] body) {
+    Frame frame = new Frame(job, fence, key, routes.self(), clock.millis(), parcels, body);
+    if (rank == routes.self()) {
+      receive(frame);
+      return;
+    }
+    long sizeBytes = frame.sizeBytes();
+    if (sizeBytes > Network.MAX_MESSAGE_BYTES - (1 << 20)) {
+      throw new JobFailedException(
+          "one batch sends "
+              + (sizeBytes >> 20)
+              + " MiB from one worker to another, and the limit is 1023 MiB; use a shorter batch interval or more workers");
+    }
+    sent.computeIfAbsent(key, k -> new HashMap<>()).put(rank, new Sent(frame, scope.millis()));
+    post.send(peers[rank].address, frame);
+    Post.Route detour = peers[rank].detour(scope.millis());
+    if (detour != null && sizeBytes <= BOTH_WAYS_BYTES) {
+      post.send(detour, frame);
+    }
+  }
+
+  /** Calls back, perhaps at once, when each of the senders' frames for the key has come. */
+  public void expect(long key, int[] senders, Consumer<Arrived> done) {
+    Wait wait = waits.computeIfAbsent(key, Wait::new);
+    wait.open(senders, scope.millis(), done);
+    if (!finishIfComplete(wait) && !ticking) {
+      ticking = true;
+      scope.after(TICK_MS, this::tick);
+    }
+  }
+
+  public void receive(Frame frame) {
+    peers[frame.sender()].heard();
+    if (frame.key() == Keys.NEWS) {
+      onNews.accept(frame.body());
+      return;
+    }
+    if (frame.key()
+        <= (frame.key() < Keys.FIRST_CHECKPOINT ? forgottenBatches : forgottenCheckpoints)) {
+      return;
+    }
+    Wait wait = waits.computeIfAbsent(frame.key(), Wait::new);
+    if (wait.frames.putIfAbsent(frame.sender(), frame) == null) {
+      Parcels.retain(frame.parcels());
+      long tookMs = clock.millis() - frame.sentAtMs();
+      wait.slowest =
+          wait.slowest.max(
+              new Holdup(
+                  Holdup.Kind.LINK,
+                  tookMs,
+                  routes.seat(routes.self()),
+                  routes.seat(frame.sender()),
+                  0));
+      finishIfComplete(wait);
+    }
+  }
+
+  /** Sends again what was asked for and has had time to arrive, the way the ask came. */
+  public void receive(Post.Route from, Frame.Ask ask) {
+    Peer peer = peers[ask.asker()];
+    long nowMs = scope.millis();
+    for (long key : ask.keys()) {
+      Sent old = sent.getOrDefault(key, Map.of()).get(ask.asker());
+      if (old != null && nowMs - old.atMs >= old.patienceMs) {
+        old.atMs = nowMs;
+        if (old.frame.sizeBytes() > BOTH_WAYS_BYTES) {
+          old.patienceMs = Math.min(2 * old.patienceMs, Math.max(old.patienceMs, 2000));
+        }
+        post.send(from, old.frame);
+        if (key != Keys.NEWS) {
+          peer.missedFrame(from, nowMs);
+        }
+      }
+    }
+  }
+
+  public void receive(Frame.NotYet answer) {
+    peers[routes.rankOfSeat(answer.seat())].heard();
+  }
+
+  /** Drops the frames of this key and of all earlier ones of its kind: batches, or checkpoints. */
+  public void forgetThrough(long key) {
+    long first;
+    if (key < Keys.FIRST_CHECKPOINT) {
+      first = 0;
+      forgottenBatches = Math.max(forgottenBatches, key);
+    } else {
+      first = Keys.FIRST_CHECKPOINT;
+      forgottenCheckpoints = Math.max(forgottenCheckpoints, key);
+    }
+    if (key >= first) {
+      sent.subMap(first, true, key, true).clear();
+      drop(waits.subMap(first, true, key, true));
+    }
+  }
+
+  public void close() {
+    sent.clear();
+    drop(waits);
+  }
+
+  void onNews(Consumer<byte[]> handler) {
+    onNews = handler;
+  }
+
+  /** Starts to wait for news from a worker, unless it does so already. */
+  void expectNews(int sender) {
+    if (!waits.containsKey(Keys.NEWS)) {
+      expect(Keys.NEWS, new int[] {sender}, arrived -> {});
+    }
+  }
+
+  void stopExpectingNews() {
+    waits.remove(Keys.NEWS);
+  }
+
+  private static void drop(Map<Long, Wait> some) {
+    some.values()
+        .forEach(wait -> wait.frames.values().forEach(frame -> Parcels.release(frame.parcels())));
+    some.clear();
+  }
+
+  private static boolean finishIfComplete(Wait wait) {
+    Consumer<Arrived> done = wait.done;
+    if (done == null || wait.frames.size() < wait.senders.length) {
+      return false;
+    }
+    wait.done = null;
+    done.accept(new Arrived(wait.frames.values(), wait.slowest));
+    return true;
+  }
+
+  private void tick() {
+    long nowMs = scope.millis();
+    Map<Integer, List<Wait>> overdue = new TreeMap<>();
+    ticking = false;
+    for (Wait wait : waits.values()) {
+      ticking |= wait.done != null;
+      if (wait.done != null && wait.takeTurnToAsk(nowMs)) {
+        for (int sender : wait.senders) {
+          if (sender != routes.self() && !wait.frames.containsKey(sender)) {
+            overdue.computeIfAbsent(sender, rank -> new ArrayList<>()).add(wait);
+          }
+        }
+      }
+    }
+    overdue.forEach((rank, late) -> ask(rank, late, nowMs));
+    if (ticking) {
+      scope.after(TICK_MS, this::tick);
+    }
+  }
+
+  private void ask(int rank, List<Wait> late, long nowMs) {
+    boolean needsAnswer = late.stream().anyMatch(wait -> wait.waitedMs(nowMs) >= NEEDS_ANSWER_MS);
+    long[] keys = late.stream().limit(KEYS_AN_ASK).mapToLong(wait -> wait.key).toArray();
+    Frame.Ask ask =
+        new Frame.Ask(job, fence, routes.self(), routes.seat(routes.self()), keys, needsAnswer);
+    RandomGenerator random = scope.world().random();
+    int via = routes.detourTo(rank, random);
+    // Now and then directly, in case it is the third workers that are out of reach.
+    boolean direct = via < 0 || (needsAnswer && random.nextInt(3) == 0);
+    post.send(new Post.Route(peers[rank].address, direct ? null : peers[via].address), ask);
+    if (needsAnswer && peers[rank].askedAndIsSilent(nowMs)) {
+      onSilentSeat.accept(routes.seat(rank));
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package takt.engine.shuffle;
+
+import org.jspecify.annotations.Nullable;
+import takt.base.Post;
+
+/** What a worker knows of its paths to another. */
+final class Peer {
+  private static final long SILENT_MS = 550;
+  private static final int SILENT_ASKS = 4;
+  private static final long BOTH_WAYS_MS = 1000;
+
+  final String address;
+  private Post.@Nullable Route detour;
+  private long detourUntilMs;
+  private int unanswered;
+  private long firstAskMs;
+  private long lastAskMs;
+
+  Peer(String address) {
+    this.address = address;
+  }
+
+  void heard() {
+    unanswered = 0;
+  }
+
+  /**
+   * Counts an ask that needs an answer. Asks are counted, not only time, so that this worker's own
+   * pause blames nobody.
+   */
+  boolean askedAndIsSilent(long nowMs) {
+    if (unanswered == 0) {
+      firstAskMs = nowMs;
+    }
+    if (unanswered == 0 || nowMs - lastAskMs >= SILENT_MS / (2 * SILENT_ASKS)) {
+      unanswered++;
+      lastAskMs = nowMs;
+    }
+    return unanswered >= SILENT_ASKS && nowMs - firstAskMs >= SILENT_MS;
+  }
+
+  /** The peer has missed a frame, so the next ones go this way too. */
+  void missedFrame(Post.Route way, long nowMs) {
+    if (way.via() != null) {
+      detour = way;
+      detourUntilMs = nowMs + BOTH_WAYS_MS;
+    }
+  }
+
+  Post.@Nullable Route detour(long nowMs) {
+    return nowMs < detourUntilMs ? detour : null;
+  }
+}

@@ -1,0 +1,82 @@
+package takt.engine.shuffle;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import takt.base.Wire;
+import takt.engine.log.Holdup;
+
+/** Merges records up to the committer, and spreads its own down, in at most two hops. */
+public final class Tree {
+  private final Mail mail;
+  private final Routes routes;
+
+  public Tree(Mail mail) {
+    this.mail = mail;
+    routes = mail.routes();
+  }
+
+  /**
+   * Merges this worker's record with its children's and passes it on.
+   *
+   * @param merge also gets the slowest of the children's frames
+   * @param atRoot called on the committer alone, with the whole tree's record
+   */
+  public <M extends Record> void gather(
+      long key, Class<M> type, M own, BiFunction<List<M>, Holdup, M> merge, Consumer<M> atRoot) {
+    mail.expect(
+        key,
+        routes.children(),
+        arrived -> {
+          List<M> all = new ArrayList<>(List.of(own));
+          arrived.frames().forEach(frame -> all.add(Wire.decode(type, frame.body())));
+          M merged = merge.apply(all, arrived.slowest());
+          if (routes.isRoot()) {
+            atRoot.accept(merged);
+          } else {
+            mail.send(routes.parent(), key, List.of(), Wire.encode(merged));
+          }
+        });
+  }
+
+  /** Sends a record to this worker's children. */
+  public void spread(long key, Record value) {
+    if (routes.children().length > 0) {
+      byte[] body = Wire.encode(value);
+      for (int child : routes.children()) {
+        mail.send(child, key, List.of(), body);
+      }
+    }
+  }
+
+  /** Waits for what the root spreads, and passes it on. Not for the root. */
+  public <M extends Record> void await(long key, Class<M> type, Consumer<M> done) {
+    mail.expect(
+        key,
+        new int[] {routes.parent()},
+        arrived -> {
+          M value = Wire.decode(type, arrived.frames().iterator().next().body());
+          spread(key, value);
+          done.accept(value);
+        });
+  }
+
+  /** Sets the handler of news, which may come twice or out of order. */
+  public <M extends Record> void onNews(Class<M> type, Consumer<M> handler) {
+    mail.onNews(body -> handler.accept(Wire.decode(type, body)));
+  }
+
+  /** Passes on news that replaces all before it, and ends the wait for it. */
+  public void spreadNews(Record news) {
+    mail.stopExpectingNews();
+    spread(Keys.NEWS, news);
+  }
+
+  /** Says that more news is due, so that this worker asks if none comes. */
+  public void expectNews() {
+    if (!routes.isRoot()) {
+      mail.expectNews(routes.parent());
+    }
+  }
+}

@@ -1,0 +1,239 @@
+package takt.engine.worker;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import takt.api.connector.ReaderContext;
+import takt.engine.commit.Committer;
+import takt.engine.commit.Progress;
+import takt.engine.commit.Puts;
+import takt.engine.job.JobState;
+import takt.engine.meta.Countdown;
+import takt.engine.meta.Scope;
+import takt.engine.plan.Control;
+import takt.engine.plan.Heartbeat;
+import takt.engine.plan.Layout;
+import takt.engine.plan.Start;
+import takt.engine.shuffle.Frame;
+import takt.engine.shuffle.Keys;
+import takt.engine.shuffle.Mail;
+import takt.engine.shuffle.Routes;
+import takt.store.Floors;
+
+/**
+ * A job's run under one fence and one layout, on one worker. It wires the parts together and acts
+ * on the committer's news.
+ */
+final class Attempt implements Committer.Host {
+  private final Site site;
+  private final Preparation preparation;
+  private final @Nullable Committer committer;
+  private final Schedule schedule;
+  private final Map<String, Integer> seatOfPeer = new HashMap<>();
+  private long groupEnd;
+  private long newsSequence;
+  private long done;
+  private long checkpointed = Long.MIN_VALUE;
+  private @Nullable Floors floors;
+  private @Nullable CheckpointTaker checkpoint;
+  private @Nullable Progress newsBeforeReady;
+  private boolean ready;
+
+  Attempt(
+      Node node,
+      Scope scope,
+      Holdings holdings,
+      Puts puts,
+      Start start,
+      Layout layout,
+      Consumer<Exception> onFailure) {
+    Scope failing = scope.catching(onFailure::accept);
+    site = new Site(node, failing, holdings, puts, start, layout, seat -> suspect(seat, true));
+    Routes routes = site.mail.routes();
+    preparation = new Preparation(site);
+    committer =
+        routes.isRoot()
+            ? new Committer(failing, node.clock(), puts, start, layout, routes, site.program, this)
+            : null;
+    schedule = new Schedule(site, committer);
+    groupEnd = start.plan().groupEnd();
+    done = start.firstDone();
+    for (int rank : routes.peers()) {
+      seatOfPeer.put(
+          node.coordinators().roster().member(routes.seat(rank)).address(), routes.seat(rank));
+    }
+    site.tree.onNews(Progress.class, this::announce);
+    node.followers().follow(site.job, holdings.code(), node.blocks(), routes.self(), routes.size());
+    if (!start.ended()) {
+      prepare();
+    }
+  }
+
+  Mail mail() {
+    return site.mail;
+  }
+
+  /** The last batch that is known to be committed. */
+  long done() {
+    return Math.max(done, site.start.committed().batch());
+  }
+
+  Heartbeat.@Nullable Commits commits() {
+    return committer == null ? null : committer.state();
+  }
+
+  void receive(Frame frame) {
+    site.scope.run(() -> site.mail.receive(frame));
+  }
+
+  void plan(Control.Plan plan) {
+    groupEnd = Math.max(groupEnd, plan.groupEnd());
+    site.scope.run(() -> schedule.plan(plan.throughBatch()));
+  }
+
+  void linkBroke(String address) {
+    Integer seat = seatOfPeer.get(address);
+    if (seat != null) {
+      suspect(seat, false);
+    }
+  }
+
+  /** Does no more work, but still answers its peers, so that they don't take it for dead. */
+  void halt() {
+    site.scope.close();
+  }
+
+  void close() {
+    halt();
+    schedule.close();
+    site.mail.close();
+    preparation.release();
+    for (int index = 0; index < site.feeds.length; index++) {
+      Feed feed = site.feeds[index];
+      site.lanes.change(index, lane -> feed.close());
+    }
+  }
+
+  @Override
+  public long plannedThrough() {
+    return schedule.plannedThrough();
+  }
+
+  @Override
+  public long groupEnd() {
+    return groupEnd;
+  }
+
+  @Override
+  public void report() {
+    site.node.coordinators().report();
+  }
+
+  @Override
+  public void announce(Progress news) {
+    if (news.sequence() > newsSequence) {
+      newsSequence = news.sequence();
+      site.tree.spreadNews(news);
+      if (ready) {
+        // In a turn of its own, since at the root it comes from inside the batch that it ends.
+        site.scope.execute(() -> actOn(news));
+      } else {
+        newsBeforeReady = news;
+      }
+    }
+  }
+
+  private void prepare() {
+    ReaderContext context =
+        new ReaderContext(
+            site.job.originMs(),
+            site.node.clock()::millis,
+            () -> site.scope.execute(schedule::advanced));
+    Runnable one =
+        Countdown.of(
+            site.feeds.length + 1,
+            () -> {
+              ready = true;
+              schedule.begin();
+              if (newsBeforeReady != null) {
+                actOn(newsBeforeReady);
+              } else {
+                site.tree.expectNews();
+              }
+            });
+    preparation.run(one);
+    for (int index = 0; index < site.feeds.length; index++) {
+      Feed feed = site.feeds[index];
+      site.lanes.run(
+          index,
+          site.scope,
+          List.of(),
+          lane -> feed.open(context),
+          opened -> one.run(),
+          opened -> {});
+    }
+  }
+
+  private void actOn(Progress news) {
+    long base = site.start.committed().batch();
+    if (news.done() > done) {
+      done = news.done();
+      site.mail.forgetThrough(Keys.receipt(done));
+      if (done > base) {
+        preparation.release();
+        long committed = done;
+        site.lanes.changeAll(lane -> lane.committed(committed));
+      }
+    }
+    checkpointCounted(news.checkpointed());
+    if (done >= base) {
+      site.holdings.confirm();
+      // Before the schedule hears the new limit, so that no lane runs past the checkpoint unawares.
+      maybeTakeCheckpoint(news);
+    }
+    schedule.progress(news);
+    if (!news.floors().equals(floors)) {
+      floors = news.floors();
+      site.node.store().trim(news.floors());
+    }
+    if (schedule.awaitsNews() || site.job.state() == JobState.STOPPING) {
+      site.tree.expectNews();
+    }
+  }
+
+  private void checkpointCounted(long counted) {
+    if (counted > checkpointed) {
+      checkpointed = counted;
+      site.holdings.kept().checkpointCounted(counted);
+      if (counted >= 0) {
+        site.lanes.changeAll(lane -> lane.checkpointCounted(counted));
+        site.mail.forgetThrough(Keys.checkpoint(counted));
+      }
+    }
+  }
+
+  private void maybeTakeCheckpoint(Progress news) {
+    Progress.Order order = news.order();
+    if (order == null) {
+      return;
+    }
+    if (checkpoint == null || checkpoint.batch() != order.batch()) {
+      checkpoint =
+          new CheckpointTaker(
+              site, order, index -> requireNonNull(committer).checkpointStored(index));
+    }
+    if (done >= order.batch()) {
+      checkpoint.write();
+    }
+  }
+
+  private void suspect(int seat, boolean silent) {
+    site.node
+        .coordinators()
+        .tellLeader(new Control.Suspect(site.job.id(), site.job.fence(), site.seat, seat, silent));
+  }
+}

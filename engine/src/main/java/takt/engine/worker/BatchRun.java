@@ -1,0 +1,270 @@
+package takt.engine.worker;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import takt.api.connector.Position;
+import takt.base.Loop;
+import takt.engine.commit.Receipt;
+import takt.engine.job.Endpoint;
+import takt.engine.log.Digests;
+import takt.engine.log.Holdup;
+import takt.engine.meta.Countdown;
+import takt.engine.meta.Scope;
+import takt.engine.shuffle.Keys;
+import takt.engine.shuffle.Parcels;
+import takt.engine.shuffle.Shuffle;
+import takt.runtime.Lane;
+import takt.runtime.Parcel;
+import takt.runtime.StageResult;
+import takt.runtime.Step;
+import takt.store.BlockId;
+import takt.store.BlockRef;
+
+/**
+ * One batch on one worker: a stage on every lane, a shuffle, the next stage, and at last its output
+ * and its receipt. It lives until the batch is committed, since peers may ask for its frames until
+ * then.
+ */
+final class BatchRun {
+  /** What a batch tells its attempt. */
+  interface Listener {
+    /** Something has happened that may let a stage or a batch start. */
+    void advanced();
+
+    /** The lanes are done with the batch. */
+    void computed(BatchRun batch, List<byte[]> partials, boolean inputEnded);
+
+    /** At the root: the whole cluster has finished the batch. */
+    void finished(BatchRun batch, Receipt receipt);
+  }
+
+  private final Site site;
+  private final Scope scope;
+  private final Phase phase;
+  private final Step step;
+  private final int stages;
+  private final List<Position> replayCuts;
+  private final Listener listener;
+  private final BatchSums sums;
+  private final long cutAtMs;
+  private final List<Parcel> sifted = new ArrayList<>();
+  private @Nullable List<Parcel> input = List.of();
+  private int stagesStarted;
+  private int stagesDone;
+
+  BatchRun(
+      Site site,
+      Phase phase,
+      Step step,
+      int stages,
+      List<Position> replayCuts,
+      long lateMs,
+      Listener listener) {
+    this.site = site;
+    this.phase = phase;
+    this.step = step;
+    this.stages = stages;
+    this.replayCuts = replayCuts;
+    this.listener = listener;
+    scope = site.scope.child();
+    sums = new BatchSums(stages, site.lanes.count());
+    cutAtMs = site.node.clock().millis();
+    sums.took(site.holdup(Holdup.Kind.START, lateMs, 0));
+  }
+
+  Step step() {
+    return step;
+  }
+
+  long sizeBytes() {
+    return sums.sizeBytes();
+  }
+
+  boolean hasReadSource() {
+    return stagesDone > 0;
+  }
+
+  boolean isComputed() {
+    return stagesDone == stages;
+  }
+
+  /**
+   * Gives the next stage to the lanes if its input is here and the batch before is far enough
+   * ahead. Where batches feed back, any stage may read what the one before wrote in any other.
+   */
+  void maybeStartStage(@Nullable BatchRun before) {
+    List<Parcel> parcels = input;
+    boolean inTurn =
+        before == null
+            || before.stagesStarted == before.stages
+            || (!site.program.feedsBack() && before.stagesStarted > stagesStarted);
+    if (parcels == null || !inTurn) {
+      return;
+    }
+    input = null;
+    int stage = stagesStarted++;
+    long startedMs = scope.millis();
+    Runnable one = Countdown.of(phase.lanes().length + 1, () -> stageDone(stage, startedMs));
+    for (int index : phase.lanes()) {
+      List<Parcel> its =
+          site.lanes.count() == 1
+              ? parcels
+              : parcels.stream().filter(parcel -> site.local(parcel.lane()) == index).toList();
+      site.lanes.run(
+          index,
+          scope,
+          its,
+          lane -> compute(lane, index, stage, its),
+          part -> {
+            sums.add(stage, index, part);
+            one.run();
+          },
+          BatchSums.Part::release);
+    }
+    if (phase.lanes().length == 0) {
+      scope.execute(one);
+    } else {
+      one.run();
+    }
+  }
+
+  void release() {
+    scope.close();
+    sums.release();
+    Parcels.release(sifted);
+  }
+
+  /** Runs on the lane's thread. */
+  private BatchSums.Part compute(Lane lane, int index, int stage, List<Parcel> parcels)
+      throws IOException {
+    Loop loop = scope.world().loop();
+    long startedNanos = loop.nanos();
+    Feed.Cuts[] cuts = {Feed.Cuts.NONE};
+    StageResult result =
+        stage > 0
+            ? lane.run(step, stage, parcels)
+            : lane.runFirst(
+                step,
+                sinks -> {
+                  if (phase.replay() == null) {
+                    cuts[0] = site.feeds[index].read(step.batch(), sinks);
+                  } else {
+                    site.feeds[index].reread(replayCuts, sinks);
+                  }
+                });
+    return new BatchSums.Part(result, cuts[0], loop.nanos() - startedNanos);
+  }
+
+  private void stageDone(int stage, long startedMs) {
+    stagesDone++;
+    sums.took(site.holdup(Holdup.Kind.STAGE, scope.millis() - startedMs, stage));
+    Phase.Replay replay = phase.replay();
+    if (isComputed()) {
+      finish();
+    } else if (replay == null || replay.everything()) {
+      shuffle(stage, sums.parcels.get(stage));
+    } else {
+      sift(stage, replay);
+    }
+    listener.advanced();
+  }
+
+  /**
+   * Picks, from new and kept parcels, the records of the groups that are being rebuilt. All lanes
+   * share that work.
+   */
+  private void sift(int stage, Phase.Replay replay) {
+    List<Parcel> all = new ArrayList<>(Resend.only(replay.takers(), sums.parcels.get(stage)));
+    all.addAll(replay.resend().parcels(step.batch(), stage));
+    int tasks = Math.min(site.lanes.count(), all.size());
+    List<Parcel> picked = new ArrayList<>();
+    Runnable one = Countdown.of(tasks, () -> shuffle(stage, picked));
+    ByteBufAllocator allocator = scope.world().allocator();
+    for (int index = 0; index < tasks; index++) {
+      List<Parcel> share =
+          all.subList(index * all.size() / tasks, (index + 1) * all.size() / tasks);
+      site.lanes.run(
+          index,
+          scope,
+          share,
+          lane ->
+              share.stream()
+                  .flatMap(
+                      parcel -> site.program.reroute(parcel, replay.routing(), allocator).stream())
+                  .toList(),
+          made -> {
+            sifted.addAll(made);
+            picked.addAll(made);
+            one.run();
+          },
+          Parcels::release);
+    }
+  }
+
+  private void shuffle(int stage, List<Parcel> parcels) {
+    Shuffle.exchange(
+        site.mail,
+        step.batch(),
+        stage + 1,
+        parcels,
+        delivery -> {
+          sums.shuffled(delivery);
+          input = delivery.parcels();
+          listener.advanced();
+        });
+  }
+
+  private void finish() {
+    site.holdings
+        .kept()
+        .add(phase.kept(), step.batch(), new Kept.Batch(sums.parcels, sums.digests()));
+    if (phase.replay() == null) {
+      listener.computed(this, sums.partials, inputEnded());
+    }
+    boolean stores = phase.replay() == null && !site.job.spec().sink().equals(Endpoint.DISCARD);
+    ByteBuf rows = stores ? sums.takeRows(scope.world().allocator()) : null;
+    if (rows == null) {
+      sums.releaseRows();
+      report(List.of());
+      return;
+    }
+    long startedMs = scope.millis();
+    BlockId id =
+        site.blockId(
+            BlockId.Kind.OUTPUT,
+            step.batch(),
+            site.node.blocks().shelfOf(site.seat, step.batch()),
+            site.seat);
+    site.puts.put(
+        id,
+        rows,
+        scope.guarded(
+            block -> {
+              sums.took(site.holdup(Holdup.Kind.STORE, scope.millis() - startedMs, stages - 1));
+              report(List.of(block));
+            }),
+        block -> {});
+  }
+
+  private boolean inputEnded() {
+    return site.job.traits().bounded() && sums.partitionsEnded();
+  }
+
+  private void report(List<BlockRef> blocks) {
+    Digests resent =
+        phase.replay() == null ? Digests.NONE : phase.replay().resend().digests(step.batch());
+    Receipt own =
+        sums.receipt(resent, blocks, inputEnded(), cutAtMs, site.holdings.kept().isHalfFull());
+    site.tree.gather(
+        Keys.receipt(step.batch()),
+        Receipt.class,
+        own,
+        Receipt::merge,
+        whole -> listener.finished(this, whole));
+    site.tree.expectNews();
+  }
+}

@@ -1,0 +1,189 @@
+package takt.engine.worker;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import takt.base.Post;
+import takt.base.Roster;
+import takt.base.Wire;
+import takt.base.World;
+import takt.engine.meta.Coordinators;
+import takt.engine.meta.Meta;
+import takt.engine.meta.Paths;
+import takt.engine.meta.Scope;
+import takt.engine.plan.ClusterClock;
+import takt.engine.plan.Control;
+import takt.engine.plan.Heartbeat;
+import takt.store.BlockServer;
+import takt.store.Blocks;
+
+/**
+ * A worker's side of the cluster's membership: its heartbeats, the roster, and the highest epoch
+ * that it has seen. Heartbeats go to standby coordinators too, so that a new leader knows every
+ * worker at once.
+ */
+final class CoordinatorLink {
+  private static final Logger LOG = LoggerFactory.getLogger(CoordinatorLink.class);
+  private static final long LIST_STORED_JOBS_MS = 5000;
+  private static final int MISSING_BLOCKS_NAMED = 3;
+
+  private final Scope scope;
+  private final Post post;
+  private final ClusterClock clock;
+  private final Blocks blocks;
+  private final BlockServer store;
+  private final Roster.Member self;
+  private final Supplier<List<Heartbeat.Job>> jobs;
+  private List<Coordinators.Entry> coordinators = List.of();
+  private @Nullable String leader;
+  private long epoch;
+  private Roster roster = Roster.EMPTY;
+  private int seat = -1;
+  private long sequence;
+  private long listStoredAtMs = Long.MIN_VALUE;
+  private boolean opened;
+  private boolean reporting;
+
+  CoordinatorLink(
+      World world,
+      WorkerConfig config,
+      Post post,
+      ClusterClock clock,
+      Blocks blocks,
+      Supplier<List<Heartbeat.Job>> jobs) {
+    this.post = post;
+    this.clock = clock;
+    this.blocks = blocks;
+    this.jobs = jobs;
+    scope = new Scope(world);
+    self =
+        new Roster.Member(
+            config.id(),
+            post.address(),
+            config.host(),
+            config.lanes(),
+            world.random().nextLong(),
+            Roster.Standing.UP);
+    store = new BlockServer(world, post, config.id(), () -> scope.execute(this::storeOpened));
+    on(Control.RosterIs.class, Control.RosterIs::epoch, this::use);
+    on(Control.Ping.class, Control.Ping::epoch, ping -> report());
+    world.metastore().watch(Paths.COORDINATORS, this::findCoordinators);
+    findCoordinators();
+  }
+
+  BlockServer store() {
+    return store;
+  }
+
+  long incarnation() {
+    return self.incarnation();
+  }
+
+  Roster roster() {
+    return roster;
+  }
+
+  /** This worker's seat, or -1 before it has one. */
+  int seat() {
+    return seat;
+  }
+
+  /** Handles a coordinator's message, unless a later coordinator has been heard. */
+  <M extends Record> void on(Class<M> type, ToLongFunction<M> epochOf, Consumer<M> handler) {
+    post.on(
+        type,
+        (from, message) -> {
+          long its = epochOf.applyAsLong(message);
+          if (its > epoch) {
+            LOG.info("The coordinator at {} leads epoch {}", from.address(), its);
+            epoch = its;
+            leader = from.address();
+            clock.follow(from.address());
+          }
+          if (its == epoch) {
+            handler.accept(message);
+          }
+        });
+  }
+
+  void tellLeader(Record message) {
+    if (leader != null) {
+      post.send(leader, message);
+    }
+  }
+
+  /** Sends the leader a heartbeat, once for all the calls in this turn of the loop. */
+  void report() {
+    if (opened && !reporting) {
+      reporting = true;
+      scope.execute(
+          () -> {
+            reporting = false;
+            tellLeader(heartbeat());
+          });
+    }
+  }
+
+  private void storeOpened() {
+    opened = true;
+    beat();
+  }
+
+  private void beat() {
+    tellAll();
+    scope.after(Heartbeat.intervalMs(roster.members().size()), this::beat);
+  }
+
+  private void tellAll() {
+    if (opened) {
+      Heartbeat heartbeat = heartbeat();
+      coordinators.forEach(coordinator -> post.send(coordinator.address(), heartbeat));
+    }
+  }
+
+  private Heartbeat heartbeat() {
+    long[] stored = new long[0];
+    if (scope.millis() >= listStoredAtMs) {
+      listStoredAtMs = scope.millis() + LIST_STORED_JOBS_MS;
+      stored = store.jobs().stream().mapToLong(id -> id).toArray();
+    }
+    BlockServer.Health health = store.health();
+    Heartbeat.DiskState disk =
+        new Heartbeat.DiskState(
+            health.storedBytes(), health.freeBytes(), health.stalledMs(), health.blocksShort());
+    return new Heartbeat(
+        self,
+        ++sequence,
+        epoch,
+        roster.version(),
+        disk,
+        jobs.get(),
+        stored,
+        blocks.missing().stream().limit(MISSING_BLOCKS_NAMED).toList());
+  }
+
+  private void findCoordinators() {
+    new Meta(scope)
+        .recent(
+            Paths.COORDINATORS,
+            found -> {
+              if (found != null) {
+                coordinators = Coordinators.FORMAT.decode(found.data()).all();
+                tellAll();
+              }
+            });
+  }
+
+  private void use(Control.RosterIs message) {
+    if (message.version() > roster.version()) {
+      roster = Wire.unpack(Roster.class, message.roster());
+      seat = roster.seatOf(self.id());
+      blocks.use(roster);
+      store.use(roster);
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package takt.engine.worker;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import takt.api.connector.Cut;
+import takt.api.connector.Position;
+import takt.api.connector.ReaderContext;
+import takt.api.connector.RecordSink;
+import takt.api.connector.Source;
+import takt.api.connector.SourceReader;
+import takt.engine.plan.Start;
+
+/**
+ * One lane's partitions of the source, for one attempt. All but {@link #ready} runs on the lane's
+ * thread.
+ */
+final class Feed {
+  private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
+
+  /**
+   * Where a batch was cut.
+   *
+   * @param nextBatch the first later batch that may have input, or {@link Cut#ENDED}
+   */
+  record Cuts(List<Position> ends, long nextBatch, long late) {
+    static final Cuts NONE = new Cuts(List.of(), Cut.ENDED, 0);
+  }
+
+  private final Source source;
+  private final NavigableMap<Integer, Position> live = new TreeMap<>();
+  private final Map<Integer, Position> replayed = new HashMap<>();
+  private volatile @Nullable SourceReader reader;
+
+  Feed(Source source, int[] partitions, Start start) {
+    this.source = source;
+    for (int partition : partitions) {
+      live.put(partition, source.start(partition));
+    }
+    start.committed().cuts().forEach(cut -> live.replace(cut.partition(), cut));
+    if (start.rebuild() != null) {
+      start.rebuild().checkpoint().cuts().forEach(cut -> replayed.put(cut.partition(), cut));
+    }
+  }
+
+  Feed open(ReaderContext context) throws IOException {
+    if (!live.isEmpty()) {
+      reader = source.open(List.copyOf(live.values()), context);
+    }
+    return this;
+  }
+
+  /** Called on the loop. */
+  boolean ready(long batch) {
+    SourceReader open = reader;
+    return open == null || open.ready(batch);
+  }
+
+  Cuts read(long batch, IntFunction<RecordSink> sinks) throws IOException {
+    long nextBatch = Cut.ENDED;
+    long late = 0;
+    for (Map.Entry<Integer, Position> partition : live.entrySet()) {
+      Cut cut =
+          requireNonNull(reader).read(batch, partition.getValue(), sinks.apply(partition.getKey()));
+      partition.setValue(cut.end());
+      nextBatch = Math.min(nextBatch, cut.nextBatch());
+      late += cut.late();
+    }
+    return new Cuts(List.copyOf(live.values()), nextBatch, late);
+  }
+
+  /** Reads a committed batch again, in those of the given partitions that are this lane's. */
+  void reread(List<Position> cuts, IntFunction<RecordSink> sinks) throws IOException {
+    for (Position to :
+        cuts.stream().sorted(Comparator.comparingInt(Position::partition)).toList()) {
+      if (live.containsKey(to.partition())) {
+        Position from = replayed.getOrDefault(to.partition(), source.start(to.partition()));
+        RecordSink sink = sinks.apply(to.partition());
+        if (to.offset() > from.offset()) {
+          requireNonNull(reader).reread(from, to, sink);
+        }
+        replayed.put(to.partition(), to);
+      }
+    }
+  }
+
+  void close() {
+    SourceReader open = reader;
+    try {
+      if (open != null) {
+        open.close();
+      }
+    } catch (IOException e) {
+      LOG.warn("A reader of the source did not close cleanly", e);
+    }
+  }
+}

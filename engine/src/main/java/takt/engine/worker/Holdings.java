@@ -1,0 +1,155 @@
+package takt.engine.worker;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import takt.base.Fence;
+import takt.engine.job.JobSpec;
+import takt.engine.job.LoadedJob;
+import takt.engine.meta.Scope;
+import takt.engine.plan.Control;
+import takt.engine.plan.Heartbeat;
+
+/**
+ * What a worker has of a job between attempts: its lanes, which key groups' state in them is right,
+ * and its kept parcels.
+ */
+final class Holdings {
+  private static final long MEASURE_MS = 1000;
+
+  private final Scope scope;
+  private final LoadedJob code;
+  private final Lanes lanes;
+  private final Kept kept;
+  private final LoadMeter meter;
+
+  /** By lane, the groups that it has anything of. */
+  private final BitSet[] present;
+
+  /** Those groups whose state may be incomplete, or not yet confirmed by a replay. */
+  private final BitSet doubtful = new BitSet();
+
+  private long batch = -1;
+  private Fence ranIn = Fence.NONE;
+
+  Holdings(Node node, Scope scope, JobSpec spec, LoadedJob code, Consumer<Exception> onFailure) {
+    this.scope = scope;
+    this.code = code;
+    lanes = new Lanes(node.world(), spec, code, node.config().lanes(), onFailure);
+    kept = new Kept(spec.settings().partialRecovery() ? node.config().keptBytes() : -1);
+    meter = new LoadMeter(scope, lanes, spec.settings().keyGroups());
+    present = new BitSet[lanes.count()];
+    Arrays.setAll(present, lane -> new BitSet());
+    scope.every(MEASURE_MS, () -> meter.measure(present));
+  }
+
+  LoadedJob code() {
+    return code;
+  }
+
+  Lanes lanes() {
+    return lanes;
+  }
+
+  Kept kept() {
+    return kept;
+  }
+
+  /** The batch that the last attempt started from, or that its stop returned to. */
+  long batch() {
+    return batch;
+  }
+
+  Heartbeat.Load load() {
+    return meter.load(kept.sizeBytes());
+  }
+
+  /** The lane that holds a group. */
+  int laneOf(int group) {
+    return IntStream.range(0, present.length)
+        .filter(lane -> present[lane].get(group))
+        .findFirst()
+        .orElseThrow(() -> new IllegalStateException("key group " + group + " is not here"));
+  }
+
+  /**
+   * Takes on an attempt's groups. Groups that are given away must have been queued for their
+   * handover.
+   *
+   * @param groups by lane
+   * @param arriving those of them whose state is still to come
+   */
+  void begin(Fence fence, BitSet[] groups, BitSet arriving) {
+    ranIn = fence;
+    for (int lane = 0; lane < present.length; lane++) {
+      BitSet staying = (BitSet) groups[lane].clone();
+      staying.andNot(arriving);
+      BitSet unwanted = (BitSet) present[lane].clone();
+      unwanted.andNot(staying);
+      staying.andNot(present[lane]);
+      if (!staying.isEmpty()) {
+        throw new IllegalStateException(
+            "the plan counts on key groups " + staying + ", which are not here");
+      }
+      drop(lane, unwanted);
+      present[lane] = (BitSet) groups[lane].clone();
+    }
+    doubtful.or(arriving);
+  }
+
+  /** Says that every arriving group's state is right. */
+  void confirm() {
+    doubtful.clear();
+    kept.confirm();
+  }
+
+  /**
+   * Undoes all after the committed batch. What this worker ran is the committed history only if its
+   * own attempt did the committing; a worker that others went on without keeps nothing.
+   */
+  void returnTo(Control.Stop stop, Runnable done) {
+    long committed = stop.committed();
+    boolean wentOnHere = committed > batch && stop.writtenBy().equals(ranIn);
+    if (wentOnHere) {
+      confirm();
+    }
+    boolean right = wentOnHere || committed == batch;
+    lanes.changeAll(
+        lane -> {
+          lane.undoAfter(committed);
+          lane.committed(committed);
+        });
+    for (int lane = 0; lane < present.length; lane++) {
+      BitSet wrong = (BitSet) present[lane].clone();
+      if (right) {
+        wrong.and(doubtful);
+      }
+      drop(lane, wrong);
+    }
+    doubtful.clear();
+    kept.returnTo(committed, right);
+    batch = committed;
+    lanes.afterAll(scope.guard(done));
+  }
+
+  Control.Stopped describe(long job, Fence fence, int seat, long session, Fence layoutOf) {
+    int[] groups = Arrays.stream(present).flatMapToInt(BitSet::stream).toArray();
+    int[] laneOfEach =
+        IntStream.range(0, present.length)
+            .flatMap(lane -> present[lane].stream().map(group -> lane))
+            .toArray();
+    return new Control.Stopped(
+        job, fence, seat, session, layoutOf, groups, laneOfEach, kept.describe());
+  }
+
+  void close(Runnable done) {
+    kept.returnTo(-1, false);
+    lanes.close(done);
+  }
+
+  private void drop(int index, BitSet groups) {
+    present[index].andNot(groups);
+    lanes.change(index, lane -> groups.stream().forEach(lane::drop));
+  }
+}

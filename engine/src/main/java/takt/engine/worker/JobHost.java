@@ -1,0 +1,229 @@
+package takt.engine.worker;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import takt.api.connector.InputLostException;
+import takt.base.Fence;
+import takt.base.Post;
+import takt.base.Wire;
+import takt.engine.commit.Puts;
+import takt.engine.job.JobCode;
+import takt.engine.job.JobSpec;
+import takt.engine.job.LoadedJob;
+import takt.engine.meta.Scope;
+import takt.engine.plan.Control;
+import takt.engine.plan.Heartbeat;
+import takt.engine.plan.Layout;
+import takt.engine.plan.Start;
+import takt.engine.shuffle.Frame;
+import takt.engine.shuffle.Parcels;
+import takt.runtime.JobFailedException;
+
+/**
+ * A job on a worker, through all its attempts. It loads the code, keeps the highest fence that it
+ * has seen, and refuses all that comes with another.
+ */
+final class JobHost {
+  private static final Logger LOG = LoggerFactory.getLogger(JobHost.class);
+
+  private final Node node;
+  private final JobSpec spec;
+  private final Scope scope;
+  private final JobCode code;
+  private final Puts puts;
+
+  /** Frames of the coming attempt, from workers that got their start sooner. */
+  private final List<Frame> early = new ArrayList<>();
+
+  private @Nullable Holdings holdings;
+  private long session;
+  private Fence fence = Fence.NONE;
+  private Control.@Nullable Stopped stopped;
+  private @Nullable Attempt attempt;
+  private Fence layoutOf = Fence.NONE;
+  private @Nullable Layout layout;
+  private Heartbeat.@Nullable Trouble trouble;
+
+  JobHost(Node node, JobSpec spec) {
+    this.node = node;
+    this.spec = spec;
+    scope = new Scope(node.world());
+    puts = new Puts(node.blocks());
+    code = new JobCode(scope, node.blocks(), node.loader(), spec, this::loaded, this::notLoaded);
+  }
+
+  JobSpec spec() {
+    return spec;
+  }
+
+  Heartbeat.Job state() {
+    Attempt running = attempt;
+    return new Heartbeat.Job(
+        spec.id(),
+        spec.code().revision(),
+        session,
+        running == null ? Fence.NONE : fence,
+        running == null ? -1 : running.plannedThrough(),
+        running == null ? null : running.commits(),
+        trouble,
+        holdings == null ? Heartbeat.Load.NONE : holdings.load());
+  }
+
+  void stop(Control.Stop stop) {
+    Holdings held = holdings;
+    if (held == null || stop.fence().isBelow(fence)) {
+      return;
+    }
+    if (stop.fence().equals(fence)) {
+      answerStop();
+      return;
+    }
+    fence = stop.fence();
+    stopped = null;
+    trouble = null;
+    endAttempt();
+    puts.cancelAfter(stop.committed());
+    held.returnTo(
+        stop,
+        scope.guard(
+            () -> {
+              if (fence.equals(stop.fence())) {
+                stopped =
+                    held.describe(spec.id(), fence, node.coordinators().seat(), session, layoutOf);
+                answerStop();
+              }
+            }));
+  }
+
+  void start(Start start) {
+    boolean expected =
+        start.fence().equals(fence)
+            && start.session() == session
+            && stopped != null
+            && attempt == null;
+    if (expected
+        && holdings != null
+        && node.coordinators().roster().version() >= start.rosterVersion()) {
+      Layout sent = Wire.unpack(Layout.class, start.layout());
+      layout =
+          start.relativeTo().equals(Fence.NONE)
+              ? sent
+              : sent.differenceFrom(requireNonNull(layout));
+      layoutOf = fence;
+      Attempt started = new Attempt(node, scope.child(), holdings, puts, start, layout, this::fail);
+      attempt = started;
+      early.forEach(started::receive);
+      dropEarly();
+    }
+    node.coordinators().report();
+  }
+
+  void plan(Control.Plan plan) {
+    if (attempt != null && plan.fence().equals(fence)) {
+      attempt.plan(plan);
+    }
+  }
+
+  void receive(Frame frame) {
+    if (!frame.fence().equals(fence)) {
+      return;
+    }
+    if (attempt != null) {
+      attempt.receive(frame);
+    } else {
+      Parcels.retain(frame.parcels());
+      early.add(frame);
+    }
+  }
+
+  void receive(Post.Route from, Frame.Ask ask) {
+    if (!ask.fence().equals(fence)) {
+      return;
+    }
+    if (attempt != null) {
+      attempt.mail().receive(from, ask);
+    }
+    if (ask.needsAnswer()) {
+      node.post().send(from, new Frame.NotYet(spec.id(), fence, node.coordinators().seat()));
+    }
+  }
+
+  void receive(Frame.NotYet answer) {
+    if (attempt != null && answer.fence().equals(fence)) {
+      attempt.mail().receive(answer);
+    }
+  }
+
+  void linkBroke(String address) {
+    if (attempt != null) {
+      attempt.linkBroke(address);
+    }
+  }
+
+  void close() {
+    long committed = attempt != null ? attempt.done() : holdings != null ? holdings.batch() : -1;
+    endAttempt();
+    scope.close();
+    puts.cancelAfter(committed);
+    if (holdings == null) {
+      code.close();
+    } else {
+      holdings.close(() -> node.followers().unfollow(spec.id(), code::close));
+    }
+  }
+
+  private void loaded(LoadedJob job) {
+    holdings = new Holdings(node, scope, spec, job, this::fail);
+    session = node.world().random().nextLong() | 1;
+    trouble = null;
+    node.coordinators().report();
+  }
+
+  private void notLoaded(String why) {
+    trouble = new Heartbeat.Trouble(Fence.NONE, why, false);
+    node.coordinators().report();
+  }
+
+  /**
+   * Only a failure to read the source may pass, since all else would happen again in the same way.
+   */
+  private void fail(Exception cause) {
+    if (trouble != null) {
+      return;
+    }
+    boolean fatal = !(cause instanceof IOException) || cause instanceof InputLostException;
+    boolean foreseen = cause instanceof IOException || cause instanceof JobFailedException;
+    String message = foreseen ? String.valueOf(cause.getMessage()) : cause.toString();
+    LOG.warn("Job {} cannot go on: {}", spec.name(), message, foreseen ? cause.getCause() : cause);
+    trouble = new Heartbeat.Trouble(fence, message, fatal);
+    if (attempt != null) {
+      attempt.halt();
+    }
+    node.coordinators().report();
+  }
+
+  private void answerStop() {
+    if (stopped != null) {
+      node.coordinators().tellLeader(stopped);
+    }
+  }
+
+  private void endAttempt() {
+    if (attempt != null) {
+      attempt.close();
+      attempt = null;
+    }
+    dropEarly();
+  }
+
+  private void dropEarly() {
+    early.forEach(frame -> Parcels.release(frame.parcels()));
+    early.clear();
+  }
+}

@@ -1,0 +1,168 @@
+package takt.engine.worker;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import takt.engine.log.Digests;
+import takt.engine.plan.Control;
+import takt.engine.shuffle.Parcels;
+import takt.runtime.Parcel;
+import takt.runtime.Routing;
+
+/**
+ * The parcels that this worker's lanes have made since the checkpoint. With them, a lost worker's
+ * key groups can be rebuilt while the survivors replay nothing.
+ *
+ * <p>A part of the time since the checkpoint is of no use, so at the cap everything goes, and
+ * nothing more is kept until the next checkpoint.
+ */
+final class Kept {
+  /** What a parcel costs beside its bytes. */
+  private static final int PARCEL_BYTES = 128;
+
+  /**
+   * What some key groups did in one batch.
+   *
+   * @param parcels by the stage that made them
+   */
+  record Batch(List<List<Parcel>> parcels, Digests digests) {
+    long sizeBytes() {
+      return parcels.stream()
+          .mapToLong(some -> Parcels.sizeBytes(some) + (long) PARCEL_BYTES * (some.size() + 1))
+          .sum();
+    }
+  }
+
+  /**
+   * The batches that one set of groups ran under one routing. Batches that are not listed were
+   * leapt over.
+   */
+  static final class Run {
+    final long id;
+    final int[] groups;
+    final Routing routing;
+    final NavigableMap<Long, Batch> batches = new TreeMap<>();
+    long firstBatch;
+    long lastBatch;
+    boolean confirmed;
+
+    private Run(long id, int[] groups, Routing routing, long firstBatch, long lastBatch) {
+      this.id = id;
+      this.groups = groups;
+      this.routing = routing;
+      this.firstBatch = firstBatch;
+      this.lastBatch = lastBatch;
+    }
+  }
+
+  private final long capBytes;
+  private final List<Run> runs = new ArrayList<>();
+  private long nextId;
+  private long sizeBytes;
+  private long keepAfter;
+
+  /** A negative cap keeps nothing. */
+  Kept(long capBytes) {
+    this.capBytes = capBytes;
+    keepAfter = capBytes < 0 ? Long.MAX_VALUE : -1;
+  }
+
+  long sizeBytes() {
+    return sizeBytes;
+  }
+
+  boolean isHalfFull() {
+    return capBytes > 0 && (sizeBytes > capBytes / 2 || keepAfter == Long.MAX_VALUE);
+  }
+
+  /** Starts a run for a replay, which counts only once it is confirmed. */
+  Run openReplay(int[] groups, Routing routing, long firstBatch, long lastBatch) {
+    Run run = new Run(nextId++, groups, routing, firstBatch, lastBatch);
+    runs.add(run);
+    return run;
+  }
+
+  Run openLive(int[] groups, Routing routing, long firstBatch) {
+    Run run = openReplay(groups, routing, firstBatch, Long.MAX_VALUE);
+    run.confirmed = true;
+    return run;
+  }
+
+  /** Retains a batch's parcels, if there is room. */
+  void add(Run run, long number, Batch batch) {
+    if (number <= keepAfter || number < run.firstBatch) {
+      run.firstBatch = Math.max(run.firstBatch, number + 1);
+      return;
+    }
+    batch.parcels().forEach(Parcels::retain);
+    run.batches.put(number, batch);
+    sizeBytes += batch.sizeBytes();
+    if (sizeBytes > capBytes) {
+      keepAfter = Long.MAX_VALUE;
+      runs.forEach(each -> dropThrough(each, each.batches.isEmpty() ? -1 : each.batches.lastKey()));
+    }
+  }
+
+  /**
+   * Gives the runs with these ids, for a replay, and drops the others. The caller must retain what
+   * it uses later.
+   */
+  List<Run> keepOnly(long[] ids) {
+    removeIf(run -> Arrays.stream(ids).noneMatch(id -> id == run.id));
+    return List.copyOf(runs);
+  }
+
+  void confirm() {
+    runs.forEach(run -> run.confirmed = true);
+  }
+
+  void checkpointOrdered(long batch) {
+    if (keepAfter == Long.MAX_VALUE && capBytes >= 0) {
+      keepAfter = batch;
+    }
+  }
+
+  void checkpointCounted(long batch) {
+    runs.forEach(run -> dropThrough(run, batch));
+    removeIf(run -> run.lastBatch <= batch);
+  }
+
+  /** Ends every run at the committed batch, or drops it if it may not be the committed history. */
+  void returnTo(long committed, boolean right) {
+    for (Run run : runs) {
+      run.lastBatch = Math.min(run.lastBatch, committed);
+      drop(run.batches.tailMap(committed, false));
+    }
+    removeIf(
+        run ->
+            !right || !run.confirmed || run.firstBatch > run.lastBatch || run.groups.length == 0);
+  }
+
+  List<Control.KeptRun> describe() {
+    return runs.stream()
+        .map(run -> new Control.KeptRun(run.id, run.firstBatch, run.lastBatch, run.groups))
+        .toList();
+  }
+
+  private void dropThrough(Run run, long batch) {
+    run.firstBatch = Math.max(run.firstBatch, batch + 1);
+    drop(run.batches.headMap(batch, true));
+  }
+
+  private void removeIf(Predicate<Run> test) {
+    runs.stream().filter(test).forEach(run -> drop(run.batches));
+    runs.removeIf(test);
+  }
+
+  private void drop(Map<Long, Batch> batches) {
+    for (Batch batch : batches.values()) {
+      sizeBytes -= batch.sizeBytes();
+      batch.parcels().forEach(Parcels::release);
+    }
+    batches.clear();
+  }
+}

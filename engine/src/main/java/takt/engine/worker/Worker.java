@@ -1,0 +1,79 @@
+package takt.engine.worker;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import takt.base.Post;
+import takt.base.World;
+import takt.engine.job.JobLoader;
+import takt.engine.job.JobSpec;
+import takt.engine.plan.ClusterClock;
+import takt.engine.plan.Control;
+import takt.engine.plan.Start;
+import takt.engine.shuffle.Frame;
+import takt.store.BlockClient;
+import takt.store.Blocks;
+
+/**
+ * A worker process. It holds its share of the block store, loads the jobs that it is told to, and
+ * passes each message to the job that it is for. Make it on the loop.
+ */
+public final class Worker {
+  private final Node node;
+  private final Map<Long, JobHost> jobs = new TreeMap<>();
+
+  public Worker(World world, WorkerConfig config, JobLoader loader, Followers followers) {
+    Post post = new Post(world);
+    ClusterClock clock = new ClusterClock(world.loop(), post);
+    Blocks blocks = new BlockClient(world, post);
+    CoordinatorLink link =
+        new CoordinatorLink(
+            world,
+            config,
+            post,
+            clock,
+            blocks,
+            () -> jobs.values().stream().map(JobHost::state).toList());
+    node = new Node(world, config, post, clock, blocks, link.store(), loader, followers, link);
+
+    link.on(Control.Load.class, Control.Load::epoch, this::load);
+    link.on(Control.Unload.class, Control.Unload::epoch, m -> unload(m.job()));
+    link.on(Control.Trim.class, Control.Trim::epoch, m -> node.store().trim(m.floors()));
+    link.on(Control.Stop.class, m -> m.fence().epoch(), m -> withJob(m.job(), job -> job.stop(m)));
+    link.on(Start.class, m -> m.fence().epoch(), m -> withJob(m.job().id(), job -> job.start(m)));
+    link.on(Control.Plan.class, m -> m.fence().epoch(), m -> withJob(m.job(), job -> job.plan(m)));
+    post.on(Frame.class, (from, m) -> withJob(m.job(), job -> job.receive(m)));
+    post.on(Frame.Ask.class, (from, m) -> withJob(m.job(), job -> job.receive(from, m)));
+    post.on(Frame.NotYet.class, (from, m) -> withJob(m.job(), job -> job.receive(m)));
+    post.onBroken((address, refused) -> jobs.values().forEach(job -> job.linkBroke(address)));
+  }
+
+  /** Tells this process from the worker's earlier ones in the roster. */
+  public long incarnation() {
+    return node.coordinators().incarnation();
+  }
+
+  private void load(Control.Load message) {
+    JobSpec spec = message.spec();
+    JobHost old = jobs.get(spec.id());
+    if (old == null || old.spec().code().revision() < spec.code().revision()) {
+      unload(spec.id());
+      jobs.put(spec.id(), new JobHost(node, spec));
+    }
+  }
+
+  private void unload(long id) {
+    JobHost job = jobs.remove(id);
+    if (job != null) {
+      job.close();
+      node.coordinators().report();
+    }
+  }
+
+  private void withJob(long id, Consumer<JobHost> action) {
+    JobHost job = jobs.get(id);
+    if (job != null) {
+      action.accept(job);
+    }
+  }
+}
