@@ -2,6 +2,7 @@ package takt.api;
 
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -38,4 +39,28 @@ public interface Stream<T> {
 
   /** Like {@link #output}, led by the columns {@code batch, partition, offset}. */
   void outputWithOrigin(String name);
+
+  /**
+   * Keeps the records on the workers, and iterates over them once the source, which must be
+   * bounded, has ended. A job does this at most once.
+   *
+   * @param name identifies the kept records in checkpoints
+   * @param slices iteration i takes the records with {@code offset % slices == i % slices}
+   * @param initial the model that the first iteration sees; a model may take 128 KB
+   */
+  <M> Iteration<T, M> iterate(String name, int slices, Class<M> modelType, M initial);
+
+  /**
+   * Adds up whole numbers over an iteration's records, in {@code size} totals that start at zero.
+   * Sums of doubles depend on their order, so scale and round those first.
+   */
+  Reduced<long[]> sum(int size, BiConsumer<? super T, Sums> add);
+
+  /**
+   * Combines an iteration's records into one. The function must be exactly commutative and
+   * associative, as a maximum is and a sum of doubles is not. If it throws, the job fails.
+   *
+   * @param none the result of an iteration without records
+   */
+  Reduced<T> reduce(T none, BinaryOperator<T> combine);
 }

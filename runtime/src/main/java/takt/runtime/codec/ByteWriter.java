@@ -9,6 +9,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.zip.CRC32C;
 
 /** A growing array of bytes, which {@link ByteReader} reads. Numbers are little-endian. */
 public final class ByteWriter {
@@ -88,6 +89,12 @@ public final class ByteWriter {
         size == 0 ? Unpooled.EMPTY_BUFFER : allocator.buffer(size).writeBytes(bytes, 0, size);
     clear();
     return result;
+  }
+
+  public long crc32c() {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, 0, size);
+    return checksum.getValue();
   }
 
   public byte[] toArray() {

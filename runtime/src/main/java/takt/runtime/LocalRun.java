@@ -1,0 +1,247 @@
+package takt.runtime;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import takt.api.connector.RecordSink;
+import takt.api.connector.Source;
+
+/**
+ * Runs a program's lanes in turn on the calling thread, with no cluster. A batch is committed as
+ * soon as it has run. Key group g is on lane {@code g % lanes}.
+ */
+public final class LocalRun implements AutoCloseable {
+  /** One batch's input. */
+  public interface Input {
+    /** Hands over a partition's records in the order of their offsets. */
+    void read(int partition, RecordSink into) throws IOException;
+  }
+
+  /** What a batch made, over all lanes and stages. The fields are those of {@link StageResult}. */
+  public record Batch(
+      long batch,
+      long records,
+      long rejects,
+      long inputDigest,
+      List<Long> workDigests,
+      long outputDigest,
+      byte[] rows,
+      long nextBatch,
+      boolean last) {
+    /** An output's rows, as {@link RowReader#values} gives them. */
+    public List<List<@Nullable Object>> read(OutputSchema output) {
+      List<List<@Nullable Object>> all = new ArrayList<>();
+      for (RowReader reader = new RowReader(output).open(rows); reader.next(); ) {
+        all.add(reader.values());
+      }
+      return all;
+    }
+  }
+
+  public record Chunk(int group, byte[] bytes) {}
+
+  /** All that a run needs to go on after a batch. Chunks are in the order to restore them in. */
+  public record Checkpoint(
+      long batch, byte[] carry, Map<String, String> parameters, List<Chunk> chunks) {}
+
+  private final Program program;
+  private final Source source;
+  private final long intervalMs;
+  private final Routing routing;
+  private final List<Lane> lanes = new ArrayList<>();
+  private Map<String, String> parameters = Map.of();
+  private byte[] carry;
+  private long nextBatch;
+  private @Nullable Checkpoint lastCheckpoint;
+
+  /**
+   * @param source gives the number of partitions, and their decoders
+   */
+  public LocalRun(Program program, Source source, long intervalMs, int keyGroups, int laneCount) {
+    this.program = program;
+    this.source = source;
+    this.intervalMs = intervalMs;
+    carry = program.firstCarry();
+    routing = new Routing(new int[keyGroups], laneCount);
+    Arrays.setAll(routing.laneOfGroup(), group -> group % laneCount);
+    for (int i = 0; i < laneCount; i++) {
+      BitSet groups = new BitSet();
+      for (int group = i; group < keyGroups; group += laneCount) {
+        groups.set(group);
+      }
+      lanes.add(program.newLane(keyGroups, source, ByteBufAllocator.DEFAULT));
+      lanes.get(i).assign(groups, routing, false);
+    }
+  }
+
+  /** The batch that {@link #run} runs next. */
+  public long nextBatch() {
+    return nextBatch;
+  }
+
+  /** Passes over batches that have no input and lie before the last {@link Batch#nextBatch}. */
+  public void skipTo(long batch) {
+    if (batch < nextBatch) {
+      throw new IllegalArgumentException("Batch " + batch + " has been run already");
+    }
+    nextBatch = batch;
+  }
+
+  public byte[] carry() {
+    return carry;
+  }
+
+  /** Sets a parameter from the next batch on. */
+  public void setParameter(String name, String json) {
+    program.checkParameter(name, json);
+    Map<String, String> changed = new HashMap<>(parameters);
+    changed.put(name, json);
+    parameters = Map.copyOf(changed);
+  }
+
+  /**
+   * Runs the next batch. After a throw, the run can only be closed.
+   *
+   * @param input not used by an iteration
+   * @param inputEnded whether no record follows this batch's
+   */
+  public Batch run(Input input, boolean inputEnded) throws IOException {
+    Step step = new Step(nextBatch, intervalMs, carry, parameters);
+    Sum sum = new Sum();
+    List<Parcel> parcels = List.of();
+    try {
+      for (int stage = 0; stage < program.stages(carry).size(); stage++) {
+        sum.workDigests.add(0L);
+        for (int i = 0; i < lanes.size(); i++) {
+          int lane = i;
+          List<Parcel> own = parcels.stream().filter(parcel -> parcel.lane() == lane).toList();
+          sum.add(
+              stage == 0
+                  ? lanes.get(i).runFirst(step, share(input, lane))
+                  : lanes.get(i).run(step, stage, own));
+        }
+        parcels = List.copyOf(sum.parcels.subList(sum.delivered, sum.parcels.size()));
+        sum.delivered = sum.parcels.size();
+      }
+    } finally {
+      sum.parcels.forEach(parcel -> parcel.bytes().release());
+    }
+    Advance advance = program.advance(step, sum.partial, inputEnded);
+    carry = advance.carry();
+    lanes.forEach(lane -> lane.committed(step.batch()));
+    nextBatch++;
+    return sum.finish(step.batch(), advance);
+  }
+
+  private Lane.Input share(Input input, int lane) {
+    return sinks -> {
+      int partitions = source.partitions();
+      for (int partition = 0; partition < partitions; partition++) {
+        int group = Routing.groupOfPartition(partition, routing.laneOfGroup().length);
+        if (routing.laneOfGroup()[group] == lane) {
+          input.read(partition, sinks.apply(partition));
+        }
+      }
+    };
+  }
+
+  /** Takes a checkpoint of the last batch, which builds on the one last taken or restored. */
+  public Checkpoint checkpoint() {
+    Checkpoint base = lastCheckpoint;
+    List<Chunk> chunks = new ArrayList<>(base == null ? List.of() : base.chunks());
+    long batch = nextBatch - 1;
+    for (Lane lane : lanes) {
+      lane.beginCheckpoint(batch, base == null ? -1 : base.batch());
+      boolean complete = false;
+      while (!complete) {
+        complete = lane.continueCheckpoint((g, chunk) -> chunks.add(new Chunk(g, take(chunk))));
+      }
+      lane.checkpointCounted(batch);
+    }
+    lastCheckpoint = new Checkpoint(batch, carry, parameters, List.copyOf(chunks));
+    return lastCheckpoint;
+  }
+
+  /** Goes on from a checkpoint with as many key groups. Call it before anything else. */
+  public void restore(Checkpoint checkpoint) {
+    for (Chunk chunk : checkpoint.chunks()) {
+      Lane owner = lanes.get(routing.laneOfGroup()[chunk.group()]);
+      owner.restore(chunk.group(), Unpooled.wrappedBuffer(chunk.bytes()));
+    }
+    carry = checkpoint.carry();
+    parameters = checkpoint.parameters();
+    nextBatch = checkpoint.batch() + 1;
+    lastCheckpoint = checkpoint;
+  }
+
+  /** The memory that all state takes. */
+  public long stateBytes() {
+    long bytes = 0;
+    for (int group = 0; group < routing.laneOfGroup().length; group++) {
+      bytes += lanes.get(routing.laneOfGroup()[group]).stateBytes(group);
+    }
+    return bytes;
+  }
+
+  @Override
+  public void close() {
+    lanes.forEach(Lane::close);
+  }
+
+  private static byte[] take(ByteBuf buffer) {
+    byte[] bytes = ByteBufUtil.getBytes(buffer);
+    buffer.release();
+    return bytes;
+  }
+
+  /** A batch's results so far. */
+  private final class Sum {
+    final List<Parcel> parcels = new ArrayList<>();
+    final List<Long> workDigests = new ArrayList<>();
+    final ByteArrayOutputStream rows = new ByteArrayOutputStream();
+    int delivered;
+    byte[] partial = {};
+    long records;
+    long rejects;
+    long inputDigest;
+    long outputDigest;
+    long wakeBatch = Long.MAX_VALUE;
+
+    void add(StageResult result) {
+      parcels.addAll(result.parcels());
+      rows.writeBytes(take(result.rows()));
+      int stage = workDigests.size() - 1;
+      workDigests.set(stage, workDigests.get(stage) + result.workDigest());
+      partial = program.merge(carry, partial, result.partial());
+      records += result.records();
+      rejects += result.rejects();
+      inputDigest += result.inputDigest();
+      outputDigest += result.outputDigest();
+      wakeBatch = Math.min(wakeBatch, result.nextBatch());
+    }
+
+    Batch finish(long batch, Advance advance) {
+      rows.writeBytes(advance.rows());
+      return new Batch(
+          batch,
+          records,
+          rejects,
+          inputDigest,
+          List.copyOf(workDigests),
+          outputDigest + advance.outputDigest(),
+          rows.toByteArray(),
+          wakeBatch,
+          advance.last());
+    }
+  }
+}

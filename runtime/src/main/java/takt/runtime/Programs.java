@@ -1,0 +1,38 @@
+package takt.runtime;
+
+import java.util.Map;
+import java.util.function.LongSupplier;
+import takt.api.Job;
+import takt.runtime.plan.Definition;
+import takt.runtime.plan.GivenOptions;
+
+/** Turns a user's job into a program. */
+public final class Programs {
+  private Programs() {}
+
+  /**
+   * @throws IllegalArgumentException with a message for the user, if the definition or an option is
+   *     wrong
+   */
+  public static Program compile(Job job, Map<String, String> options) {
+    return compile(job, options, System::nanoTime);
+  }
+
+  /**
+   * @param nanoClock used only for {@link Lane#takeLoad}, on the lane's thread; if it stands still,
+   *     every record counts the same
+   */
+  public static Program compile(Job job, Map<String, String> options, LongSupplier nanoClock) {
+    Definition definition = new Definition();
+    GivenOptions given = new GivenOptions(options);
+    try {
+      job.define(definition, given);
+    } catch (IllegalArgumentException e) {
+      throw e;
+    } catch (RuntimeException | LinkageError | AssertionError | StackOverflowError e) {
+      throw new IllegalArgumentException("The job's define method failed: " + e, e);
+    }
+    given.requireAllAsked();
+    return definition.finish(nanoClock);
+  }
+}

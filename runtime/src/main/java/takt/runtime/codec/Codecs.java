@@ -1,0 +1,85 @@
+package takt.runtime.codec;
+
+import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Derives codecs from classes. Each job has its own instance, so that nothing outlives the job's
+ * class loader. For one thread.
+ */
+public final class Codecs {
+  private final Map<Class<?>, Codec> records = new HashMap<>();
+  private final Set<Class<?>> unfinished = new HashSet<>();
+
+  /** Throws {@link IllegalArgumentException}, naming the part, if the class is not a value. */
+  public Codec of(Class<?> type) {
+    return of(type, type.getSimpleName());
+  }
+
+  private Codec of(java.lang.reflect.Type generic, String place) {
+    if (generic instanceof ParameterizedType list && list.getRawType() == List.class) {
+      return new SequenceCodec(of(list.getActualTypeArguments()[0], place + "[]"), null);
+    }
+    if (generic instanceof Class<?> type) {
+      Class<?> unboxed = MethodType.methodType(type).unwrap().returnType();
+      Class<?> element = type.getComponentType();
+      if (type == String.class) {
+        return TextCodec.INSTANCE;
+      } else if (unboxed.isPrimitive() && unboxed != void.class) {
+        return new BoxedCodec(primitive(unboxed));
+      } else if (type.isEnum()) {
+        return new ChoiceCodec(type.getEnumConstants());
+      } else if (element != null && element.isPrimitive()) {
+        return new PrimitiveArrayCodec(primitive(element), element);
+      } else if (element != null) {
+        return new SequenceCodec(of(element, place + "[]"), element);
+      } else if (type.isRecord()) {
+        Codec known = records.get(type);
+        return known != null ? known : ofRecord(type, place);
+      }
+    }
+    throw new IllegalArgumentException(
+        place
+            + " is a "
+            + generic.getTypeName()
+            + ", which cannot be stored or shuffled. Use primitives, strings, enums, arrays, and"
+            + " records without type parameters; a record's component may also be a List of those");
+  }
+
+  private Codec ofRecord(Class<?> type, String place) {
+    if (!unfinished.add(type)) {
+      throw new IllegalArgumentException(
+          place + " makes " + type.getSimpleName() + " contain itself; use a flat list instead");
+    }
+    List<String> names = new ArrayList<>();
+    List<Type> types = new ArrayList<>();
+    List<Codec> parts = new ArrayList<>();
+    for (RecordComponent component : type.getRecordComponents()) {
+      String name = SnakeCaseStrategy.INSTANCE.translate(component.getName());
+      if (names.contains(name)) {
+        throw new IllegalArgumentException(place + " has two fields called " + name);
+      }
+      Codec part = of(component.getGenericType(), place + "." + component.getName());
+      names.add(name);
+      types.add(component.getType().isPrimitive() ? primitive(component.getType()) : part.type);
+      parts.add(part);
+    }
+    unfinished.remove(type);
+    Codec codec = RecordCodecs.generate(type, Type.Struct.of(names, types), parts);
+    records.put(type, codec);
+    return codec;
+  }
+
+  private static Type.Primitive primitive(Class<?> type) {
+    return Type.Primitive.valueOf(type.getName().toUpperCase(Locale.ROOT));
+  }
+}

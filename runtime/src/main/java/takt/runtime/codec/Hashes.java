@@ -1,0 +1,51 @@
+package takt.runtime.codec;
+
+/**
+ * The hash of encoded keys, and of all that the input and work digests cover. It decides key groups
+ * and is compared with stored digests, so it is part of the stored formats.
+ */
+public final class Hashes {
+  private static final long ODD = 0x9E3779B97F4A7C15L;
+
+  private Hashes() {}
+
+  public static long step(long hash, long word) {
+    return Long.rotateLeft((hash ^ word) * ODD, 29);
+  }
+
+  public static long finish(long hash) {
+    long mixed = (hash ^ (hash >>> 32)) * 0xD6E8FEB86659FD93L;
+    return mixed ^ (mixed >>> 32);
+  }
+
+  public static long of(long seed, long[] words, int start, int count) {
+    long hash = seed;
+    for (int i = start; i < start + count; i++) {
+      hash = step(hash, words[i]);
+    }
+    return finish(hash);
+  }
+
+  public static long of(long seed, byte[] bytes, int start, int length) {
+    long hash = step(seed, length);
+    int at = start;
+    int end = start + length;
+    for (; at <= end - Long.BYTES; at += Long.BYTES) {
+      hash = step(hash, (long) ByteWriter.LONGS.get(bytes, at));
+    }
+    long rest = 0;
+    for (; at < end; at++) {
+      rest = rest << 8 | (bytes[at] & 0xFF);
+    }
+    return finish(step(hash, rest));
+  }
+
+  public static long ofKey(long[] words, int start, int count) {
+    return count == 1 ? finish(step(ODD, words[start])) : of(ODD, words, start, count);
+  }
+
+  /** Takes the hash's top bits, since a table's index takes the low ones. */
+  public static int group(long keyHash, int keyGroups) {
+    return (int) (keyHash >>> 48) & (keyGroups - 1);
+  }
+}

@@ -1,0 +1,101 @@
+package takt.runtime.codec;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import takt.runtime.DamagedDataException;
+
+/** Writes a type as JSON, reads it back, and tells whether one type may replace another. */
+public final class Shapes {
+  private Shapes() {}
+
+  public static String describe(Type type) {
+    return Trees.toJson(toTree(type));
+  }
+
+  public static Type parse(String shape) {
+    try {
+      return fromTree(Objects.requireNonNull(Trees.parse(shape)));
+    } catch (IllegalArgumentException
+        | ClassCastException
+        | NullPointerException
+        | IndexOutOfBoundsException e) {
+      throw new DamagedDataException("Damaged description of a type: " + shape);
+    }
+  }
+
+  private static Object toTree(Type type) {
+    if (type instanceof Type.Primitive primitive) {
+      return primitive.name().toLowerCase(Locale.ROOT);
+    } else if (type instanceof Type.Boxed boxed) {
+      return toTree(boxed.primitive()) + "?";
+    } else if (type instanceof Type.Choice choice) {
+      return Map.of("enum", choice.names());
+    } else if (type instanceof Type.Sequence sequence) {
+      return List.of(toTree(sequence.element()));
+    } else if (type instanceof Type.Struct struct) {
+      Map<String, Object> fields = new LinkedHashMap<>();
+      struct.fields().forEach(field -> fields.put(field.name(), toTree(field.type())));
+      return Map.of("record", fields);
+    }
+    return "text";
+  }
+
+  private static Type fromTree(Object tree) {
+    if (tree instanceof String name) {
+      if (name.equals("text")) {
+        return new Type.Text();
+      }
+      var primitive = Type.Primitive.valueOf(name.replace("?", "").toUpperCase(Locale.ROOT));
+      return name.endsWith("?") ? new Type.Boxed(primitive) : primitive;
+    } else if (tree instanceof List<?> list) {
+      return new Type.Sequence(fromTree(list.get(0)));
+    }
+    Map<?, ?> map = (Map<?, ?>) tree;
+    if (map.get("enum") instanceof List<?> names) {
+      return new Type.Choice(names.stream().map(String.class::cast).toList());
+    }
+    List<String> names = new ArrayList<>();
+    List<Type> types = new ArrayList<>();
+    for (var field : ((Map<?, ?>) Objects.requireNonNull(map.get("record"))).entrySet()) {
+      names.add((String) field.getKey());
+      types.add(fromTree(field.getValue()));
+    }
+    return Type.Struct.of(names, types);
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} unless every value of the older type is one of the
+   * newer, once new fields are zero or null. Fields and enum constants match by name.
+   *
+   * @param place names the value in the message
+   */
+  public static void checkGrowth(String place, Type older, Type newer) {
+    if (older instanceof Type.Struct from && newer instanceof Type.Struct to) {
+      for (Type.Field field : from.fields()) {
+        String inner = place + "." + field.name();
+        Type.Field same =
+            to.fields().stream()
+                .filter(other -> other.name().equals(field.name()))
+                .findAny()
+                .orElseThrow(() -> new IllegalArgumentException(inner + " was removed; keep it"));
+        checkGrowth(inner, field.type(), same.type());
+      }
+    } else if (older instanceof Type.Sequence from && newer instanceof Type.Sequence to) {
+      checkGrowth(place + "[]", from.element(), to.element());
+    } else if (older instanceof Type.Choice from && newer instanceof Type.Choice to) {
+      for (String name : from.names()) {
+        if (!to.names().contains(name)) {
+          throw new IllegalArgumentException(place + " lost the constant " + name + "; keep it");
+        }
+      }
+    } else if (!older.equals(newer)) {
+      throw new IllegalArgumentException(
+          "%s changed from %s to %s; add a new field instead"
+              .formatted(place, describe(older), describe(newer)));
+    }
+  }
+}

@@ -1,0 +1,197 @@
+package takt.runtime.codec;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamWriteFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import takt.runtime.codec.Type.Primitive;
+
+/**
+ * Encoded values as trees of maps, lists, strings, numbers and booleans. This is the slow way, for
+ * JSON and for changing a stored value's type. It runs no code of the user's, and gives no class of
+ * the user's to a library that might hold on to it.
+ */
+public final class Trees {
+  // The fast writer prints a double the same way on every JDK, which digests rely on.
+  private static final JsonMapper JSON =
+      JsonMapper.builder()
+          .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .build();
+
+  private final Words out;
+  private final boolean fillMissing;
+
+  private Trees(Words out, boolean fillMissing) {
+    this.out = out;
+    this.fillMissing = fillMissing;
+  }
+
+  public static String toJson(@Nullable Object tree) {
+    try {
+      return JSON.writeValueAsString(tree);
+    } catch (JsonProcessingException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  public static @Nullable Object parse(String json) {
+    try {
+      return JSON.readValue(json, Object.class);
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException("not JSON: " + e.getOriginalMessage(), e);
+    }
+  }
+
+  /** Encodes JSON, or throws {@link IllegalArgumentException} if it is not exactly of the type. */
+  public static void fromJson(String place, Type type, String json, Words out) {
+    new Trees(out, false).write(place, type, parse(json));
+  }
+
+  /** Encodes a value anew, in a type that passed {@link Shapes#checkGrowth}. */
+  public static void migrate(Type older, Words in, Type newer, Words out) {
+    new Trees(out, true).write("", newer, read(older, in));
+  }
+
+  public static @Nullable Object read(Type type, Words in) {
+    if (type instanceof Type.Text) {
+      return TextCodec.INSTANCE.read(in);
+    } else if (type instanceof Type.Sequence sequence) {
+      return readSequence(sequence.element(), in);
+    } else if (type instanceof Type.Struct struct) {
+      int head = in.take(struct.headWords());
+      Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+      for (Type.Field field : struct.fields()) {
+        long bits = field.get(in.array, head);
+        if (!field.hasBody()) {
+          fields.put(field.name(), scalar(field.type(), bits));
+        } else if (bits != 0) {
+          fields.put(field.name(), read(field.type(), in));
+        } else {
+          in.take(field.nullWords());
+          fields.put(field.name(), null);
+        }
+      }
+      return fields;
+    }
+    return scalar(type, in.next());
+  }
+
+  private static List<@Nullable Object> readSequence(Type element, Words in) {
+    int bits = element instanceof Primitive primitive ? primitive.bits : 1;
+    int count = in.checkCount(in.next(), bits);
+    int perWord = Long.SIZE / bits;
+    List<@Nullable Object> items = new ArrayList<>(count);
+    long word = 0;
+    for (int i = 0; i < count; i++) {
+      word = i % perWord == 0 ? in.next() : word >>> bits;
+      if (element instanceof Primitive) {
+        items.add(scalar(element, word));
+      } else {
+        items.add((word & 1) == 0 ? null : read(element, in));
+      }
+    }
+    return items;
+  }
+
+  private static @Nullable Object scalar(Type type, long raw) {
+    if (type instanceof Type.Choice choice) {
+      int code = ChoiceCodec.check(raw, choice.names().size());
+      return code == 0 ? null : choice.names().get(code - 1);
+    }
+    Primitive primitive = type instanceof Type.Boxed boxed ? boxed.primitive() : (Primitive) type;
+    long value = primitive.widen(raw);
+    if (primitive.isFloating()) {
+      return Double.longBitsToDouble(value);
+    }
+    return primitive == Primitive.BOOLEAN ? Boolean.valueOf(value != 0) : Long.valueOf(value);
+  }
+
+  private void write(String place, Type type, @Nullable Object tree) {
+    if (type instanceof Type.Text && tree instanceof String text) {
+      TextCodec.INSTANCE.write(text, out);
+    } else if (type instanceof Type.Sequence sequence && tree instanceof List<?> items) {
+      writeSequence(place, sequence.element(), items);
+    } else if (type instanceof Type.Struct struct && tree instanceof Map<?, ?> fields) {
+      writeStruct(place, struct, fields);
+    } else if (tree == null) {
+      throw mismatch(place, type, null);
+    } else {
+      out.add(bits(place, type, tree));
+    }
+  }
+
+  private void writeSequence(String place, Type element, List<?> items) {
+    int bits = element instanceof Primitive primitive ? primitive.bits : 1;
+    int perWord = Long.SIZE / bits;
+    out.add(items.size());
+    int word = 0;
+    for (int i = 0; i < items.size(); i++) {
+      word = i % perWord == 0 ? out.addZeros(1) : word;
+      Object item = items.get(i);
+      String inner = fillMissing ? place : place + "[" + i + "]";
+      if (element instanceof Primitive) {
+        out.array[word] |= bits(inner, element, item) << (i % perWord * bits);
+      } else if (item != null) {
+        out.array[word] |= 1L << i;
+        write(inner, element, item);
+      }
+    }
+  }
+
+  private void writeStruct(String place, Type.Struct struct, Map<?, ?> fields) {
+    int head = out.addZeros(struct.headWords());
+    for (Type.Field field : struct.fields()) {
+      String inner = fillMissing ? place : place + "." + field.name();
+      Object value = fields.get(field.name());
+      if (!fields.containsKey(field.name()) && !fillMissing) {
+        throw new IllegalArgumentException(inner + " is missing");
+      }
+      if (field.hasBody() && value == null) {
+        out.addZeros(field.nullWords());
+      } else if (field.hasBody()) {
+        out.array[head + field.word()] |= 1L << field.shift();
+        write(inner, field.type(), value);
+      } else if (fields.containsKey(field.name())) {
+        out.array[head + field.word()] |= bits(inner, field.type(), value) << field.shift();
+      }
+    }
+    if (fields.size() > struct.fields().size()) {
+      throw mismatch(place, struct, fields);
+    }
+  }
+
+  private static long bits(String place, Type type, @Nullable Object tree) {
+    if (type instanceof Type.Boxed boxed) {
+      return bits(place, boxed.primitive(), tree);
+    } else if (type instanceof Type.Choice && tree == null) {
+      return 0;
+    } else if (type instanceof Type.Choice choice && choice.names().contains(tree)) {
+      return choice.names().indexOf(tree) + 1L;
+    } else if (type == Primitive.BOOLEAN && tree instanceof Boolean value) {
+      return Bits.of(value.booleanValue());
+    } else if (type == Primitive.DOUBLE && tree instanceof Number value) {
+      return Bits.of(value.doubleValue());
+    } else if (type == Primitive.FLOAT && tree instanceof Number value) {
+      return Bits.of(value.floatValue());
+    } else if (type instanceof Primitive primitive
+        && primitive != Primitive.BOOLEAN
+        && (tree instanceof Integer || tree instanceof Long)) {
+      long value = ((Number) tree).longValue();
+      if (primitive.widen(value) == value) {
+        return value & (-1L >>> (Long.SIZE - primitive.bits));
+      }
+    }
+    throw mismatch(place, type, tree);
+  }
+
+  private static IllegalArgumentException mismatch(String place, Type type, @Nullable Object tree) {
+    return new IllegalArgumentException(
+        "%s must be %s, not %.200s".formatted(place, Shapes.describe(type), toJson(tree)));
+  }
+}

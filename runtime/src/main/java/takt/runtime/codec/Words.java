@@ -1,0 +1,107 @@
+package takt.runtime.codec;
+
+import java.util.Arrays;
+import takt.api.RejectedException;
+import takt.runtime.DamagedDataException;
+
+/** A growing array of 64-bit words, written at {@link #size} and read at {@link #at}. */
+public final class Words {
+  /** The most that one encoded record or state may take: 8 MB. */
+  public static final int MAX_VALUE_WORDS = 1 << 20;
+
+  private static final long[] NONE = {};
+
+  public long[] array;
+  public int at;
+  public int size;
+
+  public Words() {
+    array = NONE;
+  }
+
+  /** A view for reading. */
+  public Words(long[] array, int at, int end) {
+    this.array = array;
+    this.at = at;
+    this.size = end;
+  }
+
+  /** Rejects the current record if a value of this many words is too large. */
+  public static void checkSize(int words) {
+    if (words > MAX_VALUE_WORDS) {
+      throw new RejectedException(
+          "A value takes " + 8L * words + " bytes, and the limit is 8 MB; split it over more keys");
+    }
+  }
+
+  /** Appends words of any content, and returns where they start. May replace {@link #array}. */
+  public int extend(int count) {
+    int start = size;
+    if (count > array.length - start) {
+      grow(count);
+    }
+    size = start + count;
+    return start;
+  }
+
+  private void grow(int count) {
+    long needed = Math.addExact(size, count);
+    array = Arrays.copyOf(array, (int) Math.min(needed + needed / 2 + 8, Integer.MAX_VALUE - 8));
+  }
+
+  public void add(long word) {
+    int index = extend(1);
+    array[index] = word;
+  }
+
+  public void add(long[] words, int start, int count) {
+    int index = extend(count);
+    System.arraycopy(words, start, array, index, count);
+  }
+
+  /** Appends zeros, and returns where they start. */
+  public int addZeros(int count) {
+    int index = extend(count);
+    Arrays.fill(array, index, size, 0);
+    return index;
+  }
+
+  /** Reads past words, and returns where they start. */
+  public int take(int count) {
+    int start = at;
+    if (count < 0 || count > size - start) {
+      throw endsEarly();
+    }
+    at = start + count;
+    return start;
+  }
+
+  public long next() {
+    return array[take(1)];
+  }
+
+  /** Checks a count of things that take at least {@code bits} each against the words left. */
+  int checkCount(long count, int bits) {
+    if (count < 0 || count > Integer.MAX_VALUE || count * bits > 64L * (size - at)) {
+      throw endsEarly();
+    }
+    return (int) count;
+  }
+
+  private static DamagedDataException endsEarly() {
+    return new DamagedDataException("Damaged value: it is shorter than its type needs");
+  }
+
+  public void clear() {
+    at = 0;
+    size = 0;
+  }
+
+  /** Empties the array, and lets go of it if its last use left most of it idle. */
+  public void clearAndTrim() {
+    if (array.length > 1 << 17 && size < array.length / 8) {
+      array = NONE;
+    }
+    clear();
+  }
+}

@@ -1,0 +1,67 @@
+package takt.runtime.exec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.Arrays;
+import java.util.Base64;
+import org.jspecify.annotations.Nullable;
+import takt.api.connector.Decoder;
+import takt.runtime.codec.Hashes;
+
+/** Digests and decodes input records, and passes them on. A {@link Template}. */
+public final class DecodingLoop implements SourceLoop {
+  private static final int BLOCK = 256;
+
+  private final Stage stage;
+  private final Frame frame;
+  private final Receiver next;
+  private @Nullable Decoder<?> decoder;
+  private int partition;
+
+  DecodingLoop(Stage stage, Receiver next) {
+    this.stage = stage;
+    this.frame = stage.frame;
+    this.next = next;
+  }
+
+  @Override
+  public void open(int partition, Decoder<?> decoder) {
+    this.partition = partition;
+    this.decoder = decoder;
+  }
+
+  @Override
+  public void accept(long offset, byte[] bytes, int start, int length) {
+    stage.inputDigest += Hashes.of(Hashes.step(partition, 0) + offset, bytes, start, length);
+    frame.enter(partition, offset);
+    boolean decoded = false;
+    try {
+      Object record = UserCode.result(requireNonNull(decoder).decode(bytes, start, length));
+      decoded = true;
+      next.accept(record);
+    } catch (Throwable failure) {
+      stage.reject(UserCode.reason(failure, !decoded), asText(bytes, start, length));
+    }
+    if (++stage.records % BLOCK == 0) {
+      stage.drainFullTapes();
+    }
+  }
+
+  @Override
+  public void acceptAll(long firstOffset, byte[] bytes, int start, int size, int count) {
+    for (int i = 0; i < count; i++) {
+      accept(firstOffset + i, bytes, start + i * size, size);
+    }
+  }
+
+  private static String asText(byte[] bytes, int start, int length) {
+    try {
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, start, length)).toString();
+    } catch (CharacterCodingException e) {
+      return Base64.getEncoder().encodeToString(Arrays.copyOfRange(bytes, start, start + length));
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package takt.runtime.exec;
+
+import org.jspecify.annotations.Nullable;
+import takt.api.Emitter;
+import takt.api.RejectedException;
+import takt.runtime.shuffle.Envelope;
+
+/** Numbers what a function emits for one record, so that the results keep their order. */
+public abstract class Fanout extends Relay implements Emitter<Object> {
+  private int place;
+  private @Nullable Throwable failure;
+
+  Fanout(Frame frame) {
+    super(frame);
+  }
+
+  /** Called before the function. */
+  public final void begin() {
+    if (frame.path.size == Envelope.MAX_PATH_WORDS) {
+      throw new RejectedException("The record has come through too many one-to-many steps");
+    }
+    failure = null;
+    place = frame.path.size;
+    frame.path.add(0);
+  }
+
+  /** Called after the function, which may have caught what a later step threw. */
+  public final void end() {
+    if (failure != null) {
+      throw new RejectedException(UserCode.reason(failure, false));
+    }
+    frame.path.size = place;
+  }
+
+  final void emitted() {
+    frame.path.array[place]++;
+  }
+
+  final void failed(Throwable thrown) {
+    if (failure == null) {
+      failure = thrown;
+    }
+  }
+}

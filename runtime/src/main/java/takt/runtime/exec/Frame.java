@@ -1,0 +1,92 @@
+package takt.runtime.exec;
+
+import java.util.List;
+import java.util.Map;
+import takt.api.Context;
+import takt.api.Parameter;
+import takt.runtime.Step;
+import takt.runtime.codec.Words;
+import takt.runtime.shuffle.Envelope;
+
+/** The batch that a stage is running, and the origin of its current record. */
+public final class Frame implements Context {
+  /** Steps that emit many records add an index while they pass one on. */
+  public final Words path = new Words();
+
+  private final List<Setting<?>> settings;
+  private final Object[] sources;
+  private final Object[] values;
+  private Step step = new Step(-1, 1, new byte[0], Map.of());
+  private long serial;
+  private int partition;
+  private long offset;
+
+  Frame(List<Setting<?>> settings) {
+    this.settings = settings;
+    sources = new Object[settings.size()];
+    values = new Object[settings.size()];
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  void begin(Step next) {
+    step = next;
+    for (Setting<?> setting : settings) {
+      Object source = setting.source().apply(next);
+      if (source != sources[setting.index()]) {
+        values[setting.index()] = setting.value().apply(next);
+        sources[setting.index()] = source;
+      }
+    }
+  }
+
+  /** Starts on a record with an empty path. What the one before did can no longer be taken back. */
+  public void enter(int partition, long offset) {
+    serial++;
+    this.partition = partition;
+    this.offset = offset;
+    path.size = 0;
+  }
+
+  /** Starts on the shuffled record that lies here. */
+  public void enter(long[] words, int start) {
+    long header = words[start + 1];
+    enter(Envelope.partition(header), words[start]);
+    if (Envelope.pathWords(header) > 0) {
+      path.add(words, start + Envelope.HEADER_WORDS, Envelope.pathWords(header));
+    }
+  }
+
+  long serial() {
+    return serial;
+  }
+
+  public Step step() {
+    return step;
+  }
+
+  @Override
+  public long batch() {
+    return step.batch();
+  }
+
+  @Override
+  public long clockMs() {
+    return step.batch() * step.intervalMs();
+  }
+
+  @Override
+  public int partition() {
+    return partition;
+  }
+
+  @Override
+  public long offset() {
+    return offset;
+  }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public <P> P get(Parameter<P> parameter) {
+    return (P) values[((Setting<P>) parameter).index()];
+  }
+}

@@ -1,0 +1,185 @@
+package takt.runtime.exec;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import takt.api.connector.Source;
+import takt.runtime.Lane;
+import takt.runtime.Parcel;
+import takt.runtime.Routing;
+import takt.runtime.StageResult;
+import takt.runtime.Step;
+import takt.runtime.codec.Words;
+import takt.runtime.shuffle.Inbox;
+import takt.runtime.shuffle.Router;
+import takt.runtime.state.LaneState;
+
+/** Runs a plan on one thread. */
+public final class JobLane implements Lane {
+  private record Address(long batch, int stage) {}
+
+  final ByteBufAllocator allocator;
+  LaneState state;
+  Inbox inbox;
+
+  private final Plan plan;
+  private final LongSupplier nanoClock;
+  private final Router router;
+  private final List<List<Stage>> phases = new ArrayList<>();
+
+  /** Parcels that wait until the stage before their own has run here. */
+  private final Map<Address, List<Parcel>> held = new HashMap<>();
+
+  private @Nullable SourceFeed sourceFeed;
+  private Routing routing = new Routing(new int[] {Routing.NOWHERE}, 0);
+
+  public JobLane(
+      Plan plan, int keyGroups, Source source, ByteBufAllocator allocator, LongSupplier nanoClock) {
+    if (Integer.bitCount(keyGroups) != 1 || keyGroups > 1 << 16) {
+      throw new IllegalArgumentException(keyGroups + " key groups: not a power of two to 65,536");
+    }
+    this.plan = plan;
+    this.allocator = allocator;
+    this.nanoClock = nanoClock;
+    state = new LaneState(keyGroups, allocator);
+    inbox = new Inbox(plan.edges());
+    router = new Router(plan.edges(), allocator);
+    for (List<List<Operator>> phase : plan.phases()) {
+      List<Stage> stages = new ArrayList<>();
+      for (List<Operator> operators : phase) {
+        stages.add(new Stage(this, plan, stages.size(), operators));
+      }
+      phases.add(stages);
+    }
+    Stage first = phases.get(Feedback.SOURCE_PHASE).get(0);
+    sourceFeed = new SourceFeed(first, plan.source().apply(first), source, plan.inputType());
+  }
+
+  @Override
+  public void assign(BitSet groups, Routing routing, boolean replaying) {
+    if (routing.laneOfGroup().length != state.keyGroups()) {
+      throw new IllegalArgumentException("The routing is not for this job's key groups");
+    }
+    this.routing = routing;
+    state.assign(groups, replaying);
+  }
+
+  @Override
+  public StageResult runFirst(Step step, Input input) throws IOException {
+    SourceFeed feed = sourceFeed;
+    if (feed == null) {
+      throw new IllegalStateException("The lane is closed");
+    }
+    boolean reads = plan.feedback().phase(step.carry()) == Feedback.SOURCE_PHASE;
+    return runStage(step, 0, reads ? () -> feed.read(input) : () -> {}, List.of());
+  }
+
+  @Override
+  public StageResult run(Step step, int stage, List<Parcel> parcels) {
+    try {
+      return runStage(step, stage, () -> {}, parcels);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private StageResult runStage(Step step, int stage, Stage.Feed feed, List<Parcel> parcels)
+      throws IOException {
+    try {
+      return phases.get(plan.feedback().phase(step.carry())).get(stage).run(step, feed, parcels);
+    } catch (Throwable failure) {
+      releaseHeld(address -> address.batch() == step.batch());
+      throw failure;
+    }
+  }
+
+  /** Returns the records' digest. */
+  long send(long batch, int stage, Words records) {
+    List<Parcel> parcels = held.computeIfAbsent(new Address(batch, stage), a -> new ArrayList<>());
+    return router.route(records, routing, parcels);
+  }
+
+  List<Parcel> takeParcels(long batch, int stage) {
+    List<Parcel> parcels = held.remove(new Address(batch, stage));
+    return parcels == null ? new ArrayList<>() : parcels;
+  }
+
+  private void releaseHeld(Predicate<Address> which) {
+    for (Address address : held.keySet().stream().filter(which).toList()) {
+      takeParcels(address.batch(), address.stage()).forEach(parcel -> parcel.bytes().release());
+    }
+  }
+
+  long nanoTime() {
+    return nanoClock.getAsLong();
+  }
+
+  @Override
+  public void committed(long batch) {
+    state.committed(batch);
+  }
+
+  @Override
+  public void undoAfter(long batch) {
+    releaseHeld(address -> address.batch() > batch);
+    state.undoAfter(batch);
+  }
+
+  @Override
+  public void beginCheckpoint(long batch, long sinceBatch) {
+    state.beginCheckpoint(batch, sinceBatch);
+  }
+
+  @Override
+  public boolean continueCheckpoint(ChunkSink into) {
+    return state.continueCheckpoint(into);
+  }
+
+  @Override
+  public void checkpointCounted(long batch) {
+    state.checkpointCounted(batch);
+  }
+
+  @Override
+  public void handOver(int group, ChunkSink into) {
+    state.handOver(group, into);
+  }
+
+  @Override
+  public void restore(int group, ByteBuf chunk) {
+    state.restore(group, chunk);
+  }
+
+  @Override
+  public void drop(int group) {
+    state.drop(group);
+  }
+
+  @Override
+  public void takeLoad(long[] nanosByGroup) {
+    phases.forEach(stages -> stages.forEach(stage -> stage.takeLoad(nanosByGroup)));
+  }
+
+  @Override
+  public long stateBytes(int group) {
+    return state.bytes(group);
+  }
+
+  @Override
+  public void close() {
+    releaseHeld(address -> true);
+    phases.clear();
+    sourceFeed = null;
+    state = new LaneState(state.keyGroups(), allocator);
+    inbox = new Inbox(plan.edges());
+  }
+}

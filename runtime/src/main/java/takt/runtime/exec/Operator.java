@@ -1,0 +1,27 @@
+package takt.runtime.exec;
+
+import takt.runtime.shuffle.Arrivals;
+
+/** What starts a chain of steps in a stage, such as keyed state. All lanes share it. */
+public interface Operator {
+  /** Shown as part of the stage's name. */
+  String name();
+
+  /** Called once for each lane. Adds the stores and tapes that it needs. */
+  Task open(Stage stage);
+
+  /** One lane's instance of an operator. */
+  @FunctionalInterface
+  interface Task {
+    /**
+     * Runs a batch, even an empty one. For each record it calls {@link Frame#enter}, and on a throw
+     * {@link Stage#reject}; between blocks of records it calls {@link Stage#drainFullTapes}.
+     */
+    void run(Arrivals arrivals);
+
+    /** Its part in {@link takt.runtime.StageResult#nextBatch}, asked after {@link #run}. */
+    default long nextBatch() {
+      return Long.MAX_VALUE;
+    }
+  }
+}

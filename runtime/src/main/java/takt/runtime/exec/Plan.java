@@ -1,0 +1,27 @@
+package takt.runtime.exec;
+
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import takt.runtime.rows.Output;
+import takt.runtime.shuffle.Edge;
+import takt.runtime.state.StoreShape;
+
+/**
+ * A job's definition, cut into stages. Immutable, and shared by all lanes.
+ *
+ * @param source makes the steps that follow the source, in stage 0 of phase 0
+ * @param phases a batch runs the stages of one phase; a stage is a list of operators
+ * @param outputs the job's own, without {@code rejects}
+ */
+public record Plan(
+    Class<?> inputType,
+    Set<String> optionalInputFields,
+    Function<Stage, SourceLoop> source,
+    List<List<List<Operator>>> phases,
+    Edge[] edges,
+    List<Setting<?>> settings,
+    List<StoreShape> stores,
+    List<Output> outputs,
+    Output rejects,
+    Feedback feedback) {}

@@ -1,0 +1,28 @@
+package takt.runtime.exec;
+
+import takt.runtime.codec.Codec;
+import takt.runtime.codec.Words;
+import takt.runtime.rows.RowWriter;
+
+/** Encodes each record for an output. A {@link Template}. */
+public final class RowStep implements Receiver {
+  private final Codec codec;
+  private final Frame frame;
+  private final Tape tape;
+
+  RowStep(Codec codec, Frame frame, Tape tape) {
+    this.codec = codec;
+    this.frame = frame;
+    this.tape = tape;
+  }
+
+  @Override
+  public void accept(Object record) {
+    Words out = tape.append();
+    int start = out.extend(RowWriter.HEADER_WORDS);
+    codec.write(record, out);
+    Words.checkSize(out.size - start);
+    out.array[start] = frame.offset();
+    out.array[start + 1] = RowWriter.header(frame.partition(), out.size - start);
+  }
+}

@@ -1,0 +1,66 @@
+package takt.runtime.exec;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.Map;
+import takt.api.connector.Decoder;
+import takt.api.connector.RecordSink;
+import takt.api.connector.Source;
+import takt.runtime.JobFailedException;
+import takt.runtime.Lane;
+import takt.runtime.Routing;
+import takt.runtime.shuffle.Envelope;
+
+/** Hands a batch's partitions to stage 0, each with its decoder. */
+final class SourceFeed {
+  private final Stage stage;
+  private final SourceLoop loop;
+  private final Source source;
+  private final Class<?> type;
+  private final Map<Integer, Decoder<?>> decoders = new HashMap<>();
+  private int partition;
+  private long charged;
+
+  SourceFeed(Stage stage, SourceLoop loop, Source source, Class<?> type) {
+    this.stage = stage;
+    this.loop = loop;
+    this.source = source;
+    this.type = type;
+  }
+
+  void read(Lane.Input input) throws IOException {
+    charged = 0;
+    try {
+      input.read(this::open);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+    charge();
+  }
+
+  private RecordSink open(int next) {
+    if (next > Envelope.MAX_PARTITION) {
+      throw new JobFailedException(
+          "The source has a partition " + next + ", and the limit is " + Envelope.MAX_PARTITION);
+    }
+    charge();
+    partition = next;
+    loop.open(next, decoders.computeIfAbsent(next, this::newDecoder));
+    return loop;
+  }
+
+  private Decoder<?> newDecoder(int of) {
+    try {
+      return source.decoder(of, type);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void charge() {
+    int group = Routing.groupOfPartition(partition, stage.state().keyGroups());
+    stage.charge(group, (int) (stage.records - charged));
+    charged = stage.records;
+  }
+}

@@ -1,0 +1,194 @@
+package takt.runtime.exec;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import takt.runtime.DamagedDataException;
+import takt.runtime.Parcel;
+import takt.runtime.StageResult;
+import takt.runtime.Step;
+import takt.runtime.codec.ByteWriter;
+import takt.runtime.codec.Hashes;
+import takt.runtime.codec.Trees;
+import takt.runtime.codec.Type;
+import takt.runtime.codec.Words;
+import takt.runtime.rows.Output;
+import takt.runtime.rows.RowWriter;
+import takt.runtime.shuffle.Inbox;
+import takt.runtime.state.LaneState;
+
+/** One lane's instance of a stage: its tasks, and what they have made so far in the batch. */
+public final class Stage {
+  /** 256 KB, so that a tape is still in the core's own cache when it is drained. */
+  private static final int FULL_TAPE_WORDS = 1 << 15;
+
+  private static final int LEAST_NANOS_PER_RECORD = 20;
+  private static final byte[] NO_PARTIAL = {};
+
+  /** Feeds the stage before its tasks run. */
+  interface Feed {
+    void run() throws IOException;
+  }
+
+  public final Frame frame;
+  private final JobLane lane;
+  private final Feedback feedback;
+  private final int depth;
+  private final List<Operator.Task> tasks = new ArrayList<>();
+  private final List<Tape> tapes = new ArrayList<>();
+  private final Map<Integer, Tape> outboxes = new HashMap<>();
+  private final ByteWriter rows = new ByteWriter();
+  private final RowWriter rejectWriter;
+  private final Tape rejectTape;
+  private final long[] recordsByGroup;
+  private final List<Runnable> resets = new ArrayList<>();
+  private Supplier<byte[]> partial = () -> NO_PARTIAL;
+  private long busyNanos;
+
+  long records;
+  long inputDigest;
+  private long rejects;
+  private long workDigest;
+  private long outputDigest;
+
+  Stage(JobLane lane, Plan plan, int depth, List<Operator> operators) {
+    this.lane = lane;
+    this.feedback = plan.feedback();
+    this.depth = depth;
+    frame = new Frame(plan.settings());
+    recordsByGroup = new long[lane.state.keyGroups()];
+    rejectWriter = new RowWriter(plan.rejects());
+    rejectTape = rowTape(rejectWriter);
+    for (Operator operator : operators) {
+      tasks.add(operator.open(this));
+    }
+  }
+
+  public LaneState state() {
+    return lane.state;
+  }
+
+  /** Adds a tape, which is drained whenever it is full and when the stage ends. */
+  public Tape tape(Consumer<Words> drain) {
+    Tape tape = new Tape(frame, FULL_TAPE_WORDS, drain);
+    tapes.add(tape);
+    return tape;
+  }
+
+  /** The tape of records for a later stage. */
+  public Tape outbox(int stage) {
+    return outboxes.computeIfAbsent(
+        stage, to -> tape(words -> addWork(lane.send(frame.batch(), to, words))));
+  }
+
+  /** Adds a tape of records laid out for a {@link RowWriter}. */
+  public Tape rowTape(RowWriter writer) {
+    return tape(
+        words -> outputDigest += writer.write(feedback.shownBatch(frame.step()), words, rows));
+  }
+
+  /** Runs this before each batch, since the one before may have been cut off by a failure. */
+  public void onBegin(Runnable reset) {
+    resets.add(reset);
+  }
+
+  /** Says what gives the stage's partial, after its tapes are drained. */
+  public void setPartial(Supplier<byte[]> source) {
+    partial = source;
+  }
+
+  /** Adds to the work digest. The total must not depend on which lane did what. */
+  public void addWork(long digest) {
+    workDigest += digest;
+  }
+
+  /** Charges a group with a share of the stage's time. */
+  public void charge(int group, int count) {
+    recordsByGroup[group] += count;
+  }
+
+  /** Charges an arrived record to its key's group, which must be one of the lane's. */
+  public int admit(long keyHash) {
+    int group = Hashes.group(keyHash, recordsByGroup.length);
+    if (!lane.state.groups().get(group)) {
+      throw new DamagedDataException(
+          "A parcel has a record of group " + group + ", which is not here");
+    }
+    recordsByGroup[group]++;
+    return group;
+  }
+
+  public void drainFullTapes() {
+    for (int i = 0; i < tapes.size(); i++) {
+      if (tapes.get(i).isFull()) {
+        tapes.get(i).drain();
+      }
+    }
+  }
+
+  /** Rejects the current record, whose encoded value is shown as JSON. */
+  public void reject(Throwable failure, Type type, Words value) {
+    reject(UserCode.reason(failure, false), Trees.toJson(Trees.read(type, value)));
+  }
+
+  void reject(String reason, String record) {
+    tapes.forEach(Tape::takeBack);
+    rejects++;
+    rejectWriter.add(
+        frame.partition(), frame.offset(), new Output.Reject(reason, record), rejectTape.append());
+  }
+
+  StageResult run(Step step, Feed feed, List<Parcel> parcels) throws IOException {
+    long startNanos = lane.nanoTime();
+    begin(step);
+    feed.run();
+    long nextBatch = Long.MAX_VALUE;
+    Inbox inbox = lane.inbox;
+    inbox.load(parcels, depth, tasks.size());
+    for (int i = 0; i < tasks.size(); i++) {
+      tasks.get(i).run(inbox.sorted(i));
+      nextBatch = Math.min(nextBatch, tasks.get(i).nextBatch());
+    }
+    tapes.forEach(Tape::drain);
+    byte[] part = partial.get();
+    busyNanos += lane.nanoTime() - startNanos;
+    return new StageResult(
+        lane.takeParcels(step.batch(), depth + 1),
+        rows.take(lane.allocator),
+        records,
+        rejects,
+        inputDigest,
+        workDigest + outputDigest,
+        outputDigest,
+        part,
+        nextBatch);
+  }
+
+  private void begin(Step step) {
+    frame.begin(step);
+    tapes.forEach(Tape::discard);
+    resets.forEach(Runnable::run);
+    rows.clear();
+    records = 0;
+    rejects = 0;
+    inputDigest = 0;
+    workDigest = 0;
+    outputDigest = 0;
+  }
+
+  /** Splits the stage's time by the records that each group had. */
+  void takeLoad(long[] nanosByGroup) {
+    long total = Arrays.stream(recordsByGroup).sum();
+    double each = Math.max(LEAST_NANOS_PER_RECORD, (double) busyNanos / Math.max(1, total));
+    for (int group = 0; group < recordsByGroup.length; group++) {
+      nanosByGroup[group] += (long) (each * recordsByGroup[group]);
+      recordsByGroup[group] = 0;
+    }
+    busyNanos = 0;
+  }
+}

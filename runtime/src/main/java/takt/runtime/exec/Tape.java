@@ -1,0 +1,55 @@
+package takt.runtime.exec;
+
+import java.util.function.Consumer;
+import takt.runtime.codec.Words;
+
+/**
+ * Collects words that are on their way out of a stage. What the current record added can be taken
+ * back; the rest is drained in bulk, between records.
+ */
+public final class Tape {
+  private final Frame frame;
+  private final int fullWords;
+  private final Consumer<Words> drain;
+  private final Words words = new Words();
+  private long serial = -1;
+  private int mark;
+
+  Tape(Frame frame, int fullWords, Consumer<Words> drain) {
+    this.frame = frame;
+    this.fullWords = fullWords;
+    this.drain = drain;
+  }
+
+  /** The words to append to for the current record. */
+  public Words append() {
+    if (serial != frame.serial()) {
+      serial = frame.serial();
+      mark = words.size;
+    }
+    return words;
+  }
+
+  void takeBack() {
+    if (serial == frame.serial()) {
+      words.size = mark;
+    }
+  }
+
+  boolean isFull() {
+    return words.size >= fullWords;
+  }
+
+  void drain() {
+    if (words.size > 0) {
+      drain.accept(words);
+      words.clearAndTrim();
+    }
+    serial = -1;
+  }
+
+  void discard() {
+    words.clear();
+    serial = -1;
+  }
+}

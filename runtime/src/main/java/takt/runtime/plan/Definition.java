@@ -1,0 +1,213 @@
+package takt.runtime.plan;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import takt.api.Parameter;
+import takt.api.Pipeline;
+import takt.api.Stream;
+import takt.runtime.OutputSchema;
+import takt.runtime.Program;
+import takt.runtime.Step;
+import takt.runtime.codec.Codec;
+import takt.runtime.codec.Codecs;
+import takt.runtime.exec.DecodingLoop;
+import takt.runtime.exec.Feedback;
+import takt.runtime.exec.Operator;
+import takt.runtime.exec.Plan;
+import takt.runtime.exec.Setting;
+import takt.runtime.exec.SourceLoop;
+import takt.runtime.exec.Stage;
+import takt.runtime.exec.Template;
+import takt.runtime.rows.Output;
+import takt.runtime.shuffle.Edge;
+import takt.runtime.shuffle.Envelope;
+import takt.runtime.state.StoreShape;
+
+/**
+ * Collects a job's definition. An operator's stage is one after that of the stream it takes, so
+ * operators at the same depth share a stage. Mistakes throw {@link IllegalArgumentException}.
+ */
+public final class Definition implements Pipeline {
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_-]{0,63}");
+
+  /** Where an operator is: its phase, its stage, and its place among the stage's operators. */
+  record Site(int phase, int stage, int index) {}
+
+  private record Named(String name, Function<Stage, Operator.Task> opener) implements Operator {
+    @Override
+    public Task open(Stage stage) {
+      return opener.apply(stage);
+    }
+  }
+
+  final Codecs codecs = new Codecs();
+  private final List<List<List<Operator>>> phases = new ArrayList<>();
+  private final List<Edge> edges = new ArrayList<>();
+  private final List<Setting<?>> settings = new ArrayList<>();
+  private final Map<String, JsonParameter> parameters = new LinkedHashMap<>();
+  private final List<StoreShape> stores = new ArrayList<>();
+  private final List<Output> outputs = new ArrayList<>();
+  private final List<Runnable> lastSteps = new ArrayList<>();
+  private final Set<String> names = new HashSet<>();
+  private @Nullable Flow<?> source;
+  private Set<String> optionalFields = Set.of();
+  private Feedback feedback = Feedback.NONE;
+  private boolean finished;
+
+  public Definition() {
+    operators(Feedback.SOURCE_PHASE, 0);
+  }
+
+  static void require(boolean condition, String problem, Object... arguments) {
+    if (!condition) {
+      throw new IllegalArgumentException(String.format(problem, arguments));
+    }
+  }
+
+  @Override
+  public <T extends Record> Stream<T> source(Class<T> type, String... optional) {
+    require(source == null, "A job has one source; use its stream again instead");
+    List<String> fields = columns(new Output("input", codecs.of(type), false));
+    for (String field : optional) {
+      require(fields.contains(field), "Optional field '%s' is not one of %s", field, fields);
+    }
+    optionalFields = Collections.unmodifiableSet(new LinkedHashSet<>(List.of(optional)));
+    Flow<T> flow = new Flow<>(this, type, Feedback.SOURCE_PHASE, 0, false);
+    source = flow;
+    return flow;
+  }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public <P> Parameter<P> parameter(
+      String name, Class<P> type, P initial, Consumer<? super P> check) {
+    claim("parameter", name);
+    check.accept(initial);
+    var parameter = new JsonParameter(name, codecs.of(type), initial, (Consumer<Object>) check);
+    parameters.put(name, parameter);
+    return addSetting(name, Step::parameters, parameter::valueIn);
+  }
+
+  <P> Setting<P> addSetting(
+      String name, Function<Step, Object> sourceInStep, Function<Step, Object> value) {
+    Setting<P> setting = new Setting<>(name, settings.size(), sourceInStep, value);
+    settings.add(setting);
+    return setting;
+  }
+
+  /**
+   * @param opener makes a lane's task, once the whole definition is known
+   */
+  Site addOperator(int phase, int stage, String name, Function<Stage, Operator.Task> opener) {
+    operators(phase, stage).add(new Named(name, opener));
+    return new Site(phase, stage, operators(phase, stage).size() - 1);
+  }
+
+  /** Where the next operator of this stage will be. */
+  Site nextSite(int phase, int stage) {
+    return new Site(phase, stage, operators(phase, stage).size());
+  }
+
+  private List<Operator> operators(int phase, int stage) {
+    while (phases.size() <= phase) {
+      phases.add(new ArrayList<>());
+    }
+    while (phases.get(phase).size() <= stage) {
+      phases.get(phase).add(new ArrayList<>());
+    }
+    return phases.get(phase).get(stage);
+  }
+
+  Edge addEdge(Site to, int fixedKeyWords) {
+    require(edges.size() < Envelope.MAX_EDGES, "A job may have %d shuffles", Envelope.MAX_EDGES);
+    Edge edge = new Edge(edges.size(), to.stage(), to.index(), fixedKeyWords);
+    edges.add(edge);
+    return edge;
+  }
+
+  StoreShape addStore(StoreShape shape) {
+    claim("state", shape.name());
+    stores.add(shape);
+    return shape;
+  }
+
+  Output addOutput(String name, Codec codec, boolean withOrigin) {
+    require(!name.equals(Output.REJECTS), "Output 'rejects' is built in; choose another name");
+    claim("output", name);
+    Output output = new Output(name, codec, withOrigin);
+    List<String> columns = columns(output);
+    require(
+        !columns.isEmpty() && Set.copyOf(columns).size() == columns.size(),
+        "Output '%s' has the columns %s; it needs at least one, and no name twice",
+        name,
+        columns);
+    outputs.add(output);
+    return output;
+  }
+
+  private static List<String> columns(Output output) {
+    return output.schema().columns().stream().map(OutputSchema.Column::name).toList();
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  void setFeedback(Feedback only) {
+    require(feedback == Feedback.NONE, "A job may iterate only once");
+    feedback = only;
+  }
+
+  /** Runs something, such as a check, once the user's code has defined everything. */
+  void atEnd(Runnable step) {
+    lastSteps.add(step);
+  }
+
+  private void claim(String kind, String name) {
+    requireUnfinished();
+    require(
+        NAME.matcher(name).matches(),
+        "The %s name '%s' must have 1 to 64 letters, digits, '_' or '-'",
+        kind,
+        name);
+    require(names.add(kind + " " + name), "The %s name '%s' is used twice", kind, name);
+  }
+
+  void requireUnfinished() {
+    require(!finished, "A job cannot be changed after its define method has returned");
+  }
+
+  /**
+   * @param nanoClock measures the load of key groups
+   */
+  public Program finish(LongSupplier nanoClock) {
+    Flow<?> input = source;
+    if (input == null) {
+      throw new IllegalArgumentException("The job has no input; call Pipeline.source");
+    }
+    lastSteps.forEach(Runnable::run);
+    finished = true;
+    var loop = new Template<>(SourceLoop.class, DecodingLoop.class);
+    Plan plan =
+        new Plan(
+            input.type,
+            optionalFields,
+            stage -> loop.make(stage, input.open(stage)),
+            phases,
+            edges.toArray(Edge[]::new),
+            settings,
+            stores,
+            outputs,
+            new Output(Output.REJECTS, codecs.of(Output.Reject.class), true),
+            feedback);
+    return new PlannedProgram(plan, parameters, nanoClock);
+  }
+}

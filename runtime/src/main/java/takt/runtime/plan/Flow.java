@@ -1,0 +1,195 @@
+package takt.runtime.plan;
+
+import static takt.runtime.plan.Definition.require;
+
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import takt.api.Context;
+import takt.api.Emitter;
+import takt.api.Iteration;
+import takt.api.KeyedStream;
+import takt.api.Reduced;
+import takt.api.Stream;
+import takt.api.Sums;
+import takt.runtime.Program;
+import takt.runtime.codec.Codec;
+import takt.runtime.exec.ContextMapStep;
+import takt.runtime.exec.Fanout;
+import takt.runtime.exec.FanoutTo;
+import takt.runtime.exec.FilterStep;
+import takt.runtime.exec.FlatMapStep;
+import takt.runtime.exec.ForkStep;
+import takt.runtime.exec.MapStep;
+import takt.runtime.exec.Receiver;
+import takt.runtime.exec.Reducer;
+import takt.runtime.exec.RowStep;
+import takt.runtime.exec.SendByLongStep;
+import takt.runtime.exec.SendStep;
+import takt.runtime.exec.Sender;
+import takt.runtime.exec.Stage;
+import takt.runtime.exec.SumStep;
+import takt.runtime.exec.Template;
+import takt.runtime.exec.Totals;
+import takt.runtime.rows.Output;
+import takt.runtime.rows.RowWriter;
+
+/** A stream in a job's definition, with all its uses. */
+final class Flow<T> implements Stream<T> {
+  private static final int MAX_SUMS = Program.MAX_CARRY_BYTES / Long.BYTES;
+
+  final Definition job;
+  final Class<T> type;
+  final int phase;
+  final int stage;
+
+  /** Whether several of the stream's records may come from one input record. */
+  final boolean repeats;
+
+  private Link uses = lane -> record -> {};
+  private boolean used;
+
+  Flow(Definition job, Class<T> type, int phase, int stage, boolean repeats) {
+    this.job = job;
+    this.type = type;
+    this.phase = phase;
+    this.stage = stage;
+    this.repeats = repeats;
+  }
+
+  static Template<Receiver> copy(Class<? extends Receiver> step) {
+    return new Template<>(Receiver.class, step);
+  }
+
+  /** Only a stream that is shuffled, kept or written needs a class that can be encoded. */
+  Codec codec() {
+    return job.codecs.of(type);
+  }
+
+  void use(Link link) {
+    job.requireUnfinished();
+    Link earlier = uses;
+    if (!used) {
+      uses = link;
+    } else {
+      var fork = copy(ForkStep.class);
+      uses = lane -> fork.make(earlier.open(lane), link.open(lane));
+    }
+    used = true;
+  }
+
+  /** Makes a lane's instance of all the steps that take this stream. */
+  Receiver open(Stage lane) {
+    return uses.open(lane);
+  }
+
+  /** Like {@link #open}, for a function that emits into this stream. */
+  Function<Stage, Fanout> fanout() {
+    var copy = new Template<>(Fanout.class, FanoutTo.class);
+    return lane -> copy.make(lane.frame, open(lane));
+  }
+
+  private <R> Flow<R> next(Class<R> nextType, boolean many) {
+    return new Flow<>(job, nextType, phase, stage, repeats || many);
+  }
+
+  @Override
+  public <R> Stream<R> map(Class<R> result, Function<? super T, ? extends R> function) {
+    Flow<R> next = next(result, false);
+    var step = copy(MapStep.class);
+    use(lane -> step.make(function, next.open(lane)));
+    return next;
+  }
+
+  @Override
+  public <R> Stream<R> map(Class<R> result, BiFunction<? super T, Context, ? extends R> function) {
+    Flow<R> next = next(result, false);
+    var step = copy(ContextMapStep.class);
+    use(lane -> step.make(function, lane.frame, next.open(lane)));
+    return next;
+  }
+
+  @Override
+  public Stream<T> filter(Predicate<? super T> keep) {
+    Flow<T> next = next(type, false);
+    var step = copy(FilterStep.class);
+    use(lane -> step.make(keep, next.open(lane)));
+    return next;
+  }
+
+  @Override
+  public <R> Stream<R> flatMap(Class<R> result, BiConsumer<? super T, Emitter<R>> function) {
+    Flow<R> next = next(result, true);
+    var step = copy(FlatMapStep.class);
+    var out = next.fanout();
+    use(lane -> step.make(function, out.apply(lane)));
+    return next;
+  }
+
+  @Override
+  public <K> KeyedStream<K, T> keyBy(Class<K> keyType, Function<? super T, ? extends K> key) {
+    Codec keyCodec = job.codecs.of(keyType);
+    Codec codec = codec();
+    var step = copy(SendStep.class);
+    return new KeyedFlow<>(
+        this, keyCodec, edge -> lane -> step.make(key, keyCodec, codec, new Sender(lane, edge)));
+  }
+
+  @Override
+  public KeyedStream<Long, T> keyBy(ToLongFunction<? super T> key) {
+    return keyByLong(lane -> key);
+  }
+
+  KeyedFlow<Long, T> keyByLong(Function<Stage, ToLongFunction<? super T>> key) {
+    Codec codec = codec();
+    var step = copy(SendByLongStep.class);
+    return new KeyedFlow<>(
+        this,
+        job.codecs.of(Long.class),
+        edge -> lane -> step.make(key.apply(lane), codec, new Sender(lane, edge)));
+  }
+
+  @Override
+  public void output(String name) {
+    write(job.addOutput(name, codec(), false));
+  }
+
+  @Override
+  public void outputWithOrigin(String name) {
+    write(job.addOutput(name, codec(), true));
+  }
+
+  private void write(Output output) {
+    var step = copy(RowStep.class);
+    use(lane -> step.make(output.codec(), lane.frame, lane.rowTape(new RowWriter(output))));
+  }
+
+  @Override
+  public <M> Iteration<T, M> iterate(String name, int slices, Class<M> modelType, M initial) {
+    return new Loop<>(this, name, slices, job.codecs.of(modelType), initial);
+  }
+
+  @Override
+  public Reduced<long[]> sum(int size, BiConsumer<? super T, Sums> add) {
+    require(size >= 1 && size <= MAX_SUMS, "A sum has 1 to %d totals, not %d", MAX_SUMS, size);
+    Codec codec = job.codecs.of(long[].class);
+    var step = copy(SumStep.class);
+    return new Reduction<>(
+        this,
+        codec,
+        new long[size],
+        Reduction::addTotals,
+        lane -> step.make(add, new Totals(lane, size, codec)));
+  }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public Reduced<T> reduce(T none, BinaryOperator<T> combine) {
+    Codec codec = codec();
+    var untyped = (BinaryOperator<Object>) combine;
+    return new Reduction<>(this, codec, none, combine, lane -> new Reducer(lane, codec, untyped));
+  }
+}

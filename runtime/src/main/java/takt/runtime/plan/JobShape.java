@@ -1,0 +1,72 @@
+package takt.runtime.plan;
+
+import static takt.runtime.plan.Definition.require;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.util.List;
+import takt.runtime.OutputSchema;
+import takt.runtime.codec.Shapes;
+import takt.runtime.state.StoreShape;
+
+/** All of a job that outlasts an upgrade. Stored as JSON. */
+record JobShape(
+    int version,
+    List<StoreShape> stores,
+    String carry,
+    List<Typed> parameters,
+    List<OutputSchema> outputs) {
+  static final int VERSION = 1;
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  /**
+   * @param type as {@link Shapes#describe} gives it
+   */
+  record Typed(String name, String type) {}
+
+  String toJson() {
+    try {
+      return JSON.writeValueAsString(this);
+    } catch (JsonProcessingException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  static JobShape parse(String json) {
+    try {
+      int version = JSON.readTree(json).path("version").asInt();
+      require(
+          version == VERSION, "The job's shape has version %d, unknown to this release", version);
+      return JSON.readValue(json, JobShape.class);
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException("The job's stored shape is damaged", e);
+    }
+  }
+
+  /** Throws {@link IllegalArgumentException} unless a job of this shape can take over. */
+  void checkReplaces(JobShape older) {
+    require(
+        carry.equals(older.carry),
+        "Batches handed on %s, and would now hand on %s; submit this as a new job",
+        older.carry,
+        carry);
+    for (StoreShape old : older.stores) {
+      List<StoreShape> same = stores.stream().filter(s -> s.name().equals(old.name())).toList();
+      require(!same.isEmpty(), "State '%s' was removed or renamed; keep it", old.name());
+      same.get(0).checkReplaces(old);
+    }
+    for (Typed old : older.parameters) {
+      require(
+          parameters.stream().noneMatch(p -> p.name().equals(old.name()) && !p.equals(old)),
+          "Parameter '%s' is no longer %s; give the new type a new name",
+          old.name(),
+          old.type());
+    }
+    for (OutputSchema old : older.outputs) {
+      require(
+          outputs.contains(old),
+          "Output '%s' was removed, or its columns changed; keep it, and add a new output",
+          old.name());
+    }
+  }
+}

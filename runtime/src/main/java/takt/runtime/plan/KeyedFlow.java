@@ -1,0 +1,74 @@
+package takt.runtime.plan;
+
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import takt.api.KeyedStream;
+import takt.api.StateSpec;
+import takt.api.Stream;
+import takt.runtime.codec.Codec;
+import takt.runtime.exec.KeyedFlatMapStep;
+import takt.runtime.exec.KeyedLoop;
+import takt.runtime.exec.KeyedMapStep;
+import takt.runtime.exec.Operator;
+import takt.runtime.exec.Receiver;
+import takt.runtime.exec.Stage;
+import takt.runtime.exec.StateCell;
+import takt.runtime.exec.Template;
+import takt.runtime.exec.TypedCell;
+import takt.runtime.shuffle.Edge;
+import takt.runtime.state.StoreShape;
+
+/**
+ * A stream with its key.
+ *
+ * @param sender gives the step that sends the stream's records along an edge
+ */
+record KeyedFlow<K, T>(Flow<T> input, Codec keyCodec, Function<Edge, Link> sender)
+    implements KeyedStream<K, T> {
+
+  /** Sends the records to an operator in any later stage. */
+  Edge connect(Definition.Site to) {
+    Edge edge = input.job.addEdge(to, keyCodec.type.words());
+    input.use(sender.apply(edge));
+    return edge;
+  }
+
+  /** Adds an operator that takes the records in the next stage. */
+  void addOperator(String name, BiFunction<Stage, Edge, Operator.Task> opener) {
+    Edge edge = connect(input.job.nextSite(input.phase, input.stage + 1));
+    input.job.addOperator(input.phase, edge.stage(), name, lane -> opener.apply(lane, edge));
+  }
+
+  @Override
+  public <S, R> Stream<R> map(StateSpec<S> state, Class<R> type, Mapper<? super T, S, R> function) {
+    Flow<R> next = new Flow<>(input.job, type, input.phase, input.stage + 1, input.repeats);
+    var step = Flow.copy(KeyedMapStep.class);
+    addStateful(state, (lane, cell) -> step.make(function, cell, lane.frame, next.open(lane)));
+    return next;
+  }
+
+  @Override
+  public <S, R> Stream<R> flatMap(
+      StateSpec<S> state, Class<R> type, FlatMapper<? super T, S, R> function) {
+    Flow<R> next = new Flow<>(input.job, type, input.phase, input.stage + 1, true);
+    var step = Flow.copy(KeyedFlatMapStep.class);
+    var out = next.fanout();
+    addStateful(state, (lane, cell) -> step.make(function, cell, out.apply(lane)));
+    return next;
+  }
+
+  private void addStateful(StateSpec<?> spec, BiFunction<Stage, StateCell, Receiver> step) {
+    Codec codec = input.codec();
+    Codec stateCodec = input.job.codecs.of(spec.type());
+    StoreShape shape = input.job.addStore(StoreShape.keyed(spec, keyCodec.type, stateCodec.type));
+    var cells = new Template<>(StateCell.class, TypedCell.class);
+    var loops = new Template<>(Operator.Task.class, KeyedLoop.class);
+    addOperator(
+        spec.name(),
+        (lane, edge) -> {
+          var store = lane.state().addKeyed(shape, keyCodec.type, stateCodec.type);
+          StateCell cell = cells.make(store, stateCodec);
+          return loops.make(lane, edge, codec, cell, step.apply(lane, cell));
+        });
+  }
+}

@@ -1,0 +1,144 @@
+package takt.runtime.plan;
+
+import io.netty.buffer.ByteBufAllocator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import takt.api.connector.Source;
+import takt.runtime.Advance;
+import takt.runtime.Lane;
+import takt.runtime.OutputSchema;
+import takt.runtime.Parcel;
+import takt.runtime.Program;
+import takt.runtime.Routing;
+import takt.runtime.Step;
+import takt.runtime.codec.Shapes;
+import takt.runtime.exec.Feedback;
+import takt.runtime.exec.JobLane;
+import takt.runtime.exec.Operator;
+import takt.runtime.exec.Plan;
+import takt.runtime.rows.Output;
+import takt.runtime.shuffle.Router;
+
+/** A plan, as the engine sees it. */
+final class PlannedProgram implements Program {
+  private final Plan plan;
+  private final Map<String, JsonParameter> parameters;
+  private final LongSupplier nanoClock;
+  private final List<OutputSchema> outputs;
+  private final List<List<String>> stageNames;
+
+  PlannedProgram(Plan plan, Map<String, JsonParameter> parameters, LongSupplier nanoClock) {
+    this.plan = plan;
+    this.parameters = parameters;
+    this.nanoClock = nanoClock;
+    outputs =
+        Stream.concat(plan.outputs().stream(), Stream.of(plan.rejects()))
+            .map(Output::schema)
+            .toList();
+    stageNames =
+        plan.phases().stream()
+            .map(stages -> stages.stream().map(PlannedProgram::stageName).toList())
+            .toList();
+  }
+
+  private static String stageName(List<Operator> operators) {
+    return operators.isEmpty()
+        ? "source"
+        : operators.stream().map(Operator::name).collect(Collectors.joining(", "));
+  }
+
+  @Override
+  public Class<?> inputType() {
+    return plan.inputType();
+  }
+
+  @Override
+  public Set<String> optionalInputFields() {
+    return plan.optionalInputFields();
+  }
+
+  @Override
+  public List<OutputSchema> outputs() {
+    return outputs;
+  }
+
+  @Override
+  public boolean feedsBack() {
+    return !plan.feedback().equals(Feedback.NONE);
+  }
+
+  @Override
+  public boolean iterates() {
+    return plan.feedback().iterates();
+  }
+
+  @Override
+  public byte[] firstCarry() {
+    return plan.feedback().firstCarry();
+  }
+
+  @Override
+  public List<String> stages(byte[] carry) {
+    return stageNames.get(plan.feedback().phase(carry));
+  }
+
+  @Override
+  public boolean readsSource(byte[] carry) {
+    return plan.feedback().phase(carry) == Feedback.SOURCE_PHASE;
+  }
+
+  @Override
+  public byte[] merge(byte[] carry, byte[] left, byte[] right) {
+    if (left.length == 0 || right.length == 0) {
+      return left.length == 0 ? right : left;
+    }
+    return plan.feedback().merge(carry, left, right);
+  }
+
+  @Override
+  public Advance advance(Step step, byte[] partial, boolean inputEnded) {
+    return plan.feedback().advance(step, partial, inputEnded);
+  }
+
+  @Override
+  public void checkParameter(String name, String json) {
+    JsonParameter parameter = parameters.get(name);
+    if (parameter == null) {
+      throw new IllegalArgumentException(
+          "The job has no parameter '" + name + "'; it has " + parameters.keySet());
+    }
+    var unused = parameter.parse(json);
+  }
+
+  @Override
+  public String shape() {
+    return jobShape().toJson();
+  }
+
+  @Override
+  public void checkUpgrade(String olderShape) {
+    jobShape().checkReplaces(JobShape.parse(olderShape));
+  }
+
+  private JobShape jobShape() {
+    List<JobShape.Typed> types =
+        parameters.values().stream()
+            .map(p -> new JobShape.Typed(p.name(), Shapes.describe(p.codec().type)))
+            .toList();
+    return new JobShape(JobShape.VERSION, plan.stores(), plan.feedback().shape(), types, outputs);
+  }
+
+  @Override
+  public Lane newLane(int keyGroups, Source source, ByteBufAllocator allocator) {
+    return new JobLane(plan, keyGroups, source, allocator, nanoClock);
+  }
+
+  @Override
+  public List<Parcel> reroute(Parcel kept, Routing routing, ByteBufAllocator allocator) {
+    return new Router(plan.edges(), allocator).reroute(kept, routing);
+  }
+}

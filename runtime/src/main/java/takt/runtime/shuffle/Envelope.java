@@ -1,0 +1,70 @@
+package takt.runtime.shuffle;
+
+import takt.runtime.DamagedDataException;
+
+/**
+ * The layout of a shuffled record. A parcel is nothing but records, in little-endian words.
+ *
+ * <pre>
+ * word 0   offset
+ * word 1   partition (20 bits) | edge (10) | path words (10) | words in all (24), from the top
+ * then     the path, the key (led by its length, if that varies), the value
+ * </pre>
+ *
+ * Partition, offset and path are the record's <em>origin</em>. The path has an index for each
+ * one-to-many step that the record came through.
+ */
+public final class Envelope {
+  public static final int HEADER_WORDS = 2;
+  public static final int MAX_PARTITION = (1 << 20) - 1;
+  public static final int MAX_EDGES = 1 << 10;
+  public static final int MAX_PATH_WORDS = (1 << 10) - 1;
+
+  private Envelope() {}
+
+  public static long header(int partition, int edge, int pathWords, int words) {
+    return (long) partition << 44 | (long) edge << 34 | (long) pathWords << 24 | words;
+  }
+
+  public static int partition(long header) {
+    return (int) (header >>> 44);
+  }
+
+  public static int edge(long header) {
+    return (int) (header >>> 34) & (MAX_EDGES - 1);
+  }
+
+  public static int pathWords(long header) {
+    return (int) (header >>> 24) & MAX_PATH_WORDS;
+  }
+
+  public static int words(long header) {
+    return (int) header & 0xFFFFFF;
+  }
+
+  /** Checks that a whole record starts here, and returns its edge. */
+  static Edge check(long[] words, int start, int end, Edge[] edges) {
+    if (end - start <= HEADER_WORDS) {
+      throw damaged("a record is cut short");
+    }
+    long header = words[start + 1];
+    if (edge(header) >= edges.length) {
+      throw damaged("a record is for a step that this job does not have");
+    }
+    Edge edge = edges[edge(header)];
+    int length = words(header);
+    if (length > end - start || length <= HEADER_WORDS + pathWords(header)) {
+      throw damaged("a record's length is impossible");
+    }
+    int key = edge.keyAt(start, header);
+    int keyWords = edge.keyWords(words, key);
+    if (keyWords < 1 || keyWords > start + length - key) {
+      throw damaged("a key's length is impossible");
+    }
+    return edge;
+  }
+
+  static DamagedDataException damaged(String problem) {
+    return new DamagedDataException("Damaged parcel: " + problem);
+  }
+}

@@ -1,0 +1,128 @@
+package takt.runtime.shuffle;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import takt.runtime.Parcel;
+import takt.runtime.Routing;
+import takt.runtime.codec.Hashes;
+import takt.runtime.codec.Words;
+
+/**
+ * Sorts records by the lane that they go to. The parcels of one call are slices of one buffer, and
+ * the work does not grow with the number of lanes that get nothing.
+ */
+public final class Router {
+  private final Edge[] edges;
+  private final ByteBufAllocator allocator;
+  private final Words sorted = new Words();
+  private int[] laneOfRecord = {};
+
+  /** First a lane's words, then where its next record goes. All zero between calls. */
+  private int[] cursors = {};
+
+  private int[] lanesUsed = {};
+
+  public Router(Edge[] edges, ByteBufAllocator allocator) {
+    this.edges = edges;
+    this.allocator = allocator;
+  }
+
+  /** Does {@link takt.runtime.Program#reroute}. */
+  public List<Parcel> reroute(Parcel kept, Routing routing) {
+    Words records = new Words();
+    Inbox.append(kept.bytes(), records);
+    for (int at = 0; at < records.size; at += Envelope.words(records.array[at + 1])) {
+      Envelope.check(records.array, at, records.size, edges);
+    }
+    List<Parcel> parcels = new ArrayList<>();
+    route(records, routing, parcels);
+    return parcels;
+  }
+
+  /** Adds parcels to the list, and returns the digest of all records, wherever they go. */
+  public long route(Words records, Routing routing, List<Parcel> into) {
+    prepare(records.size, routing.lanes());
+    long[] words = records.array;
+    int[] laneOfGroup = routing.laneOfGroup();
+    long digest = 0;
+    int used = 0;
+    int count = 0;
+    for (int at = 0; at < records.size; ) {
+      long header = words[at + 1];
+      int length = Envelope.words(header);
+      Edge edge = edges[Envelope.edge(header)];
+      int key = edge.keyAt(at, header);
+      long hash = Hashes.ofKey(words, key, edge.keyWords(words, key));
+      int lane = laneOfGroup[Hashes.group(hash, laneOfGroup.length)];
+      laneOfRecord[count++] = lane;
+      if (lane != Routing.NOWHERE) {
+        if (cursors[lane] == 0) {
+          lanesUsed[used++] = lane;
+        }
+        cursors[lane] += length;
+      }
+      digest += Hashes.of(hash, words, at, length);
+      at += length;
+    }
+    if (used > 0) {
+      scatter(words, count, used);
+      cut(used, into);
+    }
+    return digest;
+  }
+
+  private void prepare(int words, int lanes) {
+    int mostRecords = words / (Envelope.HEADER_WORDS + 1);
+    if (laneOfRecord.length < mostRecords) {
+      laneOfRecord = new int[mostRecords + mostRecords / 2];
+    }
+    if (cursors.length < lanes) {
+      cursors = new int[lanes];
+      lanesUsed = new int[lanes];
+    }
+  }
+
+  private void scatter(long[] words, int count, int used) {
+    Arrays.sort(lanesUsed, 0, used);
+    sorted.clearAndTrim();
+    int total = 0;
+    for (int i = 0; i < used; i++) {
+      int size = cursors[lanesUsed[i]];
+      cursors[lanesUsed[i]] = total;
+      total += size;
+    }
+    sorted.extend(total);
+    long[] target = sorted.array;
+    int at = 0;
+    for (int i = 0; i < count; i++) {
+      int length = Envelope.words(words[at + 1]);
+      int lane = laneOfRecord[i];
+      if (lane != Routing.NOWHERE) {
+        System.arraycopy(words, at, target, cursors[lane], length);
+        cursors[lane] += length;
+      }
+      at += length;
+    }
+  }
+
+  private void cut(int used, List<Parcel> into) {
+    int bytes = Math.multiplyExact(sorted.size, Long.BYTES);
+    ByteBuf all = allocator.buffer(bytes, bytes).writerIndex(bytes);
+    all.nioBuffer().order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().put(sorted.array, 0, sorted.size);
+    int start = 0;
+    for (int i = 0; i < used; i++) {
+      int lane = lanesUsed[i];
+      int end = cursors[lane] * Long.BYTES;
+      cursors[lane] = 0;
+      into.add(new Parcel(lane, all.slice(start, end - start)));
+      start = end;
+    }
+    if (used > 1) {
+      all.retain(used - 1);
+    }
+  }
+}

@@ -1,0 +1,322 @@
+package takt.runtime.state;
+
+import java.util.ArrayDeque;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import takt.runtime.codec.ByteReader;
+import takt.runtime.codec.Hashes;
+import takt.runtime.codec.Type;
+import takt.runtime.codec.Words;
+
+/**
+ * A value for each key, both as words.
+ *
+ * <p>An entry is a stamp, a key and a value. The stamp holds the batch that last wrote the entry,
+ * and whether that write cleared it. It decides whether the entry has expired, whether a delta
+ * needs it, and whether a write must first copy it for undo or for a checkpoint under way.
+ */
+public final class KeyedStore implements Store {
+  /** The address of no entry. */
+  public static final int ABSENT = 0;
+
+  private static final int LIVE = 1;
+  private static final int CLEARED = 2;
+
+  private final LaneState lane;
+  private final StoreShape shape;
+  private final Type valueType;
+  private final UndoLog undo;
+  private final Sweeper sweeper;
+  private final ArrayDeque<Segment> spareSegments = new ArrayDeque<>();
+  final Arena arena;
+  final Cell keys;
+  final Cell values;
+  final @Nullable Table[] tables;
+
+  /** The savers that have not finished, by group. */
+  final @Nullable TableSaver[] savers;
+
+  private long batch;
+  private long expiredBatch;
+
+  /** Keeps the compiler from dropping reads whose only purpose is to fill the cache. */
+  @SuppressWarnings("UnusedVariable")
+  private long touched;
+
+  KeyedStore(LaneState lane, Arena arena, StoreShape shape, Type keyType, Type valueType) {
+    this.lane = lane;
+    this.arena = arena;
+    this.shape = shape;
+    this.valueType = valueType;
+    keys = new Cell(arena, 1, keyType.words());
+    values = new Cell(arena, keys.end(), valueType.words());
+    undo = new UndoLog(values.end());
+    tables = new Table[lane.keyGroups()];
+    savers = new TableSaver[lane.keyGroups()];
+    sweeper = new Sweeper(this);
+  }
+
+  static long batchOf(long stamp) {
+    return stamp >> 2;
+  }
+
+  static boolean isCleared(long stamp) {
+    return (stamp & CLEARED) != 0;
+  }
+
+  /**
+   * Starts a batch, and frees some entries that nothing can need any more.
+   *
+   * @param records the batch's size, which sets how much to free
+   */
+  public void begin(long batch, long intervalMs, int records) {
+    this.batch = batch;
+    long lifetime = (shape.expiryMs() - 1) / intervalMs + 1;
+    expiredBatch = batch - lifetime;
+    if (!lane.isCheckpointing()) {
+      long settled = lane.settledBatch(batch);
+      long forgotten = settled - lifetime;
+      sweeper.sweep(lane.groups(), forgotten, Math.min(settled, lane.countedBatch()), records);
+    }
+  }
+
+  /**
+   * Brings the entries of some keys into the cache. Each loop is short and has no branch that
+   * depends on what it reads, so the processor waits for many misses at once.
+   *
+   * @param guesses gets for each key what to pass to {@link #find}
+   */
+  public void prefetch(long[] hashes, int[] guesses, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      long[] index = table(Hashes.group(hashes[i], tables.length)).index;
+      sum += index[(int) hashes[i] & (index.length - 1)];
+    }
+    for (int i = 0; i < count; i++) {
+      guesses[i] = table(Hashes.group(hashes[i], tables.length)).candidate((int) hashes[i]);
+    }
+    int last = values.end() - 1;
+    for (int i = 0; i < count; i++) {
+      if (guesses[i] != ABSENT) {
+        long[] slab = arena.slab(guesses[i]);
+        int entry = Arena.place(guesses[i]);
+        sum += slab[entry] + slab[entry + last / 2] + slab[entry + last];
+      }
+    }
+    touched = sum + touchOutside(keys, guesses, count) + touchOutside(values, guesses, count);
+  }
+
+  private long touchOutside(Cell cell, int[] guesses, int count) {
+    long sum = 0;
+    for (int i = 0; !cell.inline && i < count; i++) {
+      if (guesses[i] != ABSENT) {
+        sum += cell.touch(arena.slab(guesses[i]), Arena.place(guesses[i]));
+      }
+    }
+    return sum;
+  }
+
+  /**
+   * Returns the address of a key's entry, or {@link #ABSENT}. It is valid until the batch ends.
+   *
+   * @param guess from {@link #prefetch} in this batch, or {@link #ABSENT}
+   */
+  public int find(long hash, long[] key, int at, int words, int guess) {
+    if (guess != ABSENT && keys.holds(arena.slab(guess), Arena.place(guess), key, at, words)) {
+      return guess;
+    }
+    return probe(hash, key, at, words);
+  }
+
+  private int probe(long hash, long[] key, int at, int words) {
+    long[] index = table(Hashes.group(hash, tables.length)).index;
+    int mask = index.length - 1;
+    for (int i = (int) hash & mask; index[i] != 0; i = (i + 1) & mask) {
+      int address = (int) index[i];
+      if (Table.hashOf(index[i]) == (int) hash
+          && keys.holds(arena.slab(address), Arena.place(address), key, at, words)) {
+        return address;
+      }
+    }
+    return ABSENT;
+  }
+
+  /** Whether there is an entry, and it is neither cleared nor expired. */
+  public boolean hasValue(int address) {
+    if (address == ABSENT) {
+      return false;
+    }
+    long stamp = arena.slab(address)[Arena.place(address)];
+    return !isCleared(stamp) && batchOf(stamp) > expiredBatch;
+  }
+
+  /** A view of an entry's value, valid until the next write. */
+  public Words value(int address) {
+    return values.view(arena.slab(address), Arena.place(address));
+  }
+
+  /** Makes an entry for a key that has none. The caller must {@link #write} it next. */
+  public int insert(long hash, long[] key, int at, int words) {
+    Table table = table(Hashes.group(hash, tables.length));
+    int address = table.insert((int) hash);
+    long[] slab = arena.slab(address);
+    int entry = Arena.place(address);
+    slab[entry] = Table.FREE;
+    table.outsideWords += keys.fill(slab, entry, key, at, words);
+    values.disown(slab, entry);
+    return address;
+  }
+
+  /**
+   * Sets an entry's value to the words from {@link Words#at} on, or clears it.
+   *
+   * @return the write's part in the work digest
+   */
+  public long write(long hash, int address, @Nullable Words value) {
+    int group = Hashes.group(hash, tables.length);
+    Table table = table(group);
+    long[] slab = arena.slab(address);
+    int entry = Arena.place(address);
+    long stamp = slab[entry];
+    table.outsideWords -= values.owned(slab, entry);
+    if (stamp == Table.FREE || batchOf(stamp) != batch) {
+      TableSaver saver = savers[group];
+      if (saver != null) {
+        saver.beforeWrite(batch, slab, entry);
+      }
+      if (!lane.isReplaying()) {
+        undo.add(batch, group, address, slab, entry);
+        values.disown(slab, entry);
+      }
+    }
+    replace(table, slab, entry, batch, value);
+    return value == null ? hash : Hashes.of(hash, value.array, value.at, value.size - value.at);
+  }
+
+  private void replace(Table table, long[] slab, int entry, long written, @Nullable Words value) {
+    values.free(slab, entry);
+    if (value == null) {
+      slab[entry] = written << 2 | CLEARED;
+    } else {
+      slab[entry] = written << 2 | LIVE;
+      table.outsideWords += values.fill(slab, entry, value.array, value.at, value.size - value.at);
+    }
+    table.noteStamp(slab[entry]);
+  }
+
+  private Table table(int group) {
+    Table table = tables[group];
+    if (table == null) {
+      table = new Table(arena, values.end());
+      tables[group] = table;
+    }
+    return table;
+  }
+
+  /** Frees an entry and all that it owns. */
+  void remove(Table table, int address) {
+    long[] slab = arena.slab(address);
+    int entry = Arena.place(address);
+    Words key = keys.view(slab, entry);
+    long hash = Hashes.ofKey(key.array, key.at, key.size - key.at);
+    table.outsideWords -= keys.owned(slab, entry) + values.owned(slab, entry);
+    keys.free(slab, entry);
+    values.free(slab, entry);
+    table.remove((int) hash, address);
+  }
+
+  @Override
+  public StoreShape shape() {
+    return shape;
+  }
+
+  @Override
+  public void committed(long committed) {
+    undo.forgetUpTo(committed, !values.inline, (group, address, copy, at) -> values.free(copy, at));
+  }
+
+  @Override
+  public void undoAfter(long kept) {
+    undo.unwindTo(kept, this::putBack);
+  }
+
+  private void putBack(int group, int address, long[] copy, int at) {
+    Table table = Objects.requireNonNull(tables[group]);
+    if (copy[at] == Table.FREE) {
+      remove(table, address);
+      return;
+    }
+    long[] slab = arena.slab(address);
+    int entry = Arena.place(address);
+    table.outsideWords += values.owned(copy, at) - values.owned(slab, entry);
+    table.noteStamp(copy[at]);
+    values.free(slab, entry);
+    System.arraycopy(copy, at, slab, entry, values.end());
+  }
+
+  @Override
+  public Saver save(int group, long since, long upTo, boolean tombstones) {
+    // The batch may not have reached this stage yet, so a table that is missing now may yet appear.
+    TableSaver saver = new TableSaver(this, group, since, upTo, tombstones);
+    savers[group] = saver;
+    return saver;
+  }
+
+  Segment newSegment() {
+    return spareSegments.isEmpty()
+        ? new Segment(keys.fixedWords, values.fixedWords)
+        : spareSegments.pop();
+  }
+
+  void recycle(Segment empty) {
+    if (spareSegments.size() < 2) {
+      spareSegments.push(empty);
+    }
+  }
+
+  @Override
+  public void restore(int group, StoreShape stored, long upTo, ByteReader chunk) {
+    Table table = table(group);
+    Segment.readAll(
+        chunk,
+        keys.fixedWords,
+        stored,
+        valueType,
+        (written, key, value) -> {
+          int words = key.size - key.at;
+          long hash = Hashes.ofKey(key.array, key.at, words);
+          if (Hashes.group(hash, tables.length) != group) {
+            throw chunk.damaged("a key is not of group " + group + " of " + tables.length);
+          }
+          int found = probe(hash, key.array, key.at, words);
+          int address = found != ABSENT ? found : insert(hash, key.array, key.at, words);
+          table.outsideWords -= values.owned(arena.slab(address), Arena.place(address));
+          replace(table, arena.slab(address), Arena.place(address), written, value);
+        });
+  }
+
+  @Override
+  public void drop(int group) {
+    Table table = tables[group];
+    if (table == null) {
+      return;
+    }
+    undo.forgetGroup(group, (same, address, copy, at) -> values.free(copy, at));
+    for (int number = 0; table.outsideWords > 0 && number < table.carved; number++) {
+      long[] slab = arena.slab(table.entry(number));
+      int entry = Arena.place(table.entry(number));
+      if (slab[entry] != Table.FREE) {
+        keys.free(slab, entry);
+        values.free(slab, entry);
+      }
+    }
+    table.freePages();
+    tables[group] = null;
+  }
+
+  @Override
+  public long bytes(int group) {
+    Table table = tables[group];
+    return table == null || table.size == 0 ? 0 : table.bytes();
+  }
+}

@@ -1,0 +1,169 @@
+package takt.runtime.state;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import takt.runtime.JobFailedException;
+import takt.runtime.Lane;
+import takt.runtime.codec.Type;
+
+/** All the stores of one lane. Methods without a comment are those of {@link Lane}. */
+public final class LaneState {
+  private static final int SAVER_STEPS_PER_CALL = 64;
+
+  private record Saving(int group, Store store, Store.Saver saver) {}
+
+  private final int keyGroups;
+  private final ByteBufAllocator allocator;
+  private final Arena arena = new Arena();
+  private final Map<String, Store> stores = new LinkedHashMap<>();
+  private final ArrayDeque<Saving> checkpoint = new ArrayDeque<>();
+  private final Chunks checkpointChunks;
+  private BitSet groups = new BitSet();
+  private boolean replaying;
+  private long checkpointBatch;
+  private long committedBatch = -1;
+  private long countedBatch = -1;
+
+  public LaneState(int keyGroups, ByteBufAllocator allocator) {
+    this.keyGroups = keyGroups;
+    this.allocator = allocator;
+    this.checkpointChunks = new Chunks(allocator);
+  }
+
+  /** Makes and adds a keyed store. */
+  public KeyedStore addKeyed(StoreShape shape, Type key, Type value) {
+    return add(new KeyedStore(this, arena, shape, key, value));
+  }
+
+  /** Makes a store part of undo, checkpoints and moves. */
+  public <S extends Store> S add(S store) {
+    stores.put(store.shape().name(), store);
+    return store;
+  }
+
+  /** The store that was added under this name. */
+  public Store store(String name) {
+    Store store = stores.get(name);
+    if (store == null) {
+      throw new JobFailedException("The job has no state '" + name + "', but its checkpoint does");
+    }
+    return store;
+  }
+
+  public int keyGroups() {
+    return keyGroups;
+  }
+
+  /** The groups that batches now run on. Do not change them. */
+  public BitSet groups() {
+    return groups;
+  }
+
+  /** If so, writes need no undo. */
+  public boolean isReplaying() {
+    return replaying;
+  }
+
+  boolean isCheckpointing() {
+    return !checkpoint.isEmpty();
+  }
+
+  /** The last batch before the running one that cannot be undone. */
+  long settledBatch(long running) {
+    return replaying ? running - 1 : Math.min(running - 1, committedBatch);
+  }
+
+  long countedBatch() {
+    return countedBatch;
+  }
+
+  public void assign(BitSet assigned, boolean replay) {
+    groups = (BitSet) assigned.clone();
+    replaying = replay;
+  }
+
+  public void committed(long batch) {
+    committedBatch = Math.max(committedBatch, batch);
+    stores.values().forEach(store -> store.committed(batch));
+  }
+
+  public void undoAfter(long batch) {
+    abandonCheckpoint();
+    stores.values().forEach(store -> store.undoAfter(batch));
+  }
+
+  public void beginCheckpoint(long batch, long since) {
+    abandonCheckpoint();
+    checkpointBatch = batch;
+    for (int group : groups.stream().toArray()) {
+      for (Store store : stores.values()) {
+        checkpoint.add(new Saving(group, store, store.save(group, since, batch, since >= 0)));
+      }
+    }
+  }
+
+  public boolean continueCheckpoint(Lane.ChunkSink into) {
+    for (int steps = 0; steps < SAVER_STEPS_PER_CALL && !checkpoint.isEmpty(); steps++) {
+      Saving next = checkpoint.getFirst();
+      StoreShape shape = next.store().shape();
+      if (!checkpointChunks.advance(next.group(), shape, checkpointBatch, next.saver(), into)) {
+        checkpoint.removeFirst();
+      }
+    }
+    return checkpoint.isEmpty();
+  }
+
+  private void abandonCheckpoint() {
+    checkpoint.forEach(saving -> saving.saver().abandon());
+    checkpoint.clear();
+    checkpointChunks.abandon();
+  }
+
+  public void checkpointCounted(long batch) {
+    countedBatch = Math.max(countedBatch, batch);
+  }
+
+  public void handOver(int group, Lane.ChunkSink into) {
+    requireNotSaving(group);
+    Chunks chunks = new Chunks(allocator);
+    for (Store store : stores.values()) {
+      Store.Saver saver = store.save(group, -1, Long.MAX_VALUE, true);
+      boolean more = true;
+      while (more) {
+        more = chunks.advance(group, store.shape(), Long.MAX_VALUE, saver, into);
+      }
+    }
+    drop(group);
+  }
+
+  public void restore(int group, ByteBuf chunk) {
+    requireNotSaving(group);
+    Chunks.Opened opened = Chunks.open(chunk, group);
+    Store store = store(opened.shape().name());
+    try {
+      store.shape().checkReplaces(opened.shape());
+    } catch (IllegalArgumentException e) {
+      throw new JobFailedException("The job cannot load its checkpoint. " + e.getMessage(), e);
+    }
+    store.restore(group, opened.shape(), opened.batch(), opened.body());
+  }
+
+  public void drop(int group) {
+    requireNotSaving(group);
+    stores.values().forEach(store -> store.drop(group));
+  }
+
+  private void requireNotSaving(int group) {
+    if (checkpoint.stream().anyMatch(saving -> saving.group() == group)) {
+      throw new IllegalStateException("Group " + group + " is in a checkpoint under way");
+    }
+  }
+
+  public long bytes(int group) {
+    return stores.values().stream().mapToLong(store -> store.bytes(group)).sum();
+  }
+}

@@ -1,0 +1,146 @@
+package takt.runtime.state;
+
+import java.util.Arrays;
+
+/**
+ * One key group's entries in one state. Entries lie densely in small pages and never move. An index
+ * with linear probing finds them: a slot holds 32 bits of the key's hash and the entry's address,
+ * so growing the index touches no entry.
+ */
+final class Table {
+  /** The first word of an entry that is not in use. The second links to the next such entry. */
+  static final long FREE = 0;
+
+  private static final int PAGE_ENTRIES = 32;
+
+  private final Arena arena;
+  private final int entryWords;
+  long[] index = new long[8];
+  private int[] pages = new int[1];
+  private int firstFree;
+
+  /** The entries ever taken from the pages, free ones too. */
+  int carved;
+
+  int size;
+
+  /** What keys and values of variable size take. */
+  long outsideWords;
+
+  /** Bounds on the batches in which the entries were last written. */
+  long oldestBatch = Long.MAX_VALUE;
+
+  long oldestTombstone = Long.MAX_VALUE;
+  long newestBatch = -1;
+
+  Table(Arena arena, int entryWords) {
+    this.arena = arena;
+    this.entryWords = entryWords;
+  }
+
+  /** The address of the entry with this number, below {@link #carved}. */
+  int entry(int number) {
+    return pages[number / PAGE_ENTRIES] + number % PAGE_ENTRIES * entryWords;
+  }
+
+  /** Widens the bounds to cover an entry. */
+  void noteStamp(long stamp) {
+    long written = KeyedStore.batchOf(stamp);
+    oldestBatch = Math.min(oldestBatch, written);
+    newestBatch = Math.max(newestBatch, written);
+    if (KeyedStore.isCleared(stamp)) {
+      oldestTombstone = Math.min(oldestTombstone, written);
+    }
+  }
+
+  static int hashOf(long slot) {
+    return (int) (slot >>> 32);
+  }
+
+  /** The first entry with this hash, which almost always is the key's, or zero. */
+  int candidate(int hash) {
+    long[] slots = index;
+    int mask = slots.length - 1;
+    for (int i = hash & mask; ; i = (i + 1) & mask) {
+      long slot = slots[i];
+      if (hashOf(slot) == hash || slot == 0) {
+        return (int) slot;
+      }
+    }
+  }
+
+  /** Makes an entry that may hold anything. */
+  int insert(int hash) {
+    if (++size > index.length - index.length / 4) {
+      long[] old = index;
+      index = new long[2 * old.length];
+      for (long slot : old) {
+        if (slot != 0) {
+          place(slot);
+        }
+      }
+    }
+    int address = firstFree;
+    if (address != 0) {
+      firstFree = (int) arena.slab(address)[Arena.place(address) + 1];
+    } else {
+      address = carve();
+    }
+    place((long) hash << 32 | Integer.toUnsignedLong(address));
+    return address;
+  }
+
+  private int carve() {
+    if (carved % PAGE_ENTRIES == 0) {
+      int page = carved / PAGE_ENTRIES;
+      if (page == pages.length) {
+        pages = Arrays.copyOf(pages, 2 * page);
+      }
+      pages[page] = arena.allocate(PAGE_ENTRIES * entryWords);
+    }
+    return entry(carved++);
+  }
+
+  private void place(long slot) {
+    int mask = index.length - 1;
+    int i = hashOf(slot) & mask;
+    while (index[i] != 0) {
+      i = (i + 1) & mask;
+    }
+    index[i] = slot;
+  }
+
+  /** Frees an entry, and closes the gap in the index. */
+  void remove(int hash, int address) {
+    int mask = index.length - 1;
+    int gap = hash & mask;
+    while ((int) index[gap] != address) {
+      if (index[gap] == 0) {
+        throw new IllegalStateException("An entry is missing from its index");
+      }
+      gap = (gap + 1) & mask;
+    }
+    for (int i = (gap + 1) & mask; index[i] != 0; i = (i + 1) & mask) {
+      if (((i - hashOf(index[i])) & mask) >= ((i - gap) & mask)) {
+        index[gap] = index[i];
+        gap = i;
+      }
+    }
+    index[gap] = 0;
+    long[] slab = arena.slab(address);
+    slab[Arena.place(address)] = FREE;
+    slab[Arena.place(address) + 1] = firstFree;
+    firstFree = address;
+    size--;
+  }
+
+  void freePages() {
+    for (int first = 0; first < carved; first += PAGE_ENTRIES) {
+      arena.free(entry(first), PAGE_ENTRIES * entryWords);
+    }
+  }
+
+  long bytes() {
+    return Long.BYTES * ((long) carved * entryWords + index.length + outsideWords);
+  }
+}

@@ -1,0 +1,81 @@
+package takt.runtime.state;
+
+import java.util.ArrayDeque;
+import takt.runtime.codec.ByteWriter;
+import takt.runtime.codec.Packer;
+
+/**
+ * Saves one table as it stood after a batch, while later batches change it. It scans the entries in
+ * place; one that a later batch is about to overwrite is copied first. An entry that was scanned
+ * and then copied is saved twice, which does no harm.
+ */
+final class TableSaver implements Store.Saver {
+  private static final int SCAN_ENTRIES = 4096;
+
+  private final KeyedStore store;
+  private final int group;
+  private final long since;
+  private final long batch;
+  private final boolean tombstones;
+  private final ArrayDeque<Segment> segments = new ArrayDeque<>(2);
+  private int scanned;
+
+  TableSaver(KeyedStore store, int group, long since, long batch, boolean tombstones) {
+    this.store = store;
+    this.group = group;
+    this.since = since;
+    this.batch = batch;
+    this.tombstones = tombstones;
+  }
+
+  /** Called before a batch first writes an entry. */
+  void beforeWrite(long writer, long[] slab, int entry) {
+    if (writer > batch) {
+      keepIfWanted(slab, entry);
+    }
+  }
+
+  private void keepIfWanted(long[] slab, int entry) {
+    long stamp = slab[entry];
+    long written = KeyedStore.batchOf(stamp);
+    boolean cleared = KeyedStore.isCleared(stamp);
+    if (stamp == Table.FREE || written <= since || written > batch || (cleared && !tombstones)) {
+      return;
+    }
+    if (segments.isEmpty() || segments.getLast().isFull()) {
+      segments.addLast(store.newSegment());
+    }
+    segments
+        .getLast()
+        .add(
+            written, store.keys.view(slab, entry), cleared ? null : store.values.view(slab, entry));
+  }
+
+  @Override
+  public boolean next(ByteWriter out) {
+    Table table = store.tables[group];
+    boolean scanning = table != null && table.newestBatch > since && scanned < table.carved;
+    if (table != null && scanning) {
+      int end = Math.min(table.carved, scanned + SCAN_ENTRIES);
+      for (; scanned < end && segments.size() < 2; scanned++) {
+        int address = table.entry(scanned);
+        keepIfWanted(store.arena.slab(address), Arena.place(address));
+      }
+    } else {
+      abandon();
+    }
+    if (segments.size() > (scanning ? 1 : 0)) {
+      Segment segment = segments.removeFirst();
+      segment.flush(new Packer(), out);
+      store.recycle(segment);
+    }
+    return scanning || !segments.isEmpty();
+  }
+
+  /** Stops the copying. */
+  @Override
+  public void abandon() {
+    store.savers[group] = null;
+    scanned = Integer.MAX_VALUE;
+  }
+}
