@@ -12,5 +12,20 @@
       <groupId>dev.takt</groupId>
       <artifactId>takt-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.takt</groupId>
+      <artifactId>takt-runtime</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.takt</groupId>
+      <artifactId>takt-connectors</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.takt</groupId>
+      <artifactId>takt-reference</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>
