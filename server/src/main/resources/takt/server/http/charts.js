@@ -1,0 +1,120 @@
+// Builds elements and the timeline. Text reaches the page only as text nodes and attribute values.
+
+const SVG = 'http://www.w3.org/2000/svg';
+const LEFT = 96;
+const LATE_MS = 300;
+const RATE_BUCKETS = 60;
+const LANES = [
+  ['Groups', ['group']],
+  ['Checkpoints', ['checkpoint']],
+  ['Recoveries', ['recovery', 'move', 'leader']],
+];
+
+function fill(node, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) {
+    node.setAttribute(name, value);
+  }
+  node.append(...children);
+  return node;
+}
+
+export const element = (tag, attributes = {}, ...children) =>
+  fill(document.createElement(tag), attributes, children);
+
+const shape = (tag, attributes = {}, ...children) =>
+  fill(document.createElementNS(SVG, tag), attributes, children);
+
+export const compact = new Intl.NumberFormat('en', { notation: 'compact', maximumSignificantDigits: 3 }).format;
+
+export const clock = (unixMs) => new Date(unixMs).toLocaleTimeString('en-GB');
+
+export const isEmpty = (batch) => batch.records === 0 && /^0+$/.test(batch.digest);
+
+export const delayMs = (batch) => Math.max(0, batch.committed_at_ms - batch.closed_at_ms);
+
+/** The next of 1, 2, 5, 10, 20 and so on. */
+function roundUp(value) {
+  const power = 10 ** Math.floor(Math.log10(Math.max(value, 1)));
+  return [1, 2, 5, 10].map((step) => step * power).find((limit) => limit >= value);
+}
+
+const bar = (kind, x, y, width, height, tip) =>
+  shape('rect', { class: kind, x, y, width, height }, shape('title', {}, tip));
+
+const label = (x, y, text, attributes = {}) => shape('text', { x, y, ...attributes }, text);
+
+/** A bar chart of items that have an x, a width, a value, a kind and a tip. */
+function plot(title, unit, items, top, height, right) {
+  const limit = roundUp(Math.max(...items.map((item) => item.value)));
+  const y = (value) => top + height * (1 - value / limit);
+  return [
+    label(LEFT, top - 7, title, { class: 'title' }),
+    ...[0, limit / 2, limit].flatMap((value) => [
+      shape('line', { class: 'rule', x1: LEFT, x2: right, y1: y(value), y2: y(value) }),
+      label(LEFT - 8, y(value) + 4, compact(value) + unit, { 'text-anchor': 'end' }),
+    ]),
+    ...items.map((item) => bar(item.kind, item.x, y(item.value), item.width, y(0) - y(item.value), item.tip)),
+  ];
+}
+
+/** Records a second, over equal numbers of batches. */
+function rates(batches, x, startMs) {
+  const size = Math.ceil(batches.length / RATE_BUCKETS);
+  const items = [];
+  let fromMs = startMs;
+  let records = 0;
+  batches.forEach((batch, index) => {
+    records += batch.records;
+    const full = (index + 1) % size === 0 || index === batches.length - 1;
+    if (full && batch.closed_at_ms > fromMs) {
+      const value = (records * 1000) / (batch.closed_at_ms - fromMs);
+      items.push({ x: x(fromMs), width: x(batch.closed_at_ms) - x(fromMs), value });
+      fromMs = batch.closed_at_ms;
+      records = 0;
+    }
+  });
+  return items;
+}
+
+/** The batches' delays, the input rate and the events, over one axis of time. */
+export function timeline(batches, events, width) {
+  const right = width - 8;
+  const endMs = batches.at(-1).closed_at_ms;
+  const stepMs = Math.max(1, (endMs - batches[0].closed_at_ms) / Math.max(1, batches.length - 1));
+  const startMs = batches[0].closed_at_ms - stepMs;
+  const x = (ms) => LEFT + ((right - LEFT) * (ms - startMs)) / (endMs - startMs);
+  const slot = Math.max(1, x(startMs + stepMs) - LEFT);
+
+  const delays = batches.map((batch) => ({
+    x: x(batch.closed_at_ms) - slot,
+    width: slot > 4 ? slot - 1 : slot,
+    value: isEmpty(batch) ? 0 : delayMs(batch),
+    kind: delayMs(batch) > LATE_MS ? 'late' : 'batch',
+    tip: `Batch ${batch.batch}: ${batch.records} records in ${delayMs(batch)} ms. ` +
+      `Longest step, ${batch.longest_step_ms} ms: ${batch.longest_step}`,
+  }));
+  const input = rates(batches, x, startMs)
+    .map((item) => ({ ...item, kind: 'rate', tip: `${compact(item.value)} records a second` }));
+  const lanes = LANES.flatMap(([name, kinds], lane) => {
+    const y = 226 + 18 * lane;
+    return [
+      label(LEFT - 8, y + 4, name, { 'text-anchor': 'end' }),
+      shape('line', { class: 'rule', x1: LEFT, x2: right, y1: y, y2: y }),
+      ...events
+        .filter((event) => kinds.includes(event.kind) && event.at_ms >= startMs && event.at_ms <= endMs)
+        .map((event) => bar(event.kind, x(event.at_ms) - 2, y - 6, 4, 12, event.text)),
+    ];
+  });
+  const ticks = ['start', 'middle', 'middle', 'middle', 'end'].map((anchor, index) => {
+    const ms = startMs + ((endMs - startMs) * index) / 4;
+    return label(x(ms), 286, clock(ms), { 'text-anchor': anchor });
+  });
+  return shape(
+    'svg',
+    { viewBox: `0 0 ${width} 292`, role: 'img', 'aria-label': 'Timeline of the latest batches' },
+    ...plot(`From close to commit, batches ${batches[0].batch} to ${batches.at(-1).batch}`, ' ms', delays, 22, 100, right),
+    ...plot('Input records', '/s', input, 152, 54, right),
+    ...lanes,
+    ...ticks,
+  );
+}
