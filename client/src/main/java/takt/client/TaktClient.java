@@ -2,6 +2,7 @@ package takt.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.List;
@@ -78,6 +79,11 @@ public final class TaktClient implements AutoCloseable {
   /** Also asks these workers and coordinators, which the metastore may not be able to name. */
   public ClusterStatus status(List<ClusterStatus.Node> known) {
     return Survey.take(access, world, pinger, known);
+  }
+
+  /** What the leader knows of load and progress; see {@code /v1/overview} in docs/http-api.md. */
+  public JsonNode overview() {
+    return LeaderLink.parse(link().send("GET", "/v1/overview", "", Optional::empty), JsonNode.class);
   }
 
   public JobStatus job(String name) {

@@ -8,7 +8,7 @@ import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /** Reads a span of time such as {@code 100ms} or {@code 7d}. */
-final class Milliseconds implements ITypeConverter<Long> {
+public final class Milliseconds implements ITypeConverter<Long> {
   private static final Pattern FORM = Pattern.compile("([0-9]{1,11})(ms|s|m|h|d)");
   private static final Map<String, Long> UNITS =
       Map.of("ms", 1L, "s", 1000L, "m", 60_000L, "h", 3_600_000L, "d", 86_400_000L);

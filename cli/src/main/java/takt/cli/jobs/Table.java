@@ -7,14 +7,14 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Lines up columns of text for a person. */
-final class Table {
+public final class Table {
   private final List<List<String>> rows = new ArrayList<>();
 
-  Table(String... header) {
+  public Table(String... header) {
     rows.add(List.of(header));
   }
 
-  void add(@Nullable Object... cells) {
+  public void add(@Nullable Object... cells) {
     rows.add(Arrays.stream(cells).map(cell -> Objects.toString(cell, "-")).toList());
   }
 

@@ -16,7 +16,7 @@ public final class Addresses {
     int start = scheme.length() + 1;
     int question = address.lastIndexOf('?');
     int end = question < 0 ? address.length() : question;
-    if (!PATH_SCHEMES.contains(scheme) || start >= end) {
+    if (!PATH_SCHEMES.contains(scheme) || start >= end || isInline(address)) {
       return address;
     }
     String path = workingDirectory.resolve(address.substring(start, end)).toString();
@@ -25,12 +25,19 @@ public final class Addresses {
     return scheme + ":" + path + options;
   }
 
+  private static boolean isInline(String address) {
+    return address.startsWith("synthetic:{");
+  }
+
   static String scheme(String address) {
     return address.split(":", 2)[0];
   }
 
   /** The address without the parts that may hold a password. */
   static String label(String address) {
+    if (isInline(address)) {
+      return scheme(address) + ":{...}";
+    }
     if (PATH_SCHEMES.contains(scheme(address))) {
       return address;
     }
