@@ -83,7 +83,8 @@ public final class TaktClient implements AutoCloseable {
 
   /** What the leader knows of load and progress; see {@code /v1/overview} in docs/http-api.md. */
   public JsonNode overview() {
-    return LeaderLink.parse(link().send("GET", "/v1/overview", "", Optional::empty), JsonNode.class);
+    return LeaderLink.parse(
+        link().send("GET", "/v1/overview", "", Optional::empty), JsonNode.class);
   }
 
   public JobStatus job(String name) {

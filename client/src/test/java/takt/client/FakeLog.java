@@ -61,7 +61,17 @@ final class FakeLog implements Blocks {
     Code code = new Code("test", null, Map.of(), 0, "", List.of());
     JobSpec spec = new JobSpec(ID, "j", code, Endpoint.STORE, Endpoint.STORE, Settings.DEFAULT);
     JobRecord.Traits traits = new JobRecord.Traits(List.of(), iterates, !iterates, true, 0);
-    job = new JobRecord(spec, traits, Fence.NONE, JobState.RUNNING, "", null, JobRecord.NO_ORIGIN, 1, List.of());
+    job =
+        new JobRecord(
+            spec,
+            traits,
+            Fence.NONE,
+            JobState.RUNNING,
+            "",
+            null,
+            JobRecord.NO_ORIGIN,
+            1,
+            List.of());
     put(Paths.JOBS, new byte[0]);
     put(Paths.LOGS, new byte[0]);
     update(job);
@@ -78,17 +88,33 @@ final class FakeLog implements Blocks {
     long batch = committed + 1;
     List<BlockRef> blocks = new ArrayList<>();
     for (int size : blockBytes) {
-      blocks.add(new BlockRef(new BlockId(ID, Fence.NONE, BlockId.Kind.OUTPUT, batch, 0, blocks.size()), size, 0));
+      blocks.add(
+          new BlockRef(
+              new BlockId(ID, Fence.NONE, BlockId.Kind.OUTPUT, batch, 0, blocks.size()), size, 0));
     }
     return append(
-        new Manifest(batch, batch, 5, 6, new Totals(10, 1, 0, 0, 0), 1, blocks, new byte[0], List.of(), new byte[0], Digests.NONE, Holdup.NONE));
+        new Manifest(
+            batch,
+            batch,
+            5,
+            6,
+            new Totals(10, 1, 0, 0, 0),
+            1,
+            blocks,
+            new byte[0],
+            List.of(),
+            new byte[0],
+            Digests.NONE,
+            Holdup.NONE));
   }
 
   Manifest append(Manifest manifest) {
     if (job.originMs() == JobRecord.NO_ORIGIN) {
       update(job.withInput(ORIGIN_MS, 1));
     }
-    put(Paths.tail(ID, manifest.batch()), Segment.FORMAT.encode(new Segment(List.of(manifest), List.of())));
+    put(
+        Paths.tail(ID, manifest.batch()),
+        Segment.FORMAT.encode(new Segment(List.of(manifest), List.of())));
     tail = LongStream.concat(Arrays.stream(tail), LongStream.of(manifest.batch())).toArray();
     committed = manifest.lastBatch();
     writeHead();
@@ -133,7 +159,10 @@ final class FakeLog implements Blocks {
 
   @Override
   public List<BlockId> missing() {
-    return waiting.values().stream().map(BlockRef::id).filter(id -> unreachableBatches.contains(id.batch())).toList();
+    return waiting.values().stream()
+        .map(BlockRef::id)
+        .filter(id -> unreachableBatches.contains(id.batch()))
+        .toList();
   }
 
   @Override
@@ -166,7 +195,16 @@ final class FakeLog implements Blocks {
 
   private void writeHead() {
     Head head =
-        new Head(Fence.NONE, committed, ended, firstIteration, Totals.ZERO, Checkpoint.NONE, Checkpoint.NONE, List.of(), tail);
+        new Head(
+            Fence.NONE,
+            committed,
+            ended,
+            firstIteration,
+            Totals.ZERO,
+            Checkpoint.NONE,
+            Checkpoint.NONE,
+            List.of(),
+            tail);
     put(Paths.head(ID), Head.FORMAT.encode(head));
   }
 

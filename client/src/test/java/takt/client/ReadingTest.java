@@ -27,7 +27,10 @@ class ReadingTest {
 
   private void read(Reading reading) {
     Scope scope = new Scope(world);
-    scope.execute(() -> prefetcher = new Prefetcher(scope, log, log.job, reading.noticing(notices::add), this::take));
+    scope.execute(
+        () ->
+            prefetcher =
+                new Prefetcher(scope, log, log.job, reading.noticing(notices::add), this::take));
     sim.runFor(500);
   }
 
@@ -182,13 +185,18 @@ class ReadingTest {
     log = new FakeLog(sim, world, false);
     read(Reading.from(0).following(true));
     log.commit(2);
-    log.update(log.job.withCode(log.job.spec().code(), log.job.spec().code()).withState(JobState.STOPPING, ""));
+    log.update(
+        log.job
+            .withCode(log.job.spec().code(), log.job.spec().code())
+            .withState(JobState.STOPPING, ""));
     sim.runFor(500);
     log.update(log.job.withCode(log.job.spec().code(), null).withState(JobState.RUNNING, ""));
     log.commit(2);
     log.update(log.job.withState(JobState.FAILED, "the input has changed"));
     sim.runFor(500);
     assertThat(blocks).containsExactly("0.0", "1.0");
-    assertThat(end.failure()).isInstanceOf(JobFailure.class).hasMessageContaining("the input has changed");
+    assertThat(end.failure())
+        .isInstanceOf(JobFailure.class)
+        .hasMessageContaining("the input has changed");
   }
 }
