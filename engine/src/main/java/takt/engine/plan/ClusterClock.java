@@ -62,8 +62,9 @@ public final class ClusterClock {
 
   private void tick(String address, int count) {
     if (address.equals(post.address())) {
-      long drift = loop.wallMicros() - micros();
-      offsetMicros = offsetMicros + Math.max(-SLEW_MICROS, Math.min(SLEW_MICROS, drift));
+      long now = offsetMicros;
+      long wall = loop.wallMicros() - localMicros();
+      offsetMicros = Math.max(now - SLEW_MICROS, Math.min(now + SLEW_MICROS, wall));
     } else {
       post.send(address, new TimeAsked(localMicros()));
     }
