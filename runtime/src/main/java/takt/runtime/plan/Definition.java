@@ -69,6 +69,7 @@ public final class Definition implements Pipeline {
     operators(Feedback.SOURCE_PHASE, 0);
   }
 
+  @SuppressWarnings("AnnotateFormatMethod") // The annotation is not worth a dependency.
   static void require(boolean condition, String problem, Object... arguments) {
     if (!condition) {
       throw new IllegalArgumentException(String.format(problem, arguments));

@@ -5,12 +5,20 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import takt.api.Job;
+import takt.jobs.EmptyIterationJob;
+import takt.jobs.FraudJob;
+import takt.jobs.KMeansJob;
+import takt.jobs.RefitJob;
 
 /** The jobs that can be submitted by name. */
 public final class BuiltInJobs {
   private static final Map<String, Supplier<Job>> JOBS = new TreeMap<>();
 
   static {
+    JOBS.put("fraud", FraudJob::new);
+    JOBS.put("refit", RefitJob::new);
+    JOBS.put("kmeans", KMeansJob::new);
+    JOBS.put("empty-iteration", EmptyIterationJob::new);
   }
 
   private BuiltInJobs() {}
