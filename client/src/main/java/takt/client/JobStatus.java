@@ -67,7 +67,9 @@ public record JobStatus(
         head.totals().late(),
         head.totals().outputBytes(),
         job.traits().submittedAtMs(),
-        job.parameters());
+        job.parameters().stream()
+            .map(p -> new Parameter(p.name(), p.json(), Math.max(0, p.fromBatch() - zero)))
+            .toList());
   }
 
   public String stateName() {

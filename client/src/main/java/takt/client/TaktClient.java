@@ -186,7 +186,7 @@ public final class TaktClient implements AutoCloseable {
 
   /** Sets a running job's parameter, and gives the first batch that has the value. */
   public long setParameter(String name, String parameter, String json) {
-    List<Parameter> before = catalog.jobOrThrow(name).parameters();
+    List<Parameter> before = job(name).parameters();
     String answer =
         link()
             .send(
@@ -194,7 +194,7 @@ public final class TaktClient implements AutoCloseable {
                 jobPath(name) + "/parameters/" + encode(parameter),
                 json,
                 () ->
-                    catalog.jobOrThrow(name).parameters().stream()
+                    job(name).parameters().stream()
                         .filter(p -> p.name().equals(parameter) && p.json().equals(json))
                         .filter(p -> !before.contains(p))
                         .findFirst()

@@ -60,7 +60,7 @@ final class FakeLog implements Blocks {
     writer = sim.addMachine("writer").start();
     Code code = new Code("test", null, Map.of(), 0, "", List.of());
     JobSpec spec = new JobSpec(ID, "j", code, Endpoint.STORE, Endpoint.STORE, Settings.DEFAULT);
-    JobRecord.Traits traits = new JobRecord.Traits(List.of(), iterates, !iterates, true, 0);
+    JobRecord.Traits traits = new JobRecord.Traits(List.of(), iterates, !iterates, true, 0, "");
     job =
         new JobRecord(
             spec,

@@ -31,17 +31,22 @@ import takt.store.BlockId;
 /** Tries out submitted code, stores its jar, and only then lets a job have it. */
 record Intake(Term term) {
   private static final int MIN_KEY_GROUPS = 256;
+  private static final long RESERVED_CHECK_MS = 50;
 
   private record Tried(JobSpec spec, JobRecord.Traits traits) {}
 
   void submit(Submission submission, CompletableFuture<Void> done) {
     String name = submission.name();
-    if (term.reserved().containsValue(name)
-        || term.jobs().stream().anyMatch(job -> job.record().spec().name().equals(name))) {
-      throw new IllegalArgumentException(
-          "there is a job named "
-              + name
-              + " already; choose another name, or remove that job and its output with `takt delete`");
+    if (term.reserved().containsValue(name)) {
+      // This may be a repeat of the submission under way, which may also yet be refused.
+      term.scope().after(RESERVED_CHECK_MS, () -> submit(submission, done));
+      return;
+    }
+    for (JobDriver job : term.jobs()) {
+      if (job.record().spec().name().equals(name)) {
+        answerForTakenName(submission, job.record(), done);
+        return;
+      }
     }
     long id = JobSpec.newId(term.epoch(), term.scope().world().random());
     Settings settings =
@@ -56,6 +61,7 @@ record Intake(Term term) {
           return tryOut(
               new JobSpec(id, name, code, pinned.source(), pinned.sink(), settings),
               submission.jar(),
+              submission.token(),
               program -> {});
         };
     prepare(
@@ -83,6 +89,7 @@ record Intake(Term term) {
             tryOut(
                 next,
                 jar,
+                old.traits().token(),
                 program -> {
                   program.checkUpgrade(from.shape());
                   if (!program.outputs().equals(old.traits().outputs())
@@ -113,6 +120,19 @@ record Intake(Term term) {
         done::completeExceptionally);
   }
 
+  private static void answerForTakenName(
+      Submission submission, JobRecord holder, CompletableFuture<Void> done) {
+    if (!submission.token().isEmpty() && submission.token().equals(holder.traits().token())) {
+      done.complete(null);
+    } else {
+      done.completeExceptionally(
+          new IllegalArgumentException(
+              "there is a job named "
+                  + submission.name()
+                  + " already; choose another name, or remove that job and its output with `takt delete`"));
+    }
+  }
+
   /** At least 16 for each lane, so that load can be evened out. */
   private int keyGroups() {
     Roster roster = term.roster();
@@ -125,7 +145,8 @@ record Intake(Term term) {
   }
 
   /** Blocks. */
-  private Tried tryOut(JobSpec spec, byte[] jar, Consumer<Program> check) throws IOException {
+  private Tried tryOut(JobSpec spec, byte[] jar, String token, Consumer<Program> check)
+      throws IOException {
     try (LoadedJob job = term.office().loader().load(spec, jar)) {
       Program program = job.program();
       check.accept(program);
@@ -151,7 +172,8 @@ record Intake(Term term) {
               program.iterates(),
               source.paced(),
               source.bounded(),
-              term.office().clock().millis()));
+              term.office().clock().millis(),
+              token));
     }
   }
 

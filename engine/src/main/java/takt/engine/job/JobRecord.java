@@ -29,13 +29,18 @@ public record JobRecord(
       new StoredFormat<>("job record", 1, JobRecord.class);
   public static final long NO_ORIGIN = Long.MIN_VALUE;
 
-  /** What a reader must know of the program and the source, without loading them. */
+  /**
+   * What a reader must know of the program and the source, without loading them.
+   *
+   * @param token the {@link Submission}'s
+   */
   public record Traits(
       List<OutputSchema> outputs,
       boolean iterates,
       boolean paced,
       boolean bounded,
-      long submittedAtMs) {}
+      long submittedAtMs,
+      String token) {}
 
   public long id() {
     return spec.id();

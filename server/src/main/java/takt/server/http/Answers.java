@@ -1,6 +1,5 @@
 package takt.server.http;
 
-import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -33,10 +32,6 @@ final class Answers {
       Thread.currentThread().interrupt();
       throw new HttpError(503, "the coordinator is shutting down");
     } catch (ExecutionException e) {
-      if (e.getCause() instanceof IOException outside) {
-        throw new HttpError(
-            502, "the job's source or sink cannot be reached: " + outside.getMessage());
-      }
       throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
     }
   }
