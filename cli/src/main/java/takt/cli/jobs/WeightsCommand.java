@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import takt.client.TaktClient;
 import takt.client.TaktException;
+import takt.jobs.FraudJob;
 import takt.server.job.RefitWeights;
 
 /** {@code takt weights}. */
@@ -36,7 +37,7 @@ public final class WeightsCommand extends JobCommand {
   @Override
   void run(TaktClient client) throws IOException {
     String weights = weights(client);
-    long batch = client.setParameter(name, RefitWeights.PARAMETER, weights);
+    long batch = client.setParameter(name, FraudJob.WEIGHTS, weights);
     tell(name + ": scores with " + weights + " from batch " + batch);
     print(Long.toString(batch));
   }

@@ -11,6 +11,7 @@ import takt.client.Api;
 import takt.client.TaktClient;
 import takt.engine.coordinator.Admin;
 import takt.engine.job.Submission;
+import takt.jobs.FraudJob;
 import takt.server.job.RefitWeights;
 
 /** The requests that change something. Only the leader meets them. */
@@ -61,7 +62,7 @@ final class JobRoutes {
 
   private void weights(Request request) throws IOException {
     String refit = Api.required(request.json(Api.Weights.class, MAX_JSON_BYTES).refit(), "refit");
-    set(request, RefitWeights.PARAMETER, RefitWeights.of(client, refit));
+    set(request, FraudJob.WEIGHTS, RefitWeights.of(client, refit));
   }
 
   private void set(Request request, String parameter, String json) throws IOException {

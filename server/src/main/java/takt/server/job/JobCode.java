@@ -13,6 +13,7 @@ import takt.api.connector.SinkContext;
 import takt.api.connector.SourceContext;
 import takt.runtime.OutputSchema;
 import takt.runtime.Program;
+import takt.runtime.Programs;
 
 /** A compiled job, and the class loader that finds its connectors. */
 record JobCode(Program program, ClassLoader classes) implements Closeable {
@@ -20,11 +21,12 @@ record JobCode(Program program, ClassLoader classes) implements Closeable {
   static JobCode open(String name, byte[] jar, Map<String, String> options, Path scratch)
       throws IOException {
     if (jar.length == 0) {
-      return new JobCode(compile(BuiltInJobs.named(name), options), JobCode.class.getClassLoader());
+      return new JobCode(
+          Programs.compile(BuiltInJobs.named(name), options), JobCode.class.getClassLoader());
     }
     JarClassLoader classes = JarClassLoader.open(name, jar, scratch);
     try {
-      return new JobCode(linking(() -> compile(jobOf(name, classes), options)), classes);
+      return new JobCode(linking(() -> Programs.compile(jobOf(name, classes), options)), classes);
     } catch (RuntimeException | Error e) {
       classes.close();
       throw e;
@@ -51,10 +53,6 @@ record JobCode(Program program, ClassLoader classes) implements Closeable {
     if (classes instanceof JarClassLoader jar) {
       jar.close();
     }
-  }
-
-  private static Program compile(Job job, Map<String, String> options) {
-    throw new IllegalStateException("waits for Programs.compile: " + job + options);
   }
 
   private static SinkContext.Output output(OutputSchema schema) {

@@ -9,15 +9,13 @@ import takt.client.Reading;
 import takt.client.TaktClient;
 import takt.client.TaktException;
 import takt.engine.job.JobState;
+import takt.jobs.RefitJob;
 import takt.runtime.OutputSchema;
 import takt.runtime.RowReader;
 
 /** Takes the weights for fraud scoring from a refit's last model. */
 public final class RefitWeights {
-  /** The fraud job's parameter. */
-  public static final String PARAMETER = "weights";
-
-  private static final double[] SCALE = {1, 4, 100, 1, 1, 1, 1, 1000, 100};
+  private static final int THETAS = 9;
 
   private RefitWeights() {}
 
@@ -34,9 +32,10 @@ public final class RefitWeights {
     }
     List<long[]> weights = new ArrayList<>();
     try (JobReader reader = client.read(refit, Reading.from(job.committedBatch()))) {
-      OutputSchema model = reader.output("model");
+      OutputSchema model = reader.output(RefitJob.MODEL);
       while (reader.next() != null) {
-        reader.forEachRow(new RowReader(model), row -> weights.add(weights(theta(model, row))));
+        reader.forEachRow(
+            new RowReader(model), row -> weights.add(RefitJob.weights(theta(model, row))));
       }
     }
     if (weights.size() != 1) {
@@ -46,14 +45,8 @@ public final class RefitWeights {
     return Arrays.toString(weights.get(0));
   }
 
-  private static long[] weights(double[] theta) {
-    long[] weights = new long[theta.length];
-    Arrays.setAll(weights, j -> Math.round(100000 * theta[j] / SCALE[j]) + (j == 0 ? 800000 : 0));
-    return weights;
-  }
-
   private static double[] theta(OutputSchema model, RowReader row) {
-    double[] theta = new double[SCALE.length];
+    double[] theta = new double[THETAS];
     for (int j = 0; j < theta.length; j++) {
       int column =
           model.columns().indexOf(new OutputSchema.Column("theta" + j, OutputSchema.Type.DOUBLE));
