@@ -25,6 +25,7 @@ final class Placement {
   private final int hostsUp;
   private final int quorum;
   private final Map<Integer, int[]> neighboursUp = new HashMap<>();
+  private final Map<Integer, int[]> lines = new HashMap<>();
   private final Map<Integer, int[]> holders = new HashMap<>();
 
   Placement(Roster roster) {
@@ -90,17 +91,33 @@ final class Placement {
 
   private int[] choose(int shelf) {
     int[] chosen = new int[Math.min(roster.copies(), answering.length)];
-    int[] near = nearHome(shelf);
+    if (chosen.length == 0) {
+      return chosen;
+    }
+    int home = homes.home(shelf);
+    int[] near = neighboursUp(home);
+    int[] line = line(home, weight(shelf, home) < 0);
     for (int n = 0; n < chosen.length; n++) {
-      int seat = n == 0 && isUp(homes.home(shelf)) ? homes.home(shelf) : -1;
+      int seat = n == 0 && isUp(home) ? home : -1;
       // While a host is left, each copy takes a new one: so one is left exactly if n < hostsUp.
       boolean newHost = n < hostsUp;
+      seat = seat >= 0 ? seat : best(shelf, line, chosen, n, newHost);
       seat = seat >= 0 ? seat : best(shelf, near, chosen, n, newHost);
       seat = seat >= 0 ? seat : best(shelf, up, chosen, n, newHost);
       seat = seat >= 0 ? seat : best(shelf, leaving, chosen, n, true);
       chosen[n] = seat >= 0 ? seat : best(shelf, leaving, chosen, n, false);
     }
     return chosen;
+  }
+
+  /** Holders in one row or one column are each other's neighbours, so repair opens no links. */
+  private int[] line(int home, boolean isRow) {
+    return lines.computeIfAbsent(
+        isRow ? home : ~home,
+        unused ->
+            Arrays.stream(neighboursUp(home))
+                .filter(seat -> (grid.row(seat) == grid.row(home)) == isRow)
+                .toArray());
   }
 
   /** Rendezvous hashing: the heaviest candidate that is not among the first n chosen, or -1. */

@@ -27,6 +27,13 @@ final class SegmentFiles {
 
   record Index(List<Run.Stored> runs) {}
 
+  /**
+   * What a read gave. Good bytes under a damaged header can be served, but a scan would lose them.
+   *
+   * @param bytes null unless they are the block's
+   */
+  record Found(@Nullable ByteBuf bytes, boolean isDamaged) {}
+
   private static final StoredFormat<Index> FORMAT =
       new StoredFormat<>("segment index", 1, Index.class);
 
@@ -102,21 +109,23 @@ final class SegmentFiles {
     }
   }
 
-  /** A block's bytes, or null if they are damaged or cannot be read. */
-  @Nullable ByteBuf read(String name, int position, BlockRef ref) {
-    ByteBuf bytes = allocator.ioBuffer(ref.sizeBytes());
+  /** Reads the record of a block whose bytes begin at this position. */
+  Found read(String name, int position, BlockRef ref) {
+    int start = position - SegmentFormat.HEADER_BYTES;
+    int length = SegmentFormat.HEADER_BYTES + ref.sizeBytes();
+    ByteBuf bytes = allocator.ioBuffer(length);
     try (Disk.File file = open(name)) {
-      file.read(position, ref.sizeBytes(), bytes);
+      file.read(start, length, bytes);
     } catch (IOException e) {
       LOG.debug("Cannot read {} from {}", ref.id(), name, e);
       bytes.release();
-      return null;
+      return new Found(null, true);
     }
-    if (Checksum.matches(ref, bytes)) {
-      return bytes;
+    if (Checksum.matches(ref, bytes.skipBytes(SegmentFormat.HEADER_BYTES))) {
+      return new Found(bytes, !ref.equals(SegmentFormat.readHeader(name + DATA, bytes, 0, start)));
     }
     bytes.release();
-    return null;
+    return new Found(null, true);
   }
 
   void delete(String name) throws IOException {

@@ -45,7 +45,7 @@ final class SegmentFormat {
     int end = file.writerIndex();
     int position = 0;
     while (position <= end - HEADER_BYTES) {
-      BlockRef ref = readHeader(name, file, position);
+      BlockRef ref = readHeader(name, file, position, position);
       int start = position + HEADER_BYTES;
       if (ref == null || ref.sizeBytes() < 0 || ref.sizeBytes() > end - start) {
         position++;
@@ -58,9 +58,10 @@ final class SegmentFormat {
     }
   }
 
-  private static @Nullable BlockRef readHeader(String name, ByteBuf file, int at) {
+  /** The header at an index of a buffer, which was read from a position; null if it is damaged. */
+  static @Nullable BlockRef readHeader(String name, ByteBuf file, int at, int position) {
     if (file.getInt(at) != MAGIC
-        || file.getInt(at + CHECKED_BYTES) != (Checksum.of(file, at, CHECKED_BYTES) ^ at)) {
+        || file.getInt(at + CHECKED_BYTES) != (Checksum.of(file, at, CHECKED_BYTES) ^ position)) {
       return null;
     }
     ByteBuf in = file.slice(at, HEADER_BYTES).skipBytes(Integer.BYTES);

@@ -165,7 +165,7 @@ final class Storage implements Appender.Owner {
     Strand strand = isChore ? chores : reads;
     strand.execute(
         () -> {
-          List<@Nullable ByteBuf> results = new ArrayList<>();
+          List<SegmentFiles.Found> results = new ArrayList<>();
           wishes.forEach(wish -> results.add(files.read(wish.file, wish.position, wish.ref)));
           loop.execute(() -> finishRead(places, results, done));
         });
@@ -255,10 +255,12 @@ final class Storage implements Appender.Owner {
   }
 
   private void finishRead(
-      List<Place> places, List<@Nullable ByteBuf> results, Consumer<List<@Nullable ByteBuf>> done) {
+      List<Place> places, List<SegmentFiles.Found> found, Consumer<List<@Nullable ByteBuf>> done) {
+    List<@Nullable ByteBuf> results = new ArrayList<>();
     for (int i = 0; i < places.size(); i++) {
       Place place = places.get(i);
-      judge(place, results.get(i) == null);
+      results.add(found.get(i).bytes());
+      judge(place, found.get(i).isDamaged());
       place.run().segment.pins--;
       maybeDelete(place.run().segment);
     }
