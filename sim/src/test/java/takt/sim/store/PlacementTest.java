@@ -1,0 +1,107 @@
+package takt.sim.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import takt.base.Grid;
+import takt.base.Post;
+import takt.base.Roster;
+import takt.base.Roster.Standing;
+import takt.base.World;
+import takt.sim.world.Simulation;
+import takt.store.BlockClient;
+import takt.store.Blocks;
+
+class PlacementTest {
+  @ParameterizedTest
+  @CsvSource({"1,256", "3,256", "7,256", "8,256", "20,512", "100,2048", "600,16384", "1000,16384"})
+  void keyGroupsHaveEvenlySpreadFirstHolders(int workers, int groups) {
+    Blocks blocks = blocks(roster(workers, 1, seat -> Standing.UP));
+    int[] load = new int[workers];
+    IntStream.range(0, groups).forEach(group -> load[blocks.holders(group)[0]]++);
+    assertThat(Arrays.stream(load))
+        .allMatch(n -> n >= groups / workers - 2 && n <= Math.ceil((double) groups / workers));
+  }
+
+  @Test
+  void aNewWorkerOnlyTakesShelves() {
+    for (int workers : new int[] {1, 5, 23, 99}) {
+      Blocks before = blocks(roster(workers, 1, seat -> Standing.UP));
+      Blocks after = blocks(roster(workers + 1, 1, seat -> Standing.UP));
+      for (int shelf = 0; shelf < 2048; shelf++) {
+        assertThat(after.holders(shelf)[0]).isIn(before.holders(shelf)[0], workers);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2,1,2", "4,4,1", "8,4,2", "9,3,3", "100,10,3", "100,50,2", "600,1,3"})
+  void copiesLieOnAsManyHostsAsThereAre(int workers, int perHost, int hosts) {
+    Blocks blocks = blocks(roster(workers, perHost, seat -> Standing.UP));
+    for (int shelf = 0; shelf < 512; shelf++) {
+      int[] holders = blocks.holders(shelf);
+      assertThat(holders).hasSize(Math.min(3, workers)).doesNotHaveDuplicates();
+      assertThat(Arrays.stream(holders).map(seat -> seat / perHost).distinct()).hasSize(hosts);
+    }
+  }
+
+  @Test
+  void aWorkersOwnShelvesSpreadOverItsNeighbours() {
+    Roster roster = roster(600, 1, seat -> Standing.UP);
+    Blocks blocks = blocks(roster);
+    List<int[]> turns =
+        IntStream.range(0, 64).mapToObj(turn -> blocks.holders(blocks.shelfOf(77, turn))).toList();
+    assertThat(turns).allMatch(holders -> holders[0] == 77);
+    int[] others = turns.stream().flatMapToInt(h -> Arrays.stream(h, 1, 3)).distinct().toArray();
+    assertThat(others).hasSizeGreaterThan(15);
+    Grid grid = Grid.of(roster);
+    assertThat(grid.neighbours(77)).contains(others);
+    turns.forEach(holders -> assertThat(grid.neighbours(holders[1])).contains(holders[2]));
+  }
+
+  @Test
+  void aLostWorkersShelvesGoToTheirOtherHoldersAndNoneElseMove() {
+    Blocks before = blocks(roster(100, 1, seat -> Standing.UP));
+    Blocks after = blocks(roster(100, 1, seat -> seat == 42 ? Standing.DOWN : Standing.UP));
+    for (int shelf = 0; shelf < 2048; shelf++) {
+      int[] survivors = Arrays.stream(before.holders(shelf)).filter(seat -> seat != 42).toArray();
+      assertThat(after.holders(shelf)).hasSize(3).startsWith(survivors).doesNotContain(42);
+    }
+  }
+
+  @Test
+  void aLeavingWorkerHoldsOnlyWhenThereAreTooFew() {
+    IntFunction<Standing> oneLeaves = seat -> seat == 0 ? Standing.LEAVING : Standing.UP;
+    Blocks enough = blocks(roster(4, 1, oneLeaves));
+    Blocks tooFew = blocks(roster(3, 1, oneLeaves));
+    for (int shelf = -5; shelf < 256; shelf++) {
+      assertThat(enough.holders(shelf)).containsExactlyInAnyOrder(1, 2, 3);
+      assertThat(tooFew.holders(shelf)).hasSize(3).endsWith(0);
+    }
+    assertThat(blocks(Roster.EMPTY).holders(0)).isEmpty();
+  }
+
+  private static Roster roster(int workers, int perHost, IntFunction<Standing> standing) {
+    return new Roster(
+        1,
+        3,
+        IntStream.range(0, workers)
+            .mapToObj(
+                i ->
+                    new Roster.Member("w" + i, "w" + i, "h" + i / perHost, 1, 1, standing.apply(i)))
+            .toList());
+  }
+
+  private static Blocks blocks(Roster roster) {
+    World world = new Simulation(1).addMachine("reader").start();
+    Blocks blocks = new BlockClient(world, new Post(world));
+    blocks.use(roster);
+    return blocks;
+  }
+}
