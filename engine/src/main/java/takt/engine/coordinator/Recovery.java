@@ -87,7 +87,7 @@ final class Recovery {
   }
 
   static long resendMs(int workers) {
-    return 200 + workers / 2;
+    return 200L + workers / 2;
   }
 
   String waitingFor() {
