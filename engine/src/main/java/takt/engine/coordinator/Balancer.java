@@ -44,10 +44,11 @@ final class Balancer {
       }
     }
     LaneLoads loads = new LaneLoads(roster, layout, crew);
-    if (loads.takers() == 0
-        || moment.sinceCheckpointMs()
-                > STARVED_CHECKPOINT_MS + 3 * job.spec().settings().checkpointMs()
-            && moment.checkpointing()) {
+    boolean checkpointStarves =
+        moment.checkpointing()
+            && moment.sinceCheckpointMs()
+                > STARVED_CHECKPOINT_MS + 3 * job.spec().settings().checkpointMs();
+    if (loads.takers() == 0 || checkpointStarves) {
       return null;
     }
     for (int seat : layout.seats()) {
