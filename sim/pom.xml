@@ -12,5 +12,17 @@
       <groupId>dev.takt</groupId>
       <artifactId>takt-engine</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.takt</groupId>
+      <artifactId>takt-jobs</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.takt</groupId>
+      <artifactId>takt-reference</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -7,8 +7,8 @@ import java.util.function.Consumer;
 /** The fraud job on one thread. Its output is the right one, by definition. */
 public final class FraudLoop {
   private final long intervalMs;
-  private final Weights weights;
   private final Histories histories = new Histories();
+  private Weights weights;
 
   public FraudLoop(long intervalMs, Weights weights) {
     this.intervalMs = intervalMs;
@@ -23,6 +23,11 @@ public final class FraudLoop {
       results.add(loop.runBatch(log, batch, rows));
     }
     return results;
+  }
+
+  /** Replaces the weights, for a caller that learns of a change only when it reaches its batch. */
+  public void use(Weights next) {
+    weights = next;
   }
 
   /** Runs the next batch of a log. */

@@ -80,6 +80,12 @@ public final class Simulation {
     }
   }
 
+  /** The time that the running strand task has reached, or 0 outside a strand. */
+  public static long strandNanos() {
+    Simulation sim = RUNNING.get();
+    return sim != null && sim.currentStrand != null ? sim.currentStrand.nanos() : 0;
+  }
+
   public long seed() {
     return seed;
   }
@@ -122,6 +128,11 @@ public final class Simulation {
 
   public long millis() {
     return nanos / MS;
+  }
+
+  /** The true Unix time. */
+  public long unixMs() {
+    return START_UNIX_MS + millis();
   }
 
   public long eventsRun() {

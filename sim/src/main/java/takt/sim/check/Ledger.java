@@ -1,0 +1,199 @@
+package takt.sim.check;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import takt.base.Metastore;
+import takt.base.Wire;
+import takt.engine.job.JobRecord;
+import takt.engine.job.Parameter;
+import takt.engine.log.Head;
+import takt.engine.log.Manifest;
+import takt.engine.log.Segment;
+import takt.engine.meta.Paths;
+import takt.sim.cluster.SimCluster;
+import takt.sim.cluster.SimJob;
+import takt.sim.workload.Row;
+
+/**
+ * Watches every write to one job's commit log at the instant it is applied. It checks fence, order
+ * and digest, and keeps what each batch must look like to a reader.
+ */
+public final class Ledger {
+  /** One manifest, with its right rows and the true time of its commit. */
+  public record Commit(Manifest manifest, List<Row> rows, long unixMs) {}
+
+  private final SimCluster cluster;
+  private final SimJob job;
+  private final Oracle oracle;
+  private final NavigableMap<Long, Commit> kept = new TreeMap<>();
+  private final List<Consumer<Commit>> listeners = new ArrayList<>();
+  private @Nullable JobRecord record;
+  private Head head = Head.EMPTY;
+  private long clockErrorMs;
+
+  public Ledger(SimCluster cluster, SimJob job) {
+    this.cluster = cluster;
+    this.job = job;
+    oracle = new Oracle(job);
+    cluster.sim().metastore().observe((writer, changes) -> applied(changes));
+  }
+
+  public SimJob job() {
+    return job;
+  }
+
+  /** The job's entry as it was last written. */
+  public @Nullable JobRecord record() {
+    return record;
+  }
+
+  public Head head() {
+    return head;
+  }
+
+  /** Whether all of the job's input and iterations are committed. */
+  public boolean isComplete() {
+    return oracle.isComplete();
+  }
+
+  public void onCommit(Consumer<Commit> listener) {
+    listeners.add(listener);
+  }
+
+  /** Says how far the cluster's clock may be off, by which retention may then fall short. */
+  public void allowClockError(long ms) {
+    clockErrorMs = ms;
+  }
+
+  public long clockErrorMs() {
+    return clockErrorMs;
+  }
+
+  /** Throws unless a reader's view of a manifest is what was committed. */
+  void verify(Manifest manifest, List<Row> rows) {
+    String what = "batch " + manifest.batch() + " of " + job.name();
+    Violation.unless(
+        manifest.lastBatch() <= head.committed(), () -> what + " was read before its commit");
+    Commit commit = kept.get(manifest.batch());
+    if (commit == null) {
+      Violation.unless(manifest.batch() < head.firstKept(), () -> what + " was never committed");
+      Violation.unless(digest(rows) == manifest.digest(), () -> what + " has wrong rows: " + rows);
+      return;
+    }
+    Violation.unless(
+        Arrays.equals(Wire.encode(manifest), Wire.encode(commit.manifest())),
+        () -> what + " changed from " + commit.manifest() + " to " + manifest);
+    Violation.unless(
+        sorted(rows).equals(sorted(commit.rows())),
+        () -> what + " has the rows " + sorted(rows) + ", not " + sorted(commit.rows()));
+  }
+
+  private void applied(List<Metastore.Change> changes) {
+    Map<String, byte[]> written = Writes.dataByPath(changes);
+    byte[] nextRecord = written.get(Paths.job(job.name()));
+    if (nextRecord != null) {
+      recorded(JobRecord.FORMAT.decode(nextRecord));
+    }
+    JobRecord now = record;
+    byte[] nextHead = now == null ? null : written.get(Paths.head(now.id()));
+    if (now == null || nextHead == null) {
+      return;
+    }
+    List<Manifest> manifests = new ArrayList<>();
+    written.forEach(
+        (path, data) -> {
+          if (path.startsWith(Paths.head(now.id()) + "/")) {
+            manifests.addAll(Segment.FORMAT.decode(data).manifests());
+          }
+        });
+    try {
+      committed(now, Head.FORMAT.decode(nextHead), manifests, nextRecord != null);
+    } catch (Violation e) {
+      throw new Violation(job.name() + ", after batch " + head.committed() + ": " + e.getMessage());
+    }
+  }
+
+  private void recorded(JobRecord next) {
+    JobRecord before = record;
+    if (before != null) {
+      Violation.unless(next.id() == before.id(), () -> job.name() + " was submitted twice");
+      Violation.unless(
+          !next.fence().isBelow(before.fence()), () -> "the fence of " + job.name() + " fell");
+      Violation.unless(
+          before.originMs() == JobRecord.NO_ORIGIN || next.originMs() == before.originMs(),
+          () -> "the schedule of " + job.name() + " moved");
+      Violation.unless(
+          Parameter.valuesAt(next.parameters(), head.committed())
+              .equals(Parameter.valuesAt(before.parameters(), head.committed())),
+          () -> "a parameter of " + job.name() + " changed for a committed batch");
+    }
+    record = next;
+  }
+
+  private void committed(JobRecord now, Head next, List<Manifest> manifests, boolean withRecord) {
+    Violation.unless(
+        (withRecord && manifests.isEmpty()) || next.writtenBy().equals(now.fence()),
+        () -> "a commit under the stale fence " + next.writtenBy() + "; it is " + now.fence());
+    Violation.unless(
+        manifests.isEmpty() || (now.state().isActive() && !head.ended()),
+        () -> "a commit after the job's end");
+    long expected = head.committed() + 1;
+    for (Manifest manifest : manifests) {
+      Violation.unless(
+          manifest.batch() == expected, () -> "batch " + manifest.batch() + " is out of order");
+      expected = manifest.lastBatch() + 1;
+      accept(now, next, manifest);
+    }
+    Violation.unless(
+        next.committed() == expected - 1, () -> "the head jumped to batch " + next.committed());
+    Violation.unless(!next.ended() || isComplete(), () -> "the job ended with work left");
+    Violation.unless(
+        next.checkpoint().batch() <= next.committed()
+            && next.checkpoint().batch() >= head.checkpoint().batch(),
+        () -> "a checkpoint of batch " + next.checkpoint().batch() + " was made to count");
+    trimmed(next);
+    head = next;
+  }
+
+  private void accept(JobRecord now, Head next, Manifest manifest) {
+    boolean iteration = next.firstIteration() >= 0 && manifest.batch() >= next.firstIteration();
+    List<Row> rows =
+        oracle.rows(manifest, iteration, Parameter.valuesAt(now.parameters(), manifest.batch()));
+    Violation.unless(
+        digest(rows) == manifest.digest(),
+        () -> "the digest of batch " + manifest.batch() + " is not the plain loop's");
+    Commit commit = new Commit(manifest, rows, cluster.sim().unixMs());
+    kept.put(manifest.batch(), commit);
+    listeners.forEach(listener -> listener.accept(commit));
+  }
+
+  private void trimmed(Head next) {
+    Violation.unless(next.firstKept() >= head.firstKept(), () -> "trimmed batches came back");
+    while (!kept.isEmpty() && kept.firstKey() < next.firstKept()) {
+      Manifest gone = Objects.requireNonNull(kept.pollFirstEntry()).getValue().manifest();
+      long ageMs = cluster.sim().unixMs() - gone.committedAtMs();
+      Violation.unless(
+          ageMs + clockErrorMs >= job.settings().retainMs(),
+          () -> "batch " + gone.batch() + " was trimmed after only " + ageMs + " ms");
+      Violation.unless(
+          gone.batch() <= next.checkpoint().batch(),
+          () -> "batch " + gone.batch() + " was trimmed, though a recovery needs it");
+    }
+  }
+
+  private static long digest(List<Row> rows) {
+    return rows.stream().mapToLong(Row::digest).sum();
+  }
+
+  private static List<Row> sorted(List<Row> rows) {
+    return rows.stream().sorted(Comparator.comparingLong(Row::digest)).toList();
+  }
+}

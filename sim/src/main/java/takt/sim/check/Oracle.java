@@ -1,0 +1,81 @@
+package takt.sim.check;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import takt.api.connector.Position;
+import takt.engine.log.Manifest;
+import takt.sim.cluster.SimJob;
+import takt.sim.input.SimLog;
+import takt.sim.input.Traffic;
+import takt.sim.workload.Row;
+import takt.sim.workload.Workload;
+
+/** Runs a job's plain loop over the cuts that were committed, and checks the cuts themselves. */
+final class Oracle {
+  private final SimLog log;
+  private final Traffic traffic;
+  private final Workload.PlainLoop loop;
+  private final long[] offsets;
+  private long iterations;
+
+  Oracle(SimJob job) {
+    log = job.log();
+    traffic = log.traffic();
+    loop = job.workload().newLoop(job.settings().intervalMs());
+    offsets = new long[traffic.partitions()];
+  }
+
+  /** The right rows of the next manifest. */
+  List<Row> rows(Manifest manifest, boolean iteration, Map<String, String> parameters) {
+    if (iteration) {
+      Violation.unless(hasReadAll(), () -> "an iteration ran before all input was loaded");
+      iterations++;
+      return loop.iterate();
+    }
+    List<Workload.Input> records = take(manifest);
+    Violation.unless(
+        manifest.totals().records() == records.size(),
+        () -> "it counts " + manifest.totals().records() + " records, not " + records.size());
+    Violation.unless(
+        records.isEmpty() || !manifest.isRun(), () -> "a run of empty batches took records");
+    return loop.run(manifest.batch(), records, parameters);
+  }
+
+  /** Whether all input has been read, and all iterations run. */
+  boolean isComplete() {
+    return hasReadAll() && iterations == loop.iterations();
+  }
+
+  private boolean hasReadAll() {
+    for (int partition = 0; partition < offsets.length; partition++) {
+      if (offsets[partition] < traffic.records(partition)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private List<Workload.Input> take(Manifest manifest) {
+    long[] ends = offsets.clone();
+    for (Position cut : manifest.cuts()) {
+      ends[cut.partition()] = cut.offset();
+    }
+    List<Workload.Input> records = new ArrayList<>();
+    for (int partition = 0; partition < ends.length; partition++) {
+      long end = ends[partition];
+      boolean leavesNothingDue = traffic.batchOf(partition, end) > manifest.lastBatch();
+      Violation.unless(
+          end >= offsets[partition]
+              && (end == 0 || traffic.batchOf(partition, end - 1) <= manifest.batch())
+              && (leavesNothingDue || log.kind() == SimLog.Kind.LIVE),
+          () -> "its cuts " + Arrays.toString(ends) + " cannot follow " + Arrays.toString(offsets));
+      for (long offset = offsets[partition]; offset < end; offset++) {
+        records.add(new Workload.Input(partition, offset, log.record(partition, offset)));
+      }
+    }
+    System.arraycopy(ends, 0, offsets, 0, ends.length);
+    return records;
+  }
+}

@@ -1,0 +1,38 @@
+package takt.sim.check;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import takt.base.Metastore;
+import takt.engine.meta.Leader;
+import takt.engine.meta.Paths;
+import takt.sim.world.SimProcess;
+import takt.sim.world.Simulation;
+
+/** Checks that epochs rise, and that only the latest leader changes the roster or a job. */
+public final class Succession {
+  private @Nullable SimProcess leader;
+  private long epoch;
+
+  private Succession() {}
+
+  public static void watch(Simulation sim) {
+    sim.metastore().observe(new Succession()::applied);
+  }
+
+  private void applied(SimProcess writer, List<Metastore.Change> changes) {
+    Map<String, byte[]> written = Writes.dataByPath(changes);
+    byte[] elected = written.get(Paths.LEADER);
+    if (elected != null) {
+      long next = Leader.FORMAT.decode(elected).epoch();
+      Violation.unless(next > epoch, () -> "epoch " + next + " followed epoch " + epoch);
+      epoch = next;
+      leader = writer;
+    }
+    for (String path : written.keySet()) {
+      Violation.unless(
+          writer == leader || !(path.equals(Paths.ROSTER) || path.startsWith(Paths.JOBS + "/")),
+          () -> writer.machine() + " wrote " + path + " under a stale epoch; it is " + epoch);
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package takt.sim.cluster;
+
+import takt.engine.job.Settings;
+import takt.engine.job.Submission;
+import takt.sim.input.SimLog;
+import takt.sim.workload.Workload;
+
+/**
+ * A job that a simulated cluster can be asked to run.
+ *
+ * @param jarBytes the size of a stand-in for its jar, which workers must fetch; 0 for none
+ */
+public record SimJob(String name, Workload workload, SimLog log, Settings settings, int jarBytes) {
+  public Submission submission() {
+    return new Submission(name, name, jar(), workload.options(), "sim:" + name, "store", settings);
+  }
+
+  public byte[] jar() {
+    byte[] jar = new byte[jarBytes];
+    for (int i = 0; i < jarBytes; i++) {
+      jar[i] = (byte) (i * i + name.hashCode());
+    }
+    return jar;
+  }
+
+  @Override
+  public String toString() {
+    return name
+        + ": "
+        + workload
+        + " on a "
+        + log.kind()
+        + " log of "
+        + log.traffic().partitions()
+        + " partitions, "
+        + settings;
+  }
+}

@@ -1,0 +1,61 @@
+package takt.sim.cluster;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
+import takt.api.connector.Source;
+import takt.engine.job.Endpoint;
+import takt.engine.job.JobLoader;
+import takt.engine.job.JobSpec;
+import takt.engine.job.LoadedJob;
+import takt.engine.job.Submission;
+import takt.runtime.Program;
+import takt.runtime.Programs;
+import takt.sim.workload.Workload;
+import takt.sim.world.Simulation;
+
+/** Finds jobs by their names, for all of a cluster's nodes. */
+public final class SimLoader implements JobLoader {
+  private static final long LOAD_NANOS = 20_000_000;
+
+  /** Compiling takes longer than a small seed runs, and a program holds no state. */
+  private static final Map<Workload, Program> COMPILED = new ConcurrentHashMap<>();
+
+  private record Loaded(Program program, Source source) implements LoadedJob {
+    @Override
+    public void close() {}
+  }
+
+  private final Map<String, SimJob> jobs = new HashMap<>();
+  private UnaryOperator<Program> wrapper = UnaryOperator.identity();
+
+  public void add(SimJob job) {
+    jobs.put(job.name(), job);
+  }
+
+  /** Puts something between the engine and every program that is loaded from now on. */
+  public void wrapPrograms(UnaryOperator<Program> wrapper) {
+    this.wrapper = wrapper;
+  }
+
+  @Override
+  public Pinned pin(long jobId, Submission submission) {
+    return new Pinned(new Endpoint("sim", submission.source(), ""), Endpoint.STORE);
+  }
+
+  @Override
+  public LoadedJob load(JobSpec spec, byte[] jar) {
+    SimJob job = Objects.requireNonNull(jobs.get(spec.name()));
+    if (!Arrays.equals(jar, job.jar())) {
+      throw new AssertionError("the jar of " + job.name() + " is not the one that was submitted");
+    }
+    Simulation.spend(LOAD_NANOS);
+    Program program =
+        COMPILED.computeIfAbsent(
+            job.workload(), w -> Programs.compile(w.job(), w.options(), Simulation::strandNanos));
+    return new Loaded(wrapper.apply(program), job.log().open(job.workload()::decode));
+  }
+}

@@ -1,0 +1,108 @@
+package takt.sim.input;
+
+import java.util.SplittableRandom;
+import java.util.function.LongFunction;
+import takt.api.connector.Source;
+import takt.sim.world.Simulation;
+
+/**
+ * An input log outside the cluster. A record is 64 bits that follow from its partition and offset;
+ * a workload makes its input value of them.
+ */
+public final class SimLog {
+  /** How records are released and cut into batches. */
+  public enum Kind {
+    /** All there at once, and each in the batch in which it is due. */
+    UNPACED,
+    /** The same cuts, released in real time. */
+    PACED,
+    /**
+     * Like a broker's topic: it never ends, records surface late, bursts are capped, reads fail and
+     * partitions are added. So two attempts may cut the same batch differently.
+     */
+    LIVE
+  }
+
+  final Simulation sim;
+  final Traffic traffic;
+  final long intervalMs;
+  private final Kind kind;
+  private final long seed;
+  private int partitions;
+  private long costNanos = 2_000;
+  private long backlog;
+  private long changes;
+  private boolean flaky;
+
+  /** A live log starts with about half of its partitions. */
+  public SimLog(Simulation sim, Kind kind, Traffic traffic, long intervalMs, long seed) {
+    this.sim = sim;
+    this.kind = kind;
+    this.traffic = traffic;
+    this.intervalMs = intervalMs;
+    this.seed = seed;
+    partitions = kind == Kind.LIVE ? (traffic.partitions() + 1) / 2 : traffic.partitions();
+  }
+
+  public Kind kind() {
+    return kind;
+  }
+
+  public Traffic traffic() {
+    return traffic;
+  }
+
+  public long intervalMs() {
+    return intervalMs;
+  }
+
+  public int partitions() {
+    return partitions;
+  }
+
+  /** Adds up to this many of the partitions that a live log still lacks. */
+  public void addPartitions(int count) {
+    partitions = Math.min(traffic.partitions(), partitions + count);
+  }
+
+  public long record(int partition, long offset) {
+    return new SplittableRandom(seed + changes + ((long) partition << 40) + offset).nextLong();
+  }
+
+  /** Has a paced log open this many batches before its job is submitted. */
+  public void setBacklog(long batches) {
+    backlog = batches;
+  }
+
+  /** Sets how long a lane takes for each record that it reads. */
+  public void setCost(long nanos) {
+    costNanos = nanos;
+  }
+
+  /** Has a live log's reads fail or hang now and then. */
+  public void setFlaky(boolean flaky) {
+    this.flaky = flaky;
+  }
+
+  /** Rewrites every record, which no log may do. */
+  public void tamper() {
+    changes++;
+  }
+
+  /** What one process reads the log with. The function throws for a record it cannot decode. */
+  public Source open(LongFunction<? extends Record> decode) {
+    return new SimSource(this, decode);
+  }
+
+  long backlogMs() {
+    return backlog * intervalMs;
+  }
+
+  long costNanos() {
+    return costNanos;
+  }
+
+  boolean isFlaky() {
+    return flaky;
+  }
+}

@@ -1,0 +1,167 @@
+package takt.sim.input;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.LongFunction;
+import java.util.random.RandomGenerator;
+import takt.api.connector.Cut;
+import takt.api.connector.Decoder;
+import takt.api.connector.Position;
+import takt.api.connector.ReaderContext;
+import takt.api.connector.RecordSink;
+import takt.api.connector.Source;
+import takt.api.connector.SourceReader;
+import takt.sim.world.Simulation;
+
+/** Reads a {@link SimLog}, and holds the engine to the contract of a source. */
+record SimSource(SimLog log, LongFunction<? extends Record> decode) implements Source {
+  @Override
+  public int partitions() {
+    return log.partitions();
+  }
+
+  @Override
+  public OptionalLong origin(long nowMs) {
+    return OptionalLong.of(nowMs - log.backlogMs());
+  }
+
+  @Override
+  public boolean paced() {
+    return log.kind() != SimLog.Kind.UNPACED;
+  }
+
+  @Override
+  public boolean bounded() {
+    return log.kind() != SimLog.Kind.LIVE;
+  }
+
+  @Override
+  public Position start(int partition) {
+    return position(partition, 0);
+  }
+
+  @Override
+  public <T> Decoder<T> decoder(int partition, Class<T> type) {
+    return (bytes, start, length) ->
+        type.cast(decode.apply(ByteBuffer.wrap(bytes, start, length).getLong()));
+  }
+
+  @Override
+  public SourceReader open(List<Position> from, ReaderContext context) {
+    return log.kind() == SimLog.Kind.LIVE ? new LiveReader(log, context) : new Reader(log);
+  }
+
+  /** The mark is redundant, so that a position which the engine made up or mixed up shows. */
+  private static Position position(int partition, long offset) {
+    return new Position(partition, offset, 31 * offset + partition + 1);
+  }
+
+  /** Cuts each record into the batch in which it is due. */
+  private static class Reader implements SourceReader {
+    final SimLog log;
+    private long lastBatch = -1;
+    private boolean closed;
+
+    Reader(SimLog log) {
+      this.log = log;
+    }
+
+    @Override
+    public Cut read(long batch, Position from, RecordSink into) throws IOException {
+      require(batch >= lastBatch, "batch " + batch + " was read after batch " + lastBatch);
+      lastBatch = batch;
+      int partition = from.partition();
+      long end = from.offset();
+      long late = 0;
+      for (long most = limit(); most > 0 && log.traffic.batchOf(partition, end) <= batch; most--) {
+        late += log.traffic.batchOf(partition, end++) < batch ? 1 : 0;
+      }
+      hand(from, end, into);
+      long next = Math.max(batch + 1, promise(log.traffic.batchOf(partition, end)));
+      return new Cut(position(partition, end), next, late);
+    }
+
+    @Override
+    public void reread(Position from, Position to, RecordSink into) throws IOException {
+      require(lastBatch < 0, "a past cut was read after a new one");
+      require(to.equals(position(from.partition(), to.offset())), to + " was never cut");
+      hand(from, to.offset(), into);
+    }
+
+    @Override
+    public void close() {
+      closed = true;
+    }
+
+    /** The most records that the next cut may take. */
+    long limit() throws IOException {
+      return Long.MAX_VALUE;
+    }
+
+    /** What the reader can tell of the batch in which a partition's next record is due. */
+    long promise(long due) {
+      return due;
+    }
+
+    private void hand(Position from, long end, RecordSink into) {
+      require(!closed, "a closed reader was used");
+      require(from.equals(position(from.partition(), from.offset())), from + " was never cut");
+      ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES);
+      for (long offset = from.offset(); offset < end; offset++) {
+        bytes.putLong(0, log.record(from.partition(), offset));
+        into.accept(offset, bytes.array(), 0, Long.BYTES);
+      }
+      Simulation.spend((end - from.offset()) * log.costNanos());
+    }
+
+    private static void require(boolean holds, String otherwise) {
+      if (!holds) {
+        throw new AssertionError("the source's contract is broken: " + otherwise);
+      }
+    }
+  }
+
+  /** Cuts by chance and by the clock. */
+  private static final class LiveReader extends Reader {
+    private final ReaderContext context;
+    private final RandomGenerator random;
+    private long askedBatch = -1;
+    private boolean fetching;
+
+    LiveReader(SimLog log, ReaderContext context) {
+      super(log);
+      this.context = context;
+      random = log.sim.newRandom();
+    }
+
+    @Override
+    public boolean ready(long batch) {
+      if (batch != askedBatch && !fetching && random.nextInt(8) == 0) {
+        fetching = true;
+        log.sim.after(
+            random.nextLong(log.isFlaky() && random.nextInt(20) == 0 ? 3_000 : 10),
+            () -> {
+              fetching = false;
+              context.wake().run();
+            });
+      }
+      askedBatch = batch;
+      return !fetching;
+    }
+
+    @Override
+    long limit() throws IOException {
+      if (log.isFlaky() && random.nextInt(500) == 0) {
+        throw new IOException("the log is out of reach");
+      }
+      return random.nextInt(6) == 0 ? random.nextInt(3) : Long.MAX_VALUE;
+    }
+
+    @Override
+    long promise(long due) {
+      return Math.min(due, (context.clockMs().getAsLong() - context.originMs()) / log.intervalMs);
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package takt.sim.scenario;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import takt.engine.coordinator.Admin;
+import takt.engine.coordinator.NotLeaderException;
+import takt.engine.job.JobRecord;
+import takt.engine.job.JobState;
+import takt.engine.job.Parameter;
+import takt.sim.check.Ledger;
+import takt.sim.check.Reader;
+import takt.sim.check.Violation;
+import takt.sim.cluster.SimCluster;
+import takt.sim.cluster.SimJob;
+import takt.sim.input.SimLog;
+
+/** The user of one job, who keeps asking the leader until the job is as they wish. */
+public final class Owner {
+  private static final long TICK_MS = 100;
+
+  /** What the user wants of the job. */
+  public enum Wish {
+    RUN,
+    STOP,
+    CANCEL,
+    DELETE
+  }
+
+  private final SimCluster cluster;
+  private final SimJob job;
+  private final Ledger ledger;
+  private final Reader reader;
+  private Wish wish = Wish.RUN;
+  private boolean asking;
+
+  Owner(SimCluster cluster, SimJob job) {
+    this.cluster = cluster;
+    this.job = job;
+    cluster.loader().add(job);
+    ledger = new Ledger(cluster, job);
+    reader = new Reader(ledger);
+    cluster.add("r-" + job.name(), "r-" + job.name(), reader::main);
+    tick();
+  }
+
+  public SimJob job() {
+    return job;
+  }
+
+  public Ledger ledger() {
+    return ledger;
+  }
+
+  public void wish(Wish next) {
+    cluster.sim().log("the user wants " + job.name() + " to " + next);
+    wish = next;
+  }
+
+  /** Asks once. If the leader names a batch, the value must be stored from that batch on. */
+  public void setParameter(String name, String json) {
+    cluster.sim().log("the user sets " + name + " of " + job.name() + " to " + json);
+    Consumer<Long> check =
+        from -> {
+          JobRecord record = ledger.record();
+          Violation.unless(
+              record != null && record.parameters().contains(new Parameter(name, json, from)),
+              () -> name + " was confirmed from batch " + from + ", and is not in " + record);
+        };
+    ask(admin -> admin.setParameter(job.name(), name, json), check, () -> {});
+  }
+
+  /** Asks once for an upgrade to the same code, which must not change the output. */
+  public void upgrade() {
+    cluster.sim().log("the user upgrades " + job.name());
+    ask(
+        admin -> admin.upgrade(job.name(), job.name(), job.jar(), job.workload().options()),
+        none -> {},
+        () -> {});
+  }
+
+  /** Whether the job has done what is wished, and its reader has seen all of it. */
+  public boolean isContent() {
+    JobRecord record = ledger.record();
+    if (record == null) {
+      return false;
+    }
+    boolean finished = record.state() == JobState.FINISHED;
+    Violation.unless(
+        !finished || ledger.head().ended(), () -> job.name() + " is finished, but its log is not");
+    return switch (wish) {
+      case RUN ->
+          job.log().kind() == SimLog.Kind.LIVE
+              ? ledger.isComplete() && hasCaughtUp(record)
+              : finished && reader.hasReadAll();
+      case STOP, CANCEL -> !record.state().isActive() && reader.hasReadAll();
+      case DELETE -> cluster.job(job.name()) == null;
+    };
+  }
+
+  @Override
+  public String toString() {
+    JobRecord record = ledger.record();
+    String state = record == null ? "not submitted" : record.state() + " at " + record.fence();
+    return "%s should %s and is %s with batch %d committed; %s"
+        .formatted(job.name(), wish, state, ledger.head().committed(), reader);
+  }
+
+  /** A job that never ends is done when its reader is at most a second behind the schedule. */
+  private boolean hasCaughtUp(JobRecord record) {
+    return record.state() == JobState.RUNNING
+        && record.originMs() != JobRecord.NO_ORIGIN
+        && record.closesAtMs(reader.nextBatch()) + 1_000 + ledger.clockErrorMs()
+            >= cluster.sim().unixMs();
+  }
+
+  private void tick() {
+    cluster.sim().after(TICK_MS, this::tick);
+    JobRecord record = ledger.record();
+    if (record == null) {
+      insist(admin -> admin.submit(job.submission()));
+      return;
+    }
+    JobState state = record.state();
+    if (state == JobState.FAILED) {
+      throw new Violation(job.name() + " failed: " + record.failure());
+    } else if (wish == Wish.RUN && (state == JobState.STOPPED || state == JobState.CANCELLED)) {
+      insist(admin -> admin.resume(job.name()));
+    } else if (wish == Wish.STOP && state == JobState.RUNNING) {
+      insist(admin -> admin.stop(job.name()));
+    } else if ((wish == Wish.CANCEL || wish == Wish.DELETE) && state.isActive()) {
+      insist(admin -> admin.cancel(job.name()));
+    } else if (wish == Wish.DELETE && cluster.job(job.name()) != null) {
+      insist(admin -> admin.delete(job.name()));
+    }
+  }
+
+  private void insist(Function<Admin, CompletableFuture<Void>> request) {
+    if (!asking) {
+      asking = true;
+      ask(request, none -> {}, () -> asking = false);
+    }
+  }
+
+  /** A refusal is no violation, since the job may have changed since the user looked. */
+  private <T> void ask(
+      Function<Admin, CompletableFuture<T>> request, Consumer<T> granted, Runnable over) {
+    cluster.ask(
+        request,
+        (value, failure) -> {
+          over.run();
+          if (failure instanceof NotLeaderException
+              || failure instanceof IllegalArgumentException) {
+            cluster.sim().log("a request for " + job.name() + " failed: " + failure.getMessage());
+          } else if (failure != null) {
+            throw new AssertionError("a request for " + job.name() + " failed", failure);
+          } else if (value != null) {
+            granted.accept(value);
+          }
+        });
+  }
+}

@@ -1,0 +1,29 @@
+package takt.sim.scenario;
+
+import java.util.random.RandomGenerator;
+
+/**
+ * A cluster's hardware and settings.
+ *
+ * @param lanes the most that a worker has; workers take turns to have 1 to this many
+ * @param keptBytes the most that a worker keeps of a job's sent parcels
+ */
+public record Shape(
+    int workers, int workersPerHost, int lanes, int coordinators, int copies, long keptBytes) {
+  private static final long AMPLE_BYTES = 256 << 20;
+
+  /** One-core machines with all defaults. */
+  public static Shape of(int workers) {
+    return new Shape(workers, 1, 1, 2, 3, AMPLE_BYTES);
+  }
+
+  static Shape random(RandomGenerator random, int workers) {
+    return new Shape(
+        workers,
+        Pick.of(random, 1, 1, 1, 2, 3, 8),
+        Pick.of(random, 1, 1, 2, 3),
+        Pick.of(random, 1, 2, 2, 2, 3),
+        Pick.of(random, 1, 2, 3, 3, 3),
+        Pick.of(random, AMPLE_BYTES, AMPLE_BYTES, AMPLE_BYTES, 20_000L, 2_000L));
+  }
+}

@@ -1,0 +1,304 @@
+package takt.sim.scenario;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import takt.sim.cluster.Node;
+import takt.sim.cluster.SimCluster;
+import takt.sim.input.SimLog;
+import takt.sim.world.SimDisk;
+import takt.sim.world.SimMachine;
+import takt.sim.world.SimNetwork;
+import takt.sim.world.Simulation;
+
+/**
+ * Strikes a cluster with faults at random, and undoes each after a while. Faults overlap, and often
+ * come just after one another, to hit a recovery.
+ *
+ * <p>Takt survives the loss of any one disk at any moment, if it keeps two copies or more. So one
+ * worker is <em>doomed</em>: its disk alone is damaged, old or empty, as often as chance has it.
+ */
+final class Storm {
+  static final long COORDINATOR_SKEW_MS = 3_000;
+
+  private static final long LONGEST_FAULT_MS = 12_000;
+  private static final long WORKER_SKEW_MS = 86_400_000;
+
+  private final Trial trial;
+  private final Simulation sim;
+  private final SimCluster cluster;
+  private final SimNetwork network;
+  private final RandomGenerator random;
+  private final List<Fault> faults;
+  private final long meanGapMs;
+  private final Set<Runnable> undos = new LinkedHashSet<>();
+  private final List<Node> retired = new ArrayList<>();
+  private final List<SimDisk.Snapshot> oldDisks = new ArrayList<>();
+  private final @Nullable Node doomed;
+  private final int founders;
+  private boolean over;
+
+  Storm(Trial trial, List<Fault> faults, long meanGapMs) {
+    this.trial = trial;
+    this.faults = faults;
+    this.meanGapMs = meanGapMs;
+    sim = trial.sim();
+    cluster = trial.cluster();
+    network = sim.network();
+    random = sim.newRandom();
+    founders = cluster.workers().size();
+    doomed = cluster.copies() > 1 && founders > 1 ? worker() : null;
+    sim.log("a storm of " + faults + ", about every " + meanGapMs + " ms; doomed: " + doomed);
+    if (!faults.isEmpty()) {
+      scheduleNext();
+    }
+  }
+
+  /**
+   * Undoes every fault. A cluster that can do without may be left with one dead link, or without
+   * its doomed worker.
+   */
+  void end() {
+    sim.log("the storm ends");
+    over = true;
+    List.copyOf(undos).forEach(this::undo);
+    cluster.nodes().forEach(node -> node.machine().disk().cancelInterruption());
+    cluster.nodes().forEach(Node::start);
+    trial.owners().forEach(owner -> owner.job().log().addPartitions(1 << 16));
+    List<Node> staying = cluster.workers().stream().filter(w -> !retired.contains(w)).toList();
+    if (staying.size() > 2 && !faults.isEmpty()) {
+      int scar = random.nextInt(6);
+      if (scar == 0 && doomed != null) {
+        doomed.machine().losePower();
+      } else if (scar == 1) {
+        network.cut(Pick.from(random, staying).machine(), Pick.from(random, staying).machine());
+      }
+    }
+  }
+
+  private void scheduleNext() {
+    long gapMs =
+        random.nextInt(3) == 0 ? Pick.scaled(random, 1, 400) : random.nextLong(2 * meanGapMs);
+    sim.after(
+        gapMs,
+        () -> {
+          if (!over) {
+            strike(Pick.from(random, faults));
+            scheduleNext();
+          }
+        });
+  }
+
+  private void strike(Fault fault) {
+    sim.log("fault: " + fault);
+    Node worker = worker();
+    SimMachine any = node().machine();
+    SimDisk disk = worker.machine().disk();
+    Owner owner = Pick.from(random, trial.owners());
+    SimLog log = owner.job().log();
+    switch (fault) {
+      case KILL_WORKER -> kill(worker);
+      case KILL_LEADER -> kill(leader());
+      case KILL_WORKER_AND_LEADER -> List.of(worker, leader()).forEach(this::kill);
+      case KILL_READER -> cluster.nodes().stream().filter(this::isReader).forEach(this::kill);
+      case FREEZE -> during(any::freeze, any::thaw);
+      case FREEZE_LEADER -> during(leader().machine()::freeze, leader().machine()::thaw);
+      case LOSE_POWER -> losePower(List.of(node()));
+      case LOSE_POWER_IN_A_WRITE ->
+          disk.interruptAfter(
+              random.nextInt(6),
+              () -> losePower(Pick.of(random, List.of(worker), cluster.nodes())));
+      case LOSE_HOST ->
+          losePower(
+              cluster.workers().stream().filter(w -> w.host().equals(worker.host())).toList());
+      case LOSE_POWER_EVERYWHERE -> losePower(cluster.nodes());
+      case ISOLATE -> isolate(any);
+      case PARTITION -> partition(true);
+      case PARTITION_ONE_WAY -> partition(false);
+      case DEAD_LINK -> later(network.cut(worker.machine(), any)::heal);
+      case STALL_LINKS -> network.stall(any, someMachines());
+      case RESET_LINKS -> someMachines().forEach(other -> network.reset(any, other));
+      case LOSE_MESSAGES ->
+          during(
+              () -> network.setLoss(Pick.of(random, 0.001, 0.02, 0.2)), () -> network.setLoss(0));
+      case SLOW_WORKER ->
+          during(() -> worker.machine().slowDown(factor()), () -> worker.machine().slowDown(1));
+      case SLOW_DISK -> during(() -> disk.slowDown(factor()), () -> disk.slowDown(1));
+      case HUNG_DISK -> hang(worker);
+      case FULL_DISK -> fill(worker);
+      case DAMAGED_DISK, OLD_DISK, EMPTY_DISK -> loseDisk(fault);
+      case SKEW_CLOCK -> skew(node());
+      case METASTORE_DOWN ->
+          during(() -> sim.metastore().setDown(true), () -> sim.metastore().setDown(false));
+      case METASTORE_CUT -> cutFromMetastore(Pick.of(random, any, leader().machine()));
+      case METASTORE_TURBULENCE ->
+          during(
+              () -> sim.metastore().setTurbulence(Pick.of(random, 0.02, 0.1, 0.4)),
+              () -> sim.metastore().setTurbulence(0));
+      case JOIN -> join();
+      case RETIRE -> retire(worker);
+      case SET_PARAMETER ->
+          owner
+              .job()
+              .workload()
+              .someParameter(random)
+              .ifPresent(value -> owner.setParameter(value.getKey(), value.getValue()));
+      case STOP -> during(() -> owner.wish(Owner.Wish.STOP), () -> owner.wish(Owner.Wish.RUN));
+      case CANCEL -> during(() -> owner.wish(Owner.Wish.CANCEL), () -> owner.wish(Owner.Wish.RUN));
+      case UPGRADE -> owner.upgrade();
+      case OVERLOAD ->
+          during(() -> log.setCost(log.intervalMs() * 1_000_000), () -> log.setCost(2_000));
+      case FLAKY_LOG -> during(() -> log.setFlaky(true), () -> log.setFlaky(false));
+      case ADD_PARTITIONS -> log.addPartitions(1 + random.nextInt(3));
+    }
+  }
+
+  private void kill(Node node) {
+    during(node.machine()::kill, node::start);
+  }
+
+  private void losePower(List<Node> nodes) {
+    for (Node node : nodes) {
+      during(node.machine()::losePower, node::start);
+    }
+  }
+
+  private void isolate(SimMachine machine) {
+    SimNetwork.Cut cut = network.isolate(List.of(machine));
+    sim.metastore().setReachable(machine, false);
+    later(
+        () -> {
+          cut.heal();
+          sim.metastore().setReachable(machine, true);
+        });
+  }
+
+  private void partition(boolean bothWays) {
+    List<SimMachine> some = someMachines();
+    List<SimMachine> others = new ArrayList<>(sim.machines());
+    others.removeAll(Set.copyOf(some));
+    if (bothWays) {
+      later(network.cut(some, others)::heal);
+    } else {
+      later(
+          (random.nextBoolean() ? network.cutOneWay(some, others) : network.cutOneWay(others, some))
+              ::heal);
+    }
+  }
+
+  private void cutFromMetastore(SimMachine machine) {
+    during(
+        () -> sim.metastore().setReachable(machine, false),
+        () -> sim.metastore().setReachable(machine, true));
+  }
+
+  private void hang(Node worker) {
+    long durationMs = durationMs();
+    sim.log("the disk of " + worker + " hangs for " + durationMs + " ms");
+    worker.machine().disk().hang(durationMs);
+  }
+
+  private void fill(Node worker) {
+    SimDisk disk = worker.machine().disk();
+    sim.log("the disk of " + worker + " fills up");
+    during(
+        () -> disk.setCapacity(disk.usedBytes() + random.nextLong(2_000)),
+        () -> disk.setCapacity(1L << 40));
+  }
+
+  private void loseDisk(Fault fault) {
+    if (doomed == null) {
+      return;
+    }
+    SimDisk disk = doomed.machine().disk();
+    if (fault == Fault.DAMAGED_DISK) {
+      disk.damage();
+      return;
+    }
+    oldDisks.add(disk.snapshot());
+    if (fault == Fault.EMPTY_DISK) {
+      kill(doomed);
+      disk.wipe();
+    } else if (oldDisks.size() > 1) {
+      kill(doomed);
+      disk.restore(Pick.from(random, oldDisks));
+    }
+  }
+
+  private void skew(Node node) {
+    long mostMs = cluster.coordinators().contains(node) ? COORDINATOR_SKEW_MS : WORKER_SKEW_MS;
+    node.machine().skewClock(Pick.of(random, -1, 1) * Pick.scaled(random, 10, mostMs));
+  }
+
+  private void join() {
+    if (cluster.workers().size() < founders + 3) {
+      trial.addWorker();
+    }
+  }
+
+  /**
+   * To retire a worker that is down is to give up its disk, and any worker may be down by the time
+   * the leader hears the request. So only the doomed one retires, and two others must stay.
+   */
+  private void retire(Node worker) {
+    Node leaving = faults.stream().anyMatch(Storm::stopsWorkers) ? doomed : worker;
+    if (leaving != null && founders - retired.size() > 2 && !retired.contains(leaving)) {
+      sim.log("retire " + leaving);
+      retired.add(leaving);
+      cluster.ask(admin -> admin.retire(leaving.id()), (none, failure) -> {});
+    }
+  }
+
+  private static boolean stopsWorkers(Fault fault) {
+    return fault.compareTo(Fault.JOIN) < 0;
+  }
+
+  private void during(Runnable fault, Runnable undo) {
+    fault.run();
+    later(undo);
+  }
+
+  private void later(Runnable undo) {
+    undos.add(undo);
+    sim.after(durationMs(), () -> undo(undo));
+  }
+
+  private void undo(Runnable undo) {
+    if (undos.remove(undo)) {
+      undo.run();
+    }
+  }
+
+  private long durationMs() {
+    return Pick.scaled(random, 30, LONGEST_FAULT_MS);
+  }
+
+  private long factor() {
+    return Pick.scaled(random, 3, 300);
+  }
+
+  private Node worker() {
+    return Pick.from(random, cluster.workers());
+  }
+
+  private Node node() {
+    return Pick.from(random, cluster.nodes());
+  }
+
+  private boolean isReader(Node node) {
+    return !cluster.workers().contains(node) && !cluster.coordinators().contains(node);
+  }
+
+  private Node leader() {
+    Node leader = cluster.leader();
+    return leader != null ? leader : cluster.coordinators().get(0);
+  }
+
+  private List<SimMachine> someMachines() {
+    double share = Pick.of(random, 1.5 / sim.machines().size(), 0.25, 0.5);
+    return sim.machines().stream().filter(machine -> random.nextDouble() < share).toList();
+  }
+}

@@ -1,0 +1,185 @@
+package takt.sim.scenario;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import takt.base.Roster;
+import takt.engine.coordinator.Insight;
+import takt.engine.meta.Paths;
+import takt.sim.check.Reader;
+import takt.sim.check.Succession;
+import takt.sim.check.Violation;
+import takt.sim.cluster.Node;
+import takt.sim.cluster.SimCluster;
+import takt.sim.cluster.SimJob;
+import takt.sim.world.SimProcess;
+import takt.sim.world.Simulation;
+
+/** A cluster with all checkers attached, and the steps of a run. A broken promise is thrown. */
+public final class Trial {
+  /** How long a healthy cluster gets for anything but waiting for its input. */
+  public static final long PATIENCE_MS = 60_000;
+
+  private static final long LOOK_EVERY_MS = 50;
+
+  private final Simulation sim;
+  private final Shape shape;
+  private final SimCluster cluster;
+  private final List<Owner> owners = new ArrayList<>();
+  private int audits;
+
+  /** Starts a cluster, and runs until all its workers are up. */
+  public Trial(Simulation sim, Shape shape) {
+    this.sim = sim;
+    this.shape = shape;
+    sim.log(shape.toString());
+    cluster = new SimCluster(sim, shape.copies());
+    Succession.watch(sim);
+    for (int i = 0; i < shape.coordinators(); i++) {
+      cluster.addCoordinator();
+    }
+    for (int i = 0; i < shape.workers(); i++) {
+      addWorker();
+    }
+    await(
+        () -> cluster.roster().seats(s -> s == Roster.Standing.UP).length == shape.workers(),
+        PATIENCE_MS,
+        () -> "the cluster did not form");
+  }
+
+  public Simulation sim() {
+    return sim;
+  }
+
+  public SimCluster cluster() {
+    return cluster;
+  }
+
+  public List<Owner> owners() {
+    return Collections.unmodifiableList(owners);
+  }
+
+  public Node addWorker() {
+    int index = cluster.workers().size();
+    return cluster.addWorker(
+        "h" + index / shape.workersPerHost(), 1 + index % shape.lanes(), shape.keptBytes());
+  }
+
+  /** Has a user submit a job, and a reader follow it. */
+  public Owner submit(SimJob job) {
+    sim.log("submit " + job);
+    Owner owner = new Owner(cluster, job);
+    owners.add(owner);
+    return owner;
+  }
+
+  /** Runs until every job has done what its owner wishes, and has been read to its end. */
+  public void finish(long limitMs) {
+    await(
+        () -> owners.stream().allMatch(Owner::isContent),
+        limitMs,
+        () -> "no progress: " + owners.stream().filter(owner -> !owner.isContent()).toList());
+  }
+
+  /** Has new readers read all that retention has left. */
+  public void audit() {
+    for (Owner owner : owners) {
+      Reader reader = new Reader(owner.ledger());
+      String id = "a" + audits++;
+      Node node = cluster.add(id, id, reader::main);
+      await(reader::hasReadAll, PATIENCE_MS, () -> "committed output is lost: " + reader);
+      node.machine().kill();
+    }
+  }
+
+  /** Runs until each running worker has told the leader that all its blocks have all copies. */
+  public void awaitAllCopies() {
+    boolean[] copied = {false};
+    Runnable ask =
+        () ->
+            cluster.ask(
+                admin -> admin.insight(),
+                (insight, failure) -> copied[0] |= insight != null && hasAllCopies(insight));
+    sim.runFor(2_000);
+    await(
+        () -> {
+          ask.run();
+          return copied[0];
+        },
+        2 * PATIENCE_MS,
+        () -> "lost copies were not made again");
+  }
+
+  /** Deletes every job, and checks that nothing of them stays in memory or in the metastore. */
+  public void cleanUp() {
+    owners.forEach(owner -> owner.wish(Owner.Wish.DELETE));
+    finish(PATIENCE_MS);
+    BooleanSupplier clean =
+        () -> leftInMetastore().isEmpty() && processes().allMatch(Trial::holdsNothing);
+    runUntil(clean, PATIENCE_MS);
+    Violation.unless(leftInMetastore().isEmpty(), () -> "the metastore keeps " + leftInMetastore());
+    processes().forEach(process -> process.allocator().requireAllReleased(process.machine() + ""));
+  }
+
+  /** Runs until a condition holds, and throws if it does not within the limit. */
+  public void await(BooleanSupplier condition, long limitMs, Supplier<String> otherwise) {
+    if (!runUntil(condition, limitMs)) {
+      String problem = otherwise.get();
+      throw new Violation(problem + leadersView());
+    }
+  }
+
+  private boolean runUntil(BooleanSupplier condition, long limitMs) {
+    for (long endMs = sim.millis() + limitMs; !condition.getAsBoolean(); ) {
+      if (sim.millis() >= endMs) {
+        return false;
+      }
+      sim.runFor(LOOK_EVERY_MS);
+    }
+    return true;
+  }
+
+  private String leadersView() {
+    StringBuilder view = new StringBuilder();
+    cluster.ask(
+        admin -> admin.insight(),
+        (insight, failure) -> {
+          if (insight != null) {
+            insight
+                .jobs()
+                .forEach(job -> view.append("; the leader waits for: " + job.waitingFor()));
+            insight.heartbeats().values().forEach(heartbeat -> sim.log(heartbeat.toString()));
+          }
+        });
+    sim.runFor(1);
+    return view.toString();
+  }
+
+  private boolean hasAllCopies(Insight insight) {
+    return insight.roster().members().stream()
+        .filter(member -> member.standing().answers())
+        .map(member -> insight.heartbeats().get(member.id()))
+        .allMatch(
+            heartbeat ->
+                heartbeat != null
+                    && heartbeat.rosterVersion() == insight.roster().version()
+                    && heartbeat.disk().blocksShort() == 0);
+  }
+
+  private Stream<SimProcess> processes() {
+    return cluster.nodes().stream().flatMap(node -> Stream.ofNullable(node.machine().process()));
+  }
+
+  private static boolean holdsNothing(SimProcess process) {
+    return process.allocator().liveBuffers() == 0;
+  }
+
+  private List<String> leftInMetastore() {
+    return sim.metastore().paths().stream()
+        .filter(path -> path.startsWith(Paths.LOGS + "/") || path.startsWith(Paths.JOBS + "/"))
+        .toList();
+  }
+}

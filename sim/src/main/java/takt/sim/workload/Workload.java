@@ -1,0 +1,45 @@
+package takt.sim.workload;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+import takt.api.Job;
+
+/** A job, its input, and its right output. Equal workloads share one compiled program. */
+public interface Workload {
+  Job job();
+
+  default Map<String, String> options() {
+    return Map.of();
+  }
+
+  /** Makes an input value of a log's record, or throws if that is one that cannot be decoded. */
+  Record decode(long bits);
+
+  /** A name and a JSON value that an operator might set, if the job has a parameter. */
+  default Optional<Map.Entry<String, String>> someParameter(RandomGenerator random) {
+    return Optional.empty();
+  }
+
+  PlainLoop newLoop(long intervalMs);
+
+  /** One record of the input. */
+  record Input(int partition, long offset, long bits) {}
+
+  /** Does the job on one thread, with no part of the runtime. */
+  interface PlainLoop {
+    /** Takes a batch's records in the order (partition, offset), and gives its rows. */
+    List<Row> run(long batch, List<Input> records, Map<String, String> parameters);
+
+    /** Gives the rows of an iterative job's next iteration. */
+    default List<Row> iterate() {
+      throw new AssertionError("a job that does not iterate committed an iteration");
+    }
+
+    /** How many iterations the job runs after its load. */
+    default long iterations() {
+      return 0;
+    }
+  }
+}

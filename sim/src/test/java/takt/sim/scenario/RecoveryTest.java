@@ -1,0 +1,264 @@
+package takt.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static takt.engine.job.Settings.AUTOMATIC;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import takt.base.Fence;
+import takt.base.Roster;
+import takt.engine.job.Settings;
+import takt.engine.job.Settings.Shuffling;
+import takt.sim.cluster.Node;
+import takt.sim.cluster.SimCluster;
+import takt.sim.input.SimLog;
+import takt.sim.input.Traffic;
+import takt.sim.scenario.Runs.Run;
+import takt.sim.workload.Fraud;
+import takt.sim.workload.Refit;
+import takt.sim.world.SimMachine;
+import takt.sim.world.Simulation;
+
+/** Times are simulated, so they show what the protocol waits for, and not what the CPU costs. */
+class RecoveryTest {
+  private static final Traffic TRAFFIC = Traffic.steady(16, 200, 3);
+
+  @Test
+  void survivorsReplayNothingAfterOneWorkersLoss() {
+    Trial trial = Runs.cluster(1, 8);
+    BitSet replayed = new BitSet();
+    List<BitSet> assigned = new ArrayList<>();
+    trial
+        .cluster()
+        .loader()
+        .wrapPrograms(
+            program ->
+                Spy.onLanes(
+                    program,
+                    (call, args) -> {
+                      if (call.equals("assign")) {
+                        BitSet groups = (BitSet) ((BitSet) args[0]).clone();
+                        if ((Boolean) args[2]) {
+                          replayed.or(groups);
+                        } else if (replayed.isEmpty()) {
+                          assigned.add(groups);
+                        }
+                      }
+                      return true;
+                    }));
+    Run run = fraud(trial, Shuffling.DIRECT).until(90);
+    List<BitSet> shares = List.copyOf(assigned);
+    worker(run, 3).kill();
+    run.finish();
+    assertThat(replayed.cardinality()).isPositive();
+    assertThat(replayed).as("the replayed groups are one worker's share").isIn(shares);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+  void aKilledWorkerCostsUnderTwoSecondsAndASilentOneUnderThree(int victim) {
+    assertThat(catchUpMs(run -> worker(run, victim).kill())).isLessThan(2_000);
+    assertThat(catchUpMs(run -> worker(run, victim).freeze())).isLessThan(3_000);
+    assertThat(catchUpMs(run -> run.sim().network().isolate(List.of(worker(run, victim)))))
+        .isLessThan(3_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+  void aHungOrFullDiskOrALostWayToTheMetastoreCostsUnderTenSeconds(int victim) {
+    assertThat(catchUpMs(run -> worker(run, victim).disk().hang(1_000_000))).isLessThan(10_000);
+    assertThat(catchUpMs(run -> worker(run, victim).disk().setCapacity(0))).isLessThan(10_000);
+    assertThat(catchUpMs(run -> run.sim().metastore().setReachable(worker(run, victim), false)))
+        .isLessThan(10_000);
+  }
+
+  @Test
+  void aWorkerAndTheLeaderTogetherCostUnderTenSeconds() {
+    assertThat(
+            catchUpMs(
+                run -> {
+                  worker(run, 2).freeze();
+                  leader(run).freeze();
+                }))
+        .isLessThan(10_000);
+  }
+
+  @Test
+  void aLeadersLossMakesNoBatchLate() {
+    Map<String, Consumer<Run>> faults =
+        Map.of(
+            "killed", run -> leader(run).kill(),
+            "frozen", run -> leader(run).freeze(),
+            "without power", run -> leader(run).losePower());
+    faults.forEach(
+        (name, fault) -> {
+          Run run = fraud(Runs.cluster(1, 8), Shuffling.DIRECT).until(90);
+          long faultMs = run.sim().unixMs();
+          long epoch = run.ledger().head().writtenBy().epoch();
+          fault.accept(run);
+          assertThat(run.finish().catchUpMs(faultMs)).as(name).isZero();
+          assertThat(run.ledger().head().writtenBy().epoch()).as(name).isGreaterThan(epoch);
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DIRECT", "GRID"})
+  void aDeadLinkEvictsNobodyAndMakesNoBatchLate(Shuffling shuffling) {
+    for (int other = 1; other < 9; other++) {
+      Run run = fraud(Runs.cluster(other, 9), shuffling).until(20);
+      long faultMs = run.sim().unixMs();
+      long roster = run.trial().cluster().roster().version();
+      run.sim().network().cut(worker(run, 0), worker(run, other));
+      assertThat(run.finish().catchUpMs(faultMs)).isZero();
+      assertThat(run.trial().cluster().roster().version()).isEqualTo(roster);
+    }
+  }
+
+  @Test
+  void stalledLinksMakeNoBatchLate() {
+    Run run = fraud(Runs.cluster(1, 36), Shuffling.GRID).until(20);
+    long faultMs = run.sim().unixMs();
+    Fence fence = run.ledger().head().writtenBy();
+    for (int i = 0; i < 20; i++) {
+      run.sim()
+          .network()
+          .stall(
+              worker(run, i), List.of(worker(run, i + 1), worker(run, i + 6), worker(run, i + 12)));
+      run.sim().runFor(700);
+    }
+    assertThat(run.catchUpMs(faultMs)).isZero();
+    assertThat(run.ledger().head().writtenBy()).isEqualTo(fence);
+  }
+
+  @Test
+  void aWorkerThatReturnsWithAnEmptyDiskGetsWorkAndCopiesAgain() {
+    Run run =
+        Runs.paced(Runs.cluster(1, 4), new Fraud(500), Traffic.steady(16, 600, 3), Settings.DEFAULT)
+            .until(50);
+    worker(run, 1).kill();
+    worker(run, 1).disk().wipe();
+    run.until(100).trial().cluster().workers().get(1).start();
+    assertThat(run.finish().manifests().get(599).blocks()).hasSize(4);
+    run.trial().awaitAllCopies();
+    worker(run, 0).losePower();
+    worker(run, 2).losePower();
+    run.trial().audit();
+  }
+
+  @Test
+  void workersJoinAndLeaveARunningJob() {
+    Run run =
+        Runs.paced(Runs.cluster(1, 3), new Fraud(500), Traffic.steady(16, 900, 3), Settings.DEFAULT)
+            .until(50);
+    SimCluster cluster = run.trial().cluster();
+    List<Node> founders = List.copyOf(cluster.workers());
+    founders.forEach(unused -> run.trial().addWorker());
+    run.until(100);
+    for (Node founder : founders) {
+      cluster.ask(
+          admin -> admin.retire(founder.id()), (none, failure) -> assertThat(failure).isNull());
+      run.trial()
+          .await(
+              () -> cluster.standing(founder) == Roster.Standing.GONE,
+              Trial.PATIENCE_MS,
+              () -> founder + " did not leave");
+      founder.machine().losePower();
+    }
+    assertThat(run.finish().manifests().get(899).blocks()).hasSize(3);
+    run.trial().audit();
+  }
+
+  @Test
+  void tenTimesTooMuchInputEvictsNobodyTakesNoMoreMemoryAndDrainsAfterwards() {
+    Run run =
+        Runs.paced(
+                Runs.cluster(1, 4),
+                new Fraud(500),
+                Traffic.steady(4, 1_200, 10),
+                Runs.settings(AUTOMATIC, 5_000, Shuffling.DIRECT))
+            .until(200);
+    LongSupplier peakBytes = () -> worker(run, 0).process().allocator().peakBytes();
+    long calmBytes = peakBytes.getAsLong();
+    long roster = run.trial().cluster().roster().version();
+    run.owner().job().log().setCost(100_000_000);
+    run.sim().runFor(60_000);
+    assertThat(run.ledger().head().committed()).isBetween(230L, 280L);
+    assertThat(peakBytes.getAsLong()).isLessThan(2 * calmBytes);
+    long endMs = run.sim().unixMs();
+    run.owner().job().log().setCost(2_000);
+    assertThat(run.finish().catchUpMs(endMs)).isLessThan(10_000);
+    assertThat(run.trial().cluster().roster().version()).isEqualTo(roster);
+  }
+
+  @Test
+  void aLossLateInARefitCostsSecondsAndNotARestart() {
+    Run run =
+        Runs.submit(
+            Runs.cluster(1, 4),
+            new Refit(2_000, 100),
+            SimLog.Kind.UNPACED,
+            Traffic.steady(4, 4, 100),
+            Settings.DEFAULT);
+    run.until(1_900);
+    long faultMs = run.sim().millis();
+    worker(run, 1).kill();
+    leader(run).kill();
+    assertThat(run.finish().sim().millis() - faultMs).isLessThan(5_000);
+  }
+
+  @Test
+  void userCodeThatReadsTheClockIsCaughtOnReplayWithItsStageNamed() {
+    Run run = Runs.paced(Runs.cluster(1, 3), new Moody(), TRAFFIC, Settings.DEFAULT).until(30);
+    worker(run, 1).kill();
+    assertThatThrownBy(run::finish)
+        .hasMessageContainingAll("failed", "stage 1", "moods", "is not deterministic");
+  }
+
+  @Test
+  void changedInputIsCaughtOnReplayAndNamed() {
+    Run run = fraud(Runs.cluster(1, 3), Shuffling.DIRECT).until(30);
+    run.sim().metastore().setDown(true);
+    run.sim().runFor(100);
+    run.owner().job().log().tamper();
+    worker(run, 1).kill();
+    run.sim().after(100, () -> run.sim().metastore().setDown(false));
+    assertThatThrownBy(run::finish)
+        .hasMessageContainingAll("failed", "the input of batch", "has changed", "sim:job0");
+  }
+
+  @Test
+  void aLongJobOfKeysThatNeverRepeatStaysFlat() {
+    List<Soak.Usage> rounds = new ArrayList<>();
+    new Soak(new Simulation(1), 15_000, rounds::add).run();
+    assertThat(rounds).allSatisfy(round -> assertThat(round.takeoverMs()).isLessThan(3_000));
+  }
+
+  /** Strikes 40 batches into a group of 50. */
+  private static long catchUpMs(Consumer<Run> fault) {
+    Run run = fraud(Runs.cluster(1, 8), Shuffling.DIRECT).until(90);
+    long faultMs = run.sim().unixMs();
+    fault.accept(run);
+    return run.until(199).catchUpMs(faultMs);
+  }
+
+  private static Run fraud(Trial trial, Shuffling shuffling) {
+    return Runs.paced(trial, new Fraud(500), TRAFFIC, Runs.settings(50, AUTOMATIC, shuffling));
+  }
+
+  private static SimMachine worker(Run run, int index) {
+    return run.trial().cluster().workers().get(index).machine();
+  }
+
+  private static SimMachine leader(Run run) {
+    return run.trial().cluster().leader().machine();
+  }
+}

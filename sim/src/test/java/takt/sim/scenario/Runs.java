@@ -1,0 +1,91 @@
+package takt.sim.scenario;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import takt.engine.job.Settings;
+import takt.engine.log.Manifest;
+import takt.sim.check.Ledger;
+import takt.sim.cluster.SimJob;
+import takt.sim.input.SimLog;
+import takt.sim.input.Traffic;
+import takt.sim.workload.Workload;
+import takt.sim.world.Simulation;
+
+/** One job on a cluster of one-core workers, with all that it commits written down. */
+final class Runs {
+  private Runs() {}
+
+  static Settings settings(int group, long checkpointMs, Settings.Shuffling shuffling) {
+    return new Settings(
+        100, group, Settings.AUTOMATIC, checkpointMs, Settings.DAY_MS, shuffling, true);
+  }
+
+  static Traffic uneven(int batches) {
+    return Traffic.uneven(new SplittableRandom(7), 24, batches, 60);
+  }
+
+  /** A job that is submitted. */
+  record Run(Trial trial, Owner owner, List<Ledger.Commit> commits) {
+    Simulation sim() {
+      return trial.sim();
+    }
+
+    Ledger ledger() {
+      return owner.ledger();
+    }
+
+    Run until(long batch) {
+      trial.await(
+          () -> ledger().head().committed() >= batch,
+          100 * batch + Trial.PATIENCE_MS,
+          () -> "batch " + batch + " was not committed: " + owner);
+      return this;
+    }
+
+    Run finish() {
+      trial.finish(2 * Trial.PATIENCE_MS);
+      return this;
+    }
+
+    List<Manifest> manifests() {
+      return commits.stream().map(Ledger.Commit::manifest).toList();
+    }
+
+    /** From the start of a paced batch's interval, when its first record is due, to its commit. */
+    static long latencyMs(Ledger.Commit commit) {
+      return commit.unixMs() - commit.manifest().closedAtMs() + 100;
+    }
+
+    /** From a fault until the last commit that is 400 ms late or more. */
+    long catchUpMs(long faultUnixMs) {
+      return commits.stream()
+          .filter(commit -> commit.unixMs() > faultUnixMs && latencyMs(commit) >= 400)
+          .mapToLong(commit -> commit.unixMs() - faultUnixMs)
+          .max()
+          .orElse(0);
+    }
+  }
+
+  static Trial cluster(long seed, int workers) {
+    Simulation sim = new Simulation(seed);
+    if (Boolean.getBoolean("sim.log")) {
+      sim.logTo(System.out::println);
+    }
+    return new Trial(sim, Shape.of(workers));
+  }
+
+  static Run paced(Trial trial, Workload workload, Traffic traffic, Settings settings) {
+    return submit(trial, workload, SimLog.Kind.PACED, traffic, settings);
+  }
+
+  static Run submit(
+      Trial trial, Workload workload, SimLog.Kind kind, Traffic traffic, Settings settings) {
+    SimLog log = new SimLog(trial.sim(), kind, traffic, settings.intervalMs(), 7);
+    Owner owner =
+        trial.submit(new SimJob("job" + trial.owners().size(), workload, log, settings, 0));
+    List<Ledger.Commit> commits = new ArrayList<>();
+    owner.ledger().onCommit(commits::add);
+    return new Run(trial, owner, commits);
+  }
+}

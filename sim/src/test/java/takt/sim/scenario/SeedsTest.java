@@ -1,0 +1,34 @@
+package takt.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import takt.sim.world.Simulation;
+
+class SeedsTest {
+  @Test
+  void everyPromiseHoldsThroughHundredsOfStorms() {
+    LongStream.range(0, 300).parallel().forEach(seed -> new Seed(seed, Scenario.ANY_SIZE).run());
+  }
+
+  @Test
+  void everyPromiseHoldsOnAGridOfFortyWorkers() {
+    new Seed(1, 40).run();
+  }
+
+  @Test
+  void aSeedRepeatsItsRunWithOrWithoutALog() {
+    for (long number = 0; number < 5; number++) {
+      Seed seed = new Seed(number, 4);
+      List<String> first = new ArrayList<>();
+      List<String> second = new ArrayList<>();
+      Simulation logged = seed.run(sim -> sim.logTo(first::add));
+      seed.run(sim -> sim.logTo(second::add));
+      assertThat(second).isNotEmpty().isEqualTo(first);
+      assertThat(seed.run().eventsRun()).isEqualTo(logged.eventsRun());
+    }
+  }
+}

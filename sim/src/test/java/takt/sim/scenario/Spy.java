@@ -1,0 +1,41 @@
+package takt.sim.scenario;
+
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.util.function.BiPredicate;
+import takt.runtime.Lane;
+import takt.runtime.Program;
+
+/** Stands between the engine and its lanes. */
+final class Spy {
+  private Spy() {}
+
+  /** Shows the filter each call's name and arguments, and skips the call if it says false. */
+  static Program onLanes(Program program, BiPredicate<String, Object[]> filter) {
+    return (Program)
+        Proxy.newProxyInstance(
+            Spy.class.getClassLoader(),
+            new Class<?>[] {Program.class},
+            (proxy, method, args) -> {
+              Object result = call(method, program, args);
+              return result instanceof Lane lane ? filtered(lane, filter) : result;
+            });
+  }
+
+  private static Object filtered(Lane lane, BiPredicate<String, Object[]> filter) {
+    return Proxy.newProxyInstance(
+        Spy.class.getClassLoader(),
+        new Class<?>[] {Lane.class},
+        (proxy, method, args) ->
+            filter.test(method.getName(), args) ? call(method, lane, args) : null);
+  }
+
+  private static Object call(Method method, Object target, Object[] args) throws Throwable {
+    try {
+      return method.invoke(target, args);
+    } catch (InvocationTargetException e) {
+      throw e.getCause();
+    }
+  }
+}
