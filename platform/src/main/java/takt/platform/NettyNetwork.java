@@ -7,7 +7,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.Epoll;
@@ -180,23 +182,26 @@ final class NettyNetwork implements Network {
       link.dialFailed("its name is unknown", false);
       return;
     }
-    Channel channel = Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+    Channel channel;
+    try {
+      channel = Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+    } catch (ChannelException e) {
+      link.dialFailed(e.toString(), false); // Out of file descriptors, for now.
+      return;
+    }
     Connection connection = attach(channel, dialerTls, link);
     link.dialing(connection);
+    ChannelFutureListener onConnected =
+        connected -> {
+          Throwable cause = connected.cause();
+          if (cause != null) {
+            connection.close(cause.toString());
+            loop.guarded(() -> link.ended(connection, cause.toString(), isRefusal(cause)));
+          }
+        };
     loop.events()
         .register(channel)
-        .addListener(
-            registered ->
-                channel
-                    .connect(target)
-                    .addListener(
-                        connected -> {
-                          Throwable cause = connected.cause();
-                          if (cause != null) {
-                            connection.close(cause.toString());
-                            link.ended(connection, cause.toString(), isRefusal(cause));
-                          }
-                        }));
+        .addListener(registered -> channel.connect(target).addListener(onConnected));
   }
 
   /** Netty's own timeout, and a missing route, are connect exceptions too. */

@@ -53,6 +53,9 @@ final class ServerSettings {
     settings.put("fastleader.minNotificationInterval", "100");
     settings.put("fastleader.maxNotificationInterval", "500"); // By default it grows to a minute.
     settings.put("tcpKeepAlive", "true");
+    // Closing a TLS socket to a frozen peer would otherwise wait out its timeout once more.
+    settings.put("learner.closeSocketAsync", "true");
+    settings.put("leader.closeSocketAsync", "true");
     settings.put("electionPortBindRetry", "0");
     // Takt has no ephemeral nodes, so a session need not be a write of its own.
     settings.put("localSessionsEnabled", "true");
