@@ -1,6 +1,7 @@
 package takt.base;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -52,21 +53,29 @@ public final class Post implements Network.Receiver {
     }
   }
 
-  private final World world;
+  private final Loop loop;
+  private final Network network;
+  private final ByteBufAllocator allocator;
   private final Map<Integer, Handler<?>> handlers = new HashMap<>();
   private final List<LinkListener> listeners = new ArrayList<>();
   private long sent;
   private long received;
 
   public Post(World world) {
-    this.world = world;
+    this(world.loop(), world.network(), world.allocator());
+  }
+
+  public Post(Loop loop, Network network, ByteBufAllocator allocator) {
+    this.loop = loop;
+    this.network = network;
+    this.allocator = allocator;
     on(PassOn.class, (from, m) -> send(m.to(), new PassedOn(from.address(), m.message())));
     on(PassedOn.class, (via, m) -> dispatch(new Route(m.from(), via.address()), m.message()));
-    world.network().listen(this);
+    network.listen(this);
   }
 
   public String address() {
-    return world.network().address();
+    return network.address();
   }
 
   /** Sets the one handler of a type. Messages of a type with no handler are dropped. */
@@ -84,16 +93,14 @@ public final class Post implements Network.Receiver {
   public void send(String address, Record message) {
     ByteBuf bytes = encode(message);
     if (address.equals(address())) {
-      world
-          .loop()
-          .execute(
-              () -> {
-                dispatch(Route.to(address), bytes);
-                bytes.release();
-              });
+      loop.execute(
+          () -> {
+            dispatch(Route.to(address), bytes);
+            bytes.release();
+          });
     } else {
       sent++;
-      world.network().send(address, bytes);
+      network.send(address, bytes);
     }
   }
 
@@ -136,7 +143,7 @@ public final class Post implements Network.Receiver {
   }
 
   private ByteBuf encode(Record message) {
-    WireWriter out = new WireWriter(world.allocator());
+    WireWriter out = new WireWriter(allocator);
     out.bytes().writeInt(tag(message.getClass()));
     Wire.write(message, out);
     return out.finish();

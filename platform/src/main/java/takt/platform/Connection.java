@@ -7,6 +7,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +35,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Handshake
   private @Nullable ByteBuf bundle;
   private boolean named;
   private boolean proven;
+  private boolean tlsFailed;
   private boolean flushDue;
   private String ending = "it was closed by the peer";
 
@@ -157,6 +159,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Handshake
   }
 
   private void failed(Throwable cause) {
+    tlsFailed |= cause.getCause() instanceof SSLException;
     if (proven && cause instanceof Error) {
       network.loop().fail(cause);
     }
@@ -173,6 +176,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Handshake
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    if (dialed && !proven && (named || tlsFailed)) {
+      network.denied();
+    }
     if (link != null) {
       link.ended(this, ending, false);
     } else {

@@ -52,6 +52,7 @@ final class NettyNetwork implements Network {
   private volatile String address = CLIENT_PREFIX + UUID.randomUUID();
   private @Nullable Channel listener;
   private @Nullable Receiver receiver;
+  private Runnable onDenial = () -> {};
 
   NettyNetwork(NettyLoop loop, ByteBufAllocator allocator, Executor lookups, Access access) {
     this.loop = loop;
@@ -158,6 +159,15 @@ final class NettyNetwork implements Network {
     if (current != null) {
       loop.guarded(() -> current.broken(peer, refused));
     }
+  }
+
+  /** Sets what to do whenever a peer that was dialed turns out to be of another cluster. */
+  void onDenial(Runnable action) {
+    onDenial = action;
+  }
+
+  void denied() {
+    loop.guarded(onDenial);
   }
 
   /** Starts one dial. The link hears of the result later, never inside this call. */

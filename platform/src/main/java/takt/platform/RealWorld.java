@@ -6,6 +6,7 @@ import io.netty.util.ResourceLeakDetector;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,7 @@ import takt.base.Disk;
 import takt.base.Loop;
 import takt.base.Metastore;
 import takt.base.Network;
+import takt.base.Post;
 import takt.base.Strand;
 import takt.base.World;
 
@@ -54,7 +56,7 @@ public final class RealWorld implements World, AutoCloseable {
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final NettyLoop loop;
   private final NettyNetwork network;
-  private final ZooKeeperMetastore metastore;
+  private final SessionMetastore metastore;
   private @Nullable FolderLock lock;
   private @Nullable Disk disk;
 
@@ -66,7 +68,28 @@ public final class RealWorld implements World, AutoCloseable {
               ended.completeExceptionally(cause);
             });
     network = new NettyNetwork(loop, ALLOCATOR, BLOCKING, access);
-    metastore = new ZooKeeperMetastore(loop, BLOCKING, access);
+    metastore =
+        access.settings().ownZooKeeper()
+            ? onZooKeeper(access, access.settings().members())
+            : onMembers(access);
+  }
+
+  SessionMetastore onZooKeeper(Access access, List<Endpoint> servers) {
+    return new SessionMetastore(
+        loop, listener -> new ZooKeeperDialer(loop, BLOCKING, access, servers, listener));
+  }
+
+  /** The members are reached over links of their own, which the node's receiver never hears of. */
+  private SessionMetastore onMembers(Access access) {
+    NettyNetwork links = new NettyNetwork(loop, ALLOCATOR, BLOCKING, access);
+    Post post = new Post(loop, links, ALLOCATOR);
+    return new SessionMetastore(
+        loop,
+        listener -> {
+          MemberDialer dialer = new MemberDialer(loop, post, access.settings().members(), listener);
+          links.onDenial(dialer::denied);
+          return dialer;
+        });
   }
 
   /**

@@ -96,7 +96,7 @@ public final class Tls {
     }
   }
 
-  /** ZooKeeper's properties for these certificates, such as {@code zookeeper.ssl.*}. */
+  /** ZooKeeper's properties for these certificates, such as {@code zookeeper.ssl.quorum.*}. */
   public Map<String, String> zooKeeperProperties(String prefix) {
     return Map.of(
         prefix + "keyStore.location",

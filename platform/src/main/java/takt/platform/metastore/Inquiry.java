@@ -56,7 +56,7 @@ final class Inquiry {
   Inquiry(RealWorld world, Post post, List<Endpoint> members) {
     this.world = world;
     this.post = post;
-    addresses = members.stream().map(m -> new MemberPorts(m).inquiries().toString()).toList();
+    addresses = members.stream().map(Endpoint::toString).toList();
     post.on(
         Answer.class,
         (from, answer) -> {

@@ -21,6 +21,7 @@ import takt.base.Post;
 import takt.base.Strand;
 import takt.platform.Access;
 import takt.platform.Endpoint;
+import takt.platform.MetastoreService;
 import takt.platform.RealWorld;
 import takt.platform.SetupException;
 import takt.platform.metastore.Inquiry.Answer;
@@ -51,16 +52,15 @@ public final class Member {
     this.dir = dir;
     members = access.settings().members();
     data = dir.resolve("data");
-    Endpoint advertised = new MemberPorts(members.get(index)).inquiries();
-    world =
-        RealWorld.node(
-            access, dir, new MemberPorts(listen).inquiries(), advertised, RealWorld::halt);
+    world = RealWorld.node(access, dir, listen, members.get(index), RealWorld::halt);
+    Endpoint server = new MemberPorts(listen).zooKeeper();
     chores = world.strand("chores");
     inquiry =
         world.call(
             () -> {
               Post post = new Post(world);
               post.on(Question.class, (from, question) -> answer(post, from, question));
+              new MetastoreService(world, post, access, server);
               return new Inquiry(world, post, members);
             });
   }

@@ -2,20 +2,25 @@ package takt.platform.metastore;
 
 import takt.platform.Endpoint;
 
-/** A member uses {@value #COUNT} ports in a row, from the one that the cluster's settings name. */
-public record MemberPorts(Endpoint clients) {
+/**
+ * A member uses {@value #COUNT} ports in a row.
+ *
+ * @param service the one that the cluster's settings name, for nodes, clients and inquiries
+ */
+public record MemberPorts(Endpoint service) {
   public static final int COUNT = 4;
 
   Endpoint quorum() {
-    return clients.withPort(clients.port() + 1);
+    return service.withPort(service.port() + 1);
   }
 
   Endpoint election() {
-    return clients.withPort(clients.port() + 2);
+    return service.withPort(service.port() + 2);
   }
 
-  /** Where the member answers an {@link Inquiry}. */
-  Endpoint inquiries() {
-    return clients.withPort(clients.port() + 3);
+  /** ZooKeeper's port for clients. Only the member itself uses it, so it is always on loopback. */
+  Endpoint zooKeeper() {
+    int port = service.port() + 3;
+    return service.isLoopback() ? service.withPort(port) : Endpoint.loopback(port);
   }
 }

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Properties;
-import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.auth.SASLAuthenticationProvider;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import takt.platform.Access;
@@ -59,10 +58,8 @@ final class ServerSettings {
     settings.put("electionPortBindRetry", "0");
     // Takt has no ephemeral nodes, so a session need not be a write of its own.
     settings.put("localSessionsEnabled", "true");
-    settings.put("maxClientCnxns", "0");
-    settings.put("clientPortListenBacklog", "2048");
     settings.put("nio.numSelectorThreads", "1");
-    settings.put("nio.numWorkerThreads", "2");
+    settings.put("nio.numWorkerThreads", "0");
     settings.put("commitProcessor.numWorkerThreads", "0");
   }
 
@@ -87,13 +84,11 @@ final class ServerSettings {
     settings.put("quorum.auth.serverRequireSasl", "true");
     settings.put("quorum.auth.learner.saslLoginContext", section);
     settings.put("quorum.auth.server.saslLoginContext", section);
-    String port = access.tls().isPresent() ? "secureClientPort" : "clientPort";
-    settings.put(port, "" + listen.port());
-    settings.put(port + "Address", listen.host());
+    Endpoint clients = new MemberPorts(listen).zooKeeper();
+    settings.put("clientPortAddress", clients.host());
+    settings.put("clientPort", "" + clients.port());
     if (access.tls().isPresent()) {
-      settings.put("serverCnxnFactory", NettyServerCnxnFactory.class.getName());
       settings.put("sslQuorum", "true");
-      access.tls().get().zooKeeperProperties("zookeeper.ssl.").forEach(System::setProperty);
       access.tls().get().zooKeeperProperties("zookeeper.ssl.quorum.").forEach(System::setProperty);
     }
   }

@@ -26,6 +26,7 @@ import takt.base.Metastore.Read;
 import takt.base.Metastore.Update;
 import takt.platform.Access;
 import takt.platform.ClusterSettings.Transport;
+import takt.platform.Endpoint;
 import takt.platform.Secret;
 
 class MetastoreTest {
@@ -116,7 +117,8 @@ class MetastoreTest {
 
   @Test
   void aClientWithoutTheSecretCanReadNothing() throws Exception {
-    ZooKeeper stranger = new ZooKeeper(ensemble.access.metastore(), 10_000, event -> {});
+    Endpoint server = new MemberPorts(ensemble.access.settings().members().get(0)).zooKeeper();
+    ZooKeeper stranger = new ZooKeeper(server.toString(), 10_000, event -> {});
     assertThatThrownBy(() -> stranger.getChildren("/", false)).isInstanceOf(KeeperException.class);
     stranger.close();
 

@@ -74,8 +74,6 @@ public final class Logging extends ContextAwareBase implements Configurator {
     context.getLogger("takt").setLevel(Level.toLevel(System.getProperty("takt.log"), own));
     context.getLogger("org.apache.zookeeper").setLevel(Level.OFF);
     context.getLogger("org.apache.kafka").setLevel(Level.ERROR);
-    // Closing a ZooKeeper session in the middle of its dial trips a harmless warning there.
-    context.getLogger("io.netty.util.concurrent.DefaultPromise").setLevel(Level.ERROR);
   }
 
   private static Appender<ILoggingEvent> stderr(LoggerContext context) {

@@ -1,0 +1,130 @@
+package takt.platform;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import takt.base.Metastore;
+import takt.base.Metastore.Found;
+import takt.base.Metastore.Unreachable;
+import takt.base.Post;
+import takt.platform.MetastoreMessages.Changed;
+import takt.platform.MetastoreMessages.EndAllWatches;
+import takt.platform.MetastoreMessages.EndWatch;
+import takt.platform.MetastoreMessages.Hello;
+import takt.platform.MetastoreMessages.ListAnswer;
+import takt.platform.MetastoreMessages.ListCall;
+import takt.platform.MetastoreMessages.Ping;
+import takt.platform.MetastoreMessages.ReadAnswer;
+import takt.platform.MetastoreMessages.ReadCall;
+import takt.platform.MetastoreMessages.StartWatch;
+import takt.platform.MetastoreMessages.Welcome;
+import takt.platform.MetastoreMessages.WriteAnswer;
+import takt.platform.MetastoreMessages.WriteCall;
+
+/**
+ * A member's door: it takes calls from the cluster's network and makes them on one session with the
+ * ZooKeeper server in the same process. ZooKeeper hangs up on every client at each election, and
+ * hundreds of TLS logins at once then keep it down. These links stay open.
+ */
+public final class MetastoreService {
+  private static final Logger LOG = LoggerFactory.getLogger(MetastoreService.class);
+
+  private final Post post;
+  private final SessionMetastore store;
+  private final Map<String, Map<String, Metastore.Watch>> watchesByClient = new HashMap<>();
+
+  /** Called on the loop. */
+  public MetastoreService(RealWorld world, Post post, Access access, Endpoint server) {
+    this.post = post;
+    store = world.onZooKeeper(access, List.of(server));
+    on(
+        Hello.class,
+        (from, hello) ->
+            store.readLatest(
+                "/",
+                root -> {
+                  if (root instanceof Found) {
+                    post.send(from, new Welcome(hello.search()));
+                  }
+                }));
+    on(
+        Ping.class,
+        (from, ping) -> {
+          if (store.isConnected()) {
+            post.send(from, ping);
+          }
+        });
+    on(ReadCall.class, this::read);
+    on(
+        ListCall.class,
+        (from, c) ->
+            store.list(
+                c.path(), names -> post.send(from, new ListAnswer(c.call(), names.orElse(null)))));
+    on(
+        WriteCall.class,
+        (from, c) ->
+            store.write(
+                c.steps().stream().map(Step::change).toList(),
+                outcome -> post.send(from, new WriteAnswer(c.call(), outcome))));
+    on(StartWatch.class, (from, watch) -> startWatch(from, watch.path()));
+    on(EndWatch.class, (from, watch) -> endWatch(from, watch.path()));
+    on(EndAllWatches.class, (from, end) -> endAllWatches(from));
+    post.onBroken((client, refused) -> endAllWatches(client));
+  }
+
+  /** A client's bad call must not stop the member, and then the next one that it turns to. */
+  private <M extends Record> void on(Class<M> type, BiConsumer<String, M> handler) {
+    post.on(
+        type,
+        (from, message) -> {
+          try {
+            handler.accept(from.address(), message);
+          } catch (IllegalArgumentException e) {
+            LOG.warn("Ignored a call from {}: {}", from.address(), e.getMessage());
+          }
+        });
+  }
+
+  private void read(String client, ReadCall call) {
+    Consumer<Metastore.Read> answer =
+        read ->
+            post.send(
+                client,
+                new ReadAnswer(
+                    call.call(),
+                    !(read instanceof Unreachable),
+                    read instanceof Found found ? found : null));
+    if (call.latest()) {
+      store.readLatest(call.path(), answer);
+    } else {
+      store.read(call.path(), answer);
+    }
+  }
+
+  private void startWatch(String client, String path) {
+    Runnable tell = () -> post.send(client, new Changed(path));
+    watchesByClient
+        .computeIfAbsent(client, key -> new HashMap<>())
+        .computeIfAbsent(path, key -> store.watch(path, tell));
+    tell.run();
+  }
+
+  private void endWatch(String client, String path) {
+    Map<String, Metastore.Watch> watches = watchesByClient.get(client);
+    Metastore.Watch watch = watches == null ? null : watches.remove(path);
+    if (watch != null) {
+      watch.cancel();
+    }
+  }
+
+  private void endAllWatches(String client) {
+    Map<String, Metastore.Watch> watches = watchesByClient.remove(client);
+    if (watches != null) {
+      watches.values().forEach(Metastore.Watch::cancel);
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package takt.platform;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.apache.zookeeper.AddWatchMode;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.KeeperException.Code;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.Watcher.WatcherType;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.ACL;
+import org.jspecify.annotations.Nullable;
+import takt.base.Loop;
+import takt.base.Metastore.Change;
+import takt.base.Metastore.Found;
+import takt.base.Metastore.Missing;
+import takt.base.Metastore.Outcome;
+import takt.base.Metastore.Read;
+
+/** The metastore's calls in ZooKeeper's terms, under the cluster's root. */
+final class ZooKeeperSession implements Dialer.Session {
+  private final Loop loop;
+  private final ZooKeeper zk;
+  private final String root;
+  private final List<ACL> permissions;
+  private final Consumer<String> onChange;
+  private final Consumer<Code> onTrouble;
+  private boolean ended;
+
+  ZooKeeperSession(
+      Loop loop,
+      ZooKeeper zk,
+      String root,
+      List<ACL> permissions,
+      Consumer<String> onChange,
+      Consumer<Code> onTrouble) {
+    this.loop = loop;
+    this.zk = zk;
+    this.root = root;
+    this.permissions = permissions;
+    this.onChange = onChange;
+    this.onTrouble = onTrouble;
+  }
+
+  void end() {
+    ended = true;
+  }
+
+  @Override
+  public void read(String path, boolean latest, Consumer<Read> answer) {
+    if (latest) {
+      catchUp();
+    }
+    zk.getData(
+        full(path),
+        false,
+        (code, name, context, data, stat) ->
+            reply(
+                code,
+                answer,
+                switch (Code.get(code)) {
+                  case OK ->
+                      new Found(Objects.requireNonNullElse(data, new byte[0]), stat.getVersion());
+                  case NONODE -> new Missing();
+                  default -> null;
+                }),
+        null);
+  }
+
+  @Override
+  public void list(String path, Consumer<Optional<List<String>>> answer) {
+    catchUp();
+    zk.getChildren(
+        full(path),
+        false,
+        (code, name, context, names) ->
+            reply(
+                code,
+                found -> answer.accept(Optional.of(found)),
+                switch (Code.get(code)) {
+                  case OK -> names.stream().sorted().toList();
+                  case NONODE -> List.<String>of();
+                  default -> null;
+                }),
+        null);
+  }
+
+  /**
+   * Makes the session's next read see all that was committed before. ZooKeeper's {@code sync} asks
+   * only the leader, which may have been deposed without knowing; an empty write asks a quorum. If
+   * it fails, the session ends before the read's answer is looked at.
+   */
+  private void catchUp() {
+    zk.multi(
+        List.of(Op.check(root, -1)), (code, path, context, results) -> ifOk(code, () -> {}), null);
+  }
+
+  @Override
+  public void write(List<Change> changes, Consumer<Outcome> answer) {
+    zk.multi(
+        changes.stream().map(Step::of).map(this::op).toList(),
+        (code, path, context, results) ->
+            reply(
+                code,
+                answer,
+                switch (Code.get(code)) {
+                  case OK -> Outcome.DONE;
+                  case NONODE, NODEEXISTS, BADVERSION, NOTEMPTY -> Outcome.REFUSED;
+                  default -> null;
+                }),
+        null);
+  }
+
+  private Op op(Step step) {
+    String path = full(step.path());
+    // To ZooKeeper, -1 matches every version. Here it is one that no entry has.
+    int version = step.version() == -1 ? -2 : step.version();
+    return switch (step.kind()) {
+      case CREATE -> Op.create(path, step.data(), permissions, CreateMode.PERSISTENT);
+      case UPDATE -> Op.setData(path, step.data(), version);
+      case CHECK -> Op.check(path, version);
+      case DELETE -> Op.delete(path, -1);
+    };
+  }
+
+  /** Changes come through the session's own watcher, to {@link #changed}. */
+  @Override
+  public void watch(String path) {
+    zk.addWatch(
+        full(path),
+        AddWatchMode.PERSISTENT,
+        (code, name, context) -> ifOk(code, () -> onChange.accept(path)),
+        null);
+  }
+
+  @Override
+  public void unwatch(String path) {
+    zk.removeAllWatches(full(path), WatcherType.Any, true, (code, name, context) -> {}, null);
+  }
+
+  void changed(String fullPath) {
+    onChange.accept(fullPath.equals(root) ? "/" : fullPath.substring(root.length()));
+  }
+
+  private String full(String path) {
+    return path.equals("/") ? root : root + path;
+  }
+
+  private void ifOk(int code, Runnable then) {
+    reply(code, Runnable::run, Code.get(code) == Code.OK ? then : null);
+  }
+
+  /** Called on ZooKeeper's thread. No result means that the session is in trouble. */
+  private <T> void reply(int code, Consumer<T> answer, @Nullable T result) {
+    loop.execute(
+        () -> {
+          if (ended) {
+            return;
+          }
+          if (result == null) {
+            onTrouble.accept(Code.get(code));
+          } else {
+            answer.accept(result);
+          }
+        });
+  }
+}

@@ -1,0 +1,42 @@
+package takt.platform.metastore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.apache.zookeeper.server.ServerCnxnFactory;
+import org.apache.zookeeper.server.ZooKeeperServer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import takt.platform.Access;
+import takt.platform.ClusterSettings;
+import takt.platform.ClusterSettings.Transport;
+import takt.platform.Endpoint;
+
+class OwnZooKeeperTest {
+  @TempDir Path dir;
+
+  @Test
+  void aStockZooKeeperServesAClusterAndHidesItFromAnother() throws Exception {
+    ServerCnxnFactory server = ServerCnxnFactory.createFactory(Endpoint.loopback(0).resolve(), 10);
+    server.startup(new ZooKeeperServer(dir.toFile(), dir.toFile(), 2_000));
+    String address = Endpoint.loopback(server.getLocalPort()) + "/shop";
+    ClusterSettings settings = new ClusterSettings(address, true, 3, Transport.LOOPBACK, Map.of());
+    try (TestClient owner = new TestClient(Access.create(dir.resolve("a"), settings, List.of()));
+        TestClient other = new TestClient(Access.create(dir.resolve("b"), settings, List.of()))) {
+      Semaphore changes = new Semaphore(0);
+      owner.world.call(() -> owner.world.metastore().watch("/x", changes::release));
+      owner.put("/x", "private");
+      assertThat(owner.text("/x")).isEqualTo("private");
+      assertThat(changes.tryAcquire(2, 60, TimeUnit.SECONDS)).isTrue();
+
+      other.world.loop().execute(() -> other.world.metastore().read("/x", read -> {}));
+      assertThat(other.failure.get(60, TimeUnit.SECONDS)).hasMessageContaining("another secret");
+    } finally {
+      server.shutdown();
+    }
+  }
+}
