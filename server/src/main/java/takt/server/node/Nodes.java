@@ -1,21 +1,38 @@
 package takt.server.node;
 
+import io.netty.util.internal.PlatformDependent;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import takt.engine.coordinator.Coordinator;
+import takt.engine.coordinator.CoordinatorConfig;
+import takt.engine.worker.Followers;
+import takt.engine.worker.Worker;
+import takt.engine.worker.WorkerConfig;
 import takt.platform.Access;
 import takt.platform.Endpoint;
 import takt.platform.RealWorld;
+import takt.server.http.HttpApi;
+import takt.server.job.Loader;
 
 /**
  * Starts workers and coordinators on the real world. They go on after the call, on daemon threads,
  * and have no orderly end: stopping one is the same as a crash.
  */
 public final class Nodes {
+  private static final Logger LOG = LoggerFactory.getLogger(Nodes.class);
+  private static final long MOST_KEPT_BYTES = 4L << 30;
 
   /** Who a node is, and where. */
   public record Place(Access access, String id, Path dir, Endpoint listen, Endpoint advertised) {
     private RealWorld open() {
       return RealWorld.node(access, dir, listen, advertised, RealWorld::halt);
+    }
+
+    private Loader loader() {
+      return new Loader(dir.resolve("scratch"));
     }
   }
 
@@ -27,12 +44,34 @@ public final class Nodes {
   }
 
   public static void startWorker(Place place, String host, int lanes) throws IOException {
-    place.open().close();
-    throw new IOException("this build has no worker yet");
+    RealWorld world = place.open();
+    // The rest is for frames in flight, blocks on their way to disk, and a second job.
+    long keptBytes = Math.min(MOST_KEPT_BYTES, PlatformDependent.maxDirectMemory() / 3);
+    WorkerConfig config = new WorkerConfig(place.id, host, lanes, keptBytes);
+    Loader loader = place.loader();
+    Worker worker = world.call(() -> new Worker(world, config, loader, Followers.NONE));
+    LOG.info("{} listens on {}, with {} lanes", place.id, world.network().address(), lanes);
+    try {
+      Files.writeString(incarnationFile(place.dir), Long.toString(worker.incarnation()));
+    } catch (IOException e) {
+      LOG.warn("Cannot write in {}: {}", place.dir, e.toString()); // A full disk can still be read.
+    }
   }
 
+  /** The HTTP API is on the port after the node's own. */
   public static void startCoordinator(Place place) throws IOException {
-    place.open().close();
-    throw new IOException("this build has no coordinator yet");
+    RealWorld world = place.open();
+    HttpApi http =
+        HttpApi.bind(
+            place.access,
+            place.id,
+            place.listen.host(),
+            place.advertised.host(),
+            place.listen.port() + 1);
+    CoordinatorConfig config = new CoordinatorConfig(place.id, http.url(), place.access.replicas());
+    Loader loader = place.loader();
+    Coordinator coordinator = world.call(() -> new Coordinator(world, config, loader));
+    http.start(coordinator.admin());
+    LOG.info("{} listens on {} and {}", place.id, world.network().address(), http.url());
   }
 }
