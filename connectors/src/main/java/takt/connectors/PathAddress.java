@@ -9,7 +9,7 @@ import java.util.Map;
  * An address of the form {@code scheme:PATH?name=value&...}. The options start at the last question
  * mark. Nothing is percent-decoded, so a path is written as it is.
  */
-public record PathAddress(Path path, Map<String, String> options) {
+public record PathAddress(String target, Map<String, String> options) {
   /** Parses an address, refusing options that are not among those known. */
   public static PathAddress parse(String address, List<String> known) {
     int colon = address.indexOf(':');
@@ -32,6 +32,10 @@ public record PathAddress(Path path, Map<String, String> options) {
             "the source '" + address + "' gives " + parts[0] + " twice");
       }
     }
-    return new PathAddress(Path.of(path).toAbsolutePath(), Map.copyOf(options));
+    return new PathAddress(path, Map.copyOf(options));
+  }
+
+  public Path path() {
+    return Path.of(target).toAbsolutePath();
   }
 }

@@ -9,7 +9,10 @@ import takt.connectors.PathAddress;
 import takt.connectors.Pins;
 import takt.connectors.format.Format;
 
-/** Serves {@code synthetic:PROFILE.json?paced=false}. The file is read once, at submit. */
+/**
+ * Serves {@code synthetic:PROFILE.json?paced=false}. The file is read once, at submit. The JSON
+ * itself may stand in place of the path.
+ */
 public final class SyntheticProvider implements SourceProvider {
   /** Covers the pinned form, the profile's defaults and every byte of the log. */
   private static final int VERSION = 1;
@@ -28,7 +31,10 @@ public final class SyntheticProvider implements SourceProvider {
     if (!paced.equals("true") && !paced.equals("false")) {
       throw new IllegalArgumentException("paced is '" + paced + "', but must be true or false");
     }
-    Profile profile = Profile.read(parsed.path());
+    Profile profile =
+        parsed.target().startsWith("{")
+            ? Profile.parse(parsed.target())
+            : Profile.read(parsed.path());
     if (Format.binarySizeBytes(context.recordType()).orElse(-1) != SyntheticLog.RECORD_BYTES) {
       throw new IllegalArgumentException(
           "the synthetic log cannot be read as "

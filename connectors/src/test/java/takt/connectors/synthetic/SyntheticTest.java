@@ -245,6 +245,8 @@ class SyntheticTest {
         .hasMessageContaining("cannot be read as");
     assertThatThrownBy(() -> Reading.open("synthetic:" + file + "?pace=no", null))
         .hasMessageContaining("unknown option 'pace=no'");
+    assertThat(provider.pin("synthetic:" + UNEVEN, Reading.context(Txn.class, 100)))
+        .isEqualTo(pinned);
     Files.delete(file);
     Source source = provider.open(pinned, Reading.context(Txn.class, 100));
     assertThat(source.partitions()).isEqualTo(7);
