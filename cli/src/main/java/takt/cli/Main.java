@@ -16,6 +16,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
+import takt.cli.bench.BenchCommand;
+import takt.cli.bench.DemoCommand;
+import takt.cli.chaos.ChaosCommand;
 import takt.cli.cluster.ClusterCommand;
 import takt.cli.cluster.NodeCommand;
 import takt.cli.jobs.ExplainCommand;
@@ -26,6 +29,7 @@ import takt.cli.jobs.StatusCommand;
 import takt.cli.jobs.Steering;
 import takt.cli.jobs.SubmitCommand;
 import takt.cli.jobs.WeightsCommand;
+import takt.cli.log.LogCommand;
 import takt.client.TaktException;
 
 /** The root of the command line. Results go to stdout, progress and errors to stderr. */
@@ -55,6 +59,7 @@ public final class Main {
   /** In the order in which the help lists them. */
   private static List<Class<?>> commands() {
     List<Class<?>> all = new ArrayList<>();
+    all.add(DemoCommand.class);
     all.add(ClusterCommand.class);
     all.add(NodeCommand.class);
     all.add(StatusCommand.class);
@@ -69,6 +74,9 @@ public final class Main {
     all.add(WeightsCommand.class);
     all.add(ExplainCommand.class);
     all.add(RetireCommand.class);
+    all.add(LogCommand.class);
+    all.add(BenchCommand.class);
+    all.add(ChaosCommand.class);
     return all;
   }
 

@@ -1,0 +1,181 @@
+package takt.cli.bench;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import takt.cli.bench.Recording.Event;
+import takt.cli.cluster.LocalCluster;
+import takt.client.TaktException;
+import takt.engine.job.Settings;
+
+/** {@code takt bench}. */
+@Command(
+    name = "bench",
+    sortOptions = false,
+    description = "Measures rate, latency, catch-up, CPU and memory, and checks every answer.")
+@SuppressWarnings("NullAway.Init")
+public final class BenchCommand extends TrialCommand {
+  private static final long PROGRESS_MS = 5000;
+
+  @Mixin WorkloadOptions options;
+
+  @Option(
+      names = "--cluster",
+      paramLabel = "C",
+      description = "A running cluster to use, in place of the next four options.")
+  @Nullable String cluster;
+
+  @Option(names = "--workers", paramLabel = "N", description = "Default: 4.")
+  @Nullable Integer workers;
+
+  @Option(
+      names = "--replicas",
+      paramLabel = "R",
+      description = "Copies of stored data. Default: 3.")
+  int replicas;
+
+  @Option(names = "--cores", paramLabel = "N", description = "For each worker. Default: a share.")
+  int cores;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "D",
+      description = "A new folder for the cluster, which is kept. Default: a temporary one.")
+  @Nullable Path folder;
+
+  @Option(names = "--rows", description = "A batch is seen only once its rows are fetched too.")
+  boolean rows;
+
+  @Option(
+      names = "--fault",
+      paramLabel = "KIND",
+      split = ",",
+      description = "Strikes the busiest worker or a leader: ${COMPLETION-CANDIDATES}.")
+  List<Striker.Fault> faults = new ArrayList<>();
+
+  @Option(names = "--times", paramLabel = "N", description = "Each fault this often. Default: 1.")
+  int times = 1;
+
+  @Option(
+      names = "--place-in-group",
+      paramLabel = "N",
+      description = "Strikes after this many batches of a group.")
+  @Nullable Integer placeInGroup;
+
+  @Option(names = "--before-checkpoint", description = "Strikes when the checkpoint is oldest.")
+  boolean beforeCheckpoint;
+
+  @Option(
+      names = "--record",
+      paramLabel = "FILE",
+      description = "Writes what was seen to a file, and leaves the plain loop to --check.")
+  @Nullable Path recordTo;
+
+  @Option(
+      names = "--check",
+      paramLabel = "FILE",
+      description = "Runs nothing: checks a recording and prints its figures.")
+  @Nullable Path check;
+
+  @Option(
+      names = "--fault-at",
+      paramLabel = "UNIX_MS",
+      split = ",",
+      description = "With --check: when faults were injected from outside.")
+  List<Long> faultsAtMs = new ArrayList<>();
+
+  @Override
+  protected Report run(Rig rig) throws IOException {
+    Recording recording = check != null ? Recording.read(check) : record(rig);
+    if (recordTo != null) {
+      recording.write(recordTo);
+    } else {
+      rig.tell("checking " + recording.batches().size() + " batches against the plain loop");
+    }
+    List<Event> outside =
+        faultsAtMs.stream().map(ms -> new Event(ms * 1000, "outside fault", "at " + ms)).toList();
+    return Report.of(recording.with(outside), recordTo == null, Reread.Result.NONE);
+  }
+
+  private Recording record(Rig rig) throws IOException {
+    boolean openEnd = !faults.isEmpty() && options.isOpenEnded();
+    Settings settings = options.settings();
+    Workload workload = options.workload(seed(), openEnd);
+    refuseContradictions(workload, settings);
+    if (recordTo != null) {
+      // A file that cannot be written should fail now, not after the run.
+      Files.newOutputStream(recordTo, StandardOpenOption.CREATE).close();
+    }
+    if (cluster != null) {
+      rig.borrow(cluster);
+    } else {
+      int count = workers == null ? 4 : workers;
+      rig.start(
+          folder, LocalCluster.Options.workers(count).withReplicas(replicas).withCores(cores));
+    }
+    if (!faults.isEmpty()) {
+      rig.awaitWhole();
+    }
+    String name = "bench-" + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
+    rig.tell("job " + name + " reads synthetic:" + workload.profile());
+    try (Run run = new Run(rig, name, workload, options.sink, settings, rows)) {
+      run.watch(PROGRESS_MS);
+      try {
+        strikeAll(rig, run);
+        if (!openEnd) {
+          run.awaitEnd();
+        }
+      } catch (TaktException e) {
+        run.problem(String.valueOf(e.getMessage()));
+      }
+      Recording recording = run.finish(!openEnd);
+      rig.stop();
+      return recording;
+    }
+  }
+
+  private void strikeAll(Rig rig, Run run) {
+    Striker striker = new Striker(rig, run);
+    Striker.Moment moment = new Striker.Moment(placeInGroup, beforeCheckpoint);
+    int all = faults.size() * times;
+    for (int done = 0; done < all; done++) {
+      if (!run.await(run::isWarm) || !striker.cycle(faults.get(done / times), moment)) {
+        throw new TaktException(
+            "the job ended after %d of %d faults; leave --seconds out, or lengthen the log"
+                .formatted(done, all));
+      }
+    }
+    if (all > 0) {
+      striker.settle();
+    }
+  }
+
+  private void refuseContradictions(Workload workload, Settings settings) {
+    require("--times", times, 1, 1000);
+    if (placeInGroup != null) {
+      int size = settings.group() == Settings.AUTOMATIC ? Integer.MAX_VALUE : settings.group();
+      require("--place-in-group", placeInGroup, 0, size - 1);
+    }
+    refuse(
+        cluster != null && (workers != null || replicas != 0 || cores != 0 || folder != null),
+        "--cluster takes the place of --workers, --replicas, --cores and --dir");
+    refuse(!faults.isEmpty() && !workload.paced(), "catch-up is measured on a paced fraud job");
+    refuse(
+        faults.isEmpty() && (placeInGroup != null || beforeCheckpoint || times != 1),
+        "--times, --place-in-group and --before-checkpoint need a --fault");
+    refuse(rows && options.sink.equals("discard"), "the sink 'discard' keeps no rows for --rows");
+  }
+
+  private static void refuse(boolean wrong, String why) {
+    if (wrong) {
+      throw new IllegalArgumentException(why);
+    }
+  }
+}

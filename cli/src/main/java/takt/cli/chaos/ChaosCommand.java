@@ -1,0 +1,143 @@
+package takt.cli.chaos;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import takt.cli.bench.Recording;
+import takt.cli.bench.Report;
+import takt.cli.bench.Reread;
+import takt.cli.bench.Rig;
+import takt.cli.bench.Run;
+import takt.cli.bench.Traffic;
+import takt.cli.bench.TrialCommand;
+import takt.cli.bench.Workload;
+import takt.cli.cluster.LocalCluster;
+import takt.client.TaktException;
+import takt.connectors.synthetic.Profile;
+import takt.engine.job.Settings;
+import takt.platform.SetupException;
+
+/** {@code takt chaos}. */
+@Command(
+    name = "chaos",
+    sortOptions = false,
+    description =
+        "Kills, freezes and wipes the nodes of a local cluster under load, and checks what a"
+            + " reader saw.")
+public final class ChaosCommand extends TrialCommand {
+  private static final long WARM_UP_MS = 3000;
+  private static final long PROGRESS_MS = 5000;
+  private static final long CHECKPOINT_MS = 4000;
+
+  @Option(names = "--seconds", paramLabel = "S", description = "The log's length. Default: 120.")
+  int seconds = 120;
+
+  @Option(names = "--rate", paramLabel = "N", description = "Events a second. Default: 50000.")
+  long rate = 50_000;
+
+  @Option(names = "--workers", paramLabel = "N", description = "At least 3. Default: 5.")
+  int workers = 5;
+
+  @Option(names = "--shuffle", paramLabel = "WAY", description = "As for 'takt submit'.")
+  Settings.Shuffling shuffling = Settings.DEFAULT.shuffling();
+
+  @Option(names = "--refit", description = "Also runs refits beside the fraud job, one by one.")
+  boolean refit;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "D",
+      description = "A new folder for the cluster, which is kept. Default: a temporary one.")
+  @Nullable Path folder;
+
+  @Option(
+      names = "--record",
+      paramLabel = "FILE",
+      description = "Also writes what the reader saw to a file, for 'takt bench --check'.")
+  @Nullable Path recordTo;
+
+  @Override
+  protected Report run(Rig rig) throws IOException {
+    require("--seconds", seconds, 10, 86_400);
+    require("--rate", rate, 1, 10_000_000);
+    require("--workers", workers, 3, 100);
+    rig.tell("seed " + seed() + ": --seed " + seed() + " repeats the traffic and the faults");
+    int lanes = Math.max(1, Math.min(2, Runtime.getRuntime().availableProcessors() / workers));
+    rig.start(folder, LocalCluster.Options.workers(workers).withCores(lanes));
+    Workload workload = Workload.fraud(traffic(), true, settings().intervalMs(), WARM_UP_MS);
+    try (Run run = new Run(rig, "chaos", workload, "store", settings(), true)) {
+      run.watch(PROGRESS_MS);
+      List<Run> refits = new ArrayList<>();
+      boolean survived = torment(rig, run, refits);
+      for (Run one : refits) {
+        Report report = Report.of(one.finish(survived), true, Reread.Result.NONE);
+        report.problems().forEach(problem -> run.problem(one.name() + ": " + problem));
+      }
+      Recording recording = run.finish(true);
+      if (recordTo != null) {
+        recording.write(recordTo);
+      }
+      return Report.of(
+          recording, true, survived ? Reread.of(rig, run.name(), recording) : Reread.Result.NONE);
+    }
+  }
+
+  /** False if the cluster did not get over a round. */
+  private boolean torment(Rig rig, Run run, List<Run> refits) throws IOException {
+    try {
+      run.await(run::isWarm);
+      Havoc havoc = new Havoc(rig, run, seed());
+      for (int round = 1; !run.hasEnded(); round++) {
+        if (refit && refits.stream().allMatch(Run::hasEnded)) {
+          refits.add(new Run(rig, "refit-" + round, refit(round), "store", settings(), true));
+        }
+        rig.tell("round " + round);
+        havoc.playRound();
+      }
+      refits.forEach(Run::awaitEnd);
+      havoc.playLastRound();
+      return true;
+    } catch (TaktException | SetupException e) {
+      run.problem(String.valueOf(e.getMessage()));
+      return false;
+    }
+  }
+
+  /** Checkpoints come often, so that faults meet them. */
+  private Settings settings() {
+    Settings usual = Settings.DEFAULT;
+    return new Settings(
+        usual.intervalMs(),
+        usual.group(),
+        usual.keyGroups(),
+        CHECKPOINT_MS,
+        2 * Settings.DAY_MS,
+        shuffling,
+        usual.partialRecovery());
+  }
+
+  /** A hot merchant, a silence and a burst come between stretches of the usual rate. */
+  private Profile traffic() {
+    double part = seconds / 20.0;
+    double usual = (double) rate;
+    return new Traffic(seed(), 3 * workers + 1, 4 * rate)
+        .with("invalid_share", 0.001)
+        .with("fraud_share", 0.01)
+        .phase(6 * part, usual)
+        .phase(5 * part, usual, 0.2)
+        .phase(Math.min(part, 5), 0)
+        .phase(part, 2 * usual)
+        .phase(8 * part - Math.min(part, 5), usual)
+        .profile();
+  }
+
+  private Workload refit(int round) {
+    Profile input =
+        new Traffic(seed() + round, 7, 20_000).with("fraud_share", 0.02).phase(5, 20_000).profile();
+    return Workload.refit(input, settings().intervalMs(), 1000, 50, 0);
+  }
+}
