@@ -122,16 +122,20 @@ class DiskTest {
 
   @Test
   void nothingIsConfirmedOnTheStrengthOfAFileWhoseFsyncFailed() {
-    cluster.put(worker, Kind.OUTPUT, 0, 1000);
-    cluster.awaitCopied(100);
-    worker.world.syncsFail = true;
-    Written put = cluster.put(worker, Kind.OUTPUT, 0, 1000);
-    cluster.sim.runFor(20);
-    assertThat(put.isDurable()).isFalse();
-    worker.world.syncsFail = false;
-    cluster.awaitCopied(1000);
-    reboot(cluster);
-    cluster.requireReadable(cluster.durable());
+    for (long seed = 0; seed < 10; seed++) {
+      StoreCluster alone = new StoreCluster(seed, 1);
+      Node only = alone.worker(0);
+      alone.put(only, Kind.OUTPUT, 0, 1000);
+      alone.awaitCopied(100);
+      only.world.syncsFail = true;
+      Written put = alone.put(only, Kind.OUTPUT, 0, 1000);
+      alone.sim.runFor(20);
+      assertThat(put.isDurable()).isFalse();
+      only.world.syncsFail = false;
+      alone.awaitCopied(1000);
+      reboot(alone);
+      alone.requireReadable(alone.durable());
+    }
   }
 
   @Test

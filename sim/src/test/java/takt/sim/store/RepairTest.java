@@ -2,12 +2,15 @@ package takt.sim.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import takt.base.Roster;
 import takt.base.Roster.Standing;
 import takt.sim.store.StoreCluster.Written;
 import takt.sim.world.SimDisk;
@@ -111,6 +114,15 @@ class RepairTest {
   }
 
   @Test
+  void aCopyWithADamagedHeaderIsMadeAgainToo() {
+    BlockRef ref = cluster.put(victim, Kind.OUTPUT, cluster.shelfOf(victim), 1000).ref;
+    cluster.sim.runFor(20_000);
+    victim.machine.disk().flipBit(victim.files(".seg").get(0), 3);
+    cluster.requireReadable(List.of(ref));
+    cluster.awaitOnHolders(List.of(ref), 2500);
+  }
+
+  @Test
   void damageThatNobodyReadsIsFoundByTheScrub() {
     cluster.fill(300);
     cluster.sim.runFor(20_000);
@@ -150,6 +162,31 @@ class RepairTest {
 
   static LongStream seeds() {
     return LongStream.range(0, Long.getLong("seeds", 10));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void twoWorkersNeverDropABlockEachOnTheOthersWord(long seed) {
+    StoreCluster four = new StoreCluster(seed, 4);
+    four.sim.network().setLatency(200_000, 240_000);
+    BlockRef ref = four.put(four.outsider, Kind.OUTPUT, 0, 100).ref;
+    four.sim.runFor(10_000);
+    Node holder = four.holders(0).get(0);
+    Node spare = four.workers.stream().filter(w -> !four.holders(0).contains(w)).findAny().get();
+    four.set(holder, Standing.LEAVING);
+    four.sim.runFor(10_000);
+    four.awaitOnHolders(List.of(ref), 0);
+
+    // The spare and the holder each get a roster in which it is the one too many.
+    List<Roster.Member> members =
+        new ArrayList<>(four.workers.stream().map(w -> w.member(Standing.UP)).toList());
+    spare.use(new Roster(10, 3, List.copyOf(members)));
+    Collections.swap(members, four.workers.indexOf(holder), four.workers.indexOf(spare));
+    holder.use(new Roster(11, 3, members));
+    for (int step = 0; step < 1000; step++) {
+      four.sim.runFor(50);
+      assertThat(four.disks().stream().filter(disk -> disk.contains(ref)).count()).isGreaterThan(2);
+    }
   }
 
   @ParameterizedTest
