@@ -49,7 +49,7 @@ class RecoveryTest {
                         BitSet groups = (BitSet) ((BitSet) args[0]).clone();
                         if ((Boolean) args[2]) {
                           replayed.or(groups);
-                        } else if (replayed.isEmpty()) {
+                        } else {
                           assigned.add(groups);
                         }
                       }
@@ -57,6 +57,7 @@ class RecoveryTest {
                     }));
     Run run = fraud(trial, Shuffling.DIRECT).until(90);
     List<BitSet> shares = List.copyOf(assigned);
+    replayed.clear();
     worker(run, 3).kill();
     run.finish();
     assertThat(replayed.cardinality()).isPositive();
