@@ -1,6 +1,9 @@
 package takt.engine.commit;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -13,6 +16,9 @@ public final class Puts {
   private final Blocks blocks;
   private final Map<BlockId, Blocks.Request> open = new LinkedHashMap<>();
 
+  /** Those of them that are durable. No other can have been committed. */
+  private final Map<BlockId, BlockRef> durable = new HashMap<>();
+
   public Puts(Blocks blocks) {
     this.blocks = blocks;
   }
@@ -23,20 +29,19 @@ public final class Puts {
 
   /** See {@link Blocks#put}. */
   public void put(
-      BlockId id, ByteBuf bytes, Consumer<BlockRef> durable, Consumer<BlockRef> copied) {
-    BlockRef[] stored = new BlockRef[1];
+      BlockId id, ByteBuf bytes, Consumer<BlockRef> onDurable, Consumer<BlockRef> onCopied) {
     open.put(
         id,
         blocks.put(
             id,
             bytes,
             ref -> {
-              stored[0] = ref;
-              durable.accept(ref);
+              durable.put(id, ref);
+              onDurable.accept(ref);
             },
             () -> {
               open.remove(id);
-              copied.accept(stored[0]);
+              onCopied.accept(requireNonNull(durable.remove(id)));
             }));
   }
 
@@ -45,13 +50,18 @@ public final class Puts {
     return open.keySet().stream().noneMatch(id -> isOutputThrough(id, batch));
   }
 
-  /** Gives up on all but the committed output. */
+  /**
+   * Gives up on all but the committed output. A put that the store has trimmed would never end, and
+   * would hold up every later checkpoint.
+   */
   public void cancelAfter(long committed) {
     open.entrySet()
         .removeIf(
             put -> {
-              boolean unwanted = !isOutputThrough(put.getKey(), committed);
+              BlockId id = put.getKey();
+              boolean unwanted = !isOutputThrough(id, committed) || !durable.containsKey(id);
               if (unwanted) {
+                durable.remove(id);
                 put.getValue().cancel();
               }
               return unwanted;
