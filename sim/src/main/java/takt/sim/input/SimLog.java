@@ -30,6 +30,7 @@ public final class SimLog {
   private final long seed;
   private int partitions;
   private long costNanos = 2_000;
+  private long overloadNanos;
   private long backlog;
   private long changes;
   private boolean flaky;
@@ -79,6 +80,11 @@ public final class SimLog {
     costNanos = nanos;
   }
 
+  /** Adds to that for a while. */
+  public void setOverload(long nanos) {
+    overloadNanos = nanos;
+  }
+
   /** Has a live log's reads fail or hang now and then. */
   public void setFlaky(boolean flaky) {
     this.flaky = flaky;
@@ -99,7 +105,7 @@ public final class SimLog {
   }
 
   long costNanos() {
-    return costNanos;
+    return costNanos + overloadNanos;
   }
 
   boolean isFlaky() {

@@ -18,6 +18,8 @@ import takt.sim.input.SimLog;
 /** The user of one job, who keeps asking the leader until the job is as they wish. */
 public final class Owner {
   private static final long TICK_MS = 100;
+  private static final long COMMIT_LAG_MS = 300;
+  private static final long READER_LAG_MS = 1_000;
 
   /** What the user wants of the job. */
   public enum Wish {
@@ -91,11 +93,19 @@ public final class Owner {
     return switch (wish) {
       case RUN ->
           job.log().kind() == SimLog.Kind.LIVE
-              ? ledger.isComplete() && hasCaughtUp(record)
+              ? ledger.isComplete() && isOnSchedule(record, reader.nextBatch(), READER_LAG_MS)
               : finished && reader.hasReadAll();
       case STOP, CANCEL -> !record.state().isActive() && reader.hasReadAll();
       case DELETE -> cluster.job(job.name()) == null;
     };
+  }
+
+  /** Whether the job is paced, and a batch that closed a while ago is not committed. */
+  boolean isLate() {
+    JobRecord record = ledger.record();
+    return job.log().kind() != SimLog.Kind.UNPACED
+        && !ledger.head().ended()
+        && (record == null || !isOnSchedule(record, ledger.head().committed() + 1, COMMIT_LAG_MS));
   }
 
   @Override
@@ -106,12 +116,10 @@ public final class Owner {
         .formatted(job.name(), wish, state, ledger.head().committed(), reader);
   }
 
-  /** A job that never ends is done when its reader is at most a second behind the schedule. */
-  private boolean hasCaughtUp(JobRecord record) {
+  private boolean isOnSchedule(JobRecord record, long nextBatch, long slackMs) {
     return record.state() == JobState.RUNNING
         && record.originMs() != JobRecord.NO_ORIGIN
-        && record.closesAtMs(reader.nextBatch()) + 1_000 + ledger.clockErrorMs()
-            >= cluster.sim().unixMs();
+        && record.closesAtMs(nextBatch) + slackMs + ledger.clockErrorMs() >= cluster.sim().unixMs();
   }
 
   private void tick() {

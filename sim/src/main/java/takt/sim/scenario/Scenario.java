@@ -24,10 +24,16 @@ public final class Scenario {
   /** Lets the seed choose 1 to 20 workers, most often few. */
   public static final int ANY_SIZE = 0;
 
+  private static final long CATCH_UP_MS = 10_000;
+
   private final Simulation sim;
   private final RandomGenerator random;
   private final Shape shape;
   private final long stormMs;
+
+  /** Whether the network or the cores are slow, which makes every step of a recovery longer. */
+  private final boolean sluggish;
+
   private final Trial trial;
 
   /** Starts the cluster. */
@@ -37,7 +43,10 @@ public final class Scenario {
     int few = random.nextInt(12) == 0 ? random.nextInt(7, 21) : random.nextInt(1, 7);
     shape = Shape.random(random, workers == ANY_SIZE ? few : workers);
     stormMs = random.nextLong(3_000, shape.workers() > 6 ? 8_000 : 20_000);
-    sim.network().setLatency(50, Pick.of(random, 100L, 600L, 5_000L));
+    sluggish = random.nextInt(3) == 0;
+    sim.network()
+        .setLatency(50, sluggish ? Pick.of(random, 600L, 5_000L) : Pick.of(random, 100L, 600L));
+    sim.setTaskTime(sluggish ? Pick.of(random, 200L, 3_000L) : 200);
     trial = new Trial(sim, shape);
   }
 
@@ -57,6 +66,7 @@ public final class Scenario {
     Storm storm = new Storm(trial, faults, Pick.scaled(random, 300, 4_000));
     sim.runFor(stormMs);
     storm.end();
+    trial.catchUp(CATCH_UP_MS);
     trial.finish(stormMs + Trial.PATIENCE_MS);
     trial
         .owners()
@@ -91,10 +101,11 @@ public final class Scenario {
 
   private SimJob job(String name) {
     boolean large = shape.workers() > 20;
-    long intervalMs = large ? 100 : Pick.of(random, 20L, 100L, 100L, 100L, 100L, 250L, 1_000L);
+    long intervalMs =
+        large ? 100 : Pick.of(random, sluggish ? 100L : 20L, 100L, 100L, 100L, 100L, 250L, 1_000L);
     Workload workload =
         switch (random.nextInt(5)) {
-          case 0 -> new Refit(Pick.of(random, 3, 40, large ? 40 : 200), Pick.of(random, 1, 7));
+          case 0 -> new Refit(Pick.of(random, 3, 40, large ? 40 : 600), Pick.of(random, 1, 7));
           case 1, 2 -> new Fraud(Pick.of(random, 20, 2_000));
           default -> new Words(Pick.of(random, 30L, 3_000L), Pick.of(random, 300L, 5_000L));
         };
@@ -130,6 +141,13 @@ public final class Scenario {
             random.nextInt(5) > 0);
     SimLog log = new SimLog(sim, kind, traffic, intervalMs, random.nextLong());
     log.setBacklog(backlog);
+    if (kind == SimLog.Kind.UNPACED) {
+      // Or the job would be over before the storm has begun.
+      log.setCost(
+          random.nextLong(stormMs)
+              * 1_000_000
+              / Math.max(1, traffic.records(0) * partitions + (long) records * batches));
+    }
     return new SimJob(name, workload, log, settings, Pick.of(random, 0, 0, 3_000));
   }
 }

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import takt.base.Metastore;
+import takt.engine.meta.Paths;
 import takt.sim.cluster.Node;
 import takt.sim.cluster.SimCluster;
 import takt.sim.input.SimLog;
@@ -39,6 +41,9 @@ final class Storm {
   private final List<SimDisk.Snapshot> oldDisks = new ArrayList<>();
   private final @Nullable Node doomed;
   private final int founders;
+  private long strikes;
+  private long hungUntilMs;
+  private boolean aiming;
   private boolean over;
 
   Storm(Trial trial, List<Fault> faults, long meanGapMs) {
@@ -53,13 +58,14 @@ final class Storm {
     doomed = cluster.copies() > 1 && founders > 1 ? worker() : null;
     sim.log("a storm of " + faults + ", about every " + meanGapMs + " ms; doomed: " + doomed);
     if (!faults.isEmpty()) {
+      sim.metastore().observe((writer, changes) -> aim(changes));
       scheduleNext();
     }
   }
 
   /**
-   * Undoes every fault. A cluster that can do without may be left with one dead link, or without
-   * its doomed worker.
+   * Undoes every fault, and waits for hung disks. A cluster that can do without may be left with
+   * one dead link, or without its doomed worker.
    */
   void end() {
     sim.log("the storm ends");
@@ -77,19 +83,37 @@ final class Storm {
         network.cut(Pick.from(random, staying).machine(), Pick.from(random, staying).machine());
       }
     }
+    sim.runFor(Math.max(0, hungUntilMs - sim.millis()));
   }
 
   private void scheduleNext() {
+    long turn = strikes;
+    aiming = random.nextInt(3) == 0;
     long gapMs =
-        random.nextInt(3) == 0 ? Pick.scaled(random, 1, 400) : random.nextLong(2 * meanGapMs);
-    sim.after(
-        gapMs,
-        () -> {
-          if (!over) {
-            strike(Pick.from(random, faults));
-            scheduleNext();
-          }
-        });
+        random.nextInt(5) == 0 ? Pick.scaled(random, 1, 400) : random.nextLong(2 * meanGapMs);
+    sim.after(gapMs, () -> strikeOnce(turn));
+  }
+
+  /** A recovery takes milliseconds, so chance alone would seldom hit one. */
+  private void aim(List<Metastore.Change> changes) {
+    if (aiming && changes.stream().anyMatch(Storm::startsRecovery)) {
+      aiming = false;
+      long turn = strikes;
+      sim.afterMicros(Pick.scaled(random, 200, 100_000), () -> strikeOnce(turn));
+    }
+  }
+
+  private static boolean startsRecovery(Metastore.Change change) {
+    return change instanceof Metastore.Update update
+        && (update.path().startsWith(Paths.JOBS) || update.path().equals(Paths.LEADER));
+  }
+
+  private void strikeOnce(long turn) {
+    if (!over && turn == strikes) {
+      strikes++;
+      strike(Pick.from(random, faults));
+      scheduleNext();
+    }
   }
 
   private void strike(Fault fault) {
@@ -150,7 +174,9 @@ final class Storm {
       case CANCEL -> during(() -> owner.wish(Owner.Wish.CANCEL), () -> owner.wish(Owner.Wish.RUN));
       case UPGRADE -> owner.upgrade();
       case OVERLOAD ->
-          during(() -> log.setCost(log.intervalMs() * 1_000_000), () -> log.setCost(2_000));
+          during(
+              () -> log.setOverload(Math.min(100, log.intervalMs()) * 1_000_000),
+              () -> log.setOverload(0));
       case FLAKY_LOG -> during(() -> log.setFlaky(true), () -> log.setFlaky(false));
       case ADD_PARTITIONS -> log.addPartitions(1 + random.nextInt(3));
     }
@@ -199,6 +225,7 @@ final class Storm {
     long durationMs = durationMs();
     sim.log("the disk of " + worker + " hangs for " + durationMs + " ms");
     worker.machine().disk().hang(durationMs);
+    hungUntilMs = Math.max(hungUntilMs, sim.millis() + durationMs);
   }
 
   private void fill(Node worker) {

@@ -76,6 +76,18 @@ public final class Trial {
     return owner;
   }
 
+  /**
+   * Runs until every paced job is on schedule again. Groups of one are too slow to promise that.
+   */
+  public void catchUp(long limitMs) {
+    Supplier<List<Owner>> late =
+        () ->
+            owners.stream()
+                .filter(owner -> owner.job().settings().group() != 1 && owner.isLate())
+                .toList();
+    await(() -> late.get().isEmpty(), limitMs, () -> "no catch-up in time: " + late.get());
+  }
+
   /** Runs until every job has done what its owner wishes, and has been read to its end. */
   public void finish(long limitMs) {
     await(

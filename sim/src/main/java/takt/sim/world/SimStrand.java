@@ -9,6 +9,9 @@ import takt.base.Strand;
  * computing or waiting for the disk delays what it hands back, and the next task.
  */
 final class SimStrand implements Strand {
+  /** A step is priced when it begins, so without a limit a slowdown would outlast its end. */
+  private static final long LONGEST_STEP_NANOS = 2_000 * Simulation.MS;
+
   private final Simulation sim;
   private final SimProcess process;
   private final RandomGenerator random;
@@ -54,7 +57,7 @@ final class SimStrand implements Strand {
   }
 
   void compute(long durationNanos) {
-    nanos += (long) (durationNanos * process.machine().slowdown());
+    nanos += Math.min(LONGEST_STEP_NANOS, (long) (durationNanos * process.machine().slowdown()));
   }
 
   void waitUntil(long trueNanos) {
@@ -68,7 +71,7 @@ final class SimStrand implements Strand {
 
   private void scheduleNext() {
     waitUntil(sim.nanos());
-    compute(random.nextLong(5_000, random.nextInt(32) == 0 ? 3_000_000 : 200_000));
+    compute(random.nextLong(5_000, (random.nextInt(32) == 0 ? 15 : 1) * sim.taskNanos));
     process.runAt(nanos, this::runNext);
   }
 

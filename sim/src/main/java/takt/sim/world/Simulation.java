@@ -54,6 +54,8 @@ public final class Simulation {
   private long eventsRun;
   private @Nullable Consumer<String> log;
 
+  long taskNanos = 200_000;
+
   /** The process whose task is running. */
   @Nullable SimProcess current;
 
@@ -84,6 +86,11 @@ public final class Simulation {
   public static long strandNanos() {
     Simulation sim = RUNNING.get();
     return sim != null && sim.currentStrand != null ? sim.currentStrand.nanos() : 0;
+  }
+
+  /** Sets the longest that most strand tasks take by themselves; 200 µs at first. */
+  public void setTaskTime(long micros) {
+    taskNanos = micros * 1000;
   }
 
   public long seed() {
@@ -142,6 +149,10 @@ public final class Simulation {
   /** Schedules an action that belongs to no process, such as a fault. */
   public void after(long delayMs, Runnable action) {
     at(nanos + delayMs * MS, action);
+  }
+
+  public void afterMicros(long delayMicros, Runnable action) {
+    at(nanos + delayMicros * 1000, action);
   }
 
   void at(long dueNanos, Runnable action) {

@@ -190,12 +190,12 @@ class RecoveryTest {
     LongSupplier peakBytes = () -> worker(run, 0).process().allocator().peakBytes();
     long calmBytes = peakBytes.getAsLong();
     long roster = run.trial().cluster().roster().version();
-    run.owner().job().log().setCost(100_000_000);
+    run.owner().job().log().setOverload(100_000_000);
     run.sim().runFor(60_000);
     assertThat(run.ledger().head().committed()).isBetween(230L, 280L);
     assertThat(peakBytes.getAsLong()).isLessThan(2 * calmBytes);
     long endMs = run.sim().unixMs();
-    run.owner().job().log().setCost(2_000);
+    run.owner().job().log().setOverload(0);
     assertThat(run.finish().catchUpMs(endMs)).isLessThan(10_000);
     assertThat(run.trial().cluster().roster().version()).isEqualTo(roster);
   }
