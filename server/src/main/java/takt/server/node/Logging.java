@@ -58,6 +58,7 @@ public final class Logging extends ContextAwareBase implements Configurator {
     } else if (role == Role.METASTORE) {
       context.getLogger("org.apache.zookeeper").setLevel(Level.ERROR);
       context.getLogger("org.apache.zookeeper.server.persistence").setLevel(Level.WARN);
+      context.getLogger("org.apache.zookeeper.ClientCnxn").setLevel(Level.OFF);
     }
     Logger root = context.getLogger(Logger.ROOT_LOGGER_NAME);
     root.addAppender(beside(context, file(context, dir)));
