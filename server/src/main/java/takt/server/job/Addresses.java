@@ -42,9 +42,10 @@ public final class Addresses {
       return address;
     }
     String place = address.split("[?;#]", 2)[0];
-    if (place.contains("@")) {
-      return scheme(address) + "://" + place.substring(place.lastIndexOf('@') + 1);
+    int at = address.lastIndexOf('@');
+    if (at >= place.length()) {
+      return scheme(address) + ":"; // There is no telling where a password ends.
     }
-    return address.contains("@") ? scheme(address) + ":" : place;
+    return at < 0 ? place : scheme(address) + "://" + place.substring(at + 1);
   }
 }

@@ -1,0 +1,139 @@
+package takt.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.lang.reflect.Proxy;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import takt.client.TaktException;
+import takt.engine.coordinator.Admin;
+import takt.engine.coordinator.NotLeaderException;
+import takt.platform.Access;
+import takt.platform.ClusterSettings;
+
+/** What a standby refuses by itself, over TLS. Its metastore is a socket that never answers. */
+@Timeout(60)
+class GuardsTest {
+  private static ServerSocket metastore;
+  private static Access access;
+  private static HttpApi api;
+  private static HttpClient http;
+
+  @BeforeAll
+  static void start(@TempDir Path folder) throws IOException {
+    metastore = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    ClusterSettings settings = new ClusterSettings("127.0.0.1:" + metastore.getLocalPort(), 3, ClusterSettings.Transport.TLS);
+    access = Access.create(folder.resolve("cluster"), settings, List.of());
+    api = HttpApi.bind(access, "standby", "127.0.0.1", "127.0.0.1", 0);
+    api.routes()
+        .add(
+            "GET",
+            "/breaks",
+            request -> {
+              request.stream("text/plain").write(new byte[100_000]);
+              throw new TaktException("overtaken");
+            });
+    api.start(
+        (Admin) Proxy.newProxyInstance(
+                Admin.class.getClassLoader(),
+                new Class<?>[] {Admin.class},
+                (self, method, arguments) -> CompletableFuture.failedFuture(new NotLeaderException())));
+    http = HttpClient.newBuilder().sslContext(access.tls().orElseThrow().jdkContext()).build();
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    api.close();
+    metastore.close();
+  }
+
+  private static HttpResponse<String> send(String method, String path, String authorization, String body) throws Exception {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(api.url() + path))
+            .header("Authorization", authorization)
+            .method(method, HttpRequest.BodyPublishers.ofString(body))
+            .build();
+    return http.send(request, HttpResponse.BodyHandlers.ofString());
+  }
+
+  private static String bearer() {
+    return "Bearer " + access.secret().token();
+  }
+
+  @Test
+  void onlyTheHealthChecksNeedNoSecret() throws Exception {
+    for (String path : List.of("/", "/status.js", "/metrics", "/v1/status", "/v1/jobs/a/batches", "/health/../metrics", "/unknown")) {
+      for (String wrong : List.of("", "Bearer", bearer() + "0", "Basic !")) {
+        assertThat(send("GET", path, wrong, "").statusCode()).as(path).isEqualTo(401);
+      }
+    }
+    assertThat(send("GET", "/health", "", "").statusCode()).isEqualTo(200);
+    assertThat(send("GET", "/health/leader", "", "").statusCode()).isEqualTo(503);
+  }
+
+  @Test
+  void aBrowsersPasswordCannotChangeAnything() throws Exception {
+    String basic = "Basic " + Base64.getEncoder().encodeToString(("me:" + access.secret().token()).getBytes(UTF_8));
+    assertThat(send("GET", "/status.js", basic, "").statusCode()).isEqualTo(200);
+    assertThat(send("POST", "/v1/jobs/a/cancel", basic, "").statusCode()).isEqualTo(401);
+  }
+
+  @Test
+  void anOversizedBodyIsRefusedBeforeItIsSent() throws IOException {
+    try (Socket socket = access.tls().orElseThrow().jdkContext().getSocketFactory().createSocket("127.0.0.1", URI.create(api.url()).getPort())) {
+      String head = "POST /v1/jobs HTTP/1.1\r\nAuthorization: " + bearer() + "\r\nContent-Length: 9000000000\r\n\r\n";
+      socket.getOutputStream().write(head.getBytes(UTF_8));
+      assertThat(new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8)).readLine()).contains(" 413 ");
+    }
+  }
+
+  @Test
+  void anAnswerThatBreaksOffDoesNotLookWhole() {
+    assertThatThrownBy(() -> send("GET", "/breaks", bearer(), "")).isInstanceOf(IOException.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          POST | /v1/jobs | {"name": "a", "job": "fraud"} | 400 | lacks 'source'
+          POST | /v1/jobs | {"nme": "a"} | 400 | unknown key 'nme'
+          POST | /v1/jobs | {"batch_ms": 1.5} | 400 | 'batch_ms'
+          POST | /v1/jobs | {"jar": "%%"} | 400 | 'jar'
+          POST | /v1/jobs | {"name": | 400 | line 1
+          POST | /v1/jobs | [] | 400 | not one JSON object
+          POST | /v1/jobs | null | 400 | null
+          GET | /v1/jobs/a/batches?from=1 | `` | 400 | from_batch
+          GET | /v1/jobs/a/batches?from_batch=-1 | `` | 400 | whole number
+          GET | /v1/jobs/a%2Fb | `` | 400 | name
+          GET | /v1/jobs | `` | 405 | POST
+          """)
+  void aWrongRequestIsToldWhatIsWrong(String method, String path, String body, int status, String message) throws Exception {
+    HttpResponse<String> answer = send(method, path, bearer(), body);
+    assertThat(answer.body()).contains(message);
+    assertThat(answer.statusCode()).isEqualTo(status);
+  }
+}
