@@ -2,86 +2,25 @@ package takt.cli.jobs;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static takt.cli.jobs.Shared.await;
 import static takt.cli.jobs.Shared.client;
 import static takt.cli.jobs.Shared.cluster;
 import static takt.cli.jobs.Shared.takt;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
-import java.io.ByteArrayOutputStream;
-import java.io.PrintWriter;
-import java.io.StringWriter;
-import java.lang.reflect.Proxy;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.Objects;
-import java.util.Locale;
-import java.util.Optional;
-import java.util.Set;
-import java.util.Base64;
 import java.util.HashMap;
-import java.util.HexFormat;
-import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
-import java.util.jar.JarEntry;
-import java.util.jar.JarOutputStream;
+import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import javax.tools.ToolProvider;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
-import org.junit.jupiter.api.extension.AfterEachCallback;
-import org.junit.jupiter.api.extension.BeforeAllCallback;
-import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
-import takt.base.Fence;
-import takt.base.Roster;
-import takt.cli.Main;
-import takt.cli.cluster.LocalCluster;
-import takt.cli.cluster.LocalNode;
-import takt.client.Json;
-import takt.client.JobStatus;
-import takt.client.TaktClient;
-import takt.connectors.synthetic.Profile;
-import takt.connectors.synthetic.SyntheticLog;
-import takt.engine.coordinator.Admin;
-import takt.engine.coordinator.Insight;
-import takt.engine.job.JobRecord;
-import takt.engine.job.JobState;
 import takt.engine.job.Settings;
 import takt.engine.job.Submission;
-import takt.engine.plan.Heartbeat;
-import takt.reference.FraudLoop;
-import takt.reference.Log;
-import takt.reference.RefitLoop;
-import takt.reference.Row;
-import takt.reference.TimedLog;
-import takt.reference.Weights;
-import takt.server.http.HttpApi;
-import takt.server.node.Role;
 
 @ExtendWith(Shared.class)
 @Timeout(400)
@@ -89,7 +28,9 @@ class LeakTest {
   private static final int WARM_UP = 20;
   private static final int ROUNDS = 200;
 
-  /** For the JVM's own threads and for pools, which come and go. One leak in ten rounds exceeds it. */
+  /**
+   * For the JVM's own threads and for pools, which come and go. One leak in ten rounds exceeds it.
+   */
   private static final int SLACK = 15;
 
   /** The JDK makes classes as code grows hot. The job alone has more than ten. */
@@ -125,7 +66,10 @@ class LeakTest {
   private static void cycle(byte[] jar, int rounds) {
     String source = new Traffic(10, 600).unpaced();
     for (int round = 0; round < rounds; round++) {
-      client().submit(new Submission("leaky", "counter.jar", jar, Map.of(), source, "store", Settings.DEFAULT));
+      client()
+          .submit(
+              new Submission(
+                  "leaky", "counter.jar", jar, Map.of(), source, "store", Settings.DEFAULT));
       Shared.awaitBatches("leaky", 1);
       client().cancel("leaky");
       client().delete("leaky");
@@ -145,7 +89,8 @@ class LeakTest {
   private static Use use(String node) throws Exception {
     String pid = Long.toString(cluster().pid(node).orElseThrow());
     String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
-    Process process = new ProcessBuilder(jcmd, pid, "GC.class_histogram").redirectErrorStream(true).start();
+    Process process =
+        new ProcessBuilder(jcmd, pid, "GC.class_histogram").redirectErrorStream(true).start();
     String histogram = new String(process.getInputStream().readAllBytes(), UTF_8);
     assertThat(process.waitFor()).as(histogram).isZero();
     assertThat(instances(histogram, "java.lang.Class")).isPositive();
@@ -157,7 +102,8 @@ class LeakTest {
   }
 
   private static long instances(String histogram, String type) {
-    Matcher line = Pattern.compile(": +([0-9]+) +[0-9]+ +" + Pattern.quote(type) + "\\s").matcher(histogram);
+    Matcher line =
+        Pattern.compile(": +([0-9]+) +[0-9]+ +" + Pattern.quote(type) + "\\s").matcher(histogram);
     return line.find() ? Long.parseLong(line.group(1)) : 0;
   }
 

@@ -1,87 +1,25 @@
 package takt.cli.jobs;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static takt.cli.jobs.Shared.await;
-import static takt.cli.jobs.Shared.client;
-import static takt.cli.jobs.Shared.cluster;
 import static takt.cli.jobs.Shared.takt;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
-import java.io.ByteArrayOutputStream;
-import java.io.PrintWriter;
-import java.io.StringWriter;
-import java.lang.reflect.Proxy;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.Objects;
-import java.util.Locale;
-import java.util.Optional;
-import java.util.Set;
-import java.util.Base64;
-import java.util.HashMap;
-import java.util.HexFormat;
-import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
-import java.util.jar.JarEntry;
-import java.util.jar.JarOutputStream;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import javax.tools.ToolProvider;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
-import org.junit.jupiter.api.extension.AfterEachCallback;
-import org.junit.jupiter.api.extension.BeforeAllCallback;
-import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
-import takt.base.Fence;
-import takt.base.Roster;
-import takt.cli.Main;
-import takt.cli.cluster.LocalCluster;
-import takt.cli.cluster.LocalNode;
 import takt.client.Json;
-import takt.client.JobStatus;
-import takt.client.TaktClient;
-import takt.connectors.synthetic.Profile;
-import takt.connectors.synthetic.SyntheticLog;
-import takt.engine.coordinator.Admin;
-import takt.engine.coordinator.Insight;
-import takt.engine.job.JobRecord;
-import takt.engine.job.JobState;
-import takt.engine.job.Settings;
-import takt.engine.job.Submission;
-import takt.engine.plan.Heartbeat;
 import takt.reference.FraudLoop;
-import takt.reference.Log;
-import takt.reference.RefitLoop;
 import takt.reference.Row;
-import takt.reference.TimedLog;
 import takt.reference.Weights;
-import takt.server.http.HttpApi;
-import takt.server.node.Role;
 
 @ExtendWith(Shared.class)
 @Timeout(180)
@@ -92,7 +30,8 @@ class ReadCommandTest {
   void theFraudJobPrintsWhatAPlainLoopGives() throws IOException {
     Traffic traffic = new Traffic(1, 5);
     Path profile = Files.writeString(folder.resolve("profile.json"), traffic.profile());
-    String relative = "synthetic:" + Path.of("").toAbsolutePath().relativize(profile) + "?paced=false";
+    String relative =
+        "synthetic:" + Path.of("").toAbsolutePath().relativize(profile) + "?paced=false";
     takt("submit", "--name", "plain", "fraud", "--source", relative, "--wait").ok();
 
     List<String> expected = new ArrayList<>();
@@ -101,37 +40,90 @@ class ReadCommandTest {
         Weights.DEFAULT,
         row -> {
           if (row instanceof Row.Decision d) {
-            expected.add(d.batch() + "," + d.partition() + "," + d.offset() + "," + d.txnId() + "," + d.score() + "," + d.decision());
+            expected.add(
+                d.batch()
+                    + ","
+                    + d.partition()
+                    + ","
+                    + d.offset()
+                    + ","
+                    + d.txnId()
+                    + ","
+                    + d.score()
+                    + ","
+                    + d.decision());
           }
         });
     Shared.Result decisions = takt("read", "--name", "plain", "--output", "decisions");
     assertThat(decisions.ok()).startsWith("batch,partition,offset,txn_id,score,decision\n");
-    assertThat(decisions.rows().stream().sorted().toList()).isEqualTo(expected.stream().sorted().toList());
-    assertThat(decisions.rows().stream().map(row -> Long.valueOf(row.split(",", 2)[0])).toList()).isSorted();
+    assertThat(decisions.rows().stream().sorted().toList())
+        .isEqualTo(expected.stream().sorted().toList());
+    assertThat(decisions.rows().stream().map(row -> Long.valueOf(row.split(",", 2)[0])).toList())
+        .isSorted();
 
     List<String> digests = traffic.digests(Long.MAX_VALUE, Weights.DEFAULT);
-    assertThat(Traffic.withoutTimes(takt("read", "--name", "plain", "--batches", "--follow").rows())).isEqualTo(digests);
-    assertThat(Traffic.withoutTimes(takt("read", "--name", "plain", "--batches", "--from-batch", "47").rows())).isEqualTo(digests.subList(47, 50));
-    assertThat(takt("explain", "--name", "plain", "--late", "0ms").ok()).contains("of the last 50 batches", "LONGEST STEP");
-    takt("read", "--name", "plain", "--output", "scores").failsWith("no output 'scores'", "decisions");
+    assertThat(
+            Traffic.withoutTimes(takt("read", "--name", "plain", "--batches", "--follow").rows()))
+        .isEqualTo(digests);
+    assertThat(
+            Traffic.withoutTimes(
+                takt("read", "--name", "plain", "--batches", "--from-batch", "47").rows()))
+        .isEqualTo(digests.subList(47, 50));
+    assertThat(takt("explain", "--name", "plain", "--late", "0ms").ok())
+        .contains("of the last 50 batches", "LONGEST STEP");
+    takt("read", "--name", "plain", "--output", "scores")
+        .failsWith("no output 'scores'", "decisions");
   }
 
   @Test
   void anyValueSurvivesTheWayThroughCsv() throws IOException {
-    List<String> texts = List.of("a,b", "say \"hi\"", "two\nlines\r\n", " padded ", "", "größe 𝄞", "x".repeat(100_000));
-    List<Long> wholes = List.of(Long.MIN_VALUE, Long.MAX_VALUE, 0L, -1L, 10L, -999_999_999_999_999_999L, 1_000_000_000_000_000_000L);
-    List<Double> reals = List.of(0.1, -0.0, Double.MIN_VALUE, Double.MAX_VALUE, 2e-3, 1.0 / 3, 2e23);
+    List<String> texts =
+        List.of(
+            "a,b", "say \"hi\"", "two\nlines\r\n", " padded ", "", "größe 𝄞", "x".repeat(100_000));
+    List<Long> wholes =
+        List.of(
+            Long.MIN_VALUE,
+            Long.MAX_VALUE,
+            0L,
+            -1L,
+            10L,
+            -999_999_999_999_999_999L,
+            1_000_000_000_000_000_000L);
+    List<Double> reals =
+        List.of(0.1, -0.0, Double.MIN_VALUE, Double.MAX_VALUE, 2e-3, 1.0 / 3, 2e23);
     Path input = Files.createDirectory(folder.resolve("input"));
     List<String> lines = new ArrayList<>();
     List<List<String>> expected = new ArrayList<>();
     for (int i = 0; i < texts.size(); i++) {
-      lines.add(Json.text(Map.of("text", texts.get(i), "whole", wholes.get(i), "real", reals.get(i), "list", List.of(i, 2))));
+      lines.add(
+          Json.text(
+              Map.of(
+                  "text",
+                  texts.get(i),
+                  "whole",
+                  wholes.get(i),
+                  "real",
+                  reals.get(i),
+                  "list",
+                  List.of(i, 2))));
       expected.add(List.of(texts.get(i), "" + wholes.get(i), "" + reals.get(i), "[" + i + ",2]"));
     }
     Files.write(input.resolve("values.jsonl"), lines);
     Path jar =
-        Jars.build(folder, "echo", "public record Value(String text, long whole, double real, int[] list) {}", "pipeline.source(Value.class).output(\"values\");");
-    takt("submit", "--name", "echo", jar.toString(), "--source", "files:" + input + "?records=1", "--wait").ok();
+        Jars.build(
+            folder,
+            "echo",
+            "public record Value(String text, long whole, double real, int[] list) {}",
+            "pipeline.source(Value.class).output(\"values\");");
+    takt(
+            "submit",
+            "--name",
+            "echo",
+            jar.toString(),
+            "--source",
+            "files:" + input + "?records=1",
+            "--wait")
+        .ok();
 
     String csv = takt("read", "--name", "echo", "--output", "values").ok();
     try (CsvReader<CsvRecord> parser = CsvReader.builder().ofCsvRecord(csv)) {
@@ -145,10 +137,13 @@ class ReadCommandTest {
         """
         synthetic:{"seed": 1, "partitions": 2, "cards": 9, "merchants": 9, "phases": \
         [{"seconds": 1, "rate": 10}, {"seconds": 3600, "rate": 0}, {"seconds": 1, "rate": 10}]}?paced=false""";
-    takt("submit", "--name", "silence", "fraud", "--source", source, "--sink", "discard", "--wait").ok();
+    takt("submit", "--name", "silence", "fraud", "--source", source, "--sink", "discard", "--wait")
+        .ok();
     List<String> lines = takt("read", "--name", "silence", "--batches").rows();
-    assertThat(lines.stream().map(line -> Integer.valueOf(line.split(",", 2)[0])).toList()).isEqualTo(IntStream.range(0, 36_020).boxed().toList());
-    assertThat(lines.stream().mapToLong(line -> Long.parseLong(line.split(",", 3)[1])).sum()).isEqualTo(20);
+    assertThat(lines.stream().map(line -> Integer.valueOf(line.split(",", 2)[0])).toList())
+        .isEqualTo(IntStream.range(0, 36_020).boxed().toList());
+    assertThat(lines.stream().mapToLong(line -> Long.parseLong(line.split(",", 3)[1])).sum())
+        .isEqualTo(20);
     takt("read", "--name", "silence", "--output", "decisions").failsWith("keeps no rows");
   }
 }

@@ -2,82 +2,27 @@ package takt.cli.jobs;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.CsvRecord;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.lang.reflect.Proxy;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.Objects;
-import java.util.Locale;
-import java.util.Optional;
-import java.util.Set;
-import java.util.Base64;
-import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.jar.JarEntry;
-import java.util.jar.JarOutputStream;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import javax.tools.ToolProvider;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
-import org.junit.jupiter.api.io.TempDir;
-import takt.base.Fence;
-import takt.base.Roster;
 import takt.cli.Main;
 import takt.cli.cluster.LocalCluster;
-import takt.cli.cluster.LocalNode;
-import takt.client.Json;
-import takt.client.JobStatus;
 import takt.client.TaktClient;
-import takt.connectors.synthetic.Profile;
-import takt.connectors.synthetic.SyntheticLog;
-import takt.engine.coordinator.Admin;
-import takt.engine.coordinator.Insight;
-import takt.engine.job.JobRecord;
-import takt.engine.job.JobState;
-import takt.engine.job.Settings;
-import takt.engine.job.Submission;
-import takt.engine.plan.Heartbeat;
-import takt.reference.FraudLoop;
-import takt.reference.Log;
-import takt.reference.RefitLoop;
-import takt.reference.Row;
-import takt.reference.TimedLog;
-import takt.reference.Weights;
-import takt.server.http.HttpApi;
-import takt.server.node.Role;
 
 /** One real cluster for all tests of the commands, and the means to run commands against it. */
 final class Shared implements BeforeAllCallback, AfterEachCallback {
@@ -105,13 +50,18 @@ final class Shared implements BeforeAllCallback, AfterEachCallback {
 
   @Override
   public void beforeAll(ExtensionContext context) {
-    context.getRoot().getStore(ExtensionContext.Namespace.GLOBAL).computeIfAbsent(Shared.class, key -> start());
+    context
+        .getRoot()
+        .getStore(ExtensionContext.Namespace.GLOBAL)
+        .computeIfAbsent(Shared.class, key -> start());
   }
 
   /** Leaves the cores to the next test. */
   @Override
   public void afterEach(ExtensionContext context) {
-    client.catalog().jobs().stream().filter(job -> job.state().isActive()).forEach(job -> takt("cancel", "--name", job.spec().name()));
+    client.catalog().jobs().stream()
+        .filter(job -> job.state().isActive())
+        .forEach(job -> takt("cancel", "--name", job.spec().name()));
   }
 
   /** The folder stays under {@code target} until the next run, for its logs. */
@@ -124,7 +74,8 @@ final class Shared implements BeforeAllCallback, AfterEachCallback {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    cluster = LocalCluster.up(folder, LocalCluster.Options.workers(WORKERS).withCores(1).temporary());
+    cluster =
+        LocalCluster.up(folder, LocalCluster.Options.workers(WORKERS).withCores(1).temporary());
     client = new TaktClient(cluster.access());
     return () -> {
       client.close();
@@ -145,7 +96,10 @@ final class Shared implements BeforeAllCallback, AfterEachCallback {
   }
 
   static Result takt(String command, String... arguments) {
-    String[] all = Stream.concat(Stream.of(command, "--cluster", cluster.folder().toString()), Stream.of(arguments)).toArray(String[]::new);
+    String[] all =
+        Stream.concat(
+                Stream.of(command, "--cluster", cluster.folder().toString()), Stream.of(arguments))
+            .toArray(String[]::new);
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     StringWriter err = new StringWriter();
     int exit = Main.commandLine(out, all).setErr(new PrintWriter(err, true)).execute(all);
@@ -153,7 +107,8 @@ final class Shared implements BeforeAllCallback, AfterEachCallback {
   }
 
   static CompletableFuture<Result> inBackground(String command, String... arguments) {
-    return CompletableFuture.supplyAsync(() -> takt(command, arguments), task -> new Thread(task).start());
+    return CompletableFuture.supplyAsync(
+        () -> takt(command, arguments), task -> new Thread(task).start());
   }
 
   static void await(String what, BooleanSupplier condition) {

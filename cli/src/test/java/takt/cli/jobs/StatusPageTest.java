@@ -1,87 +1,27 @@
 package takt.cli.jobs;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static takt.cli.jobs.Shared.await;
 import static takt.cli.jobs.Shared.client;
 import static takt.cli.jobs.Shared.cluster;
 import static takt.cli.jobs.Shared.takt;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.CsvRecord;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
-import java.io.ByteArrayOutputStream;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.lang.reflect.Proxy;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.Objects;
-import java.util.Locale;
-import java.util.Optional;
-import java.util.Set;
-import java.util.Base64;
-import java.util.HashMap;
-import java.util.HexFormat;
-import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
-import java.util.jar.JarEntry;
-import java.util.jar.JarOutputStream;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import javax.tools.ToolProvider;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
-import org.junit.jupiter.api.extension.AfterEachCallback;
-import org.junit.jupiter.api.extension.BeforeAllCallback;
-import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
-import takt.base.Fence;
 import takt.base.Roster;
-import takt.cli.Main;
-import takt.cli.cluster.LocalCluster;
-import takt.cli.cluster.LocalNode;
-import takt.client.Json;
-import takt.client.JobStatus;
-import takt.client.TaktClient;
-import takt.connectors.synthetic.Profile;
-import takt.connectors.synthetic.SyntheticLog;
 import takt.engine.coordinator.Admin;
 import takt.engine.coordinator.Insight;
-import takt.engine.job.JobRecord;
-import takt.engine.job.JobState;
-import takt.engine.job.Settings;
-import takt.engine.job.Submission;
-import takt.engine.plan.Heartbeat;
-import takt.reference.FraudLoop;
-import takt.reference.Log;
-import takt.reference.RefitLoop;
-import takt.reference.Row;
-import takt.reference.TimedLog;
-import takt.reference.Weights;
 import takt.server.http.HttpApi;
-import takt.server.node.Role;
 
 /** Needs {@code chromium} on the path. */
 @ExtendWith(Shared.class)
@@ -128,12 +68,27 @@ class StatusPageTest {
     Path input = Files.createDirectory(folder.resolve("<b>bold"));
     Files.writeString(
         input.resolve("a.csv"),
-        "txn_id,time_ms,card,merchant,amount_cents,mcc,country,channel\n1,2,3,4,5,6,7,0\n" + HOSTILE + "\n");
-    takt("submit", "--name", "shown", "fraud", "--source", "files:" + input + "?records=1", "--wait").ok();
+        "txn_id,time_ms,card,merchant,amount_cents,mcc,country,channel\n1,2,3,4,5,6,7,0\n"
+            + HOSTILE
+            + "\n");
+    takt(
+            "submit",
+            "--name",
+            "shown",
+            "fraud",
+            "--source",
+            "files:" + input + "?records=1",
+            "--wait")
+        .ok();
 
-    String page = render(client().status().http() + "/?job=shown", cluster().access().secret().token());
+    String page =
+        render(client().status().http() + "/?job=shown", cluster().access().secret().token());
     assertThat(page)
-        .contains("2 of 2 workers up", "→ shuffle →", "From close to commit, batches 0 to 1", "shown</h2>")
+        .contains(
+            "2 of 2 workers up",
+            "→ shuffle →",
+            "From close to commit, batches 0 to 1",
+            "shown</h2>")
         .contains(">&lt;img src=x onerror=alert(1)&gt;</td>", "&lt;b&gt;bold")
         .doesNotContain("Not up to date");
   }
@@ -146,14 +101,22 @@ class StatusPageTest {
       members.add(new Roster.Member("w" + seat, "", "h", 1, 1, standing));
     }
     List<Insight.Event> events = List.of(new Insight.Event(1, Insight.Kind.WORKER, "", HOSTILE));
-    Insight insight = new Insight(1, 1, new Roster(1, 3, members), Map.of(), List.of(), events, 0, 0);
+    Insight insight =
+        new Insight(1, 1, new Roster(1, 3, members), Map.of(), List.of(), events, 0, 0);
     Admin standIn =
-        (Admin) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Admin.class}, (self, method, arguments) -> CompletableFuture.completedFuture(insight));
+        (Admin)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Admin.class},
+                (self, method, arguments) -> CompletableFuture.completedFuture(insight));
     try (HttpApi api = HttpApi.bind(cluster().access(), "stand-in", "127.0.0.1", "127.0.0.1", 0)) {
       api.start(standIn);
       String page = render(api.url() + "/", cluster().access().secret().token());
       assertThat(Pattern.compile("title=\"w[0-9]+ on h").matcher(page).results()).hasSize(600);
-      assertThat(page).contains("599 of 600 workers up", ">w417</td>", ">&lt;img src=x onerror=alert(1)&gt;</td>").doesNotContain(">w418</td>");
+      assertThat(page)
+          .contains(
+              "599 of 600 workers up", ">w417</td>", ">&lt;img src=x onerror=alert(1)&gt;</td>")
+          .doesNotContain(">w418</td>");
     }
   }
 }

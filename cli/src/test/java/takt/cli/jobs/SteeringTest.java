@@ -1,87 +1,27 @@
 package takt.cli.jobs;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static takt.cli.jobs.Shared.await;
 import static takt.cli.jobs.Shared.client;
-import static takt.cli.jobs.Shared.cluster;
 import static takt.cli.jobs.Shared.takt;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
-import java.io.ByteArrayOutputStream;
-import java.io.PrintWriter;
-import java.io.StringWriter;
-import java.lang.reflect.Proxy;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.Objects;
-import java.util.Locale;
-import java.util.Optional;
-import java.util.Set;
-import java.util.Base64;
 import java.util.HashMap;
 import java.util.HexFormat;
-import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
-import java.util.jar.JarEntry;
-import java.util.jar.JarOutputStream;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import javax.tools.ToolProvider;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
-import org.junit.jupiter.api.extension.AfterEachCallback;
-import org.junit.jupiter.api.extension.BeforeAllCallback;
-import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
-import takt.base.Fence;
-import takt.base.Roster;
-import takt.cli.Main;
-import takt.cli.cluster.LocalCluster;
-import takt.cli.cluster.LocalNode;
-import takt.client.Json;
 import takt.client.JobStatus;
-import takt.client.TaktClient;
-import takt.connectors.synthetic.Profile;
-import takt.connectors.synthetic.SyntheticLog;
-import takt.engine.coordinator.Admin;
-import takt.engine.coordinator.Insight;
-import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
-import takt.engine.job.Settings;
-import takt.engine.job.Submission;
-import takt.engine.plan.Heartbeat;
-import takt.reference.FraudLoop;
-import takt.reference.Log;
 import takt.reference.RefitLoop;
-import takt.reference.Row;
-import takt.reference.TimedLog;
 import takt.reference.Weights;
-import takt.server.http.HttpApi;
-import takt.server.node.Role;
 
 @ExtendWith(Shared.class)
 @Timeout(180)
@@ -111,20 +51,31 @@ class SteeringTest {
       takt("cancel", "--name", "paused").ok();
     }
     assertRight("paused", traffic, Weights.DEFAULT);
-    assertThat(takt("read", "--name", "paused", "--batches").rows()).startsWith(before.toArray(String[]::new));
+    assertThat(takt("read", "--name", "paused", "--batches").rows())
+        .startsWith(before.toArray(String[]::new));
 
     takt("delete", "--name", "paused").ok();
     takt("read", "--name", "paused", "--batches").failsWith("no job 'paused'");
-    takt("submit", "--name", "paused", "fraud", "--source", new Traffic(3, 1).unpaced(), "--wait").ok();
+    takt("submit", "--name", "paused", "fraud", "--source", new Traffic(3, 1).unpaced(), "--wait")
+        .ok();
     assertRight("paused", new Traffic(3, 1), Weights.DEFAULT);
   }
 
   @Test
   void anUpgradeKeepsTheStateAndAnIncompatibleOneIsRefused() throws IOException {
-    takt("submit", "--name", "counter", Jars.counter(folder, 1, "long").toString(), "--source", new Traffic(4, 600).paced()).ok();
-    CompletableFuture<Shared.Result> follower = Shared.inBackground("read", "--name", "counter", "--output", "counts", "--follow");
+    takt(
+            "submit",
+            "--name",
+            "counter",
+            Jars.counter(folder, 1, "long").toString(),
+            "--source",
+            new Traffic(4, 600).paced())
+        .ok();
+    CompletableFuture<Shared.Result> follower =
+        Shared.inBackground("read", "--name", "counter", "--output", "counts", "--follow");
     Shared.awaitBatches("counter", 3);
-    takt("upgrade", "--name", "counter", Jars.counter(folder, 9, "String").toString()).failsWith("seen");
+    takt("upgrade", "--name", "counter", Jars.counter(folder, 9, "String").toString())
+        .failsWith("seen");
     Shared.awaitBatches("counter", 3);
     takt("upgrade", "--name", "counter", Jars.counter(folder, 2, "long").toString()).ok();
     Shared.awaitBatches("counter", 3);
@@ -134,8 +85,15 @@ class SteeringTest {
     assertThat(rows).hasSize((int) client().job("counter").records());
     assertThat(rows.stream().map(row -> row[2]).toList()).isSorted().containsOnly("1", "2");
     Map<String, List<Integer>> counts = new HashMap<>();
-    rows.forEach(row -> counts.computeIfAbsent(row[0], card -> new ArrayList<>()).add(Integer.valueOf(row[1])));
-    counts.values().forEach(seen -> assertThat(seen.stream().sorted()).isEqualTo(IntStream.rangeClosed(1, seen.size()).boxed().toList()));
+    rows.forEach(
+        row ->
+            counts.computeIfAbsent(row[0], card -> new ArrayList<>()).add(Integer.valueOf(row[1])));
+    counts
+        .values()
+        .forEach(
+            seen ->
+                assertThat(seen.stream().sorted())
+                    .isEqualTo(IntStream.rangeClosed(1, seen.size()).boxed().toList()));
   }
 
   @Test
@@ -143,16 +101,36 @@ class SteeringTest {
     Traffic history = new Traffic(5, 5);
     Traffic live = new Traffic(6, 600);
     takt("submit", "--name", "live", "fraud", "--source", live.paced(), "--checkpoint", "1h").ok();
-    takt("submit", "--name", "fit", "refit", "--iterations", "30", "--slices", "4", "--source", history.unpaced(), "--wait").ok();
+    takt(
+            "submit",
+            "--name",
+            "fit",
+            "refit",
+            "--iterations",
+            "30",
+            "--slices",
+            "4",
+            "--source",
+            history.unpaced(),
+            "--wait")
+        .ok();
     List<RefitLoop.Model> models = RefitLoop.run(history.log(Long.MAX_VALUE), 4, 30);
     assertThat(Traffic.withoutTimes(takt("read", "--name", "fit", "--batches").rows()))
-        .isEqualTo(models.stream().map(m -> m.iteration() + "," + m.n() + "," + HexFormat.of().toHexDigits(m.digest())).toList());
-    assertThat(takt("read", "--name", "fit", "--output", "rejects").rows()).isNotEmpty().allMatch(row -> row.startsWith("0,"));
+        .isEqualTo(
+            models.stream()
+                .map(
+                    m -> m.iteration() + "," + m.n() + "," + HexFormat.of().toHexDigits(m.digest()))
+                .toList());
+    assertThat(takt("read", "--name", "fit", "--output", "rejects").rows())
+        .isNotEmpty()
+        .allMatch(row -> row.startsWith("0,"));
 
     long first = Long.parseLong(takt("weights", "--name", "live", "--refit", "fit").ok().strip());
     Shared.awaitBatches("live", 3);
-    Path file = Files.writeString(folder.resolve("weights.json"), "[900000, 1, 2, 3, 4, 5, 6, 7, 8]\n");
-    long second = Long.parseLong(takt("weights", "--name", "live", "--file", file.toString()).ok().strip());
+    Path file =
+        Files.writeString(folder.resolve("weights.json"), "[900000, 1, 2, 3, 4, 5, 6, 7, 8]\n");
+    long second =
+        Long.parseLong(takt("weights", "--name", "live", "--file", file.toString()).ok().strip());
     takt("set", "--name", "live", "weights", "[1, 2]").failsWith("weights");
     takt("set", "--name", "live", "limit", "5").failsWith("limit");
     takt("weights", "--name", "live", "--refit", "live").failsWith("is running");
@@ -161,28 +139,38 @@ class SteeringTest {
     takt("resume", "--name", "live").ok();
     Shared.awaitBatches("live", 3);
 
-    assertRight("live", live, Weights.DEFAULT.changedFrom(first, models.get(29).weights()).changedFrom(second, 900000, 1, 2, 3, 4, 5, 6, 7, 8));
+    assertRight(
+        "live",
+        live,
+        Weights.DEFAULT
+            .changedFrom(first, models.get(29).weights())
+            .changedFrom(second, 900000, 1, 2, 3, 4, 5, 6, 7, 8));
   }
 
   @Test
   void mistakesAreNamedAndStartNothing() throws IOException {
     String source = new Traffic(7, 1).unpaced();
     Path notAJar = Files.writeString(folder.resolve("text.jar"), "not a zip");
-    Path throwing = Jars.build(folder, "throwing", "", "throw new IllegalStateException(\"no luck\");");
+    Path throwing =
+        Jars.build(folder, "throwing", "", "throw new IllegalStateException(\"no luck\");");
     Path files = Files.createDirectory(folder.resolve("files"));
     Files.writeString(files.resolve("a.csv"), "txn_id,time_ms\n1,2\n");
 
     takt("submit", "--name", "m", "frawd", "--source", source).failsWith("'frawd'", "fraud");
-    takt("submit", "--name", "m", "absent.jar", "--source", source).failsWith("no jar at", "absent.jar");
+    takt("submit", "--name", "m", "absent.jar", "--source", source)
+        .failsWith("no jar at", "absent.jar");
     takt("submit", "--name", "m", notAJar.toString(), "--source", source).failsWith("is not a jar");
     takt("submit", "--name", "m", throwing.toString(), "--source", source).failsWith("no luck");
     takt("submit", "--name", "m", "fraud", "--source", "files:" + files).failsWith("a.csv", "card");
     takt("submit", "--name", "m", "fraud", "--source", "ftp:x").failsWith("'ftp'", "files:");
-    takt("submit", "--name", "m", "fraud", "--source", source, "--sink", "stor").failsWith("'stor'", "store");
+    takt("submit", "--name", "m", "fraud", "--source", source, "--sink", "stor")
+        .failsWith("'stor'", "store");
     takt("submit", "--name", "m", "fraud", "--source", source, "--slices", "3").failsWith("slices");
     takt("submit", "--name", "m", "fraud", "--source", source, "--batch", "100").failsWith("100ms");
-    takt("submit", "--name", "m", "fraud", "--source", source, "--batch", "2d").failsWith("86400000ms");
-    takt("submit", "--name", "m", "fraud", "--source", source, "--group", "0").failsWith("--group is 0");
+    takt("submit", "--name", "m", "fraud", "--source", source, "--batch", "2d")
+        .failsWith("86400000ms");
+    takt("submit", "--name", "m", "fraud", "--source", source, "--group", "0")
+        .failsWith("--group is 0");
     takt("submit", "--name", "../m", "fraud", "--source", source).failsWith("name");
     takt("cancel", "--name", "m").failsWith("no job 'm'");
     takt("retire", "worker-9").failsWith("worker-9");

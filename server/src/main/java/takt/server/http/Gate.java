@@ -76,7 +76,9 @@ final class Gate implements HttpHandler {
   private void admit(HttpExchange exchange) {
     String path = String.valueOf(exchange.getRequestURI().getRawPath());
     if (!OPEN_PATHS.contains(path) && !secret.matchesToken(offeredSecret(exchange))) {
-      exchange.getResponseHeaders().set("WWW-Authenticate", "Basic realm=\"Takt\", Bearer");
+      // Chromium takes only one challenge from a header.
+      exchange.getResponseHeaders().add("WWW-Authenticate", "Basic realm=\"Takt\"");
+      exchange.getResponseHeaders().add("WWW-Authenticate", "Bearer realm=\"Takt\"");
       throw new HttpError(
           401,
           "this needs the text of the cluster's 'secret' file: send 'Authorization: Bearer SECRET',"

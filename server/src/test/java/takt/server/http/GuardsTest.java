@@ -43,7 +43,9 @@ class GuardsTest {
   @BeforeAll
   static void start(@TempDir Path folder) throws IOException {
     metastore = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
-    ClusterSettings settings = new ClusterSettings("127.0.0.1:" + metastore.getLocalPort(), 3, ClusterSettings.Transport.TLS);
+    ClusterSettings settings =
+        new ClusterSettings(
+            "127.0.0.1:" + metastore.getLocalPort(), 3, ClusterSettings.Transport.TLS);
     access = Access.create(folder.resolve("cluster"), settings, List.of());
     api = HttpApi.bind(access, "standby", "127.0.0.1", "127.0.0.1", 0);
     api.routes()
@@ -55,10 +57,12 @@ class GuardsTest {
               throw new TaktException("overtaken");
             });
     api.start(
-        (Admin) Proxy.newProxyInstance(
+        (Admin)
+            Proxy.newProxyInstance(
                 Admin.class.getClassLoader(),
                 new Class<?>[] {Admin.class},
-                (self, method, arguments) -> CompletableFuture.failedFuture(new NotLeaderException())));
+                (self, method, arguments) ->
+                    CompletableFuture.failedFuture(new NotLeaderException())));
     http = HttpClient.newBuilder().sslContext(access.tls().orElseThrow().jdkContext()).build();
   }
 
@@ -68,7 +72,8 @@ class GuardsTest {
     metastore.close();
   }
 
-  private static HttpResponse<String> send(String method, String path, String authorization, String body) throws Exception {
+  private static HttpResponse<String> send(
+      String method, String path, String authorization, String body) throws Exception {
     HttpRequest request =
         HttpRequest.newBuilder(URI.create(api.url() + path))
             .header("Authorization", authorization)
@@ -83,7 +88,15 @@ class GuardsTest {
 
   @Test
   void onlyTheHealthChecksNeedNoSecret() throws Exception {
-    for (String path : List.of("/", "/status.js", "/metrics", "/v1/status", "/v1/jobs/a/batches", "/health/../metrics", "/unknown")) {
+    for (String path :
+        List.of(
+            "/",
+            "/status.js",
+            "/metrics",
+            "/v1/status",
+            "/v1/jobs/a/batches",
+            "/health/../metrics",
+            "/unknown")) {
       for (String wrong : List.of("", "Bearer", bearer() + "0", "Basic !")) {
         assertThat(send("GET", path, wrong, "").statusCode()).as(path).isEqualTo(401);
       }
@@ -94,17 +107,30 @@ class GuardsTest {
 
   @Test
   void aBrowsersPasswordCannotChangeAnything() throws Exception {
-    String basic = "Basic " + Base64.getEncoder().encodeToString(("me:" + access.secret().token()).getBytes(UTF_8));
+    String basic =
+        "Basic "
+            + Base64.getEncoder().encodeToString(("me:" + access.secret().token()).getBytes(UTF_8));
     assertThat(send("GET", "/status.js", basic, "").statusCode()).isEqualTo(200);
     assertThat(send("POST", "/v1/jobs/a/cancel", basic, "").statusCode()).isEqualTo(401);
   }
 
   @Test
   void anOversizedBodyIsRefusedBeforeItIsSent() throws IOException {
-    try (Socket socket = access.tls().orElseThrow().jdkContext().getSocketFactory().createSocket("127.0.0.1", URI.create(api.url()).getPort())) {
-      String head = "POST /v1/jobs HTTP/1.1\r\nAuthorization: " + bearer() + "\r\nContent-Length: 9000000000\r\n\r\n";
+    try (Socket socket =
+        access
+            .tls()
+            .orElseThrow()
+            .jdkContext()
+            .getSocketFactory()
+            .createSocket("127.0.0.1", URI.create(api.url()).getPort())) {
+      String head =
+          "POST /v1/jobs HTTP/1.1\r\nAuthorization: "
+              + bearer()
+              + "\r\nContent-Length: 9000000000\r\n\r\n";
       socket.getOutputStream().write(head.getBytes(UTF_8));
-      assertThat(new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8)).readLine()).contains(" 413 ");
+      assertThat(
+              new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8)).readLine())
+          .contains(" 413 ");
     }
   }
 
@@ -131,7 +157,8 @@ class GuardsTest {
           GET | /v1/jobs/a%2Fb | `` | 400 | name
           GET | /v1/jobs | `` | 405 | POST
           """)
-  void aWrongRequestIsToldWhatIsWrong(String method, String path, String body, int status, String message) throws Exception {
+  void aWrongRequestIsToldWhatIsWrong(
+      String method, String path, String body, int status, String message) throws Exception {
     HttpResponse<String> answer = send(method, path, bearer(), body);
     assertThat(answer.body()).contains(message);
     assertThat(answer.statusCode()).isEqualTo(status);
