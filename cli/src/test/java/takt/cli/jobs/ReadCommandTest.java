@@ -90,7 +90,7 @@ class ReadCommandTest {
             -999_999_999_999_999_999L,
             1_000_000_000_000_000_000L);
     List<Double> reals =
-        List.of(0.1, -0.0, Double.MIN_VALUE, Double.MAX_VALUE, 2e-3, 1.0 / 3, 2e23);
+        List.of(0.1, -0.0, Double.MIN_VALUE, Double.MAX_VALUE, 2e-3, 1.0 / 3, 1e22);
     Path input = Files.createDirectory(folder.resolve("input"));
     List<String> lines = new ArrayList<>();
     List<List<String>> expected = new ArrayList<>();

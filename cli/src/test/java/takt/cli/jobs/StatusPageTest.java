@@ -5,6 +5,7 @@ import static takt.cli.jobs.Shared.client;
 import static takt.cli.jobs.Shared.cluster;
 import static takt.cli.jobs.Shared.takt;
 
+import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,8 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -23,7 +24,6 @@ import takt.engine.coordinator.Admin;
 import takt.engine.coordinator.Insight;
 import takt.server.http.HttpApi;
 
-/** Needs {@code chromium} on the path. */
 @ExtendWith(Shared.class)
 @Timeout(180)
 class StatusPageTest {
@@ -31,36 +31,21 @@ class StatusPageTest {
 
   @TempDir Path folder;
 
-  /** The page's markup after its script has run. */
-  private String render(String url, String password) throws Exception {
-    Path markup = folder.resolve("page.html");
-    Path log = folder.resolve("chromium.log");
-    Process browser =
-        new ProcessBuilder(
-                "chromium",
-                "--headless",
-                "--no-sandbox",
-                "--disable-gpu",
-                "--disable-dev-shm-usage",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-                "--no-proxy-server",
-                "--enable-logging=stderr",
-                "--user-data-dir=" + Files.createTempDirectory(folder, "profile"),
-                "--virtual-time-budget=800",
-                "--dump-dom",
-                url.replace("://", "://anyone:" + password + "@"))
-            .redirectOutput(markup.toFile())
-            .redirectError(log.toFile())
-            .start();
-    try {
-      assertThat(browser.waitFor(120, TimeUnit.SECONDS)).isTrue();
-    } finally {
-      browser.destroy();
-    }
-    assertThat(Files.readAllLines(log)).noneMatch(line -> line.contains(":CONSOLE"));
-    return Files.readString(markup);
+  private Browser browser;
+
+  @BeforeEach
+  void startBrowser() throws IOException {
+    browser = new Browser(Files.createTempDirectory(Path.of("target"), "chromium"));
+  }
+
+  @AfterEach
+  void stopBrowser() {
+    browser.close();
+  }
+
+  /** Gives the secret as a person would in the browser's dialog. */
+  private void open(String url) throws IOException {
+    browser.open(url.replace("://", "://anyone:" + cluster().access().secret().token() + "@"));
   }
 
   @Test
@@ -81,16 +66,15 @@ class StatusPageTest {
             "--wait")
         .ok();
 
-    String page =
-        render(client().status().http() + "/?job=shown", cluster().access().secret().token());
-    assertThat(page)
-        .contains(
-            "2 of 2 workers up",
-            "→ shuffle →",
-            "From close to commit, batches 0 to 1",
-            "shown</h2>")
-        .contains(">&lt;img src=x onerror=alert(1)&gt;</td>", "&lt;b&gt;bold")
+    open(client().status().http() + "/?job=shown");
+    assertThat(browser.awaitText("From close to commit, batches 0 to 1"))
+        .contains("2 of 2 workers up", "→ shuffle →", HOSTILE, "<b>bold")
         .doesNotContain("Not up to date");
+    assertThat(browser.evaluate("document.querySelectorAll('img, td b').length")).isEqualTo("0");
+
+    takt("submit", "--name", "newcomer", "fraud", "--source", new Traffic(11, 600).paced()).ok();
+    browser.awaitText("newcomer\trunning");
+    assertThat(browser.complaints()).isEmpty();
   }
 
   @Test
@@ -111,12 +95,14 @@ class StatusPageTest {
                 (self, method, arguments) -> CompletableFuture.completedFuture(insight));
     try (HttpApi api = HttpApi.bind(cluster().access(), "stand-in", "127.0.0.1", "127.0.0.1", 0)) {
       api.start(standIn);
-      String page = render(api.url() + "/", cluster().access().secret().token());
-      assertThat(Pattern.compile("title=\"w[0-9]+ on h").matcher(page).results()).hasSize(600);
-      assertThat(page)
-          .contains(
-              "599 of 600 workers up", ">w417</td>", ">&lt;img src=x onerror=alert(1)&gt;</td>")
-          .doesNotContain(">w418</td>");
+      open(api.url() + "/");
+      assertThat(browser.awaitText("599 of 600 workers up"))
+          .contains("w417\tdown", HOSTILE)
+          .doesNotContain("w418");
+      assertThat(browser.evaluate("document.querySelectorAll('#heat i').length")).isEqualTo("600");
+      assertThat(browser.evaluate("document.getElementById('heat').offsetHeight <= innerHeight"))
+          .isEqualTo("true");
+      assertThat(browser.complaints()).isEmpty();
     }
   }
 }
