@@ -10,20 +10,28 @@ import takt.engine.plan.Layout;
 
 /**
  * Looks at a running job's workers and their load, and says when a new attempt would serve it
- * better: to take a worker in, to see one out, or to move key groups. A move pauses the job, so it
- * moves little at a time, and only for a clear gain.
+ * better: to take a worker in, to see one out, or to move key groups.
+ *
+ * <p>A move pauses the job and abandons a checkpoint under way, and lanes' times are noisy, above
+ * all while the compiler warms up. So load is moved only off a lane that stays the busiest, and
+ * each such move makes the next wait longer.
  */
 final class Balancer {
   /** Below this share of a core, the busiest lane delays no batch by much. */
-  private static final long BUSY_MICROS_A_SECOND = 300_000;
+  private static final long BUSY_MICROS_A_SECOND = 450_000;
 
-  private static final long URGENT_MICROS_A_SECOND = 750_000;
-  private static final double WORTHWHILE = 0.9;
-  private static final long MEASURED_MS = 2500;
-  private static final long STARVED_CHECKPOINT_MS = 60_000;
+  /** Above this, a paced job is about to fall behind. */
+  private static final long URGENT_MICROS_A_SECOND = 850_000;
+
+  private static final double WORTHWHILE = 0.88;
+  private static final double WORTHWHILE_AT_ONCE = 0.6;
+  private static final long LASTING_MS = 3000;
+  private static final long FIRST_PAUSE_MS = 6000;
+  private static final long LONGEST_PAUSE_MS = 120_000;
+  private static final long STARVED_CHECKPOINT_MS = 45_000;
 
   /** When the review is made. */
-  record Moment(long attemptAgeMs, boolean checkpointing, long sinceCheckpointMs) {}
+  record Moment(long nowMs, long attemptAgeMs, boolean checkpointing, long sinceCheckpointMs) {}
 
   private final Term term;
   private final Crew crew;
@@ -31,9 +39,15 @@ final class Balancer {
   /** Whether some lanes had far too few groups, and do not have their share yet. */
   private boolean filling;
 
+  private int overloadedLane = -1;
+  private long overloadedSinceMs;
+  private long pauseMs = FIRST_PAUSE_MS;
+  private long movedAtMs;
+
   Balancer(Term term, Crew crew) {
     this.term = term;
     this.crew = crew;
+    movedAtMs = term.scope().millis();
   }
 
   @Nullable Wish review(JobRecord job, Layout layout, Moment moment) {
@@ -45,10 +59,11 @@ final class Balancer {
     }
     LaneLoads loads = new LaneLoads(roster, layout, crew);
     boolean checkpointStarves =
-        moment.checkpointing()
-            && moment.sinceCheckpointMs()
-                > STARVED_CHECKPOINT_MS + 3 * job.spec().settings().checkpointMs();
-    if (loads.takers() == 0 || checkpointStarves) {
+        moment.sinceCheckpointMs()
+            > STARVED_CHECKPOINT_MS + 3 * job.spec().settings().checkpointMs();
+    // The next checkpoint is ordered a few seconds into an attempt.
+    boolean checkpointComes = moment.checkpointing() || moment.attemptAgeMs() < 2 * LASTING_MS;
+    if (loads.takers() == 0 || (checkpointStarves && checkpointComes)) {
       return null;
     }
     for (int seat : layout.seats()) {
@@ -56,24 +71,42 @@ final class Balancer {
         return new Wish(roster.member(seat).id() + " is leaving", loads.emptyLeavers(), -1);
       }
     }
+    filling = loads.hasLaneBelow(filling ? 0.8 : 0.4);
+    if (!filling) {
+      return relieveBusiestLane(job, loads, moment);
+    }
+    Map<Integer, Integer> moves = loads.even();
+    filling = !moves.isEmpty();
+    return filling ? new Wish("some lanes have too little work", moves, -1) : null;
+  }
+
+  private @Nullable Wish relieveBusiestLane(JobRecord job, LaneLoads loads, Moment moment) {
     long busiest = loads.busiestMicrosASecond();
-    boolean urgent = job.traits().paced() && busiest >= URGENT_MICROS_A_SECOND;
-    if (moment.checkpointing() && !urgent) {
-      return null;
-    }
-    filling = loads.hasLaneBelow(filling ? 0.8 : 0.5);
-    if (filling) {
-      Map<Integer, Integer> moves = loads.even();
-      filling = !moves.isEmpty();
-      return moves.isEmpty() ? null : new Wish("some lanes have too little work", moves, -1);
-    }
-    if (busiest < BUSY_MICROS_A_SECOND
-        || moment.attemptAgeMs() < MEASURED_MS + Heartbeat.intervalMs(roster.members().size())) {
+    boolean stillOverloaded =
+        overloadedLane >= 0 && loads.microsASecond(overloadedLane) >= 0.95 * busiest;
+    int lane = stillOverloaded ? overloadedLane : loads.busiestLane();
+    if (busiest < BUSY_MICROS_A_SECOND) {
+      overloadedLane = -1;
       return null;
     }
     Map<Integer, Integer> moves = loads.even();
-    return loads.busiestMicrosASecond() <= WORTHWHILE * busiest
-        ? new Wish("the busiest lane takes " + busiest / 10_000 + "% of a core", moves, -1)
-        : null;
+    double left = (double) loads.busiestMicrosASecond() / busiest;
+    if (!stillOverloaded || left > WORTHWHILE) {
+      overloadedSinceMs = moment.nowMs();
+    }
+    overloadedLane = lane;
+    long measuredMs = LASTING_MS + Heartbeat.intervalMs(term.roster().members().size());
+    boolean lasting =
+        Math.min(moment.attemptAgeMs(), moment.nowMs() - overloadedSinceMs) >= measuredMs;
+    boolean urgent =
+        job.traits().paced() && busiest >= URGENT_MICROS_A_SECOND && left <= WORTHWHILE_AT_ONCE;
+    long restedMs = moment.nowMs() - movedAtMs;
+    if (!lasting || (!urgent && (moment.checkpointing() || restedMs < pauseMs))) {
+      return null;
+    }
+    pauseMs =
+        restedMs > 2 * LONGEST_PAUSE_MS ? FIRST_PAUSE_MS : Math.min(LONGEST_PAUSE_MS, 2 * pauseMs);
+    movedAtMs = moment.nowMs();
+    return new Wish("the busiest lane takes " + busiest / 10_000 + "% of a core", moves, -1);
   }
 }

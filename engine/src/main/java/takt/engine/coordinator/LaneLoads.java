@@ -79,8 +79,17 @@ final class LaneLoads {
     return takers.size();
   }
 
+  int busiestLane() {
+    return Collections.max(shares.values(), Comparator.comparingLong(share -> share.micros)).lane;
+  }
+
   long busiestMicrosASecond() {
-    return shares.values().stream().mapToLong(share -> share.micros).max().orElse(0);
+    return microsASecond(busiestLane());
+  }
+
+  long microsASecond(int lane) {
+    Share share = shares.get(lane);
+    return share == null ? 0 : share.micros;
   }
 
   /** Whether some lane has less than this part of the mean, both in groups and in weight. */

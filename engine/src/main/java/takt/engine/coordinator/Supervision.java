@@ -269,7 +269,7 @@ final class Supervision {
             job,
             now.layout(),
             new Balancer.Moment(
-                nowMs - now.sinceMs(), latest.checkpointing(), nowMs - checkpointedAtMs));
+                nowMs, nowMs - now.sinceMs(), latest.checkpointing(), nowMs - checkpointedAtMs));
     if (wish != null) {
       driver.restart(wish);
     }
