@@ -1,0 +1,109 @@
+package takt.kafka;
+
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import takt.connectors.format.Format;
+
+/**
+ * An address of the form {@code kafka://HOST:PORT,.../TOPIC?name=value&...}. One that parses holds
+ * no password, since client settings come from a file; errors never quote one that does not parse.
+ */
+public record KafkaAddress(String bootstrap, String topic, Map<String, String> options) {
+  public static final String SCHEME = "kafka";
+
+  private static final String BROKER = "(?:[\\w.-]+|\\[[0-9a-fA-F:.]+]):\\d{1,5}";
+  private static final Pattern FORM =
+      Pattern.compile("kafka://(" + BROKER + "(?:," + BROKER + ")*+)/([^?]*)(?:\\?(.*))?");
+  private static final Pattern TOPIC = Pattern.compile("[a-zA-Z0-9._-]{1,249}");
+
+  /** Parses an address, refusing options that are not among those known. */
+  public static KafkaAddress parse(String address, List<String> known) {
+    Matcher parts = FORM.matcher(address);
+    if (!parts.matches()) {
+      throw new IllegalArgumentException(
+          "a Kafka address has the form kafka://HOST:PORT/TOPIC?format=json; a user name and"
+              + " password go in a file of client settings, named with config=FILE");
+    }
+    if (!TOPIC.matcher(parts.group(2)).matches()) {
+      throw new IllegalArgumentException(
+          "a Kafka topic's name has 1 to 249 letters, digits, dots, dashes and underscores");
+    }
+    Map<String, String> options = new HashMap<>();
+    String query = parts.group(3);
+    for (String option :
+        (query == null || query.isEmpty()) ? new String[0] : query.split("&", -1)) {
+      String[] pair = option.split("=", 2);
+      if (pair.length < 2 || !known.contains(pair[0])) {
+        throw new IllegalArgumentException(
+            ("unknown option%s in the address of topic '%s': it takes %s=... Kafka's own client"
+                    + " settings go in the config file")
+                .formatted(
+                    pair.length < 2 ? "" : " '" + pair[0] + "'",
+                    parts.group(2),
+                    String.join("=..., ", known)));
+      }
+      if (options.put(pair[0], pair[1]) != null) {
+        throw new IllegalArgumentException("the Kafka address gives " + pair[0] + " twice");
+      }
+    }
+    return new KafkaAddress(parts.group(1), parts.group(2), Map.copyOf(options));
+  }
+
+  public Optional<String> option(String name) {
+    return Optional.ofNullable(options.get(name));
+  }
+
+  public Format format() {
+    return Format.named(options.getOrDefault("format", "json"));
+  }
+
+  /** The settings whose risk the user accepts. */
+  public Set<String> accepted() {
+    return Set.copyOf(
+        option("accept").stream().flatMap(names -> Arrays.stream(names.split(","))).toList());
+  }
+
+  public long number(String name, long least, long most, long unlessGiven) {
+    String text = options.get(name);
+    if (text == null) {
+      return unlessGiven;
+    }
+    if (!text.matches("\\d{1,18}") || Long.parseLong(text) < least || Long.parseLong(text) > most) {
+      throw new IllegalArgumentException(
+          "%s=%s in the address of topic '%s' must be a whole number from %d to %d"
+              .formatted(name, text, topic, least, most));
+    }
+    return Long.parseLong(text);
+  }
+
+  /** Reads the file of client settings, if the address names one. */
+  public Connection connection() {
+    Map<String, String> settings = new TreeMap<>();
+    String file = options.get("config");
+    if (file != null) {
+      Properties loaded = new Properties();
+      try (Reader in = Files.newBufferedReader(Path.of(file))) {
+        loaded.load(in);
+      } catch (IOException e) {
+        throw new IllegalArgumentException(
+            "cannot read config=%s (%s); for a job, give a path on the coordinators' machines"
+                .formatted(file, e.getClass().getSimpleName()),
+            e);
+      }
+      loaded.stringPropertyNames().forEach(name -> settings.put(name, loaded.getProperty(name)));
+    }
+    return new Connection(bootstrap, settings);
+  }
+}

@@ -1,0 +1,90 @@
+package takt.kafka;
+
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.admin.TopicDescription;
+
+/** The settings with which a topic could lose what it has acknowledged, or change a replay. */
+public final class TopicRisks {
+  private static final Duration LEAST_RETENTION = Duration.ofDays(1);
+
+  private final String topic;
+  private final Map<String, String> settings;
+  private final Map<String, String> risks = new LinkedHashMap<>();
+
+  /** Finds the ways in which a crash could take records from the topic. */
+  public TopicRisks(Topics topics, TopicDescription description) throws IOException {
+    topic = description.name();
+    settings = topics.settings(topic);
+    int wanted = Math.min(2, topics.copiesIfOurs().orElse(2));
+    int replicas =
+        description.partitions().stream().mapToInt(p -> p.replicas().size()).min().orElse(0);
+    settings.put("replication.factor", String.valueOf(replicas));
+    check(
+        "replication.factor",
+        replicas < wanted,
+        "the records go with one broker's disk; use 3 replicas");
+    check(
+        "min.insync.replicas",
+        number("min.insync.replicas") < wanted,
+        "a record may be acknowledged with one copy; set it to 2");
+    check(
+        "flush.messages",
+        number("flush.messages") != 1,
+        "a record is acknowledged before it is on disk; set it to 1");
+    check(
+        "unclean.leader.election.enable",
+        Boolean.parseBoolean(settings.get("unclean.leader.election.enable")),
+        "a replica that lacks records may become the leader; set it to false");
+  }
+
+  /** Adds the ways in which records could go before a job has read them for the last time. */
+  public TopicRisks asInput() {
+    check("cleanup.policy", isCompacted(), "compaction changes a replay; set it to delete");
+    check(
+        "retention.bytes",
+        number("retention.bytes") >= 0,
+        "a burst can push out unread records; set it to -1");
+    long retentionMs = number("retention.ms");
+    check(
+        "retention.ms",
+        retentionMs >= 0 && retentionMs < LEAST_RETENTION.toMillis(),
+        "records may expire unread; keep them for a day or more");
+    return this;
+  }
+
+  public boolean isCompacted() {
+    return settings.getOrDefault("cleanup.policy", "").contains("compact");
+  }
+
+  /** Throws a message for the user that names every risk which they have not accepted. */
+  public void refuseUnless(Set<String> accepted) {
+    var open = risks.keySet().stream().filter(name -> !accepted.contains(name)).toList();
+    if (!open.isEmpty()) {
+      throw new IllegalArgumentException(
+          "topic '%s' is not safe:%s\nTo take the risk instead, add accept=%s to its address."
+              .formatted(
+                  topic,
+                  open.stream()
+                      .map(
+                          name -> "\n  " + name + "=" + settings.get(name) + ": " + risks.get(name))
+                      .collect(joining()),
+                  String.join(",", risks.keySet())));
+    }
+  }
+
+  private long number(String name) {
+    return Long.parseLong(settings.getOrDefault(name, "-1"));
+  }
+
+  private void check(String name, boolean risky, String why) {
+    if (risky) {
+      risks.put(name, why);
+    }
+  }
+}

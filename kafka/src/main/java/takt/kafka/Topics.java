@@ -1,0 +1,170 @@
+package takt.kafka;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+
+/** What the connectors ask a cluster about its topics. Thread-safe; every call blocks. */
+public final class Topics implements Closeable {
+  /** The id of a cluster that Takt runs, which says how many copies it keeps. */
+  private static final Pattern OUR_CLUSTER = Pattern.compile("takt([123])-[0-9a-f]{16}");
+
+  /** How long news of a topic may take to reach every broker. */
+  private static final Duration SPREAD = Duration.ofSeconds(3);
+
+  private final Connection connection;
+  private final Admin admin;
+
+  public Topics(Connection connection) throws IOException {
+    this.connection = connection;
+    admin = connection.admin();
+  }
+
+  public Connection connection() {
+    return connection;
+  }
+
+  public Admin admin() {
+    return admin;
+  }
+
+  /** How many copies the cluster keeps, if Takt runs it. */
+  public OptionalInt copiesIfOurs() throws IOException {
+    String id = connection.await("reach a broker", admin.describeCluster().clusterId());
+    Matcher ours = OUR_CLUSTER.matcher(String.valueOf(id));
+    return ours.matches() ? OptionalInt.of(Integer.parseInt(ours.group(1))) : OptionalInt.empty();
+  }
+
+  /** Describes a topic. It counts as missing only once brokers have said so for a while. */
+  public Optional<TopicDescription> describe(String topic) throws IOException {
+    return onceKnown(
+        () ->
+            connection.await(
+                "describe topic '" + topic + "'",
+                admin.describeTopics(List.of(topic)).allTopicNames().thenApply(m -> m.get(topic))));
+  }
+
+  /** A topic's settings, with the broker's defaults filled in. */
+  public Map<String, String> settings(String topic) throws IOException {
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    Map<String, String> settings = new TreeMap<>();
+    onceKnown(
+            () ->
+                connection.await(
+                    "read the settings of topic '" + topic + "'",
+                    admin.describeConfigs(List.of(resource)).all().thenApply(m -> m.get(resource))))
+        .orElseThrow(() -> new IOException(missing(topic)))
+        .entries()
+        .forEach(entry -> settings.put(entry.name(), String.valueOf(entry.value())));
+    return settings;
+  }
+
+  /** The most that one write to a topic may hold, within what a producer's buffer allows. */
+  public int maxBatchBytes(String topic) throws IOException {
+    int limit = Integer.parseInt(settings(topic).getOrDefault("max.message.bytes", "1000000"));
+    return Math.min(limit, 16 << 20);
+  }
+
+  /** The largest value that fits such a write, with framing, even if compression adds to it. */
+  public static int maxRecordBytes(int maxBatchBytes) {
+    return maxBatchBytes - maxBatchBytes / 128 - 160;
+  }
+
+  /** Makes a topic that keeps what it acknowledges, unless one of this name exists. */
+  public TopicDescription createIfMissing(String topic, int partitions, Map<String, String> more)
+      throws IOException {
+    if (!connection.await("list the topics", admin.listTopics().names()).contains(topic)) {
+      int copies = copiesIfOurs().orElse(Math.min(3, brokers()));
+      Map<String, String> settings = new TreeMap<>(more);
+      settings.put("flush.messages", "1");
+      settings.put("min.insync.replicas", String.valueOf(Math.min(2, copies)));
+      settings.put("unclean.leader.election.enable", "false");
+      NewTopic wanted = new NewTopic(topic, partitions, (short) copies).configs(settings);
+      try {
+        connection.await("create topic '" + topic + "'", admin.createTopics(List.of(wanted)).all());
+      } catch (KafkaFailure e) {
+        if (!e.is(TopicExistsException.class)) {
+          throw e;
+        }
+      }
+    }
+    return describe(topic).orElseThrow(() -> new IOException(missing(topic)));
+  }
+
+  /** An offset in each of a topic's first partitions, with its record's time where there is one. */
+  public List<Offset> offsets(String topic, int partitions, OffsetSpec which) throws IOException {
+    List<TopicPartition> all = partitions(topic, partitions);
+    var asked = all.stream().collect(Collectors.toMap(Function.identity(), each -> which));
+    var found =
+        onceKnown(
+                () ->
+                    connection.await(
+                        "list the offsets of topic '" + topic + "'",
+                        admin.listOffsets(asked).all()))
+            .orElseThrow(() -> new IOException(missing(topic)));
+    return all.stream().map(found::get).map(at -> new Offset(at.offset(), at.timestamp())).toList();
+  }
+
+  /** Both are -1 where there is none. */
+  public record Offset(long offset, long timeMs) {}
+
+  public static List<TopicPartition> partitions(String topic, int count) {
+    return IntStream.range(0, count).mapToObj(each -> new TopicPartition(topic, each)).toList();
+  }
+
+  public String missing(String topic) {
+    return "there is no topic '" + topic + "' at " + connection;
+  }
+
+  @Override
+  public void close() {
+    admin.close(Duration.ZERO);
+  }
+
+  private int brokers() throws IOException {
+    return connection.await("list the brokers", admin.describeCluster().nodes()).size();
+  }
+
+  private interface Question<T> {
+    T ask() throws IOException;
+  }
+
+  private static <T> Optional<T> onceKnown(Question<T> question) throws IOException {
+    long startNanos = System.nanoTime();
+    while (System.nanoTime() - startNanos < SPREAD.toNanos()) {
+      try {
+        return Optional.of(question.ask());
+      } catch (KafkaFailure e) {
+        if (!e.is(UnknownTopicOrPartitionException.class)) {
+          throw e;
+        }
+      }
+      try {
+        Thread.sleep(25);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("interrupted while waiting for a topic");
+      }
+    }
+    return Optional.empty();
+  }
+}

@@ -1,0 +1,108 @@
+package takt.kafka.sink;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import de.siegmar.fastcsv.writer.CsvWriter;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.List;
+import takt.api.connector.Rows;
+import takt.api.connector.SinkContext.Column;
+import takt.api.connector.SinkContext.Type;
+import takt.connectors.format.Format;
+
+/** Turns a row into a record's value. docs/formats/kafka.md defines the binary form. */
+final class RowEncoding {
+  /** A row of {@code rejects}. */
+  record Reject(long batch, long partition, long offset, String reason, String record) {}
+
+  private RowEncoding() {}
+
+  static byte[] encode(Format format, List<Column> columns, Rows row) {
+    return switch (format) {
+      case JSON -> row.json();
+      case CSV -> row.csv();
+      case BINARY -> binary(columns, row);
+    };
+  }
+
+  static byte[] encode(Format format, Reject reject) throws IOException {
+    return switch (format) {
+      case JSON ->
+          JsonNodeFactory.instance
+              .objectNode()
+              .put("batch", reject.batch())
+              .put("partition", reject.partition())
+              .put("offset", reject.offset())
+              .put("reason", reject.reason())
+              .put("record", reject.record())
+              .toString()
+              .getBytes(UTF_8);
+      case CSV -> csv(reject);
+      case BINARY -> binary(reject);
+    };
+  }
+
+  private static byte[] csv(Reject reject) throws IOException {
+    StringWriter line = new StringWriter();
+    try (CsvWriter csv = CsvWriter.builder().build(line)) {
+      csv.writeRecord(
+          Long.toString(reject.batch()),
+          Long.toString(reject.partition()),
+          Long.toString(reject.offset()),
+          reject.reason(),
+          reject.record());
+    }
+    return line.toString()
+        .substring(0, line.getBuffer().length() - "\r\n".length())
+        .getBytes(UTF_8);
+  }
+
+  private static byte[] binary(Reject reject) {
+    byte[] reason = reject.reason().getBytes(UTF_8);
+    byte[] record = reject.record().getBytes(UTF_8);
+    return allocate(3 * Long.BYTES + 2 * Integer.BYTES + reason.length + record.length + 1)
+        .putLong(reject.batch())
+        .putLong(reject.partition())
+        .putLong(reject.offset())
+        .putInt(reason.length)
+        .put(reason)
+        .putInt(record.length)
+        .put(record)
+        .array();
+  }
+
+  private static byte[] binary(List<Column> columns, Rows row) {
+    byte[][] texts = new byte[columns.size()][];
+    byte[] nulls = new byte[(columns.size() + 7) / 8];
+    int sizeBytes = nulls.length;
+    for (int i = 0; i < texts.length; i++) {
+      Type type = columns.get(i).type();
+      nulls[i / 8] |= (byte) (row.isNull(i) ? 1 << (i % 8) : 0);
+      if (type == Type.TEXT || type == Type.JSON) {
+        texts[i] = (row.isNull(i) ? "" : row.getText(i)).getBytes(UTF_8);
+        sizeBytes += Integer.BYTES + texts[i].length;
+      } else {
+        sizeBytes += type == Type.BOOLEAN ? 1 : Long.BYTES;
+      }
+    }
+    ByteBuffer bytes = allocate(sizeBytes);
+    for (int i = 0; i < texts.length; i++) {
+      boolean present = !row.isNull(i);
+      switch (columns.get(i).type()) {
+        case INTEGER -> bytes.putLong(present ? row.getLong(i) : 0);
+        case DOUBLE -> bytes.putDouble(present ? row.getDouble(i) : 0);
+        case BOOLEAN -> bytes.put((byte) ((present && row.getBoolean(i)) ? 1 : 0));
+        case TEXT, JSON -> bytes.putInt(texts[i].length).put(texts[i]);
+      }
+    }
+    return bytes.put(nulls).array();
+  }
+
+  private static ByteBuffer allocate(int sizeBytes) {
+    return ByteBuffer.allocate(sizeBytes).order(ByteOrder.LITTLE_ENDIAN);
+  }
+}

@@ -1,0 +1,19 @@
+package takt.kafka.source;
+
+/** The numbers that turn a partition's timestamps into batches. */
+record CutRules(long originMs, long intervalMs, long graceMs, long capBytes) {
+  /** How far a timestamp may lie ahead of the clock, and so how long it may hold up others. */
+  static final long AHEAD_MS = 200;
+
+  /** What a record counts against the cap, beside its value. */
+  static final int RECORD_OVERHEAD_BYTES = 32;
+
+  /** The batch that a time falls in. All before the origin falls in batch 0. */
+  long batchAt(long timeMs) {
+    return timeMs <= originMs ? 0 : (timeMs - originMs) / intervalMs;
+  }
+
+  long closeMs(long batch) {
+    return originMs + (batch + 1) * intervalMs;
+  }
+}

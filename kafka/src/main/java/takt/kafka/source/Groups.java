@@ -1,0 +1,69 @@
+package takt.kafka.source;
+
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.GroupIdNotFoundException;
+import takt.kafka.KafkaFailure;
+import takt.kafka.Topics;
+
+/** Consumer groups without members, used to keep an offset and a few numbers for each partition. */
+final class Groups {
+  private static final String VERSION = "takt1";
+
+  private Groups() {}
+
+  static OffsetAndMetadata noted(long offset, long... numbers) {
+    return new OffsetAndMetadata(
+        offset,
+        LongStream.of(numbers).mapToObj(Long::toString).collect(joining(" ", VERSION + " ", "")));
+  }
+
+  /** One of the numbers of {@link #noted}; empty if something else committed the offset. */
+  static OptionalLong number(OffsetAndMetadata committed, int index) {
+    String note = committed.metadata();
+    String[] words = note.split(" ", -1);
+    return (note.matches(VERSION + "( -?\\d{1,19})+") && index + 1 < words.length)
+        ? OptionalLong.of(Long.parseLong(words[index + 1]))
+        : OptionalLong.empty();
+  }
+
+  static Map<TopicPartition, OffsetAndMetadata> offsets(Topics topics, String group)
+      throws IOException {
+    var answer = topics.admin().listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata();
+    var offsets = new HashMap<>(topics.connection().await("read group '" + group + "'", answer));
+    offsets.values().removeIf(Objects::isNull);
+    return offsets;
+  }
+
+  static void commit(Topics topics, String group, Map<TopicPartition, OffsetAndMetadata> offsets)
+      throws IOException {
+    topics
+        .connection()
+        .await(
+            "commit to group '" + group + "'",
+            topics.admin().alterConsumerGroupOffsets(group, offsets).all());
+  }
+
+  static void delete(Topics topics, String group) throws IOException {
+    try {
+      topics
+          .connection()
+          .await(
+              "delete group '" + group + "'",
+              topics.admin().deleteConsumerGroups(List.of(group)).all());
+    } catch (KafkaFailure e) {
+      if (!e.is(GroupIdNotFoundException.class)) {
+        throw e;
+      }
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package takt.kafka.source;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.GroupListing;
+import org.apache.kafka.clients.admin.ListGroupsOptions;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import takt.api.connector.Position;
+import takt.kafka.Topics;
+
+/**
+ * A job's claim on its input, on brokers that Takt runs: a consumer group whose offsets follow the
+ * job's checkpoints at a distance. Records go only once every group on the topic is past them.
+ *
+ * <p>The distance is measured from when records were released, not from their timestamps, so
+ * history that was loaded a moment ago stays for a backfill. Each offset carries the next one and
+ * the time at which that was released.
+ */
+final class InputHold {
+  private final Topics topics;
+  private final PinnedTopic pinned;
+  private final String group;
+
+  InputHold(Topics topics, PinnedTopic pinned, String jobName, long jobId) {
+    this.topics = topics;
+    this.pinned = pinned;
+    group = "takt-hold-" + jobName + "-" + jobId;
+  }
+
+  /** Holds all that the job will read. */
+  void take() throws IOException {
+    if (pinned.ours()) {
+      Map<TopicPartition, OffsetAndMetadata> start = new HashMap<>();
+      for (TopicPartition each : Topics.partitions(pinned.topic(), pinned.firstOffsets().size())) {
+        start.put(each, new OffsetAndMetadata(pinned.firstOffset(each.partition())));
+      }
+      Groups.commit(topics, group, start);
+    }
+  }
+
+  void giveUp() throws IOException {
+    if (pinned.ours()) {
+      Groups.delete(topics, group);
+    }
+  }
+
+  /** Hears that the job no longer needs what lies before these positions, and trims what it may. */
+  void release(List<Position> positions, long nowMs) throws IOException {
+    if (!pinned.ours()) {
+      return;
+    }
+    var held = Groups.offsets(topics, group);
+    Map<TopicPartition, OffsetAndMetadata> moved = new HashMap<>();
+    for (Position released : positions) {
+      TopicPartition partition = new TopicPartition(pinned.topic(), released.partition());
+      OffsetAndMetadata hold = held.getOrDefault(partition, new OffsetAndMetadata(0));
+      if (nowMs - Groups.number(hold, 1).orElse(0) >= pinned.keepMs()) {
+        long next =
+            pinned.keepMs() == 0 ? released.offset() : Groups.number(hold, 0).orElse(hold.offset());
+        moved.put(partition, Groups.noted(next, released.offset(), nowMs));
+      }
+    }
+    if (!moved.isEmpty()) {
+      Groups.commit(topics, group, moved);
+      trim(moved);
+    }
+  }
+
+  private void trim(Map<TopicPartition, OffsetAndMetadata> ours) throws IOException {
+    Map<TopicPartition, Long> floors = new HashMap<>();
+    ours.forEach((partition, hold) -> floors.put(partition, hold.offset()));
+    var listing = topics.admin().listGroups(ListGroupsOptions.forConsumerGroups()).all();
+    for (GroupListing other : topics.connection().await("list the groups", listing)) {
+      if (other.groupId().startsWith(Origins.GROUP_PREFIX)) {
+        continue;
+      }
+      var offsets = Groups.offsets(topics, other.groupId());
+      if (offsets.keySet().stream().anyMatch(each -> each.topic().equals(pinned.topic()))) {
+        // A reader that has not come to a partition yet needs all of it.
+        floors.replaceAll(
+            (partition, floor) ->
+                Math.min(
+                    floor, offsets.getOrDefault(partition, new OffsetAndMetadata(0)).offset()));
+      }
+    }
+    Map<TopicPartition, RecordsToDelete> spent = new HashMap<>();
+    floors.forEach((partition, floor) -> spent.put(partition, RecordsToDelete.beforeOffset(floor)));
+    topics.connection().await("trim " + pinned, topics.admin().deleteRecords(spent).all());
+  }
+}

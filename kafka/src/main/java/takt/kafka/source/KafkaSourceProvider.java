@@ -1,0 +1,94 @@
+package takt.kafka.source;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
+import takt.api.connector.Source;
+import takt.api.connector.SourceContext;
+import takt.api.connector.SourceProvider;
+import takt.kafka.KafkaAddress;
+import takt.kafka.TopicRisks;
+import takt.kafka.Topics;
+
+/** Serves {@code kafka://HOST:PORT/TOPIC} as a source. docs/kafka.md lists its options. */
+public final class KafkaSourceProvider implements SourceProvider {
+  private static final List<String> OPTIONS =
+      List.of(
+          "format",
+          "decoder",
+          "config",
+          "accept",
+          "partitions",
+          "group",
+          "backlog",
+          "keep_hours",
+          "grace_ms",
+          "cap_bytes");
+  private static final long CAP_BYTES_A_SECOND = 8 << 20;
+  private static final long MAX_CAP_BYTES = 256 << 20;
+
+  @Override
+  public String scheme() {
+    return KafkaAddress.SCHEME;
+  }
+
+  @Override
+  public String pin(String text, SourceContext job) throws IOException {
+    KafkaAddress address = KafkaAddress.parse(text, OPTIONS);
+    String format = address.format().toString();
+    String decoder = address.option("decoder").orElse("");
+    Decoders.of(format, decoder, job.recordType(), job);
+    long graceMs = address.number("grace_ms", 0, 3_600_000, 50);
+    long usualCap = CAP_BYTES_A_SECOND * Math.max(1, job.intervalMs() / 1000);
+    long capBytes = address.number("cap_bytes", 1, 1 << 30, Math.min(usualCap, MAX_CAP_BYTES));
+    long backlog = address.number("backlog", 1, Long.MAX_VALUE, 5_000_000);
+    long keepMs = TimeUnit.HOURS.toMillis(address.number("keep_hours", 0, 1_000_000, 7 * 24));
+    try (Topics topics = new Topics(address.connection())) {
+      TopicDescription topic = find(address, topics);
+      new TopicRisks(topics, topic).asInput().refuseUnless(address.accepted());
+      List<Long> firstOffsets =
+          topics.offsets(topic.name(), topic.partitions().size(), OffsetSpec.earliest()).stream()
+              .map(Topics.Offset::offset)
+              .toList();
+      PinnedTopic pinned =
+          new PinnedTopic(
+              topics.connection(),
+              topic.name(),
+              topic.topicId().toString(),
+              format,
+              decoder,
+              firstOffsets,
+              Origins.choose(topics, topic, job.intervalMs(), System.currentTimeMillis()),
+              graceMs,
+              capBytes,
+              address.option("group").orElse("takt-" + job.jobName()),
+              backlog,
+              topics.copiesIfOurs().isPresent(),
+              keepMs);
+      new InputHold(topics, pinned, job.jobName(), job.jobId()).take();
+      return pinned.write();
+    }
+  }
+
+  @Override
+  public Source open(String pinned, SourceContext job) throws IOException {
+    return new KafkaSource(PinnedTopic.read(pinned), job);
+  }
+
+  private static TopicDescription find(KafkaAddress address, Topics topics) throws IOException {
+    int partitions = (int) address.number("partitions", 1, 10_000, 0);
+    if (partitions > 0) {
+      return topics.createIfMissing(address.topic(), partitions, Map.of());
+    }
+    return topics
+        .describe(address.topic())
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    topics.missing(address.topic())
+                        + "; to have it created, add partitions=N to its address"));
+  }
+}

@@ -1,0 +1,53 @@
+package takt.kafka.source;
+
+import java.io.IOException;
+import java.util.List;
+import takt.connectors.Pins;
+import takt.kafka.Connection;
+
+/**
+ * All that is fixed about a job's input when it is submitted.
+ *
+ * @param topicId tells the topic from a later one of the same name
+ * @param decoder the user's own class; if empty, the format decodes
+ * @param firstOffsets of the partitions that there were; later ones start at 0
+ * @param graceMs how long after its interval a batch waits for records in a quiet partition
+ * @param capBytes the most that a batch takes from one partition
+ * @param group the consumer group that shows the job's progress
+ * @param backlog how many records may wait before producers are held back
+ * @param ours whether Takt runs the brokers
+ * @param keepMs how long input outlasts the job's need for it, if so
+ */
+record PinnedTopic(
+    Connection connection,
+    String topic,
+    String topicId,
+    String format,
+    String decoder,
+    List<Long> firstOffsets,
+    long originMs,
+    long graceMs,
+    long capBytes,
+    String group,
+    long backlog,
+    boolean ours,
+    long keepMs) {
+  private static final int VERSION = 1;
+
+  static PinnedTopic read(String pinned) throws IOException {
+    return Pins.read(pinned, VERSION, PinnedTopic.class);
+  }
+
+  String write() throws IOException {
+    return Pins.write(VERSION, this);
+  }
+
+  long firstOffset(int partition) {
+    return partition < firstOffsets.size() ? firstOffsets.get(partition) : 0;
+  }
+
+  @Override
+  public String toString() {
+    return connection + "/" + topic;
+  }
+}

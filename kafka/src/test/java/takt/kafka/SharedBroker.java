@@ -1,0 +1,155 @@
+package takt.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.utils.Utils;
+import takt.broker.Broker;
+import takt.broker.BrokerOptions;
+import takt.broker.Ensemble;
+
+/** One real broker in this process, for all of the module's tests. It also has a SASL port. */
+public final class SharedBroker {
+  public static final String PASSWORD = "hunter2-xyzzy";
+  public static final String BOOTSTRAP;
+  public static final String SASL_BOOTSTRAP;
+  public static final Topics TOPICS;
+  public static final Admin ADMIN;
+
+  private static final AtomicInteger NAMES = new AtomicInteger();
+  private static final Producer<byte[], byte[]> PRODUCER;
+
+  static {
+    try {
+      int[] ports = freePorts(4);
+      var member = new Ensemble.Member("127.0.0.1", ports[0], ports[1], ports[2]);
+      BOOTSTRAP = member.clientAddress();
+      SASL_BOOTSTRAP = "127.0.0.1:" + ports[3];
+      Path dir = Files.createTempDirectory(Path.of("target"), "broker");
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> delete(dir)));
+      var ensemble = new Ensemble(Ensemble.newClusterId(1), List.of(member));
+      Broker.start(
+          new BrokerOptions(dir, 0, ensemble, Optional.empty(), false),
+          Map.of(
+              "listeners",
+              "CLIENT://%s,CONTROLLER://127.0.0.1:%d,LOGIN://%s"
+                  .formatted(BOOTSTRAP, ports[1], SASL_BOOTSTRAP),
+              "listener.security.protocol.map",
+              "CLIENT:PLAINTEXT,CONTROLLER:PLAINTEXT,LOGIN:SASL_PLAINTEXT",
+              "sasl.enabled.mechanisms",
+              "PLAIN",
+              "listener.name.login.plain.sasl.jaas.config",
+              "org.apache.kafka.common.security.plain.PlainLoginModule required user_ann=\"%s\";"
+                  .formatted(PASSWORD),
+              "log.message.timestamp.after.max.ms",
+              String.valueOf(Long.MAX_VALUE)));
+      TOPICS = new Topics(new Connection(BOOTSTRAP, Map.of()));
+      ADMIN = TOPICS.admin();
+      PRODUCER = producer(Map.of());
+    } catch (IOException | InterruptedException e) {
+      throw new ExceptionInInitializerError(e);
+    }
+  }
+
+  private SharedBroker() {}
+
+  public static String newName() {
+    return "topic" + NAMES.incrementAndGet();
+  }
+
+  public static String newTopic(int partitions) throws Exception {
+    return create(newName(), partitions, Map.of());
+  }
+
+  public static String create(String name, int partitions, Map<String, String> settings)
+      throws Exception {
+    ADMIN
+        .createTopics(List.of(new NewTopic(name, partitions, (short) 1).configs(settings)))
+        .all()
+        .get();
+    TOPICS.describe(name).orElseThrow();
+    return name;
+  }
+
+  public static String address(String topic, String options) {
+    return "kafka://" + BOOTSTRAP + "/" + topic + "?" + options;
+  }
+
+  public static Producer<byte[], byte[]> producer(Map<String, Object> settings) {
+    Map<String, Object> all = new HashMap<>(settings);
+    all.put("bootstrap.servers", BOOTSTRAP);
+    all.put("metadata.max.age.ms", 200);
+    all.put("retry.backoff.ms", 10);
+    return new KafkaProducer<>(all, new ByteArraySerializer(), new ByteArraySerializer());
+  }
+
+  public static ProducerRecord<byte[], byte[]> record(
+      String topic, int partition, long timeMs, String value) {
+    return new ProducerRecord<>(
+        topic, partition, timeMs, null, value == null ? null : value.getBytes(UTF_8));
+  }
+
+  public static void send(String topic, int partition, long timeMs, String value) throws Exception {
+    PRODUCER.send(record(topic, partition, timeMs, value)).get();
+  }
+
+  /** All that a {@code read_committed} consumer sees now, partition by partition. */
+  public static List<ConsumerRecord<byte[], byte[]>> consume(String topic) throws IOException {
+    List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
+    int count = TOPICS.describe(topic).orElseThrow().partitions().size();
+    var ends = TOPICS.offsets(topic, count, OffsetSpec.latest());
+    try (var consumer = TOPICS.connection().consumer()) {
+      for (var partition : Topics.partitions(topic, count)) {
+        consumer.assign(List.of(partition));
+        consumer.seekToBeginning(List.of(partition));
+        while (consumer.position(partition) < ends.get(partition.partition()).offset()) {
+          consumer.poll(Duration.ofMillis(50)).forEach(records::add);
+        }
+      }
+    }
+    return records;
+  }
+
+  public static List<String> values(String topic) throws IOException {
+    return consume(topic).stream().map(record -> new String(record.value(), UTF_8)).toList();
+  }
+
+  private static int[] freePorts(int count) throws IOException {
+    List<ServerSocket> held = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      held.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
+    }
+    int[] ports = held.stream().mapToInt(ServerSocket::getLocalPort).toArray();
+    for (ServerSocket socket : held) {
+      socket.close();
+    }
+    return ports;
+  }
+
+  private static void delete(Path dir) {
+    try {
+      Utils.delete(dir.toFile());
+    } catch (IOException e) {
+      System.err.println("Left behind: " + dir);
+    }
+  }
+}

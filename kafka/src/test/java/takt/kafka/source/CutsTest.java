@@ -1,0 +1,174 @@
+package takt.kafka.source;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static takt.kafka.SharedBroker.ADMIN;
+import static takt.kafka.SharedBroker.newTopic;
+import static takt.kafka.SharedBroker.record;
+import static takt.kafka.SharedBroker.send;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import takt.api.connector.SourceReader;
+import takt.kafka.SharedBroker;
+
+@Timeout(120)
+class CutsTest {
+  private static final long DAY_MS = Duration.ofDays(1).toMillis();
+
+  /** Three weeks ago, at the start of a batch. */
+  private final long past = (System.currentTimeMillis() - 21 * DAY_MS) / 100 * 100;
+
+  @Test
+  void cutsFollowTheRunningMaximumAndWeeksOfSilenceAreSkipped() throws Exception {
+    String topic = newTopic(3);
+    send(topic, 0, past + 10, "a");
+    send(topic, 0, past + 250, "b");
+    send(topic, 0, past + 20, "ran backward");
+    send(topic, 0, past + 250 + 1000 * DAY_MS, "in the future");
+    send(topic, 0, past + 300, null);
+    send(topic, 0, past + 14 * DAY_MS, "c");
+    send(topic, 1, 0, "from 1970");
+    send(topic, 1, past + 199, "d");
+    try (Run run = new Run(topic, "").untilNow()) {
+      assertThat(run.originMs).isEqualTo(past);
+      assertThat(run.records)
+          .containsExactly(
+              "0 0 a",
+              "0 1 from 1970",
+              "1 1 d",
+              "2 0 b",
+              "2 0 ran backward",
+              "2 0 in the future",
+              "3 0 ",
+              14 * DAY_MS / 100 + " 0 c");
+      assertThat(run.late).isZero();
+      assertThat(run.cuts).hasSizeLessThan(20);
+    }
+  }
+
+  @Test
+  void aRunWithRecoveriesACalmRunAndAReplayAgreeAcrossGapsAndCaps() throws Exception {
+    String topic = newTopic(2);
+    List<String> committed = new ArrayList<>();
+    Random random = new Random(1);
+    try (var producer = SharedBroker.producer(Map.of("transactional.id", topic))) {
+      producer.initTransactions();
+      for (int round = 0; round < 24; round++) {
+        boolean commits = random.nextInt(3) > 0;
+        producer.beginTransaction();
+        for (int i = random.nextInt(60); i >= 0; i--) {
+          String value = round + "." + i;
+          long timeMs = past + round * 70 + random.nextInt(100);
+          var unused = producer.send(record(topic, random.nextInt(2), timeMs, value));
+          if (commits) {
+            committed.add(value);
+          }
+        }
+        producer.flush();
+        if (commits) {
+          producer.commitTransaction();
+        } else {
+          producer.abortTransaction();
+        }
+      }
+    }
+    try (Run calm = new Run(topic, "cap_bytes=600").until(committed.size());
+        Run shaken = new Run(topic, "cap_bytes=600")) {
+      while (shaken.records.size() < committed.size()) {
+        shaken.step();
+        shaken.reopen();
+      }
+      assertThat(calm.values()).containsExactlyInAnyOrderElementsOf(committed);
+      assertThat(shaken.records).isEqualTo(calm.records);
+      assertThat(calm.late + shaken.late).isZero();
+      assertThat(calm.cuts).anyMatch(cut -> cut.get(0).mark() % 2 == 1, "ended by the cap");
+      assertThat(replay(shaken)).isEqualTo(calm.values());
+    }
+  }
+
+  @Test
+  void aJobOnAnEmptyTopicAndALaterBackfillDifferOnlyInLateRecords() throws Exception {
+    String topic = newTopic(3);
+    try (Run live = new Run(topic, "").untilNow()) {
+      send(topic, 0, System.currentTimeMillis(), "first");
+      live.until(1).untilNow();
+      send(topic, 1, past, "stray");
+      send(topic, 0, System.currentTimeMillis(), "second");
+      live.until(3);
+      assertThat(live.late).isEqualTo(1);
+      try (Run backfill = new Run(topic, "").until(3)) {
+        assertThat(backfill.records).contains("0 1 stray");
+        assertThat(withoutStray(backfill.records)).hasSize(2).isEqualTo(withoutStray(live.records));
+      }
+    }
+  }
+
+  @Test
+  void anOpenTransactionHoldsUpNoBatchAndItsRecordsComeLate() throws Exception {
+    String topic = newTopic(1);
+    try (Run run = new Run(topic, "");
+        var producer = SharedBroker.producer(Map.of("transactional.id", topic))) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(record(topic, 0, System.currentTimeMillis(), "slow")).get();
+      assertThat(run.untilNow().records).isEmpty();
+      producer.commitTransaction();
+      assertThat(run.until(1).values()).containsExactly("slow");
+      assertThat(run.late).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void addedPartitionsAreReadFromTheirStart() throws Exception {
+    String topic = newTopic(1);
+    try (Run run = new Run(topic, "").untilNow()) {
+      ADMIN.createPartitions(Map.of(topic, NewPartitions.increaseTo(2))).all().get();
+      send(topic, 1, System.currentTimeMillis(), "new");
+      run.untilNow().reopen();
+      assertThat(run.until(1).records.get(0)).endsWith(" 1 new");
+    }
+  }
+
+  @Test
+  void aBacklogFarLargerThanTheBufferIsReadWhole() throws Exception {
+    String topic = newTopic(2);
+    String padding = "x".repeat(10_000);
+    try (var producer =
+        SharedBroker.producer(Map.of("compression.type", "lz4", "batch.size", 100_000))) {
+      for (int i = 0; i < 5_000; i++) {
+        var unused = producer.send(record(topic, i % 10 == 0 ? 1 : 0, past + i, i + padding));
+      }
+    }
+    try (Run run = new Run(topic, "")) {
+      Thread.sleep(300);
+      assertThat(run.until(5_000).records.stream().map(r -> r.replace(padding, "")))
+          .doesNotHaveDuplicates()
+          .contains("0 1 0", "49 0 4999");
+    }
+  }
+
+  private static List<String> withoutStray(List<String> records) {
+    return records.stream().filter(record -> !record.endsWith("stray")).toList();
+  }
+
+  private static List<String> replay(Run run) throws Exception {
+    List<String> values = new ArrayList<>();
+    SourceReader reader = run.reopen();
+    for (int i = 1; i < run.cuts.size(); i++) {
+      for (int partition = 0; partition < 2; partition++) {
+        reader.reread(
+            run.cuts.get(i - 1).get(partition),
+            run.cuts.get(i).get(partition),
+            (offset, bytes, start, length) -> values.add(new String(bytes, start, length, UTF_8)));
+      }
+    }
+    return values;
+  }
+}

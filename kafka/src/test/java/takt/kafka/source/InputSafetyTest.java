@@ -1,0 +1,221 @@
+package takt.kafka.source;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static takt.kafka.SharedBroker.ADMIN;
+import static takt.kafka.SharedBroker.PASSWORD;
+import static takt.kafka.SharedBroker.TOPICS;
+import static takt.kafka.SharedBroker.create;
+import static takt.kafka.SharedBroker.newName;
+import static takt.kafka.SharedBroker.newTopic;
+import static takt.kafka.SharedBroker.send;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import takt.api.connector.Decoder;
+import takt.api.connector.InputLostException;
+import takt.api.connector.Position;
+import takt.kafka.SharedBroker;
+
+@Timeout(120)
+class InputSafetyTest {
+  /** A user's own decoder. */
+  public static final class Shouting implements Decoder<Run.Word> {
+    @Override
+    public Run.Word decode(byte[] bytes, int start, int length) {
+      return new Run.Word(new String(bytes, start, length, UTF_8) + "!");
+    }
+  }
+
+  @Test
+  void inputTrimmedUnreadStopsTheJobAndIsNamed() throws Exception {
+    String topic = filled(5);
+    try (Run run = new Run(topic, "")) {
+      var before = Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(3));
+      ADMIN.deleteRecords(before).all().get();
+      var reader = run.reopen();
+      assertThatThrownBy(
+              () -> reader.reread(new Position(0, 1, 0), new Position(0, 4, 0), (o, b, s, l) -> {}))
+          .isInstanceOf(InputLostException.class)
+          .hasMessageContaining("offsets 1 to 2 of partition 0");
+      assertThatThrownBy(() -> run.until(1))
+          .isInstanceOf(InputLostException.class)
+          .hasMessageContainingAll("offsets 0 to 2 of partition 0", topic);
+    }
+    try (Run later = new Run(topic, "").until(2)) {
+      assertThat(later.values()).containsExactly("3", "4");
+    }
+  }
+
+  @Test
+  void noRecordOfATopicMadeAnewIsRead() throws Exception {
+    String topic = newTopic(1);
+    try (Run run = new Run(topic, "").untilNow()) {
+      ADMIN.deleteTopics(List.of(topic)).all().get();
+      send(create(topic, 1, Map.of()), 0, System.currentTimeMillis(), "impostor");
+      assertThatThrownBy(() -> run.until(1))
+          .isInstanceOf(InputLostException.class)
+          .hasMessageContainingAll(topic, "made anew");
+      assertThat(run.records).isEmpty();
+      assertThatThrownBy(run.source::partitions).isInstanceOf(InputLostException.class);
+    }
+  }
+
+  @Test
+  void anUnsafeTopicIsRefusedWithItsSettingsNamedUnlessTheRiskIsAccepted() throws Exception {
+    String topic =
+        create(
+            newName(),
+            1,
+            Map.of(
+                "cleanup.policy", "compact",
+                "flush.messages", "1000",
+                "retention.ms", "60000",
+                "retention.bytes", "1000000",
+                "unclean.leader.election.enable", "true"));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new Run(topic, "accept=flush.messages"))
+        .withMessageContainingAll(
+            "cleanup.policy=compact",
+            "retention.ms=60000",
+            "retention.bytes=1000000",
+            "unclean.leader.election.enable=true")
+        .withMessageNotContaining("flush.messages=1000");
+    String all =
+        "flush.messages,unclean.leader.election.enable,cleanup.policy,retention.bytes,retention.ms";
+    new Run(topic, "accept=" + all).close();
+  }
+
+  @Test
+  void inputIsTrimmedOnlyOnceEveryJobHasReleasedItAndItsKeepHasPassed() throws Exception {
+    String topic = filled(6);
+    try (Run first = new Run(topic, "keep_hours=0");
+        Run second = new Run(topic, "keep_hours=0")) {
+      first.source.released(List.of(new Position(0, 4, 0)));
+      assertThat(firstOffset(topic)).isZero();
+      second.source.released(List.of(new Position(0, 2, 0)));
+      assertThat(firstOffset(topic)).isEqualTo(2);
+      try (Inlet deleted = new Inlet(second.pinned, second.job.jobName(), second.job.jobId())) {
+        deleted.forgetJob();
+      }
+      first.source.released(List.of(new Position(0, 4, 0)));
+      assertThat(firstOffset(topic)).isEqualTo(4);
+    }
+    String kept = filled(6);
+    try (Run run = new Run(kept, "keep_hours=1")) {
+      var hold =
+          new InputHold(TOPICS, PinnedTopic.read(run.pinned), run.job.jobName(), run.job.jobId());
+      long nowMs = System.currentTimeMillis();
+      hold.release(List.of(new Position(0, 2, 0)), nowMs);
+      hold.release(List.of(new Position(0, 3, 0)), nowMs + 3_599_000);
+      assertThat(firstOffset(kept)).isZero();
+      hold.release(List.of(new Position(0, 5, 0)), nowMs + 3_600_000);
+      assertThat(firstOffset(kept)).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void progressShowsInAConsumerGroupAndLowersTheBacklog() throws Exception {
+    String topic = filled(5);
+    try (Run run = new Run(topic, "group=lag-" + topic).until(5);
+        Inlet inlet = new Inlet(run.pinned, run.job.jobName(), run.job.jobId())) {
+      inlet.append(List.of(new byte[] {1}, new byte[] {2}), 0);
+      assertThat(inlet.backlog()).isEqualTo(7);
+      run.source.committed(run.positions());
+      var offsets = ADMIN.listConsumerGroupOffsets("lag-" + topic).partitionsToOffsetAndMetadata();
+      assertThat(offsets.get().get(new TopicPartition(topic, 0)).offset()).isEqualTo(5);
+      assertThat(inlet.backlog()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void aUsersOwnDecoderIsUsed() throws Exception {
+    String topic = newTopic(1);
+    try (Run run = new Run(topic, "decoder=" + Shouting.class.getName())) {
+      assertThat(run.source.decoder(0, Run.Word.class).decode("hi".getBytes(UTF_8), 0, 2))
+          .isEqualTo(new Run.Word("hi!"));
+    }
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new Run(topic, "decoder=java.lang.String"))
+        .withMessageContaining("implements Decoder<Word>");
+  }
+
+  @Test
+  void aLoginIsPassedThroughAndNoErrorShowsItsPassword(@TempDir Path dir) throws Exception {
+    String topic = filled(1);
+    Path file = dir.resolve("client.properties");
+    String address = "kafka://" + SharedBroker.SASL_BOOTSTRAP + "/" + topic + "?config=" + file;
+    String login =
+        """
+        security.protocol=SASL_PLAINTEXT
+        sasl.mechanism=PLAIN
+        sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule required %s;
+        """;
+    Files.writeString(file, login.formatted("username=\"ann\" password=\"" + PASSWORD + "\""));
+    try (Run run = new Run(address).until(1)) {
+      assertThat(PinnedTopic.read(run.pinned).toString()).doesNotContain(PASSWORD);
+    }
+    for (String wrong :
+        List.of("username=\"bob\" password=\"%s\"", "username=\"ann\" password= x %s")) {
+      Files.writeString(file, login.formatted(wrong.formatted(PASSWORD)));
+      assertRefusedWithoutPassword(address);
+    }
+    assertRefusedWithoutPassword("kafka://ann:" + PASSWORD + "@" + SharedBroker.BOOTSTRAP + "/t");
+    assertRefusedWithoutPassword(SharedBroker.address(topic, "ssl.key.password=" + PASSWORD));
+  }
+
+  @Test
+  void aMissingTopicIsNamedUnlessItIsToBeCreated() throws Exception {
+    String topic = newName();
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new Run(topic, ""))
+        .withMessageContainingAll("no topic '" + topic + "'", "partitions=N");
+    try (Run run = new Run(topic, "partitions=3")) {
+      assertThat(run.source.partitions()).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void aPinOfVersion1IsStillRead() throws Exception {
+    String golden =
+        """
+        {"version":1,"connection":{"bootstrap":"h:1","settings":{"a":"b"}},"topic":"t",\
+        "topic_id":"id","format":"json","decoder":"","first_offsets":[5,0],"origin_ms":100,\
+        "grace_ms":50,"cap_bytes":9,"group":"g","backlog":7,"ours":true,"keep_ms":3}\
+        """;
+    assertThat(PinnedTopic.read(golden).firstOffset(0)).isEqualTo(5);
+    assertThat(PinnedTopic.read(golden).write()).isEqualTo(golden);
+    assertThat(Groups.noted(0, 12, 34).metadata()).isEqualTo("takt1 12 34");
+  }
+
+  private static void assertRefusedWithoutPassword(String address) {
+    StringWriter trace = new StringWriter();
+    catchThrowable(() -> new Run(address)).printStackTrace(new PrintWriter(trace));
+    assertThat(trace.toString()).doesNotContain(PASSWORD);
+  }
+
+  private static String filled(int count) throws Exception {
+    String topic = newTopic(1);
+    for (int i = 0; i < count; i++) {
+      send(topic, 0, System.currentTimeMillis(), String.valueOf(i));
+    }
+    return topic;
+  }
+
+  private static long firstOffset(String topic) throws Exception {
+    return TOPICS.offsets(topic, 1, OffsetSpec.earliest()).get(0).offset();
+  }
+}

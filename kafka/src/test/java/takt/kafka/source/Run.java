@@ -1,0 +1,122 @@
+package takt.kafka.source;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import takt.api.connector.Cut;
+import takt.api.connector.Position;
+import takt.api.connector.ReaderContext;
+import takt.api.connector.Source;
+import takt.api.connector.SourceContext;
+import takt.api.connector.SourceReader;
+import takt.kafka.SharedBroker;
+
+/** Drives a source as the engine does, and keeps what it gave. */
+final class Run implements AutoCloseable {
+  static final long INTERVAL_MS = 100;
+  private static final AtomicLong IDS = new AtomicLong();
+
+  record Word(String text) {}
+
+  final SourceContext job;
+  final String pinned;
+  final Source source;
+  final long originMs;
+
+  /** As "batch partition value". */
+  final List<String> records = new ArrayList<>();
+
+  /** Where the partitions stood before the first batch that was cut, and after each. */
+  final List<List<Position>> cuts = new ArrayList<>();
+
+  long late;
+  private final Semaphore woken = new Semaphore(0);
+  private SourceReader reader;
+  private long batch;
+
+  Run(String topic, String options) throws IOException {
+    this(SharedBroker.address(topic, options));
+  }
+
+  Run(String address) throws IOException {
+    long id = IDS.incrementAndGet();
+    job = new SourceContext("job" + id, id, INTERVAL_MS, Word.class, Set.of());
+    pinned = new KafkaSourceProvider().pin(address, job);
+    source = new KafkaSourceProvider().open(pinned, job);
+    originMs = source.origin(System.currentTimeMillis()).orElseThrow();
+    cuts.add(List.of());
+    reopen();
+  }
+
+  List<Position> positions() {
+    return cuts.get(cuts.size() - 1);
+  }
+
+  /** Starts a new attempt, with any new partitions. */
+  SourceReader reopen() throws IOException {
+    if (reader != null) {
+      reader.close();
+    }
+    List<Position> from = new ArrayList<>(positions());
+    IntStream.range(from.size(), source.partitions()).mapToObj(source::start).forEach(from::add);
+    cuts.set(cuts.size() - 1, from);
+    reader =
+        source.open(from, new ReaderContext(originMs, System::currentTimeMillis, woken::release));
+    return reader;
+  }
+
+  Run until(int count) throws IOException, InterruptedException {
+    while (records.size() < count) {
+      step();
+    }
+    return this;
+  }
+
+  /** Cuts every batch that has opened by now. */
+  Run untilNow() throws IOException, InterruptedException {
+    long last = (System.currentTimeMillis() - originMs) / INTERVAL_MS;
+    while (batch <= last) {
+      step();
+    }
+    return this;
+  }
+
+  void step() throws IOException, InterruptedException {
+    Thread.sleep(Math.max(0, originMs + (batch + 1) * INTERVAL_MS - System.currentTimeMillis()));
+    while (!reader.ready(batch)) {
+      woken.acquire();
+    }
+    List<Position> ends = new ArrayList<>();
+    long next = Long.MAX_VALUE;
+    for (Position from : positions()) {
+      String prefix = batch + " " + from.partition() + " ";
+      Cut cut =
+          reader.read(
+              batch,
+              from,
+              (offset, bytes, start, length) ->
+                  records.add(prefix + new String(bytes, start, length, UTF_8)));
+      ends.add(cut.end());
+      late += cut.late();
+      next = Math.min(next, cut.nextBatch());
+    }
+    cuts.add(ends);
+    batch = next;
+  }
+
+  List<String> values() {
+    return records.stream().map(record -> record.split(" ", 3)[2]).toList();
+  }
+
+  @Override
+  public void close() throws IOException {
+    reader.close();
+    source.close();
+  }
+}
