@@ -1,8 +1,11 @@
 package takt.client;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import takt.base.World;
@@ -38,6 +41,7 @@ public final class JobReader implements AutoCloseable {
   private @Nullable Prefetcher prefetcher;
 
   private Item.@Nullable Start current;
+  private @Nullable Item peeked;
   private long taken;
   private int piecesLeft;
   private Item.@Nullable End end;
@@ -128,7 +132,35 @@ public final class JobReader implements AutoCloseable {
 
   /** Whether {@link #next} would have to wait, once the current batch's rows are read. */
   public boolean isCaughtUp() {
-    return (current == null || taken == current.count()) && items.isEmpty();
+    return (current == null || taken == current.count()) && peeked == null && items.isEmpty();
+  }
+
+  /**
+   * Waits until {@link #next} need not, for this long at most, and says whether that is so. Call it
+   * once the current batch's rows are read.
+   */
+  public boolean awaitNext(Duration limit) {
+    if (isCaughtUp()) {
+      try {
+        peeked = items.poll(limit.toNanos(), TimeUnit.NANOSECONDS);
+      } catch (InterruptedException e) {
+        throw Waits.interrupted(e);
+      }
+    }
+    return !isCaughtUp();
+  }
+
+  /** Whether the next batch has been fetched with all its rows, once the current one's are read. */
+  public boolean hasWholeBatch() {
+    peeked = peeked != null ? peeked : items.poll();
+    return peeked instanceof Item.Start start && items.size() >= start.pieces();
+  }
+
+  /** Passes over the rest of a run of empty batches, and gives the number of the last. */
+  public long skipRun() {
+    Item.Start run = Objects.requireNonNull(current, "no batch has been read");
+    taken = run.count();
+    return run.batch(taken - 1).number();
   }
 
   @Override
@@ -171,7 +203,8 @@ public final class JobReader implements AutoCloseable {
   private Item dequeue() {
     Item item;
     try {
-      item = items.take();
+      item = peeked != null ? peeked : items.take();
+      peeked = null;
     } catch (InterruptedException e) {
       throw Waits.interrupted(e);
     }

@@ -206,8 +206,10 @@ final class LogFollower {
     digest += manifest.digest();
     rejects += manifest.totals().rejects();
     if (reading.rows()) {
-      manifest.blocks().forEach(block -> pieces.add(new Item.Stored(block, manifest.batch())));
-      if (manifest.rows().length > 0) {
+      for (int i = reading.shard(); i < manifest.blocks().size(); i += reading.shards()) {
+        pieces.add(new Item.Stored(manifest.blocks().get(i), manifest.batch()));
+      }
+      if (manifest.rows().length > 0 && reading.shard() == 0) {
         pieces.add(new Item.Rows(manifest.rows()));
       }
     }

@@ -47,10 +47,13 @@ public final class Topics implements Closeable {
     return admin;
   }
 
+  public String clusterId() throws IOException {
+    return String.valueOf(connection.await("reach a broker", admin.describeCluster().clusterId()));
+  }
+
   /** How many copies the cluster keeps, if Takt runs it. */
   public OptionalInt copiesIfOurs() throws IOException {
-    String id = connection.await("reach a broker", admin.describeCluster().clusterId());
-    Matcher ours = OUR_CLUSTER.matcher(String.valueOf(id));
+    Matcher ours = OUR_CLUSTER.matcher(clusterId());
     return ours.matches() ? OptionalInt.of(Integer.parseInt(ours.group(1))) : OptionalInt.empty();
   }
 

@@ -10,8 +10,8 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
 import takt.api.connector.Rows;
+import takt.api.connector.SinkContext;
 import takt.api.connector.SinkContext.Column;
-import takt.api.connector.SinkContext.Type;
 import takt.connectors.format.Format;
 
 /** Turns a row into a record's value. docs/formats/kafka.md defines the binary form. */
@@ -64,7 +64,9 @@ final class RowEncoding {
   private static byte[] binary(Reject reject) {
     byte[] reason = reject.reason().getBytes(UTF_8);
     byte[] record = reject.record().getBytes(UTF_8);
-    return allocate(3 * Long.BYTES + 2 * Integer.BYTES + reason.length + record.length + 1)
+    return ByteBuffer.allocate(
+            3 * Long.BYTES + 2 * Integer.BYTES + reason.length + record.length + 1)
+        .order(ByteOrder.LITTLE_ENDIAN)
         .putLong(reject.batch())
         .putLong(reject.partition())
         .putLong(reject.offset())
@@ -80,16 +82,16 @@ final class RowEncoding {
     byte[] nulls = new byte[(columns.size() + 7) / 8];
     int sizeBytes = nulls.length;
     for (int i = 0; i < texts.length; i++) {
-      Type type = columns.get(i).type();
+      SinkContext.Type type = columns.get(i).type();
       nulls[i / 8] |= (byte) (row.isNull(i) ? 1 << (i % 8) : 0);
-      if (type == Type.TEXT || type == Type.JSON) {
+      if (type == SinkContext.Type.TEXT || type == SinkContext.Type.JSON) {
         texts[i] = (row.isNull(i) ? "" : row.getText(i)).getBytes(UTF_8);
         sizeBytes += Integer.BYTES + texts[i].length;
       } else {
-        sizeBytes += type == Type.BOOLEAN ? 1 : Long.BYTES;
+        sizeBytes += type == SinkContext.Type.BOOLEAN ? 1 : Long.BYTES;
       }
     }
-    ByteBuffer bytes = allocate(sizeBytes);
+    ByteBuffer bytes = ByteBuffer.allocate(sizeBytes).order(ByteOrder.LITTLE_ENDIAN);
     for (int i = 0; i < texts.length; i++) {
       boolean present = !row.isNull(i);
       switch (columns.get(i).type()) {
@@ -99,10 +101,7 @@ final class RowEncoding {
         case TEXT, JSON -> bytes.putInt(texts[i].length).put(texts[i]);
       }
     }
-    return bytes.put(nulls).array();
-  }
-
-  private static ByteBuffer allocate(int sizeBytes) {
-    return ByteBuffer.allocate(sizeBytes).order(ByteOrder.LITTLE_ENDIAN);
+    bytes.put(nulls);
+    return bytes.array();
   }
 }

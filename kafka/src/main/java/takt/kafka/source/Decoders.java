@@ -1,5 +1,9 @@
 package takt.kafka.source;
 
+import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
 import takt.api.connector.Decoder;
 import takt.api.connector.SourceContext;
 import takt.connectors.format.Format;
@@ -7,6 +11,19 @@ import takt.connectors.format.Format;
 /** Makes a topic's decoder: a format's, or one of the user's own. */
 final class Decoders {
   private Decoders() {}
+
+  /** A record class's components, as the text formats name them. */
+  static List<Inlet.Field> fields(Class<?> type) {
+    var snakeCase = new SnakeCaseStrategy();
+    return Stream.ofNullable(type.getRecordComponents())
+        .flatMap(Arrays::stream)
+        .map(
+            each ->
+                new Inlet.Field(
+                    snakeCase.translate(each.getName()),
+                    each.getType() == String.class || each.getType().isEnum()))
+        .toList();
+  }
 
   /**
    * Makes a decoder for one thread.

@@ -30,6 +30,9 @@ public final class Inlet implements Closeable {
   /** Where appended records lie. Other producers' records may lie between them. */
   public record Appended(int partition, long firstOffset, long lastOffset) {}
 
+  /** A field of the job's records, and whether JSON has it as a string. */
+  public record Field(String name, boolean text) {}
+
   private record Writer(Producer<byte[], byte[]> producer, int maxRecordBytes) {}
 
   private final PinnedTopic pinned;
@@ -52,9 +55,14 @@ public final class Inlet implements Closeable {
     return Format.named(pinned.format());
   }
 
-  /** The brokers' addresses. */
-  public String brokers() {
-    return pinned.connection().bootstrap();
+  /** In the order of a CSV record's cells. */
+  public List<Field> fields() {
+    return pinned.fields();
+  }
+
+  /** The id of the Kafka cluster if Takt runs it, or else empty. */
+  public String ownCluster() {
+    return pinned.ownCluster();
   }
 
   /** The backlog above which producers are held back. */

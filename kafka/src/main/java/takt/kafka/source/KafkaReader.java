@@ -230,12 +230,13 @@ final class KafkaReader implements SourceReader, Fetcher.Queues {
     long askedAtMs = context.clockMs().getAsLong();
     var options = new ListOffsetsOptions(IsolationLevel.READ_COMMITTED).timeoutMs(ASK_TIMEOUT_MS);
     try {
-      topic
-          .topics()
-          .admin()
-          .listOffsets(wanted, options)
-          .all()
-          .whenComplete((ends, error) -> change(() -> heard(ends, askedAtMs)));
+      var unused =
+          topic
+              .topics()
+              .admin()
+              .listOffsets(wanted, options)
+              .all()
+              .whenComplete((ends, error) -> change(() -> heard(ends, askedAtMs)));
     } catch (IOException e) {
       fail(e);
     }

@@ -60,13 +60,14 @@ public final class KafkaSourceProvider implements SourceProvider {
               topic.topicId().toString(),
               format,
               decoder,
+              Decoders.fields(job.recordType()),
               firstOffsets,
               Origins.choose(topics, topic, job.intervalMs(), System.currentTimeMillis()),
               graceMs,
               capBytes,
               address.option("group").orElse("takt-" + job.jobName()),
               backlog,
-              topics.copiesIfOurs().isPresent(),
+              topics.copiesIfOurs().isPresent() ? topics.clusterId() : "",
               keepMs);
       new InputHold(topics, pinned, job.jobName(), job.jobId()).take();
       return pinned.write();

@@ -10,12 +10,13 @@ import takt.kafka.Connection;
  *
  * @param topicId tells the topic from a later one of the same name
  * @param decoder the user's own class; if empty, the format decodes
+ * @param fields of the record class that the job reads
  * @param firstOffsets of the partitions that there were; later ones start at 0
  * @param graceMs how long after its interval a batch waits for records in a quiet partition
  * @param capBytes the most that a batch takes from one partition
  * @param group the consumer group that shows the job's progress
  * @param backlog how many records may wait before producers are held back
- * @param ours whether Takt runs the brokers
+ * @param ownCluster the brokers' cluster id if Takt runs them, or else empty
  * @param keepMs how long input outlasts the job's need for it, if so
  */
 record PinnedTopic(
@@ -24,13 +25,14 @@ record PinnedTopic(
     String topicId,
     String format,
     String decoder,
+    List<Inlet.Field> fields,
     List<Long> firstOffsets,
     long originMs,
     long graceMs,
     long capBytes,
     String group,
     long backlog,
-    boolean ours,
+    String ownCluster,
     long keepMs) {
   private static final int VERSION = 1;
 
@@ -40,6 +42,10 @@ record PinnedTopic(
 
   String write() throws IOException {
     return Pins.write(VERSION, this);
+  }
+
+  boolean ours() {
+    return !ownCluster.isEmpty();
   }
 
   long firstOffset(int partition) {

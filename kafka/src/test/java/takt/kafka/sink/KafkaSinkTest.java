@@ -29,7 +29,6 @@ import takt.api.connector.Sink;
 import takt.api.connector.SinkContext;
 import takt.api.connector.SinkContext.Column;
 import takt.api.connector.SinkContext.Output;
-import takt.api.connector.SinkContext.Type;
 import takt.api.connector.WholeBatch;
 import takt.kafka.SharedBroker;
 
@@ -38,7 +37,10 @@ class KafkaSinkTest {
   private static final List<Output> OUTPUTS =
       List.of(
           new Output(
-              "words", List.of(new Column("word", Type.TEXT), new Column("n", Type.INTEGER))),
+              "words",
+              List.of(
+                  new Column("word", SinkContext.Type.TEXT),
+                  new Column("n", SinkContext.Type.INTEGER))),
           new Output("rejects", List.of()));
 
   private final String topic = newName();

@@ -193,8 +193,9 @@ class InputSafetyTest {
     String golden =
         """
         {"version":1,"connection":{"bootstrap":"h:1","settings":{"a":"b"}},"topic":"t",\
-        "topic_id":"id","format":"json","decoder":"","first_offsets":[5,0],"origin_ms":100,\
-        "grace_ms":50,"cap_bytes":9,"group":"g","backlog":7,"ours":true,"keep_ms":3}\
+        "topic_id":"id","format":"json","decoder":"","fields":[{"name":"n","text":false}],\
+        "first_offsets":[5,0],"origin_ms":100,\
+        "grace_ms":50,"cap_bytes":9,"group":"g","backlog":7,"own_cluster":"c","keep_ms":3}\
         """;
     assertThat(PinnedTopic.read(golden).firstOffset(0)).isEqualTo(5);
     assertThat(PinnedTopic.read(golden).write()).isEqualTo(golden);

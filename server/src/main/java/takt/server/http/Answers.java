@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
 /** Waits for the coordinator on a request's thread. */
-final class Answers {
+public final class Answers {
   private static final Duration CHANGE_LIMIT = Duration.ofMinutes(4);
   private static final Duration QUESTION_LIMIT = Duration.ofSeconds(5);
 
@@ -18,7 +18,7 @@ final class Answers {
         answer, CHANGE_LIMIT, "; the change may still take effect, so check 'takt status'");
   }
 
-  static <T> T toQuestion(CompletableFuture<T> answer) {
+  public static <T> T toQuestion(CompletableFuture<T> answer) {
     return await(answer, QUESTION_LIMIT, "");
   }
 

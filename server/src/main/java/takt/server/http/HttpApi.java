@@ -10,11 +10,13 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import takt.client.TaktClient;
 import takt.engine.coordinator.Admin;
 import takt.platform.Access;
 import takt.platform.Endpoint;
 import takt.platform.SetupException;
+import takt.server.ingest.Ingest;
 
 /**
  * A coordinator's HTTP server. It has its own threads, and reads the cluster through a client of
@@ -52,6 +54,8 @@ public final class HttpApi implements AutoCloseable {
             thread.setDaemon(true);
             return thread;
           });
+
+  private @Nullable Ingest ingest;
 
   private HttpApi(Access access, HttpServer server, String advertisedHost) {
     this.access = access;
@@ -97,6 +101,8 @@ public final class HttpApi implements AutoCloseable {
   public void start(Admin admin) {
     new JobRoutes(admin, client).addTo(routes);
     new ReadRoutes(client).addTo(routes);
+    ingest = new Ingest(admin);
+    ingest.addTo(routes);
     new WatchRoutes(admin, client).addTo(routes);
     server.createContext("/", new Gate(access.secret(), routes, this::otherLeader));
     server.setExecutor(threads);
@@ -107,6 +113,9 @@ public final class HttpApi implements AutoCloseable {
   public void close() {
     server.stop(0);
     threads.shutdownNow();
+    if (ingest != null) {
+      ingest.close();
+    }
     client.close();
   }
 

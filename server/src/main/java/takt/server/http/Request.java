@@ -79,6 +79,15 @@ public final class Request {
     return body;
   }
 
+  /** Reads past a body, so that a client which is still sending it gets the answer. */
+  public void discardBody(int maxBytes) throws IOException {
+    byte[] part = new byte[8 << 10];
+    int left = maxBytes;
+    while (left > 0 && exchange.getRequestBody().readNBytes(part, 0, part.length) > 0) {
+      left -= part.length;
+    }
+  }
+
   /** The body as JSON. Errors do not quote it, since it may hold passwords. */
   public <T> T json(Class<T> type, int maxBytes) throws IOException {
     byte[] body = body(maxBytes);

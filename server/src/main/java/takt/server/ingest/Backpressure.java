@@ -1,0 +1,190 @@
+package takt.server.ingest;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import takt.engine.coordinator.Admin;
+import takt.engine.coordinator.Insight;
+import takt.engine.coordinator.NotLeaderException;
+import takt.engine.job.JobRecord;
+import takt.kafka.KafkaAddress;
+import takt.server.http.Answers;
+import takt.server.http.HttpError;
+
+/**
+ * Watches the backlog of every job that reads Kafka, while this coordinator leads. It needs no
+ * worker, so it acts when they all stall. It slows the plain producers of brokers that Takt runs
+ * while any job on them is over its bound, and ends a deleted job's hold on its input.
+ */
+final class Backpressure implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Backpressure.class);
+  private static final long PERIOD_MS = 500;
+
+  private interface Task {
+    void run() throws IOException;
+  }
+
+  private final Admin admin;
+  private final Map<Long, Backlog> backlogs = new ConcurrentHashMap<>();
+
+  /** What this leader last set on each cluster of brokers. */
+  private final Map<String, Boolean> slowed = new ConcurrentHashMap<>();
+
+  /** The tasks under way. Each has a thread, so brokers out of reach hold up no others. */
+  private final Set<String> busy = ConcurrentHashMap.newKeySet();
+
+  private final Set<String> failing = ConcurrentHashMap.newKeySet();
+  private final ExecutorService threads =
+      Executors.newCachedThreadPool(
+          task -> {
+            Thread thread = new Thread(task, "backpressure");
+            thread.setDaemon(true);
+            return thread;
+          });
+
+  Backpressure(Admin admin) {
+    this.admin = admin;
+    threads.execute(this::watch);
+  }
+
+  /** Throws {@link NotLeaderException} on a standby, and {@link HttpError} if there is none. */
+  Backlog of(String name) throws IOException {
+    Optional<Backlog> known = find(name).filter(backlog -> !backlog.hasEnded());
+    if (known.isPresent()) {
+      return known.get();
+    }
+    if (refresh().stream().noneMatch(job -> job.spec().name().equals(name))) {
+      throw new HttpError(404, "the cluster has no job '" + name + "'");
+    }
+    return find(name)
+        .orElseThrow(
+            () ->
+                new HttpError(
+                    409, "job '" + name + "' does not read Kafka, so it takes no input here"));
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow();
+    standBy();
+  }
+
+  private Optional<Backlog> find(String name) {
+    return backlogs.values().stream()
+        .filter(backlog -> backlog.job().spec().name().equals(name))
+        .findAny();
+  }
+
+  private void watch() {
+    try {
+      while (true) {
+        Thread.sleep(PERIOD_MS);
+        try {
+          refresh();
+          measureAndSlow();
+        } catch (NotLeaderException e) {
+          standBy();
+        } catch (IOException | HttpError e) {
+          LOG.debug("The jobs could not be listed: {}", e.getMessage());
+        }
+      }
+    } catch (InterruptedException | RejectedExecutionException closed) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private synchronized List<JobRecord> refresh() throws IOException {
+    List<JobRecord> jobs =
+        Answers.toQuestion(admin.insight()).jobs().stream().map(Insight.Job::record).toList();
+    Map<Long, Backlog> deleted = new HashMap<>(backlogs);
+    for (JobRecord job : jobs) {
+      Backlog known = deleted.remove(job.id());
+      if (known != null) {
+        known.update(job);
+      } else if (job.spec().source().scheme().equals(KafkaAddress.SCHEME)) {
+        backlogs.put(job.id(), new Backlog(job));
+      }
+    }
+    backlogs.keySet().removeAll(deleted.keySet());
+    deleted.values().forEach(this::forget);
+    return jobs;
+  }
+
+  private void measureAndSlow() {
+    Map<String, List<Backlog>> byCluster = new HashMap<>();
+    for (Backlog backlog : backlogs.values()) {
+      if (!backlog.hasEnded()) {
+        start(
+            "Measuring the backlog of job '" + backlog.job().spec().name() + "'", backlog::measure);
+      }
+      byCluster.computeIfAbsent(backlog.inlet.ownCluster(), id -> new ArrayList<>()).add(backlog);
+    }
+    byCluster.remove("");
+    byCluster.forEach(
+        (cluster, jobs) -> {
+          boolean slow = jobs.stream().anyMatch(Backlog::presses);
+          if (slowed.getOrDefault(cluster, !slow) != slow) {
+            start("Setting the quotas of " + cluster, () -> slow(jobs.get(0), slow));
+          }
+        });
+  }
+
+  private void slow(Backlog through, boolean slow) throws IOException {
+    Boolean before = slowed.remove(through.inlet.ownCluster());
+    through.inlet.slowProducers(slow);
+    slowed.put(through.inlet.ownCluster(), slow);
+    if (slow) {
+      LOG.warn("A job's backlog is over its bound: Kafka producers are slowed");
+    } else if (before != null) {
+      LOG.info("Every backlog is within its bound: Kafka producers are no longer slowed");
+    }
+  }
+
+  private void forget(Backlog deleted) {
+    start(
+        "Removing the consumer groups of deleted job " + deleted.job().id(),
+        () -> {
+          try (var inlet = deleted.inlet) {
+            if (slowed.getOrDefault(inlet.ownCluster(), false)) {
+              slow(deleted, false);
+            }
+            inlet.forgetJob();
+          }
+        });
+  }
+
+  private synchronized void standBy() {
+    backlogs.values().forEach(backlog -> backlog.inlet.close());
+    backlogs.clear();
+    slowed.clear();
+  }
+
+  private void start(String name, Task task) {
+    if (!busy.add(name)) {
+      return;
+    }
+    threads.execute(
+        () -> {
+          try {
+            task.run();
+            failing.remove(name);
+          } catch (IOException e) {
+            if (failing.add(name)) {
+              LOG.warn("{} failed: {}", name, e.getMessage());
+            }
+          } finally {
+            busy.remove(name);
+          }
+        });
+  }
+}

@@ -1,0 +1,121 @@
+package takt.server.publish;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import takt.api.connector.Position;
+import takt.base.Metastore;
+import takt.base.World;
+import takt.client.Catalog;
+import takt.client.JobReader;
+import takt.client.Reading;
+import takt.engine.job.JobRecord;
+import takt.engine.log.Head;
+import takt.engine.log.LogReader;
+import takt.engine.log.Published;
+import takt.engine.meta.Meta;
+import takt.engine.meta.Paths;
+import takt.engine.meta.Scope;
+import takt.store.Blocks;
+
+/** A job's commit log and record, for threads that may block. */
+final class JobLog {
+  private static final long PATIENCE_S = 5;
+
+  private final World world;
+  private final Blocks blocks;
+  private final Catalog catalog;
+  private volatile JobRecord job;
+
+  JobLog(World world, Blocks blocks, Catalog catalog, JobRecord job) {
+    this.world = world;
+    this.blocks = blocks;
+    this.catalog = catalog;
+    this.job = job;
+  }
+
+  /** The record of the attempt that gave this worker its place. */
+  JobRecord job() {
+    return job;
+  }
+
+  void enter(JobRecord attempt) {
+    job = attempt;
+  }
+
+  /** Whether no attempt has begun since this worker's. */
+  boolean isCurrent() {
+    return catalog.latestJob(job.spec().name()).filter(this::isOurAttempt).isPresent();
+  }
+
+  JobReader read(Reading reading) {
+    return new JobReader(world, blocks, job, reading);
+  }
+
+  Head head() {
+    return catalog.head(job);
+  }
+
+  /** Where the partitions stood after a committed batch; none if it is no longer kept. */
+  List<Position> cutsAfter(long batch) throws IOException {
+    LogReader.Result found =
+        await((scope, answer) -> new LogReader(scope, blocks, job.id()).read(batch, answer));
+    return found instanceof LogReader.Batches batches
+        ? batches.manifests().get(0).cuts()
+        : List.of();
+  }
+
+  /** Raises the job's {@link Published} entry; false if this attempt is over, or lost a race. */
+  boolean storePublished(long throughBatch) throws IOException {
+    String jobPath = Paths.job(job.spec().name());
+    String path = Paths.published(job.id());
+    Optional<Metastore.Found> record = recent(jobPath);
+    if (record.filter(found -> isOurAttempt(JobRecord.FORMAT.decode(found.data()))).isEmpty()) {
+      return false;
+    }
+    Metastore.Found before = recent(path).orElse(null);
+    if (before != null && Published.FORMAT.decode(before.data()).throughBatch() >= throughBatch) {
+      return true;
+    }
+    List<Metastore.Change> changes =
+        List.of(
+            new Metastore.Check(jobPath, record.orElseThrow().version()),
+            Meta.put(path, before, Published.FORMAT.encode(new Published(throughBatch))));
+    Metastore.Outcome outcome = await((scope, answer) -> world.metastore().write(changes, answer));
+    return outcome == Metastore.Outcome.DONE;
+  }
+
+  private boolean isOurAttempt(JobRecord stored) {
+    return stored.id() == job.id() && !job.fence().isBelow(stored.fence());
+  }
+
+  private Optional<Metastore.Found> recent(String path) throws IOException {
+    return await(
+        (scope, answer) ->
+            new Meta(scope).recent(path, found -> answer.accept(Optional.ofNullable(found))));
+  }
+
+  private <T> T await(BiConsumer<Scope, Consumer<T>> question) throws IOException {
+    Scope scope = new Scope(world);
+    BlockingQueue<T> answers = new ArrayBlockingQueue<>(1);
+    scope.execute(() -> question.accept(scope, answers::add));
+    try {
+      T answer = answers.poll(PATIENCE_S, TimeUnit.SECONDS);
+      if (answer == null) {
+        throw new IOException("the commit log is out of reach");
+      }
+      return answer;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    } finally {
+      scope.close();
+    }
+  }
+}

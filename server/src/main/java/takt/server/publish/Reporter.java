@@ -1,0 +1,80 @@
+package takt.server.publish;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import takt.api.connector.Position;
+import takt.api.connector.Source;
+import takt.engine.job.JobRecord;
+import takt.engine.log.Head;
+
+/**
+ * Passes on how far a job is: to its source, and to the engine. Each report has a thread of its
+ * own, so that a source out of reach holds up no other.
+ */
+final class Reporter {
+  private final JobLog log;
+  private final Source source;
+  private final AtomicLong nextWhole;
+  private final Semaphore rounds = new Semaphore(0);
+  private long told = -1;
+  private long stored = -1;
+
+  Reporter(JobLog log, Source source, AtomicLong nextWhole) {
+    this.log = log;
+    this.source = source;
+    this.nextWhole = nextWhole;
+  }
+
+  /** Input counts as done once its output is in the sink, so a slow sink holds producers back. */
+  void tellCommitted() throws IOException {
+    long done = doneThrough(log.head());
+    if (done > told) {
+      List<Position> cuts = log.cutsAfter(done);
+      if (!cuts.isEmpty()) {
+        source.committed(cuts);
+      }
+      told = done;
+    }
+    rounds.release();
+  }
+
+  /** Waits for the next {@link #tellCommitted} to end. */
+  void awaitTold(long limitMs) throws InterruptedException {
+    if (log.job().traits().paced() && !log.job().traits().bounded()) {
+      rounds.drainPermits();
+      boolean unused = rounds.tryAcquire(limitMs, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  /** A recovery may fall back on the older checkpoint, so input is released only up to that. */
+  void tellReleased() throws IOException {
+    long checkpoint = log.head().older().batch();
+    List<Position> cuts = checkpoint < 0 ? List.of() : log.cutsAfter(checkpoint);
+    if (!cuts.isEmpty()) {
+      source.released(cuts);
+    }
+  }
+
+  void storePublished() throws IOException {
+    long done = doneThrough(log.head());
+    if (done > stored && log.storePublished(done)) {
+      stored = done;
+    }
+  }
+
+  /** The last batch, as the log counts them, whose output is where the user wants it. */
+  private long doneThrough(Head head) {
+    JobRecord job = log.job();
+    long whole = nextWhole.get();
+    if (!job.spec().sink().isOutside()) {
+      return head.committed();
+    }
+    if (whole == 0 || !job.traits().iterates()) {
+      return whole - 1;
+    }
+    return head.firstIteration() < 0 ? -1 : head.firstIteration() + whole - 1;
+  }
+}

@@ -1,0 +1,67 @@
+package takt.server.publish;
+
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import takt.api.connector.ShardWriter;
+import takt.api.connector.Sink;
+import takt.client.JobReader;
+import takt.client.Reading;
+
+/**
+ * Claims a shard and fills it, until something fails.
+ *
+ * <p>A worker that has lost its place can still claim, and so fence the rightful one. That is safe,
+ * since both write the same committed rows from the progress that the sink holds. And it happens at
+ * most once, since every claim first asks the metastore whether the attempt is still current.
+ */
+final class ShardPublisher implements Chore.Work {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardPublisher.class);
+  private static final long ASK_AGAIN_MS = 100;
+
+  private final JobLog log;
+  private final Sink sink;
+  private final int shard;
+  private final AtomicLong nextWhole;
+
+  ShardPublisher(JobLog log, Sink sink, int shard, AtomicLong nextWhole) {
+    this.log = log;
+    this.sink = sink;
+    this.shard = shard;
+    this.nextWhole = nextWhole;
+  }
+
+  @Override
+  public void run() throws IOException {
+    try {
+      if (!log.isCurrent()) {
+        Thread.sleep(ASK_AGAIN_MS);
+        return;
+      }
+      try (ShardWriter writer = sink.claim(shard);
+          JobReader reader = log.read(from(writer.claimedAt().nextWhole()))) {
+        LOG.info(
+            "Publishing shard {} of job '{}' from batch {}",
+            shard,
+            log.job().spec().name(),
+            writer.claimedAt().nextBatch());
+        new Pump(reader, writer, shard == 0, this::wholeBefore).run();
+      }
+      Thread.sleep(Long.MAX_VALUE); // All is published; the job is about to leave this worker.
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private Reading from(long batch) {
+    return Reading.from(batch)
+        .following(true)
+        .shard(shard, sink.shards())
+        .noticing(notice -> LOG.warn("Publishing job '{}': {}", log.job().spec().name(), notice));
+  }
+
+  private void wholeBefore(long batch) {
+    nextWhole.accumulateAndGet(batch, Math::max);
+  }
+}
