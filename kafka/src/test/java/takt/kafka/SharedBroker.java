@@ -77,17 +77,17 @@ public final class SharedBroker {
   }
 
   public static String newTopic(int partitions) throws Exception {
-    return create(newName(), partitions, Map.of());
+    return createTopic(newName(), partitions, Map.of());
   }
 
-  public static String create(String name, int partitions, Map<String, String> settings)
+  public static String createTopic(String name, int partitions, Map<String, String> settings)
       throws Exception {
     ADMIN
         .createTopics(List.of(new NewTopic(name, partitions, (short) 1).configs(settings)))
         .all()
         .get();
-    TOPICS.describe(name).orElseThrow();
-    return name;
+
+    return TOPICS.describe(name).orElseThrow().name();
   }
 
   public static String address(String topic, String options) {

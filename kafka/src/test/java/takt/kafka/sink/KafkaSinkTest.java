@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static takt.kafka.SharedBroker.ADMIN;
 import static takt.kafka.SharedBroker.consume;
-import static takt.kafka.SharedBroker.create;
+import static takt.kafka.SharedBroker.createTopic;
 import static takt.kafka.SharedBroker.newName;
 import static takt.kafka.SharedBroker.values;
 
@@ -96,7 +96,7 @@ class KafkaSinkTest {
 
   @Test
   void aRowTooLargeForTheBrokerGoesToRejects() throws Exception {
-    create(topic, 1, Map.of("max.message.bytes", "2000"));
+    createTopic(topic, 1, Map.of("max.message.bytes", "2000"));
     try (ShardWriter writer = open("", 3).claim(0)) {
       publish(writer, 0, "a", "x".repeat(2_001), "y".repeat(1_800));
     }
@@ -119,10 +119,7 @@ class KafkaSinkTest {
           publish(odd, batch, "odd");
         }
       }
-      while (even.othersNextBatch(149) < 149) {
-        Thread.onSpinWait();
-      }
-      assertThat(odd.othersNextBatch(0)).isEqualTo(2);
+      assertThat(awaitOthers(even, 149)).isEqualTo(149); assertThat(awaitOthers(odd, 2)).isEqualTo(2);
     }
     assertThat(values(topic)).containsExactly("even", "odd", "even", "odd");
     try (ShardWriter even = sink.claim(0);
@@ -136,13 +133,13 @@ class KafkaSinkTest {
   void nothingIsPublishedAgainAfterTheProgressTopicIsMadeAnew() throws Exception {
     Sink sink = open("", 6);
     ADMIN.deleteTopics(List.of(topic + "._progress")).all().get();
-    create(topic + "._progress", 1, Map.of());
+    createTopic(topic + "._progress", 1, Map.of());
     assertThatIOException().isThrownBy(() -> sink.claim(0)).withMessageContaining("._progress");
   }
 
   @Test
   void aTopicThatCouldLoseOutputIsRefused() throws Exception {
-    create(topic, 1, Map.of("flush.messages", "5"));
+    createTopic(topic, 1, Map.of("flush.messages", "5"));
     assertThatIllegalArgumentException()
         .isThrownBy(() -> open("", 7))
         .withMessageContaining("flush.messages=5");
@@ -194,6 +191,14 @@ class KafkaSinkTest {
   private static TransactionDescription transaction(long jobId) throws Exception {
     String id = "takt-job-" + jobId + "-0";
     return ADMIN.describeTransactions(List.of(id)).description(id).get();
+  }
+
+  private static long awaitOthers(ShardWriter writer, long wanted) throws IOException {
+    long found = -1;
+    while (found < wanted) {
+      found = writer.othersNextBatch(wanted);
+    }
+    return found;
   }
 
   private static void publish(ShardWriter writer, long batch, String... words) throws IOException {

@@ -65,7 +65,7 @@ class CutsTest {
         producer.beginTransaction();
         for (int i = random.nextInt(60); i >= 0; i--) {
           String value = round + "." + i;
-          long timeMs = past + round * 70 + random.nextInt(100);
+          long timeMs = past + round * 70L + random.nextInt(100);
           var unused = producer.send(record(topic, random.nextInt(2), timeMs, value));
           if (commits) {
             committed.add(value);

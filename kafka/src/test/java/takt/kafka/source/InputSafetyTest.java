@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static takt.kafka.SharedBroker.ADMIN;
 import static takt.kafka.SharedBroker.PASSWORD;
 import static takt.kafka.SharedBroker.TOPICS;
-import static takt.kafka.SharedBroker.create;
+import static takt.kafka.SharedBroker.createTopic;
 import static takt.kafka.SharedBroker.newName;
 import static takt.kafka.SharedBroker.newTopic;
 import static takt.kafka.SharedBroker.send;
@@ -65,7 +65,7 @@ class InputSafetyTest {
     String topic = newTopic(1);
     try (Run run = new Run(topic, "").untilNow()) {
       ADMIN.deleteTopics(List.of(topic)).all().get();
-      send(create(topic, 1, Map.of()), 0, System.currentTimeMillis(), "impostor");
+      send(createTopic(topic, 1, Map.of()), 0, System.currentTimeMillis(), "impostor");
       assertThatThrownBy(() -> run.until(1))
           .isInstanceOf(InputLostException.class)
           .hasMessageContainingAll(topic, "made anew");
@@ -77,7 +77,7 @@ class InputSafetyTest {
   @Test
   void anUnsafeTopicIsRefusedWithItsSettingsNamedUnlessTheRiskIsAccepted() throws Exception {
     String topic =
-        create(
+        createTopic(
             newName(),
             1,
             Map.of(
