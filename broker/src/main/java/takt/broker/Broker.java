@@ -101,7 +101,9 @@ public final class Broker implements Closeable {
   private static void requireTlsOffLoopback(BrokerOptions options) throws IOException {
     if (options.tls().isEmpty() && !options.self().onLoopback()) {
       throw new IllegalArgumentException(
-          "a broker on " + options.self().host() + " is off loopback, and needs a certificate");
+          "a broker on "
+              + options.self().host()
+              + " is off loopback, and needs a cluster with TLS; make one with 'takt cluster init'");
     }
   }
 

@@ -119,6 +119,7 @@ final class BrokerSettings {
     set("socket.send.buffer.bytes", -1);
     // Small segments are trimmed sooner, and checked faster after a crash.
     set("log.segment.bytes", 128 << 20);
+    set("log.index.size.max.bytes", 512 << 10);
     set("log.cleaner.dedupe.buffer.size", 16 << 20);
     // A producer is slowed in proportion to what it sent in this many seconds.
     set("quota.window.num", 2);

@@ -54,7 +54,12 @@ public record Ensemble(String clusterId, List<Member> members) {
    * and how many copies they keep.
    */
   public static String newClusterId(int brokers) {
-    return "takt" + Math.min(brokers, 3) + "-" + HexFormat.of().toHexDigits(randomLong());
+    return clusterId(brokers, randomLong());
+  }
+
+  /** Like {@link #newClusterId}, for machines that share a number instead of a stored id. */
+  public static String clusterId(int brokers, long unique) {
+    return "takt" + Math.min(brokers, 3) + "-" + HexFormat.of().toHexDigits(unique);
   }
 
   /** Reads what {@link #toString} wrote. */

@@ -29,6 +29,7 @@ import takt.cli.jobs.StatusCommand;
 import takt.cli.jobs.Steering;
 import takt.cli.jobs.SubmitCommand;
 import takt.cli.jobs.WeightsCommand;
+import takt.cli.load.LoadCommand;
 import takt.cli.log.LogCommand;
 import takt.client.TaktException;
 
@@ -75,6 +76,7 @@ public final class Main {
     all.add(ExplainCommand.class);
     all.add(RetireCommand.class);
     all.add(LogCommand.class);
+    all.add(LoadCommand.class);
     all.add(BenchCommand.class);
     all.add(ChaosCommand.class);
     return all;

@@ -49,6 +49,16 @@ public final class Tls {
     return file;
   }
 
+  /** The PEM file with the authority's certificate. */
+  public Path authority() {
+    return authority;
+  }
+
+  /** The PEM file with the nodes' key and certificate. */
+  public Path identity() {
+    return identity;
+  }
+
   /** For the JDK's HTTP server and client. */
   public SSLContext jdkContext() {
     try {

@@ -39,8 +39,14 @@ public record Report(
     long checkedBatches,
     long checkedRows,
     boolean ok,
-    List<String> problems) {
+    List<String> problems)
+    implements Verdict {
   private static final int PROBLEMS_SHOWN = 10;
+
+  @Override
+  public String text() {
+    return ReportText.of(this);
+  }
 
   /** Percentiles over records, to three digits. */
   public record Latency(double p50Ms, double p99Ms, double p999Ms, double worstMs) {

@@ -21,7 +21,7 @@ import takt.connectors.synthetic.Profile;
 import takt.engine.job.Settings;
 
 /** One job on a rig, with a thread that follows its output and notes what it sees. */
-public final class Run implements AutoCloseable {
+public final class Run implements Watched, AutoCloseable {
   /** A job that shows nothing for this long, while it has input, has failed. */
   private static final long STALL_MS = 120_000;
 
@@ -190,6 +190,7 @@ public final class Run implements AutoCloseable {
   }
 
   /** The last batch seen, or -1. */
+  @Override
   public synchronized long lastBatch() {
     return batches.isEmpty() ? -1 : batches.get(batches.size() - 1).batch();
   }
@@ -202,11 +203,7 @@ public final class Run implements AutoCloseable {
     return !follower.isAlive();
   }
 
-  /**
-   * Waits for a condition, and says whether it came true before the job ended.
-   *
-   * @throws TaktException if the job stalls
-   */
+  @Override
   public boolean await(BooleanSupplier condition) {
     while (!hasEnded()) {
       if (condition.getAsBoolean()) {
@@ -243,6 +240,7 @@ public final class Run implements AutoCloseable {
     rig.tell("        " + kind + ": " + detail);
   }
 
+  @Override
   public void problem(String text) {
     problems.add(text);
   }

@@ -27,18 +27,18 @@ public abstract class TrialCommand implements Callable<Integer> {
   @ParentCommand Main root;
 
   /** Does the run. It may {@link Rig#stop} the rig, to free its memory for the check. */
-  protected abstract Report run(Rig rig) throws IOException;
+  protected abstract Verdict run(Rig rig) throws IOException;
 
   @Override
   public final Integer call() throws IOException {
-    Report report;
+    Verdict report;
     try (Rig rig = new Rig(this::tell)) {
       rig.keepLogs(true);
       report = run(rig);
-      rig.keepLogs(!report.ok());
+      rig.keepLogs(!report.problems().isEmpty());
     }
-    root.stdout().write((json ? Json.text(report) + "\n" : ReportText.of(report)).getBytes(UTF_8));
-    if (!report.ok()) {
+    root.stdout().write((json ? Json.text(report) + "\n" : report.text()).getBytes(UTF_8));
+    if (!report.problems().isEmpty()) {
       throw new TaktException("the check failed: " + report.problems().get(0));
     }
     return 0;

@@ -14,6 +14,7 @@ import takt.cli.bench.Rig;
 import takt.cli.bench.Run;
 import takt.cli.bench.Traffic;
 import takt.cli.bench.TrialCommand;
+import takt.cli.bench.Verdict;
 import takt.cli.bench.Workload;
 import takt.cli.cluster.LocalCluster;
 import takt.client.TaktException;
@@ -49,6 +50,14 @@ public final class ChaosCommand extends TrialCommand {
   boolean refit;
 
   @Option(
+      names = "--kafka",
+      description = "Reads from and writes to three brokers, and strikes them too.")
+  boolean kafka;
+
+  @Option(names = "--shards", paramLabel = "N", description = "Of the Kafka sink. Default: 2.")
+  int shards = 2;
+
+  @Option(
       names = "--dir",
       paramLabel = "D",
       description = "A new folder for the cluster, which is kept. Default: a temporary one.")
@@ -61,13 +70,20 @@ public final class ChaosCommand extends TrialCommand {
   @Nullable Path recordTo;
 
   @Override
-  protected Report run(Rig rig) throws IOException {
+  protected Verdict run(Rig rig) throws IOException {
     require("--seconds", seconds, 10, 86_400);
     require("--rate", rate, 1, 10_000_000);
     require("--workers", workers, 3, 100);
     rig.tell("seed " + seed() + ": --seed " + seed() + " repeats the traffic and the faults");
     int lanes = Math.max(1, Math.min(2, Runtime.getRuntime().availableProcessors() / workers));
-    rig.start(folder, LocalCluster.Options.workers(workers).withCores(lanes));
+    if (kafka && (refit || recordTo != null)) {
+      throw new IllegalArgumentException("--kafka goes with neither --refit nor --record");
+    }
+    rig.start(
+        folder, LocalCluster.Options.workers(workers).withCores(lanes).withKafka(kafka ? 3 : 0));
+    if (kafka) {
+      return KafkaChaos.run(rig, traffic(), settings(), shards, seed());
+    }
     Workload workload = Workload.fraud(traffic(), true, settings().intervalMs(), WARM_UP_MS);
     try (Run run = new Run(rig, "chaos", workload, "store", settings(), true)) {
       run.watch(PROGRESS_MS);

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import takt.cli.bench.Rig;
-import takt.cli.bench.Run;
+import takt.cli.bench.Watched;
 import takt.cli.chaos.Round.Blow;
 import takt.cli.chaos.Round.Harm;
 import takt.cli.cluster.LocalNode;
@@ -21,14 +21,14 @@ final class Havoc {
   private static final long COPIES_QUIET_MS = 8000;
 
   private final Rig rig;
-  private final Run run;
+  private final Watched run;
   private final Disks disks;
   private final Random random;
   private final String weakWorker;
   private Leader leader;
 
   /** Takes the first snapshots, so it needs every node running. */
-  Havoc(Rig rig, Run run, long seed) throws IOException {
+  Havoc(Rig rig, Watched run, long seed) throws IOException {
     this.rig = rig;
     this.run = run;
     disks = new Disks(rig);
@@ -44,6 +44,9 @@ final class Havoc {
 
   void playRound() throws IOException {
     Round round = Round.draw(random);
+    if (!nodes("kafka").isEmpty()) {
+      round = round.withBrokers(random);
+    }
     // The leaders are looked up first, since the blows may leave nobody to ask.
     List<List<String>> victims = round.blows().stream().map(this::victims).toList();
     Set<String> down = new LinkedHashSet<>();
@@ -150,6 +153,8 @@ final class Havoc {
       case ANY_COORDINATOR -> List.of(pick("coordinator", blow.lot()));
       case METASTORE_LEADER -> List.of(rig.metastoreLeader());
       case ANY_MEMBER -> List.of(pick("metastore", blow.lot()));
+      case ANY_BROKER -> List.of(pick("kafka", blow.lot()));
+      case WEAK_BROKER -> List.of(pick("kafka", weakWorker.hashCode()));
       case EVERY_NODE -> nodes("");
     };
   }

@@ -40,6 +40,9 @@ record Round(List<Blow> blows, long downMs, long healGapMs) {
     ANY_COORDINATOR,
     METASTORE_LEADER,
     ANY_MEMBER,
+    ANY_BROKER,
+    /** The only broker whose disk loses data. */
+    WEAK_BROKER,
     EVERY_NODE
   }
 
@@ -87,6 +90,20 @@ record Round(List<Blow> blows, long downMs, long healGapMs) {
       blows.add(new Blow(random.nextLong(1000), Harm.KILL, Target.EVERY_NODE, 0));
     }
     return new Round(List.copyOf(blows), random.nextLong(100, 6000), random.nextLong(1000));
+  }
+
+  /** Adds up to two blows to Kafka's brokers, anywhere among the others. */
+  Round withBrokers(RandomGenerator random) {
+    List<Blow> more = new ArrayList<>(blows);
+    for (int left = random.nextInt(3); left > 0; left--) {
+      boolean disk = random.nextInt(3) == 0;
+      Target target = disk ? Target.WEAK_BROKER : Target.ANY_BROKER;
+      Blow blow =
+          new Blow(
+              random.nextLong(2000), pick(harms(target, disk), random), target, random.nextLong());
+      more.add(random.nextInt(more.size() + 1), blow);
+    }
+    return new Round(List.copyOf(more), downMs, healGapMs);
   }
 
   private static List<Harm> harms(Target target, boolean disk) {

@@ -1,5 +1,7 @@
 package takt.cli.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -9,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +19,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import takt.broker.Broker;
 import takt.broker.BrokerOptions;
+import takt.broker.BrokerTls;
 import takt.broker.Ensemble;
 import takt.platform.Access;
 import takt.platform.Endpoint;
@@ -237,14 +241,20 @@ public final class NodeCommand {
     }
   }
 
-  @Command(name = "kafka", description = "A Kafka broker on loopback, as 'cluster up' starts it.")
+  @Command(
+      name = "kafka",
+      description = "A Kafka broker. It uses 3 ports in a row, from 9092 by default.")
   static final class Kafka extends Node {
     @Option(
         names = "--brokers",
         required = true,
-        paramLabel = "ID@HOST:PORT:PORT:PORT,...",
-        description = "The Kafka cluster's id and all its brokers.")
+        paramLabel = "HOST[:PORT],...",
+        description = "All the brokers, in the same order on each. More may be added at the end.")
     String brokers = "";
+
+    /** Without it, the brokers are an {@link Ensemble} on loopback, as 'cluster up' gives it. */
+    @Option(names = "--cluster", paramLabel = "C", description = CLUSTER)
+    @Nullable String cluster;
 
     @Option(
         names = "--index",
@@ -262,14 +272,34 @@ public final class NodeCommand {
 
     @Override
     void start() throws IOException, InterruptedException {
-      Broker.run(
-          new BrokerOptions(
-              dir.resolve("data"),
-              index,
-              Ensemble.parse(brokers),
-              Optional.empty(),
-              withoutMissing));
+      Broker.run(options());
       throw new SetupException("the broker has stopped");
+    }
+
+    private BrokerOptions options() {
+      Path data = dir.resolve("data");
+      if (cluster == null && brokers.contains("@")) {
+        return new BrokerOptions(
+            data, index, Ensemble.parse(brokers), Optional.empty(), withoutMissing);
+      }
+      if (cluster == null) {
+        throw new SetupException("give --cluster, whose certificates the broker uses");
+      }
+      Access access = Access.resolve(cluster);
+      List<Ensemble.Member> members =
+          HostPatterns.expand(List.of(brokers.split(",", -1))).stream()
+              .map(broker -> endpoint(broker, 9092))
+              .map(at -> new Ensemble.Member(at.host(), at.port(), at.port() + 1, at.port() + 2))
+              .toList();
+      long unique =
+          UUID.nameUUIDFromBytes(access.secret().password("kafka").getBytes(UTF_8))
+              .getLeastSignificantBits();
+      return new BrokerOptions(
+          data,
+          index,
+          new Ensemble(Ensemble.clusterId(members.size(), unique), members),
+          access.tls().map(tls -> new BrokerTls(tls.authority(), tls.identity(), tls.jdkContext())),
+          withoutMissing);
     }
   }
 }

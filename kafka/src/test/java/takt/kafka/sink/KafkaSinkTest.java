@@ -119,7 +119,8 @@ class KafkaSinkTest {
           publish(odd, batch, "odd");
         }
       }
-      assertThat(awaitOthers(even, 149)).isEqualTo(149); assertThat(awaitOthers(odd, 2)).isEqualTo(2);
+      assertThat(awaitOthers(even, 149)).isEqualTo(149);
+      assertThat(awaitOthers(odd, 2)).isEqualTo(2);
     }
     assertThat(values(topic)).containsExactly("even", "odd", "even", "odd");
     try (ShardWriter even = sink.claim(0);

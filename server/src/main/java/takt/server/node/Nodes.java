@@ -8,7 +8,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.engine.coordinator.Coordinator;
 import takt.engine.coordinator.CoordinatorConfig;
-import takt.engine.worker.Followers;
 import takt.engine.worker.Worker;
 import takt.engine.worker.WorkerConfig;
 import takt.platform.Access;
@@ -16,6 +15,7 @@ import takt.platform.Endpoint;
 import takt.platform.RealWorld;
 import takt.server.http.HttpApi;
 import takt.server.job.Loader;
+import takt.server.publish.Publishers;
 
 /**
  * Starts workers and coordinators on the real world. They go on after the call, on daemon threads,
@@ -49,7 +49,7 @@ public final class Nodes {
     long keptBytes = Math.min(MOST_KEPT_BYTES, PlatformDependent.maxDirectMemory() / 3);
     WorkerConfig config = new WorkerConfig(place.id, host, lanes, keptBytes);
     Loader loader = place.loader();
-    Worker worker = world.call(() -> new Worker(world, config, loader, Followers.NONE));
+    Worker worker = world.call(() -> new Worker(world, config, loader, new Publishers(world)));
     LOG.info("{} listens on {}, with {} lanes", place.id, world.network().address(), lanes);
     try {
       Files.writeString(incarnationFile(place.dir), Long.toString(worker.incarnation()));

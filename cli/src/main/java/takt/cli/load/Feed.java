@@ -1,0 +1,44 @@
+package takt.cli.load;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import takt.client.Json;
+import takt.connectors.format.Format;
+import takt.connectors.synthetic.Profile;
+import takt.connectors.synthetic.SyntheticLog;
+import takt.kafka.Connection;
+import takt.kafka.KafkaAddress;
+import takt.kafka.Topics;
+
+/**
+ * A synthetic log laid over a topic, partition for partition.
+ *
+ * @param firstOffsets where each partition's first record will lie, if nothing else writes to it
+ */
+public record Feed(
+    Connection connection, String topic, Format format, SyntheticLog log, List<Long> firstOffsets) {
+  /** Few, since a broker fsyncs each partition by itself. */
+  private static final int USUAL_PARTITIONS = 8;
+
+  /** Creates the topic if it is missing. The log gets the topic's number of partitions. */
+  public static Feed prepare(String address, Profile profile) throws IOException {
+    KafkaAddress to = KafkaAddress.parse(address, List.of("format", "config", "partitions"));
+    Format format = to.format();
+    int wanted = (int) to.number("partitions", 1, 10_000, USUAL_PARTITIONS);
+    try (Topics topics = new Topics(to.connection())) {
+      int partitions = topics.createIfMissing(to.topic(), wanted, Map.of()).partitions().size();
+      ObjectNode fitted = (ObjectNode) Json.MAPPER.readTree(profile.json());
+      return new Feed(
+          topics.connection(),
+          to.topic(),
+          format,
+          new SyntheticLog(Profile.parse(fitted.put("partitions", partitions).toString())),
+          topics.offsets(to.topic(), partitions, OffsetSpec.latest()).stream()
+              .map(Topics.Offset::offset)
+              .toList());
+    }
+  }
+}

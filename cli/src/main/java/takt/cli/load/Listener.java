@@ -1,0 +1,200 @@
+package takt.cli.load;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.HdrHistogram.Histogram;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import takt.cli.bench.Report;
+import takt.client.Json;
+import takt.connectors.format.Format;
+import takt.kafka.Connection;
+import takt.kafka.KafkaAddress;
+import takt.kafka.Topics;
+
+/**
+ * An ordinary {@code read_committed} consumer of the fraud job's sink, which times each answer from
+ * when its record was due, and checks it.
+ */
+public final class Listener implements AutoCloseable {
+  private static final Duration POLL = Duration.ofMillis(100);
+  private static final long PROMISE_MS = 400;
+
+  /** Slow answers this close together count as one stall. */
+  private static final long STALL_GAP_MS = 1_000;
+
+  private final Feed feed;
+  private final Audit audit;
+  private final Connection connection;
+  private final String markers;
+  private final Consumer<byte[], byte[]> consumer;
+  private final Thread thread = new Thread(this::run, "listen");
+  private final Answer answer = new Answer();
+  private final Histogram latencyMicros = new Histogram(3);
+  private final List<LoadReport.Stall> stalls = new ArrayList<>();
+  private final Map<TopicPartition, Long> lastBatches = new HashMap<>();
+  private long startMs;
+  private long warmUpMs;
+  private volatile long lastWhole = -1;
+  private volatile boolean closed;
+
+  /** Connects to a sink, to hear what it gets from now on. */
+  public Listener(String sink, Feed feed) throws IOException {
+    KafkaAddress from = KafkaAddress.parse(sink, List.of("format", "config"));
+    if (from.format() != Format.JSON) {
+      throw new IllegalArgumentException("only a sink with format=json can be timed");
+    }
+    this.feed = feed;
+    audit = new Audit(feed);
+    connection = from.connection();
+    markers = from.topic() + "._batches";
+    Map<TopicPartition, Long> ends = new HashMap<>();
+    try (Topics topics = new Topics(connection)) {
+      for (String topic : List.of(from.topic(), from.topic() + ".rejects", markers)) {
+        int count =
+            topics
+                .describe(topic)
+                .orElseThrow(
+                    () -> new IOException(topics.missing(topic) + "; submit the job first"))
+                .partitions()
+                .size();
+        List<Topics.Offset> found = topics.offsets(topic, count, OffsetSpec.latest());
+        Topics.partitions(topic, count)
+            .forEach(each -> ends.put(each, found.get(each.partition()).offset()));
+      }
+    }
+    consumer = connection.consumer();
+    consumer.assign(ends.keySet());
+    ends.forEach(consumer::seek);
+  }
+
+  /** Starts to listen. Records that are due during the warm-up are checked, but not timed. */
+  public void start(long logStartMs, long warmUp) {
+    startMs = logStartMs;
+    warmUpMs = warmUp;
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  public long answered() {
+    return audit.answered();
+  }
+
+  /** The last batch that the sink lists as whole. */
+  public long lastWhole() {
+    return lastWhole;
+  }
+
+  public void problem(String text) {
+    audit.problem(text);
+  }
+
+  /** Stops listening, and checks all that was heard. */
+  public LoadReport finish(long acknowledged, long intervalMs) {
+    close();
+    return new LoadReport(
+        acknowledged,
+        answered(),
+        new Report.Latency(
+            percentileMs(50), percentileMs(99), percentileMs(99.9), percentileMs(100)),
+        List.copyOf(stalls),
+        audit.checksValues(),
+        audit.finish(intervalMs));
+  }
+
+  @Override
+  public void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    try {
+      thread.join();
+      consumer.close(CloseOptions.timeout(Duration.ZERO));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void run() {
+    try {
+      while (!closed) {
+        ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL);
+        long logMs = System.currentTimeMillis() - startMs;
+        for (TopicPartition partition : records.partitions()) {
+          if (partition.topic().equals(markers)) {
+            takeMarkers(records.records(partition));
+          } else {
+            takeAnswers(partition, records.records(partition), logMs);
+          }
+        }
+      }
+    } catch (IOException | KafkaException | ArithmeticException e) {
+      problem(String.valueOf(connection.failure("read the sink", e).getMessage()));
+    }
+  }
+
+  private void takeMarkers(List<ConsumerRecord<byte[], byte[]>> records) throws IOException {
+    for (ConsumerRecord<byte[], byte[]> record : records) {
+      JsonNode marker = Json.MAPPER.readTree(record.value());
+      if (lastWhole >= 0 && marker.path("batch").asLong() != lastWhole + 1) {
+        problem("topic '" + markers + "' lists " + marker + " after batch " + lastWhole);
+      }
+      lastWhole = marker.path("last_batch").asLong();
+    }
+  }
+
+  private void takeAnswers(
+      TopicPartition from, List<ConsumerRecord<byte[], byte[]>> records, long logMs)
+      throws IOException {
+    long lastBatch = lastBatches.getOrDefault(from, -1L);
+    long oldestMs = Long.MAX_VALUE;
+    for (ConsumerRecord<byte[], byte[]> record : records) {
+      answer.read(record.value());
+      if (answer.batch < lastBatch) {
+        problem(from + " shows batch " + answer.batch + " after batch " + lastBatch);
+      }
+      lastBatch = answer.batch;
+      int index = audit.indexOf(answer);
+      if (index >= 0) {
+        audit.take(answer, index);
+        long dueMicros = feed.log().logTimeMicros(answer.partition, index);
+        if (dueMicros >= warmUpMs * 1000) {
+          latencyMicros.recordValue(Math.max(0, logMs * 1000 - dueMicros));
+          oldestMs = Math.min(oldestMs, dueMicros / 1000);
+        }
+      }
+    }
+    lastBatches.put(from, lastBatch);
+    if (oldestMs < logMs - PROMISE_MS) {
+      noteStall(oldestMs, logMs);
+    }
+  }
+
+  private void noteStall(long dueMs, long seenMs) {
+    LoadReport.Stall stall = new LoadReport.Stall(dueMs, seenMs, seenMs - dueMs);
+    LoadReport.Stall last = stalls.isEmpty() ? null : stalls.get(stalls.size() - 1);
+    if (last != null && dueMs < last.untilMs() + STALL_GAP_MS) {
+      stalls.set(
+          stalls.size() - 1,
+          new LoadReport.Stall(
+              Math.min(last.fromMs(), dueMs), seenMs, Math.max(last.worstMs(), stall.worstMs())));
+    } else {
+      stalls.add(stall);
+    }
+  }
+
+  private double percentileMs(double percentile) {
+    return Math.round(latencyMicros.getValueAtPercentile(percentile) / 100.0) / 10.0;
+  }
+}

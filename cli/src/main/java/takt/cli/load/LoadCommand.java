@@ -1,0 +1,94 @@
+package takt.cli.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.ParentCommand;
+import picocli.CommandLine.Spec;
+import takt.cli.Main;
+import takt.cli.jobs.Milliseconds;
+import takt.client.Json;
+import takt.client.TaktException;
+import takt.connectors.synthetic.Profile;
+import takt.engine.job.Settings;
+
+/** {@code takt load}. */
+@Command(
+    name = "load",
+    sortOptions = false,
+    description = "Produces a profile's transactions to a Kafka topic, each when it is due.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class LoadCommand implements Callable<Integer> {
+  @Parameters(index = "0", paramLabel = "PROFILE.json", description = "As for a synthetic log.")
+  Path profileFile;
+
+  @Parameters(
+      index = "1",
+      paramLabel = "TOPIC",
+      description =
+          "kafka://HOST:PORT/TOPIC?format=json. A missing topic is created, with partitions=N or 8.")
+  String topic;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "SINK",
+      description = "The sink of a fraud job that reads the topic: times and checks its answers.")
+  @Nullable String sink;
+
+  @Option(
+      names = "--warm-up",
+      paramLabel = "TIME",
+      converter = Milliseconds.class,
+      description = "How much of the load is not timed. Default: a tenth.")
+  @Nullable Long warmUpMs;
+
+  @Option(
+      names = "--batch",
+      paramLabel = "TIME",
+      converter = Milliseconds.class,
+      description = "That job's batch interval. Default: 100ms.")
+  long intervalMs = Settings.DEFAULT.intervalMs();
+
+  @Option(names = "--json", description = "Prints the report of --listen as JSON.")
+  boolean json;
+
+  @Spec CommandSpec spec;
+  @ParentCommand Main root;
+
+  @Override
+  public Integer call() throws IOException {
+    Profile profile = Profile.read(profileFile);
+    Feed feed = Feed.prepare(topic, profile);
+    try (Listener listener = sink == null ? null : new Listener(sink, feed);
+        Load load =
+            new Load(feed, listener, warmUpMs != null ? warmUpMs : profile.durationMs() / 10)) {
+      load.await(this::tell);
+      if (listener == null) {
+        print(load.acknowledged() + " records acknowledged\n");
+        return 0;
+      }
+      LoadReport report = listener.finish(load.acknowledged(), intervalMs);
+      print(json ? Json.text(report) + "\n" : report.text());
+      if (!report.problems().isEmpty()) {
+        throw new TaktException("the check failed: " + report.problems().get(0));
+      }
+      return 0;
+    }
+  }
+
+  private void print(String text) throws IOException {
+    root.stdout().write(text.getBytes(UTF_8));
+  }
+
+  private void tell(String line) {
+    spec.commandLine().getErr().println(line);
+    spec.commandLine().getErr().flush();
+  }
+}
