@@ -37,6 +37,7 @@ public final class LaneBenchmark {
   private final Routing routing;
   private final Phaser barrier;
   private final StageResult[] results;
+  private final long[][] reports;
 
   private LaneBenchmark(Traffic traffic, int lanes) {
     this.traffic = traffic;
@@ -44,6 +45,7 @@ public final class LaneBenchmark {
     Arrays.setAll(routing.laneOfGroup(), group -> group % lanes);
     barrier = new Phaser(lanes);
     results = new StageResult[lanes];
+    reports = new long[lanes][];
   }
 
   public static void main(String[] args) throws IOException {
@@ -66,6 +68,16 @@ public final class LaneBenchmark {
     for (int i = 0; i < lanes; i++) {
       new Thread(benchmark.new Runner(i)).start();
     }
+  }
+
+  private void print() {
+    double[] each = new double[reports[0].length];
+    double events = (double) Arrays.stream(reports).mapToLong(report -> report[0]).sum();
+    Arrays.setAll(each, i -> Arrays.stream(reports).mapToLong(report -> report[i]).sum() / events);
+    System.out.printf(
+        "an event: %.0f ns = %.0f + %.0f + %.0f, %.0f B allocated, %.1f B of rows;"
+            + " checkpoints: %.0f ns, %.1f B%n",
+        each[1] + each[2] + each[3], each[1], each[2], each[3], each[4], each[5], each[6], each[7]);
   }
 
   private final class Runner implements Runnable {
@@ -154,19 +166,14 @@ public final class LaneBenchmark {
                   chunk.release();
                 });
       }
-      double events = (double) records;
+      long checkpointNanos = THREADS.getCurrentThreadCpuTime() - start;
+      reports[number] =
+          new long[] {
+            records, nanos[0], nanos[1], nanos[2], allocated, rowBytes, checkpointNanos, chunkBytes
+          };
+      barrier.arriveAndAwaitAdvance();
       if (number == 0) {
-        System.out.printf(
-            "an event: %.0f ns = %.0f + %.0f + %.0f, %.0f B allocated, %.1f B of rows;"
-                + " a delta checkpoint: %d ms, %.1f MB%n",
-            Arrays.stream(nanos).sum() / events,
-            nanos[0] / events,
-            nanos[1] / events,
-            nanos[2] / events,
-            allocated / events,
-            rowBytes / events,
-            (THREADS.getCurrentThreadCpuTime() - start) / 1_000_000,
-            chunkBytes / 1e6);
+        print();
       }
       Arrays.fill(nanos, 0);
       records = 0;

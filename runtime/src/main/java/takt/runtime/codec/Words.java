@@ -9,11 +9,13 @@ public final class Words {
   /** The most that one encoded record or state may take: 8 MB. */
   public static final int MAX_VALUE_WORDS = 1 << 20;
 
+  private static final int MAX_IDLE_USES = 100;
   private static final long[] NONE = {};
 
   public long[] array;
   public int at;
   public int size;
+  private int idleUses;
 
   public Words() {
     array = NONE;
@@ -97,9 +99,10 @@ public final class Words {
     size = 0;
   }
 
-  /** Empties the array, and lets go of it if its last use left most of it idle. */
+  /** Empties the array, and lets go of it if many uses in a row left most of it idle. */
   public void clearAndTrim() {
-    if (array.length > 1 << 17 && size < array.length / 8) {
+    idleUses = array.length > 1 << 17 && size < array.length / 8 ? idleUses + 1 : 0;
+    if (idleUses > MAX_IDLE_USES) {
       array = NONE;
     }
     clear();
