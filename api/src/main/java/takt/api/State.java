@@ -10,6 +10,7 @@ public interface State<S> {
   /** Null if the key is new, was cleared or has expired. */
   @Nullable S get();
 
+  /** The value, or else a copy of the fallback. Faster than {@link #get} and a test for null. */
   S orElse(S fallback);
 
   /** Replaces the value, and starts its time to expiry anew. */

@@ -11,18 +11,26 @@ import static takt.jobs.CardSignals.bit;
 record Features(CardSignals card, short riskyShare, byte surge) {
   static final int COUNT = 9;
 
-  /** The features in the order of their weights. The first is a constant. */
-  long[] vector() {
-    return new long[] {
-      1,
-      card.velocity(),
-      card.spike(),
-      bit(card.travel()),
-      bit(card.repeat()),
-      bit(card.online()),
-      bit(card.riskyMcc()),
-      riskyShare,
-      surge
+  /** A feature, by the place of its weight. The first is a constant. */
+  long get(int j) {
+    return switch (j) {
+      case 0 -> 1;
+      case 1 -> card.velocity();
+      case 2 -> card.spike();
+      case 3 -> bit(card.travel());
+      case 4 -> bit(card.repeat());
+      case 5 -> bit(card.online());
+      case 6 -> bit(card.riskyMcc());
+      case 7 -> riskyShare;
+      default -> surge;
     };
+  }
+
+  long weigh(long[] weights) {
+    long sum = 0;
+    for (int j = 0; j < COUNT; j++) {
+      sum += weights[j] * get(j);
+    }
+    return sum;
   }
 }

@@ -57,12 +57,7 @@ public final class FraudJob implements Job {
   }
 
   private static Scored score(WithFeatures txn, long[] weights) {
-    long[] x = txn.features().vector();
-    long sum = 0;
-    for (int j = 0; j < Features.COUNT; j++) {
-      sum += weights[j] * x[j];
-    }
-    int score = (int) Math.max(0, Math.min(1000, sum / 1000));
+    int score = (int) Math.max(0, Math.min(1000, txn.features().weigh(weights) / 1000));
     Decision decision =
         score >= 800 ? Decision.DECLINE : score >= 500 ? Decision.REVIEW : Decision.APPROVE;
     return new Scored(txn.txnId(), score, decision);

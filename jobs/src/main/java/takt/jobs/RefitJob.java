@@ -112,10 +112,9 @@ public final class RefitJob implements Job {
   }
 
   private static Guess predict(Sample sample, Model model) {
-    long[] x = sample.features().vector();
     double z = 0;
     for (int j = 0; j < Features.COUNT; j++) {
-      z += model.theta()[j] * (x[j] / SCALE[j]);
+      z += model.theta()[j] * (sample.features().get(j) / SCALE[j]);
     }
     return new Guess(sample, z);
   }
@@ -136,9 +135,8 @@ public final class RefitJob implements Job {
 
   /** The last total counts the records. */
   private static void addGradient(Miss miss, Sums sums) {
-    long[] x = miss.features().vector();
     for (int j = 0; j < Features.COUNT; j++) {
-      sums.add(j, Math.round(miss.error() * (x[j] / SCALE[j]) * UNIT));
+      sums.add(j, Math.round(miss.error() * (miss.features().get(j) / SCALE[j]) * UNIT));
     }
     sums.add(Features.COUNT, 1);
   }

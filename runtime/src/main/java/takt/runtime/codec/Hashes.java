@@ -9,8 +9,9 @@ public final class Hashes {
 
   private Hashes() {}
 
+  /** The product does not wait for the hash, so the processor works on several words at once. */
   public static long step(long hash, long word) {
-    return Long.rotateLeft((hash ^ word) * ODD, 29);
+    return Long.rotateLeft(hash, 27) + word * ODD;
   }
 
   public static long finish(long hash) {

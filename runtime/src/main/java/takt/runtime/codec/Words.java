@@ -1,5 +1,8 @@
 package takt.runtime.codec;
 
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.util.Arrays;
 import takt.api.RejectedException;
 import takt.runtime.DamagedDataException;
@@ -11,6 +14,12 @@ public final class Words {
 
   private static final int MAX_IDLE_USES = 100;
   private static final long[] NONE = {};
+
+  /**
+   * Not final, so that the compiler cannot inline it. Inlined at every write of every codec, it
+   * made steps too large to be inlined in turn, and their records had to be allocated.
+   */
+  private static MethodHandle grow = findGrow();
 
   public long[] array;
   public int at;
@@ -40,12 +49,39 @@ public final class Words {
   public int extend(int count) {
     int start = size;
     if (count > array.length - start) {
-      grow(count);
+      growOutOfLine(count);
     }
     size = start + count;
     return start;
   }
 
+  /** Makes room for this many words in all, with no slack. */
+  public void reserve(int capacity) {
+    if (array.length < capacity) {
+      array = Arrays.copyOf(array, capacity);
+    }
+  }
+
+  private void growOutOfLine(int count) {
+    try {
+      grow.invokeExact(this, count);
+    } catch (RuntimeException | Error e) {
+      throw e;
+    } catch (Throwable e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static MethodHandle findGrow() {
+    try {
+      return MethodHandles.lookup()
+          .findVirtual(Words.class, "grow", MethodType.methodType(void.class, int.class));
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("Words.grow is missing", e);
+    }
+  }
+
+  @SuppressWarnings("UnusedMethod")
   private void grow(int count) {
     long needed = Math.addExact(size, count);
     array = Arrays.copyOf(array, (int) Math.min(needed + needed / 2 + 8, Integer.MAX_VALUE - 8));

@@ -21,7 +21,7 @@ public final class CacheFill implements Operator.Task {
 
   /** A key that spreads records evenly, however few partitions they come from. */
   public static long spread(Frame frame) {
-    return Hashes.step(frame.partition(), 0) + frame.offset();
+    return Hashes.step(0, frame.partition()) + frame.offset();
   }
 
   @Override

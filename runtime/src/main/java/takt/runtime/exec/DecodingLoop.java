@@ -3,8 +3,6 @@ package takt.runtime.exec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
 import java.util.Base64;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +33,7 @@ public final class DecodingLoop implements SourceLoop {
 
   @Override
   public void accept(long offset, byte[] bytes, int start, int length) {
-    stage.inputDigest += Hashes.of(Hashes.step(partition, 0) + offset, bytes, start, length);
+    stage.inputDigest += Hashes.of(Hashes.step(0, partition) + offset, bytes, start, length);
     frame.enter(partition, offset);
     boolean decoded = false;
     try {
@@ -58,10 +56,9 @@ public final class DecodingLoop implements SourceLoop {
   }
 
   private static String asText(byte[] bytes, int start, int length) {
-    try {
-      return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, start, length)).toString();
-    } catch (CharacterCodingException e) {
-      return Base64.getEncoder().encodeToString(Arrays.copyOfRange(bytes, start, start + length));
-    }
+    byte[] record = Arrays.copyOfRange(bytes, start, start + length);
+    String text = new String(record, UTF_8);
+    boolean intact = Arrays.equals(text.getBytes(UTF_8), record);
+    return intact ? text : Base64.getEncoder().encodeToString(record);
   }
 }

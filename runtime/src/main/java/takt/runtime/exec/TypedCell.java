@@ -17,17 +17,30 @@ public final class TypedCell extends StateCell {
 
   @Override
   public @Nullable Object get() {
-    if (change == UNCHANGED) {
-      return store.hasValue(address) ? codec.read(store.value(address)) : null;
-    }
-    check();
-    return change == SET ? codec.read(new Words(pending.array, 0, pending.size)) : null;
+    return isPresent() ? read(change == SET) : null;
   }
 
+  /** Even the fallback is decoded: a value that has one source need not be allocated. */
   @Override
   public Object orElse(Object fallback) {
-    Object value = get();
-    return value == null ? fallback : value;
+    boolean present = isPresent();
+    if (!present) {
+      pending.size = 0;
+      codec.write(fallback, pending);
+    }
+    return read(!present || change == SET);
+  }
+
+  private boolean isPresent() {
+    check();
+    return change == UNCHANGED ? store.hasValue(address) : change == SET;
+  }
+
+  private Object read(boolean fromPending) {
+    long[] array = fromPending ? pending.array : store.valueArray(address);
+    int start = fromPending ? 0 : store.valueStart(address);
+    int words = fromPending ? pending.size : store.valueWords(address);
+    return codec.read(new Words(array, start, start + words));
   }
 
   @Override

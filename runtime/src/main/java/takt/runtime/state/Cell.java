@@ -1,6 +1,7 @@
 package takt.runtime.state;
 
 import java.util.Arrays;
+import takt.runtime.codec.Hashes;
 import takt.runtime.codec.Type;
 import takt.runtime.codec.Words;
 
@@ -26,11 +27,21 @@ final class Cell {
     return offset + (inline ? fixedWords : 1);
   }
 
+  long[] array(long[] slab, int entry) {
+    return inline ? slab : arena.slab((int) slab[entry + offset]);
+  }
+
+  int start(long[] slab, int entry) {
+    return inline ? entry + offset : Arena.place((int) slab[entry + offset]);
+  }
+
+  int words(long[] slab, int entry) {
+    return inline ? fixedWords : length(slab[entry + offset]);
+  }
+
   Words view(long[] slab, int entry) {
-    long reference = slab[entry + offset];
-    long[] array = inline ? slab : arena.slab((int) reference);
-    int start = inline ? entry + offset : Arena.place((int) reference);
-    return new Words(array, start, start + (inline ? fixedWords : length(reference)));
+    int start = start(slab, entry);
+    return new Words(array(slab, entry), start, start + words(slab, entry));
   }
 
   boolean holds(long[] slab, int entry, long[] words, int start, int count) {
@@ -51,6 +62,17 @@ final class Cell {
     System.arraycopy(words, start, arena.slab(address), Arena.place(address), count);
     slab[entry + offset] = (long) count << 32 | Integer.toUnsignedLong(address);
     return Arena.rounded(count);
+  }
+
+  /** Fills an inline cell, and returns {@link Hashes#of} its words. */
+  long fillAndDigest(long[] slab, int entry, long[] words, int start, long seed) {
+    long hash = seed;
+    for (int i = 0; i < fixedWords; i++) {
+      long word = words[start + i];
+      slab[entry + offset + i] = word;
+      hash = Hashes.step(hash, word);
+    }
+    return Hashes.finish(hash);
   }
 
   /** The words that the cell has taken from the arena. */

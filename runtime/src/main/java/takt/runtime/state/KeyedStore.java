@@ -87,15 +87,26 @@ public final class KeyedStore implements Store {
    * @param guesses gets for each key what to pass to {@link #find}
    */
   public void prefetch(long[] hashes, int[] guesses, int count) {
+    long sum = touchSlots(hashes, count);
+    for (int i = 0; i < count; i++) {
+      guesses[i] = table(Hashes.group(hashes[i], tables.length)).candidate((int) hashes[i]);
+    }
+    sum += touchEntries(guesses, count);
+    touched = sum + touchOutside(keys, guesses, count) + touchOutside(values, guesses, count);
+  }
+
+  private long touchSlots(long[] hashes, int count) {
     long sum = 0;
     for (int i = 0; i < count; i++) {
       long[] index = table(Hashes.group(hashes[i], tables.length)).index;
       sum += index[(int) hashes[i] & (index.length - 1)];
     }
-    for (int i = 0; i < count; i++) {
-      guesses[i] = table(Hashes.group(hashes[i], tables.length)).candidate((int) hashes[i]);
-    }
+    return sum;
+  }
+
+  private long touchEntries(int[] guesses, int count) {
     int last = values.end() - 1;
+    long sum = 0;
     for (int i = 0; i < count; i++) {
       if (guesses[i] != ABSENT) {
         long[] slab = arena.slab(guesses[i]);
@@ -103,7 +114,7 @@ public final class KeyedStore implements Store {
         sum += slab[entry] + slab[entry + last / 2] + slab[entry + last];
       }
     }
-    touched = sum + touchOutside(keys, guesses, count) + touchOutside(values, guesses, count);
+    return sum;
   }
 
   private long touchOutside(Cell cell, int[] guesses, int count) {
@@ -155,6 +166,19 @@ public final class KeyedStore implements Store {
     return values.view(arena.slab(address), Arena.place(address));
   }
 
+  /** With the next two, gives {@link #value} in parts. */
+  public long[] valueArray(int address) {
+    return values.array(arena.slab(address), Arena.place(address));
+  }
+
+  public int valueStart(int address) {
+    return values.start(arena.slab(address), Arena.place(address));
+  }
+
+  public int valueWords(int address) {
+    return values.words(arena.slab(address), Arena.place(address));
+  }
+
   /** Makes an entry for a key that has none. The caller must {@link #write} it next. */
   public int insert(long hash, long[] key, int at, int words) {
     Table table = table(Hashes.group(hash, tables.length));
@@ -173,24 +197,48 @@ public final class KeyedStore implements Store {
    * @return the write's part in the work digest
    */
   public long write(long hash, int address, @Nullable Words value) {
+    long[] slab = arena.slab(address);
+    int entry = Arena.place(address);
+    if (value == null || !values.inline) {
+      return writeSlowly(hash, address, value);
+    }
+    long stamp = batch << 2 | LIVE;
+    if (slab[entry] != stamp) {
+      int group = Hashes.group(hash, tables.length);
+      var unused = copyIfFirstWrite(group, address, slab, entry);
+      slab[entry] = stamp;
+      table(group).noteStamp(stamp);
+    }
+    return values.fillAndDigest(slab, entry, value.array, value.at, hash);
+  }
+
+  private long writeSlowly(long hash, int address, @Nullable Words value) {
     int group = Hashes.group(hash, tables.length);
     Table table = table(group);
     long[] slab = arena.slab(address);
     int entry = Arena.place(address);
-    long stamp = slab[entry];
     table.outsideWords -= values.owned(slab, entry);
-    if (stamp == Table.FREE || batchOf(stamp) != batch) {
-      TableSaver saver = savers[group];
-      if (saver != null) {
-        saver.beforeWrite(batch, slab, entry);
-      }
-      if (!lane.isReplaying()) {
-        undo.add(batch, group, address, slab, entry);
-        values.disown(slab, entry);
-      }
+    if (copyIfFirstWrite(group, address, slab, entry)) {
+      values.disown(slab, entry);
     }
     replace(table, slab, entry, batch, value);
     return value == null ? hash : Hashes.of(hash, value.array, value.at, value.size - value.at);
+  }
+
+  /** Returns whether the undo log took a copy. */
+  private boolean copyIfFirstWrite(int group, int address, long[] slab, int entry) {
+    if (slab[entry] != Table.FREE && batchOf(slab[entry]) == batch) {
+      return false;
+    }
+    TableSaver saver = savers[group];
+    if (saver != null) {
+      saver.beforeWrite(batch, slab, entry);
+    }
+    if (lane.isReplaying()) {
+      return false;
+    }
+    undo.add(batch, group, address, slab, entry);
+    return true;
   }
 
   private void replace(Table table, long[] slab, int entry, long written, @Nullable Words value) {

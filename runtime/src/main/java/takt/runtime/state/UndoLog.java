@@ -27,13 +27,24 @@ final class UndoLog {
 
   void add(long batch, int group, int address, long[] slab, int entry) {
     if (batch != openBatch || open.size >= PAGE_WORDS) {
-      open = spare.isEmpty() ? new Words() : spare.pop();
-      openBatch = batch;
-      pages.addLast(new Page(batch, open));
+      turnPage(batch);
     }
     int at = open.extend(1 + entryWords);
     open.array[at] = (long) group << 32 | Integer.toUnsignedLong(address);
-    System.arraycopy(slab, entry, open.array, at + 1, entryWords);
+    long[] copies = open.array;
+    // Not arraycopy, whose wide loads reach into the next cache line, which was not fetched.
+    for (int i = 0; i < entryWords; i++) {
+      copies[at + 1 + i] = slab[entry + i];
+    }
+  }
+
+  private void turnPage(long batch) {
+    open = spare.isEmpty() ? new Words() : spare.pop();
+    if (batch == openBatch) {
+      open.reserve(PAGE_WORDS + 1 + entryWords);
+    }
+    openBatch = batch;
+    pages.addLast(new Page(batch, open));
   }
 
   /** Drops the copies up to a batch, showing them first to the visitor if asked to. */
