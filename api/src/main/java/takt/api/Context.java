@@ -7,10 +7,16 @@ public interface Context {
   /** The batch's number times the batch interval. It never runs backward. */
   long clockMs();
 
-  /** The partition of the input record that this one came from. */
+  /**
+   * The partition of the input record that this one came from, or -1 if it came from a timer, a
+   * window or an aggregate.
+   */
   int partition();
 
-  /** The offset of the input record that this one came from. */
+  /**
+   * The offset of the input record that this one came from, or else the timer's time, the window's
+   * end or the aggregate's {@link #clockMs}.
+   */
   long offset();
 
   /** The parameter's value in this batch. Do not change it. */

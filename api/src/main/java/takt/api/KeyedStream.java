@@ -1,8 +1,12 @@
 package takt.api;
 
+import java.util.function.BiFunction;
+import java.util.function.ToLongFunction;
+
 /**
  * Records shuffled by key. A function sees each key's records in the order (batch, partition,
- * offset) of the input that they came from, whatever the cluster's size.
+ * offset) of the input that they came from, whatever the cluster's size. What timers, windows and
+ * aggregates emit follows the batch's input, by time and then by key.
  */
 public interface KeyedStream<K, T> {
   /** Turns each record into another, with the help of its key's state. */
@@ -10,6 +14,44 @@ public interface KeyedStream<K, T> {
 
   /** Turns each record into any number of others, with the help of its key's state. */
   <S, R> Stream<R> flatMap(StateSpec<S> state, Class<R> type, FlatMapper<? super T, S, R> function);
+
+  /**
+   * Like {@link #flatMap}, with timers. If {@code onTimer} throws, its key goes to {@code rejects}.
+   */
+  <S, R> Stream<R> process(
+      StateSpec<S> state,
+      Class<R> type,
+      Handler<K, ? super T, S, R> onRecord,
+      Handler<K, Timer, S, R> onTimer);
+
+  /** Lets this stream and another, with the same type of key, share each key's state. */
+  <B> ConnectedStreams<K, T, B> connect(KeyedStream<K, B> second);
+
+  /**
+   * Keeps a running value for each key. After a batch's input, each key that had a record in it
+   * gives one result.
+   */
+  <A, R> Stream<R> aggregate(
+      StateSpec<A> state,
+      Aggregator<? super T, A> aggregator,
+      Class<R> type,
+      BiFunction<? super K, ? super A, ? extends R> result);
+
+  /**
+   * Groups the records by their own time. The job must declare {@link Stream#watermarks}.
+   *
+   * @param name identifies the windows' state, and names the output {@code NAME-late}
+   */
+  WindowedStream<K, T> window(String name, Windows windows, ToLongFunction<? super T> timeMs);
+
+  /** Groups the records by {@link Context#clockMs}, so that none is ever late. */
+  WindowedStream<K, T> windowOnClock(String name, Windows windows);
+
+  /** Takes a key's record, or its timer. */
+  @FunctionalInterface
+  interface Handler<K, T, S, R> {
+    void apply(T event, State<S> state, KeyContext<K, R> context);
+  }
 
   @FunctionalInterface
   interface Mapper<T, S, R> {

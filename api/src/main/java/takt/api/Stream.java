@@ -1,5 +1,6 @@
 package takt.api;
 
+import java.time.Duration;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
@@ -24,6 +25,25 @@ public interface Stream<T> {
 
   /** Turns each record into any number of others, which keep the order they were emitted in. */
   <R> Stream<R> flatMap(Class<R> type, BiConsumer<? super T, Emitter<R>> function);
+
+  /** The records of this stream and of another. It needs no shuffle. */
+  Stream<T> union(Stream<T> other);
+
+  /**
+   * Lets these records move the job's watermark, which closes windows and fires timers on event
+   * time. It is the time that every partition has reached, less the lag. A partition's time leaps
+   * ahead only when three records in a row agree. A job calls this once, before any shuffle.
+   *
+   * @param lag how far a record may lie behind those before it without being late
+   * @param idleAfter a partition that has had no record for this long on {@link Context#clockMs}
+   *     does not hold the watermark back
+   */
+  Stream<T> watermarks(ToLongFunction<? super T> timeMs, Duration lag, Duration idleAfter);
+
+  /** Declares watermarks that pass over a partition once it has been idle for ten seconds. */
+  default Stream<T> watermarks(ToLongFunction<? super T> timeMs, Duration lag) {
+    return watermarks(timeMs, lag, Duration.ofSeconds(10));
+  }
 
   /** Shuffles the records by a key, which may be any value but null. */
   <K> KeyedStream<K, T> keyBy(Class<K> type, Function<? super T, ? extends K> key);

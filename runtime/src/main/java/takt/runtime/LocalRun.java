@@ -32,6 +32,7 @@ public final class LocalRun implements AutoCloseable {
       long batch,
       long records,
       long rejects,
+      long late,
       long inputDigest,
       List<Long> workDigests,
       long outputDigest,
@@ -213,6 +214,7 @@ public final class LocalRun implements AutoCloseable {
     byte[] partial = {};
     long records;
     long rejects;
+    long late;
     long inputDigest;
     long outputDigest;
     long wakeBatch = Long.MAX_VALUE;
@@ -225,6 +227,7 @@ public final class LocalRun implements AutoCloseable {
       partial = program.merge(carry, partial, result.partial());
       records += result.records();
       rejects += result.rejects();
+      late += result.late();
       inputDigest += result.inputDigest();
       outputDigest += result.outputDigest();
       wakeBatch = Math.min(wakeBatch, result.nextBatch());
@@ -236,6 +239,7 @@ public final class LocalRun implements AutoCloseable {
           batch,
           records,
           rejects,
+          late,
           inputDigest,
           List.copyOf(workDigests),
           outputDigest + advance.outputDigest(),

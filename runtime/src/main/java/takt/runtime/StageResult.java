@@ -11,6 +11,7 @@ import java.util.List;
  * @param rows output rows; the rows of several results may be joined end to end
  * @param records how many input records stage 0 took; 0 in other stages
  * @param rejects how many of the rows are rejects
+ * @param late how many records came after one of their windows had closed
  * @param inputDigest covers the source's bytes, with their partitions and offsets
  * @param workDigest covers the stage's state writes, shuffled records, rows and part in the partial
  * @param outputDigest covers the rows, as docs/formats/rows.md defines
@@ -23,6 +24,7 @@ public record StageResult(
     ByteBuf rows,
     long records,
     long rejects,
+    long late,
     long inputDigest,
     long workDigest,
     long outputDigest,

@@ -3,7 +3,6 @@ package takt.runtime.exec;
 import org.jspecify.annotations.Nullable;
 import takt.api.Emitter;
 import takt.api.RejectedException;
-import takt.runtime.shuffle.Envelope;
 
 /** Numbers what a function emits for one record, so that the results keep their order. */
 public abstract class Fanout extends Relay implements Emitter<Object> {
@@ -16,12 +15,8 @@ public abstract class Fanout extends Relay implements Emitter<Object> {
 
   /** Called before the function. */
   public final void begin() {
-    if (frame.path.size == Envelope.MAX_PATH_WORDS) {
-      throw new RejectedException("The record has come through too many one-to-many steps");
-    }
     failure = null;
-    place = frame.path.size;
-    frame.path.add(0);
+    place = frame.extendPath(0);
   }
 
   /** Called after the function, which may have caught what a later step threw. */

@@ -36,6 +36,14 @@ public interface Feedback {
     throw new IllegalStateException("This job has no partials");
   }
 
+  /** Like {@link #merge}, for partials that may be empty. */
+  default byte[] mergeAny(byte[] carry, byte[] left, byte[] right) {
+    if (left.length == 0 || right.length == 0) {
+      return left.length == 0 ? right : left;
+    }
+    return merge(carry, left, right);
+  }
+
   default Advance advance(Step step, byte[] partial, boolean inputEnded) {
     return new Advance(step.carry(), new byte[0], 0, inputEnded);
   }

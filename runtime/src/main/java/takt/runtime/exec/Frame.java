@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import takt.api.Context;
 import takt.api.Parameter;
+import takt.api.RejectedException;
 import takt.runtime.Step;
 import takt.runtime.codec.Words;
 import takt.runtime.shuffle.Envelope;
@@ -56,6 +57,15 @@ public final class Frame implements Context {
     }
   }
 
+  /** Adds an index to the path, and returns its place. */
+  public int extendPath(long index) {
+    if (path.size == Envelope.MAX_PATH_WORDS) {
+      throw new RejectedException("The record has come through too many one-to-many steps");
+    }
+    path.add(index);
+    return path.size - 1;
+  }
+
   long serial() {
     return serial;
   }
@@ -74,9 +84,14 @@ public final class Frame implements Context {
     return step.batch() * step.intervalMs();
   }
 
+  /** The partition as an {@link Envelope} holds it. */
+  public int originPartition() {
+    return partition;
+  }
+
   @Override
   public int partition() {
-    return partition;
+    return partition > Envelope.MAX_PARTITION ? -1 : partition;
   }
 
   @Override

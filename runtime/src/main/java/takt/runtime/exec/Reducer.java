@@ -22,7 +22,7 @@ public final class Reducer implements Receiver {
     this.combine = combine;
     tape = stage.tape(words -> result = UserCode.call("The job's reduce", () -> combineAll(words)));
     stage.onBegin(() -> result = null);
-    stage.setPartial(() -> result == null ? new byte[0] : Carries.encode(0, codec, result));
+    stage.addPartial(() -> result == null ? new byte[0] : Carries.encode(0, codec, result));
   }
 
   @Override

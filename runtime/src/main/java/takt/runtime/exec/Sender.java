@@ -15,8 +15,13 @@ public final class Sender {
   private int keyStart;
 
   public Sender(Stage stage, Edge edge) {
+    this(stage, edge, stage.outbox(edge.stage()));
+  }
+
+  /** Writes to a tape that does not go straight to the shuffle. */
+  public Sender(Stage stage, Edge edge, Tape tape) {
     this.frame = stage.frame;
-    this.tape = stage.outbox(edge.stage());
+    this.tape = tape;
     this.edge = edge.id();
     this.variableKey = edge.fixedKeyWords() == Type.VARIABLE;
   }
@@ -45,6 +50,6 @@ public final class Sender {
     int words = out.size - start;
     Words.checkSize(words);
     out.array[start] = frame.offset();
-    out.array[start + 1] = Envelope.header(frame.partition(), edge, frame.path.size, words);
+    out.array[start + 1] = Envelope.header(frame.originPartition(), edge, frame.path.size, words);
   }
 }

@@ -47,12 +47,14 @@ public final class Stage {
   private final Tape rejectTape;
   private final long[] recordsByGroup;
   private final List<Runnable> resets = new ArrayList<>();
-  private Supplier<byte[]> partial = () -> NO_PARTIAL;
+  private final List<Runnable> endings = new ArrayList<>();
+  private final List<Supplier<byte[]>> partials = new ArrayList<>();
   private long busyNanos;
 
   long records;
   long inputDigest;
   private long rejects;
+  private long late;
   private long workDigest;
   private long outputDigest;
 
@@ -97,9 +99,29 @@ public final class Stage {
     resets.add(reset);
   }
 
-  /** Says what gives the stage's partial, after its tapes are drained. */
-  public void setPartial(Supplier<byte[]> source) {
-    partial = source;
+  /** Runs this in each batch, after the tapes are drained. */
+  public void onEnd(Runnable ending) {
+    endings.add(ending);
+  }
+
+  /** Adds something that gives a partial, after the tapes are drained. */
+  public void addPartial(Supplier<byte[]> source) {
+    partials.add(source);
+  }
+
+  /** This lane's instance of one of the stage's operators. */
+  public Operator.Task task(int index) {
+    return tasks.get(index);
+  }
+
+  /** Sends records that depend on the placement, and so must stay out of the work digest. */
+  public void sendUndigested(int stage, Words records) {
+    lane.send(frame.batch(), stage, records);
+  }
+
+  /** Adds a tape that takes one word for each record that came after its window had closed. */
+  public Tape lateTape() {
+    return tape(words -> late += words.size);
   }
 
   /** Adds to the work digest. The total must not depend on which lane did what. */
@@ -155,18 +177,28 @@ public final class Stage {
       nextBatch = Math.min(nextBatch, tasks.get(i).nextBatch());
     }
     tapes.forEach(Tape::drain);
-    byte[] part = partial.get();
+    endings.forEach(Runnable::run);
+    byte[] part = partial(step);
     busyNanos += lane.nanoTime() - startNanos;
     return new StageResult(
         lane.takeParcels(step.batch(), depth + 1),
         rows.take(lane.allocator),
         records,
         rejects,
+        late,
         inputDigest,
         workDigest + outputDigest,
         outputDigest,
         part,
         nextBatch);
+  }
+
+  private byte[] partial(Step step) {
+    byte[] whole = NO_PARTIAL;
+    for (Supplier<byte[]> source : partials) {
+      whole = feedback.mergeAny(step.carry(), whole, source.get());
+    }
+    return whole;
   }
 
   private void begin(Step step) {
@@ -176,6 +208,7 @@ public final class Stage {
     rows.clear();
     records = 0;
     rejects = 0;
+    late = 0;
     inputDigest = 0;
     workDigest = 0;
     outputDigest = 0;

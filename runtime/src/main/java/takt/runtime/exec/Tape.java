@@ -40,7 +40,8 @@ public final class Tape {
     return words.size >= fullWords;
   }
 
-  void drain() {
+  /** Must not be called while a record is under way. */
+  public void drain() {
     if (words.size > 0) {
       drain.accept(words);
       words.clearAndTrim();

@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Constructor;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A private copy of a class, for one step of one job.
@@ -13,8 +14,8 @@ import java.util.Objects;
  * would see many functions and codecs, none would be inlined, and every record would be allocated.
  * In a copy each site sees one. Copies are hidden classes, unloaded with their last instance.
  *
- * <p>The class must be in this package, have one constructor, and have no lambda, inner class, or
- * field or method signature that names it.
+ * <p>The class must have one constructor, and have no lambda, inner class, or field or method
+ * signature that names it.
  */
 public final class Template<T> {
   private final Class<T> base;
@@ -27,14 +28,18 @@ public final class Template<T> {
     this.base = base;
     try (InputStream in = original.getResourceAsStream(original.getSimpleName() + ".class")) {
       byte[] code = Objects.requireNonNull(in).readAllBytes();
-      Class<?> copy = MethodHandles.lookup().defineHiddenClass(code, true).lookupClass();
+      Class<?> copy =
+          MethodHandles.privateLookupIn(original, MethodHandles.lookup())
+              .defineHiddenClass(code, true)
+              .lookupClass();
       constructor = copy.getDeclaredConstructors()[0];
+      constructor.setAccessible(true);
     } catch (IOException | IllegalAccessException e) {
       throw new IllegalStateException("Cannot copy " + original, e);
     }
   }
 
-  public T make(Object... arguments) {
+  public T make(@Nullable Object... arguments) {
     try {
       return base.cast(constructor.newInstance(arguments));
     } catch (ReflectiveOperationException e) {

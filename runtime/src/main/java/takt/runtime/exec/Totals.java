@@ -22,7 +22,7 @@ public final class Totals extends Relay implements Sums {
     totals = new long[size];
     tape = stage.tape(this::addUp);
     stage.onBegin(() -> Arrays.fill(totals, 0));
-    stage.setPartial(
+    stage.addPartial(
         () -> {
           // Linear in the totals, so that the lanes' digests add up to the same on any placement.
           for (int i = 0; i < size; i++) {

@@ -25,9 +25,14 @@ public final class UserCode {
     try {
       return code.get();
     } catch (Throwable failure) {
-      rethrowUnlessOfRecord(failure);
-      throw new JobFailedException(what + " failed: " + failure, failure);
+      throw failed(what, failure);
     }
+  }
+
+  /** What to throw after code that belongs to no one record has thrown. */
+  public static JobFailedException failed(String what, Throwable failure) {
+    rethrowUnlessOfRecord(failure);
+    return new JobFailedException(what + " failed: " + failure, failure);
   }
 
   /** The reason for rejecting a record. Throws if the record is not to blame. */

@@ -64,6 +64,7 @@ public final class Definition implements Pipeline {
   private Set<String> optionalFields = Set.of();
   private Feedback feedback = Feedback.NONE;
   private boolean finished;
+  boolean hasWatermarks;
 
   public Definition() {
     operators(Feedback.SOURCE_PHASE, 0);
@@ -139,6 +140,11 @@ public final class Definition implements Pipeline {
 
   StoreShape addStore(StoreShape shape) {
     claim("state", shape.name());
+    return addOwnStore(shape);
+  }
+
+  /** Adds a store of the runtime's, whose name has a '/' so that it is none of the user's. */
+  StoreShape addOwnStore(StoreShape shape) {
     stores.add(shape);
     return shape;
   }
@@ -163,7 +169,9 @@ public final class Definition implements Pipeline {
 
   @SuppressWarnings("ReferenceEquality")
   void setFeedback(Feedback only) {
-    require(feedback == Feedback.NONE, "A job may iterate only once");
+    require(
+        feedback == Feedback.NONE || feedback == only,
+        "A job may iterate only once, and then have no watermarks, windows or timers");
     feedback = only;
   }
 

@@ -2,6 +2,7 @@ package takt.runtime.plan;
 
 import static takt.runtime.plan.Definition.require;
 
+import java.time.Duration;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
@@ -16,10 +17,15 @@ import takt.api.Reduced;
 import takt.api.Stream;
 import takt.api.Sums;
 import takt.runtime.Program;
+import takt.runtime.aggregate.KeyWriter;
+import takt.runtime.aggregate.LongKeyWriter;
+import takt.runtime.aggregate.ValueKeyWriter;
 import takt.runtime.codec.Codec;
+import takt.runtime.exec.BranchStep;
 import takt.runtime.exec.ContextMapStep;
 import takt.runtime.exec.Fanout;
 import takt.runtime.exec.FanoutTo;
+import takt.runtime.exec.Feedback;
 import takt.runtime.exec.FilterStep;
 import takt.runtime.exec.FlatMapStep;
 import takt.runtime.exec.ForkStep;
@@ -130,12 +136,39 @@ final class Flow<T> implements Stream<T> {
   }
 
   @Override
+  public Stream<T> union(Stream<T> other) {
+    Flow<T> second = (Flow<T>) other;
+    require(phase == second.phase, "An iteration's records cannot be joined with the source's");
+    Flow<T> both = new Flow<>(job, type, phase, Math.max(stage, second.stage), true);
+    var step = copy(BranchStep.class);
+    use(lane -> step.make(lane.frame, 0, both.open(lane)));
+    second.use(lane -> step.make(lane.frame, 1, both.open(lane)));
+    return both;
+  }
+
+  @Override
+  public Stream<T> watermarks(ToLongFunction<? super T> timeMs, Duration lag, Duration idleAfter) {
+    Flow<T> next = next(type, false);
+    Watermarks.declare(this, timeMs, lag.toMillis(), idleAfter.toMillis(), next);
+    return next;
+  }
+
+  /** Whether each lane gets the records of one whole partition after another. */
+  boolean isUnshuffled() {
+    return phase == Feedback.SOURCE_PHASE && stage == 0;
+  }
+
+  @Override
   public <K> KeyedStream<K, T> keyBy(Class<K> keyType, Function<? super T, ? extends K> key) {
     Codec keyCodec = job.codecs.of(keyType);
     Codec codec = codec();
     var step = copy(SendStep.class);
+    var writer = new Template<>(KeyWriter.class, ValueKeyWriter.class);
     return new KeyedFlow<>(
-        this, keyCodec, edge -> lane -> step.make(key, keyCodec, codec, new Sender(lane, edge)));
+        this,
+        keyCodec,
+        lane -> writer.make(key, keyCodec),
+        edge -> lane -> step.make(key, keyCodec, codec, new Sender(lane, edge)));
   }
 
   @Override
@@ -146,9 +179,11 @@ final class Flow<T> implements Stream<T> {
   KeyedFlow<Long, T> keyByLong(Function<Stage, ToLongFunction<? super T>> key) {
     Codec codec = codec();
     var step = copy(SendByLongStep.class);
+    var writer = new Template<>(KeyWriter.class, LongKeyWriter.class);
     return new KeyedFlow<>(
         this,
         job.codecs.of(Long.class),
+        lane -> writer.make(key.apply(lane)),
         edge -> lane -> step.make(key.apply(lane), codec, new Sender(lane, edge)));
   }
 

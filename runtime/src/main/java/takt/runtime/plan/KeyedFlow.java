@@ -1,10 +1,19 @@
 package takt.runtime.plan;
 
+import java.util.List;
+import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import takt.api.Aggregator;
+import takt.api.ConnectedStreams;
 import takt.api.KeyedStream;
 import takt.api.StateSpec;
 import takt.api.Stream;
+import takt.api.Timer;
+import takt.api.WindowedStream;
+import takt.api.Windows;
+import takt.runtime.aggregate.KeyWriter;
 import takt.runtime.codec.Codec;
 import takt.runtime.exec.KeyedFlatMapStep;
 import takt.runtime.exec.KeyedLoop;
@@ -23,7 +32,11 @@ import takt.runtime.state.StoreShape;
  *
  * @param sender gives the step that sends the stream's records along an edge
  */
-record KeyedFlow<K, T>(Flow<T> input, Codec keyCodec, Function<Edge, Link> sender)
+record KeyedFlow<K, T>(
+    Flow<T> input,
+    Codec keyCodec,
+    Function<Stage, KeyWriter> keyWriter,
+    Function<Edge, Link> sender)
     implements KeyedStream<K, T> {
 
   /** Sends the records to an operator in any later stage. */
@@ -55,6 +68,40 @@ record KeyedFlow<K, T>(Flow<T> input, Codec keyCodec, Function<Edge, Link> sende
     var out = next.fanout();
     addStateful(state, (lane, cell) -> step.make(function, cell, out.apply(lane)));
     return next;
+  }
+
+  @Override
+  public <S, R> Stream<R> process(
+      StateSpec<S> state,
+      Class<R> type,
+      Handler<K, ? super T, S, R> onRecord,
+      Handler<K, Timer, S, R> onTimer) {
+    return Processing.add(List.of(this), List.of(onRecord), onTimer, state, type);
+  }
+
+  @Override
+  public <B> ConnectedStreams<K, T, B> connect(KeyedStream<K, B> second) {
+    return new Connection<>(this, (KeyedFlow<K, B>) second);
+  }
+
+  @Override
+  public <A, R> Stream<R> aggregate(
+      StateSpec<A> state,
+      Aggregator<? super T, A> aggregator,
+      Class<R> type,
+      BiFunction<? super K, ? super A, ? extends R> result) {
+    return new Aggregating<>(this, state.name(), aggregator).running(state, type, result);
+  }
+
+  @Override
+  public WindowedStream<K, T> window(
+      String name, Windows windows, ToLongFunction<? super T> timeMs) {
+    return new WindowedFlow<>(this, name, windows, Objects.requireNonNull(timeMs));
+  }
+
+  @Override
+  public WindowedStream<K, T> windowOnClock(String name, Windows windows) {
+    return new WindowedFlow<>(this, name, windows, null);
   }
 
   private void addStateful(StateSpec<?> spec, BiFunction<Stage, StateCell, Receiver> step) {

@@ -93,10 +93,7 @@ final class PlannedProgram implements Program {
 
   @Override
   public byte[] merge(byte[] carry, byte[] left, byte[] right) {
-    if (left.length == 0 || right.length == 0) {
-      return left.length == 0 ? right : left;
-    }
-    return plan.feedback().merge(carry, left, right);
+    return plan.feedback().mergeAny(carry, left, right);
   }
 
   @Override

@@ -109,7 +109,7 @@ public final class RowWriter {
   private void writeOrigins(long batch, long[] words, ByteWriter out) {
     Arrays.fill(values, 0, rows, batch);
     putNumbers(out);
-    gather(words, -1, 32, 32, false);
+    gather(words, -1, 32, 32, true);
     putNumbers(out);
     gather(words, -2, 0, Long.SIZE, false);
     putNumbers(out);

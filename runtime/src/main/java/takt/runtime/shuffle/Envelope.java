@@ -16,8 +16,13 @@ import takt.runtime.DamagedDataException;
  */
 public final class Envelope {
   public static final int HEADER_WORDS = 2;
-  public static final int MAX_PARTITION = (1 << 20) - 1;
   public static final int MAX_EDGES = 1 << 10;
+
+  /**
+   * Above a source's partitions lie two for each operator, for the records that it makes itself.
+   */
+  public static final int MAX_PARTITION = (1 << 20) - 2 * MAX_EDGES - 1;
+
   public static final int MAX_PATH_WORDS = (1 << 10) - 1;
 
   private Envelope() {}

@@ -28,6 +28,7 @@ public final class KeyedStore implements Store {
   private final UndoLog undo;
   private final Sweeper sweeper;
   private final ArrayDeque<Segment> spareSegments = new ArrayDeque<>();
+  final KeyHash keyHash;
   final Arena arena;
   final Cell keys;
   final Cell values;
@@ -43,12 +44,19 @@ public final class KeyedStore implements Store {
   @SuppressWarnings("UnusedVariable")
   private long touched;
 
-  KeyedStore(LaneState lane, Arena arena, StoreShape shape, Type keyType, Type valueType) {
+  KeyedStore(
+      LaneState lane,
+      Arena arena,
+      StoreShape shape,
+      int keyWords,
+      KeyHash keyHash,
+      Type valueType) {
+    this.keyHash = keyHash;
     this.lane = lane;
     this.arena = arena;
     this.shape = shape;
     this.valueType = valueType;
-    keys = new Cell(arena, 1, keyType.words());
+    keys = new Cell(arena, 1, keyWords);
     values = new Cell(arena, keys.end(), valueType.words());
     undo = new UndoLog(values.end());
     tables = new Table[lane.keyGroups()];
@@ -266,7 +274,7 @@ public final class KeyedStore implements Store {
     long[] slab = arena.slab(address);
     int entry = Arena.place(address);
     Words key = keys.view(slab, entry);
-    long hash = Hashes.ofKey(key.array, key.at, key.size - key.at);
+    long hash = keyHash.of(key.array, key.at, key.size - key.at);
     table.outsideWords -= keys.owned(slab, entry) + values.owned(slab, entry);
     keys.free(slab, entry);
     values.free(slab, entry);
@@ -290,6 +298,7 @@ public final class KeyedStore implements Store {
 
   private void putBack(int group, int address, long[] copy, int at) {
     Table table = Objects.requireNonNull(tables[group]);
+    table.due = null;
     if (copy[at] == Table.FREE) {
       remove(table, address);
       return;
@@ -325,6 +334,7 @@ public final class KeyedStore implements Store {
   @Override
   public void restore(int group, StoreShape stored, long upTo, ByteReader chunk) {
     Table table = table(group);
+    table.due = null;
     Segment.readAll(
         chunk,
         keys.fixedWords,
@@ -332,7 +342,7 @@ public final class KeyedStore implements Store {
         valueType,
         (written, key, value) -> {
           int words = key.size - key.at;
-          long hash = Hashes.ofKey(key.array, key.at, words);
+          long hash = keyHash.of(key.array, key.at, words);
           if (Hashes.group(hash, tables.length) != group) {
             throw chunk.damaged("a key is not of group " + group + " of " + tables.length);
           }

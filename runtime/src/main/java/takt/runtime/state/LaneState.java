@@ -36,7 +36,14 @@ public final class LaneState {
 
   /** Makes and adds a keyed store. */
   public KeyedStore addKeyed(StoreShape shape, Type key, Type value) {
-    return add(new KeyedStore(this, arena, shape, key, value));
+    return addKeyed(shape, key.words(), KeyHash.WHOLE, value);
+  }
+
+  /**
+   * @param keyWords the size of every key, or {@link Type#VARIABLE}
+   */
+  KeyedStore addKeyed(StoreShape shape, int keyWords, KeyHash keyHash, Type value) {
+    return add(new KeyedStore(this, arena, shape, keyWords, keyHash, value));
   }
 
   /** Makes a store part of undo, checkpoints and moves. */

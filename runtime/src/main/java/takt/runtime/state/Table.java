@@ -1,6 +1,7 @@
 package takt.runtime.state;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One key group's entries in one state. Entries lie densely in small pages and never move. An index
@@ -32,6 +33,9 @@ final class Table {
 
   long oldestTombstone = Long.MAX_VALUE;
   long newestBatch = -1;
+
+  /** Kept by a {@link StoreCursor}. Any other change to the entries drops it. */
+  @Nullable DueHeap due;
 
   Table(Arena arena, int entryWords) {
     this.arena = arena;

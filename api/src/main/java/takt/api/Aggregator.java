@@ -1,0 +1,57 @@
+package takt.api;
+
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+
+/**
+ * Sums up records as one value. Each record becomes a value of its own, and values are merged, as
+ * far as possible before the shuffle, so that a hot key's work is spread.
+ *
+ * <p>Which values are merged, and in what order, follows from the input alone. So even a sum of
+ * doubles is the same on any cluster.
+ *
+ * @param valueOf if it throws, the record goes to {@code rejects}
+ * @param merge may change and return either argument; if it throws, the job fails
+ * @param anyOrder see {@link #inAnyOrder}
+ */
+public record Aggregator<T, A>(
+    Class<A> type,
+    Function<? super T, ? extends A> valueOf,
+    BinaryOperator<A> merge,
+    boolean anyOrder) {
+
+  /**
+   * Merges each partition's records before the shuffle. Records that have been shuffled before are
+   * merged only after it.
+   */
+  public static <T, A> Aggregator<T, A> of(
+      Class<A> type, Function<? super T, ? extends A> valueOf, BinaryOperator<A> merge) {
+    return new Aggregator<>(type, valueOf, merge, false);
+  }
+
+  /**
+   * Promises that the merge is exactly commutative and associative, as a maximum is and a sum of
+   * doubles is not. Each thread then merges all its records before the shuffle, in any stage.
+   */
+  public Aggregator<T, A> inAnyOrder() {
+    return new Aggregator<>(type, valueOf, merge, true);
+  }
+
+  public static <T> Aggregator<T, Long> count() {
+    return sum(record -> 1);
+  }
+
+  /** The sum wraps around on overflow. */
+  public static <T> Aggregator<T, Long> sum(ToLongFunction<? super T> amount) {
+    return new Aggregator<>(Long.class, amount::applyAsLong, Long::sum, true);
+  }
+
+  public static <T> Aggregator<T, Long> min(ToLongFunction<? super T> amount) {
+    return new Aggregator<>(Long.class, amount::applyAsLong, Math::min, true);
+  }
+
+  public static <T> Aggregator<T, Long> max(ToLongFunction<? super T> amount) {
+    return new Aggregator<>(Long.class, amount::applyAsLong, Math::max, true);
+  }
+}

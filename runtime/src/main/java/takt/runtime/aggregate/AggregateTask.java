@@ -1,0 +1,87 @@
+package takt.runtime.aggregate;
+
+import static java.util.Objects.requireNonNull;
+
+import takt.runtime.codec.Hashes;
+import takt.runtime.codec.Words;
+import takt.runtime.exec.Operator;
+import takt.runtime.exec.Stage;
+import takt.runtime.exec.UserCode;
+import takt.runtime.shuffle.Arrivals;
+import takt.runtime.shuffle.Edge;
+import takt.runtime.shuffle.Envelope;
+import takt.runtime.state.StoreCursor;
+
+/** Merges a batch's parts into a store, in the order of their origins, and then gives results. */
+abstract class AggregateTask implements Operator.Task {
+  final Stage stage;
+  final Aggregation aggregation;
+  final StoreCursor store;
+  final Results results;
+  private final Words encoded = new Words();
+
+  AggregateTask(Stage stage, Aggregation aggregation, StoreCursor store, Results results) {
+    this.stage = stage;
+    this.aggregation = aggregation;
+    this.store = store;
+    this.results = results;
+  }
+
+  /** Takes one part, whose records lie from {@code firstMs} to {@code lastMs}. */
+  abstract void add(Words key, long firstMs, long lastMs, Words value);
+
+  /** Gives the results that are due. */
+  abstract void emitDue();
+
+  @Override
+  public void run(Arrivals arrivals) {
+    store.begin(stage.frame.step());
+    Edge edge = aggregation.edge();
+    long[] words = arrivals.words();
+    try {
+      for (int i = 0; i < arrivals.count(); i++) {
+        int start = arrivals.start(i);
+        int at = edge.keyAt(start, words[start + 1]);
+        Words key = new Words(words, at, at + edge.keyWords(words, at));
+        Words rest = new Words(words, key.size, start + Envelope.words(words[start + 1]));
+        stage.admit(Hashes.ofKey(words, at, key.size - at));
+        add(key, rest.next(), rest.next(), rest);
+      }
+    } catch (Throwable failure) {
+      throw aggregation.failed(failure);
+    }
+    emitDue();
+    stage.addWork(store.digest());
+  }
+
+  /** Merges a value into the entry that the store's cursor is at. */
+  final void mergeIn(Words value) {
+    Words before = store.value();
+    if (before == null) {
+      store.set(value);
+      return;
+    }
+    encoded.clear();
+    aggregation.codec().write(merge(read(before), read(value)), encoded);
+    Words.checkSize(encoded.size);
+    store.set(encoded);
+  }
+
+  final Object merge(Object earlier, Object later) {
+    return UserCode.result(aggregation.merge().apply(earlier, later));
+  }
+
+  /** Leaves the view as it is. */
+  final Object read(Words value) {
+    return aggregation.codec().read(new Words(value.array, value.at, value.size));
+  }
+
+  /** The value that the store's cursor is at. */
+  final Object current() {
+    try {
+      return read(requireNonNull(store.value()));
+    } catch (Throwable failure) {
+      throw aggregation.failed(failure);
+    }
+  }
+}

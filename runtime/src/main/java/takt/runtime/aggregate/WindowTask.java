@@ -1,0 +1,47 @@
+package takt.runtime.aggregate;
+
+import java.util.BitSet;
+import takt.api.Timer;
+import takt.runtime.Step;
+import takt.runtime.exec.Stage;
+import takt.runtime.state.StoreCursor;
+import takt.runtime.time.EventTime;
+
+/** An aggregate whose store's entries fall due when a window ends. */
+abstract class WindowTask extends AggregateTask {
+  private final Timer.Kind kind;
+  private long nextBatch;
+
+  WindowTask(
+      Stage stage, Aggregation aggregation, StoreCursor store, Results results, Timer.Kind kind) {
+    super(stage, aggregation, store, results);
+    this.kind = kind;
+  }
+
+  /** Gives and removes the windows of the cursor's entry that end up to this time. */
+  abstract void close(long nowMs);
+
+  @Override
+  final void emitDue() {
+    Step step = stage.frame.step();
+    long nowMs = EventTime.nowMs(kind, step);
+    long firstDueMs = Long.MAX_VALUE;
+    BitSet groups = stage.state().groups();
+    for (int group = groups.nextSetBit(0); group >= 0; group = groups.nextSetBit(group + 1)) {
+      while (store.seekFirstDue(group)) {
+        if (store.dueMs() > nowMs) {
+          firstDueMs = Math.min(firstDueMs, store.dueMs());
+          break;
+        }
+        close(nowMs);
+        stage.charge(group, 1);
+      }
+    }
+    nextBatch = EventTime.firingBatch(kind, step, firstDueMs);
+  }
+
+  @Override
+  public final long nextBatch() {
+    return nextBatch;
+  }
+}

@@ -1,0 +1,95 @@
+package takt.runtime.plan;
+
+import java.util.function.BiFunction;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import takt.api.Aggregator;
+import takt.api.StateSpec;
+import takt.api.WindowedStream.Result;
+import takt.runtime.aggregate.Aggregation;
+import takt.runtime.aggregate.Combiner;
+import takt.runtime.aggregate.PartMerger;
+import takt.runtime.aggregate.PartSink;
+import takt.runtime.aggregate.PartWriter;
+import takt.runtime.aggregate.Results;
+import takt.runtime.aggregate.RunningValues;
+import takt.runtime.exec.Operator;
+import takt.runtime.exec.Receiver;
+import takt.runtime.exec.Sender;
+import takt.runtime.exec.Stage;
+import takt.runtime.exec.Template;
+import takt.runtime.state.StoreShape;
+
+/** Adds both ends of an aggregate's shuffle to a job. */
+final class Aggregating<K, T, A> {
+  final Aggregation aggregation;
+  private final KeyedFlow<K, T> keyed;
+  private final Flow<T> input;
+  private final boolean anyOrder;
+
+  /** Call {@link #addOperator} before any other operator is added. */
+  @SuppressWarnings("unchecked")
+  Aggregating(KeyedFlow<K, T> keyed, String name, Aggregator<? super T, A> aggregator) {
+    this.keyed = keyed;
+    this.input = keyed.input();
+    this.anyOrder = aggregator.anyOrder();
+    Definition.Site site = input.job.nextSite(input.phase, input.stage + 1);
+    aggregation =
+        new Aggregation(
+            name,
+            input.job.addEdge(site, keyed.keyCodec().type.words()),
+            keyed.keyCodec(),
+            input.job.codecs.of(aggregator.type()),
+            (Function<Object, Object>) aggregator.valueOf(),
+            (BinaryOperator<Object>) aggregator.merge());
+  }
+
+  /** Does {@link takt.api.KeyedStream#aggregate}. */
+  <R> Flow<R> running(
+      StateSpec<A> spec, Class<R> type, BiFunction<? super K, ? super A, ? extends R> function) {
+    StoreShape shape =
+        input.job.addStore(StoreShape.keyed(spec, keyed.keyCodec().type, aggregation.codec().type));
+    var parts = parts(1);
+    input.use(lane -> (Receiver) parts.apply(lane));
+    return addOperator(
+        type,
+        (key, window, value) -> function.apply(key, value),
+        (lane, results) -> new RunningValues(lane, aggregation, shape, results));
+  }
+
+  /**
+   * Gives each lane what takes records into the shuffle. Unless the order is free, only one
+   * partition's records are merged there, since any other set would depend on the placement.
+   *
+   * @param paneMs records are merged only within one of these steps of time
+   */
+  Function<Stage, PartSink> parts(long paneMs) {
+    var writers = new Template<>(PartSink.class, PartWriter.class);
+    if (!anyOrder && !input.isUnshuffled()) {
+      return lane ->
+          writers.make(
+              aggregation, keyed.keyWriter().apply(lane), new Sender(lane, aggregation.edge()));
+    }
+    var combiners = new Template<>(PartMerger.class, Combiner.class);
+    return lane -> {
+      PartMerger combiner = combiners.make(lane, aggregation, paneMs, !anyOrder);
+      lane.onBegin(combiner::clear);
+      lane.onEnd(combiner::flush);
+      Sender sender = new Sender(lane, aggregation.edge(), lane.tape(combiner));
+      return writers.make(aggregation, keyed.keyWriter().apply(lane), sender);
+    };
+  }
+
+  @SuppressWarnings("unchecked")
+  <R> Flow<R> addOperator(
+      Class<R> type, Result<K, A, R> function, BiFunction<Stage, Results, Operator.Task> opener) {
+    Flow<R> next = new Flow<>(input.job, type, input.phase, input.stage + 1, true);
+    var untyped = (Result<Object, Object, Object>) function;
+    input.job.addOperator(
+        next.phase,
+        next.stage,
+        aggregation.name(),
+        lane -> opener.apply(lane, new Results(lane, aggregation, untyped, next.open(lane))));
+    return next;
+  }
+}

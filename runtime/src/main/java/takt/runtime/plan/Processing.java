@@ -1,0 +1,85 @@
+package takt.runtime.plan;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import takt.api.KeyedStream.Handler;
+import takt.api.StateSpec;
+import takt.runtime.codec.Codec;
+import takt.runtime.codec.Shapes;
+import takt.runtime.exec.Operator;
+import takt.runtime.exec.StateCell;
+import takt.runtime.exec.Template;
+import takt.runtime.exec.TypedCell;
+import takt.runtime.state.StoreShape;
+import takt.runtime.time.ProcessInput;
+import takt.runtime.time.ProcessLoop;
+import takt.runtime.time.TimeFeedback;
+import takt.runtime.time.Timers;
+
+/** Adds a keyed operator that has timers, or two inputs. */
+final class Processing {
+  private Processing() {}
+
+  /**
+   * @param handlers one for each stream
+   * @param onTimer null if the operator has no timers
+   */
+  @SuppressWarnings("unchecked")
+  static <R> Flow<R> add(
+      List<KeyedFlow<?, ?>> streams,
+      List<Handler<?, ?, ?, R>> handlers,
+      @Nullable Handler<?, ?, ?, R> onTimer,
+      StateSpec<?> spec,
+      Class<R> type) {
+    Definition job = streams.get(0).input().job;
+    int phase = streams.get(0).input().phase;
+    int stage = 1 + streams.stream().mapToInt(stream -> stream.input().stage).max().orElseThrow();
+    Codec keyCodec = streams.get(0).keyCodec();
+    Codec stateCodec = job.codecs.of(spec.type());
+    StoreShape shape = job.addStore(StoreShape.keyed(spec, keyCodec.type, stateCodec.type));
+    List<StoreShape> timerShapes = onTimer == null ? List.of() : addTimerStores(job, shape);
+
+    List<ProcessInput> inputs = new ArrayList<>();
+    for (int i = 0; i < streams.size(); i++) {
+      inputs.add(
+          new ProcessInput(
+              streams.get(i).connect(job.nextSite(phase, stage)),
+              streams.get(i).input().codec(),
+              (Handler<Object, Object, Object, Object>) handlers.get(i)));
+    }
+    Flow<R> next = new Flow<>(job, type, phase, stage, true);
+    var out = next.fanout();
+    var cells = new Template<>(StateCell.class, TypedCell.class);
+    var loops = new Template<>(Operator.Task.class, ProcessLoop.class);
+    job.addOperator(
+        phase,
+        stage,
+        spec.name(),
+        lane -> {
+          var store = lane.state().addKeyed(shape, keyCodec.type, stateCodec.type);
+          Timers timers =
+              onTimer == null
+                  ? null
+                  : new Timers(
+                      lane,
+                      spec.name(),
+                      inputs.get(0).edge(),
+                      timerShapes,
+                      keyCodec.type,
+                      job.hasWatermarks);
+          StateCell cell = cells.make(store, stateCodec);
+          return loops.make(lane, inputs, keyCodec, store, cell, out.apply(lane), timers, onTimer);
+        });
+    return next;
+  }
+
+  private static List<StoreShape> addTimerStores(Definition job, StoreShape state) {
+    job.setFeedback(TimeFeedback.INSTANCE);
+    String value = Shapes.describe(Timers.VALUE);
+    return List.of("/event-timers", "/clock-timers").stream()
+        .map(kind -> new StoreShape(state.name() + kind, state.key(), value, StateSpec.NEVER))
+        .map(job::addOwnStore)
+        .toList();
+  }
+}

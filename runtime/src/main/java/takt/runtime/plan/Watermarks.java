@@ -1,0 +1,49 @@
+package takt.runtime.plan;
+
+import static takt.runtime.plan.Definition.require;
+
+import java.util.function.ToLongFunction;
+import takt.api.StateSpec;
+import takt.api.Windows;
+import takt.runtime.codec.Codec;
+import takt.runtime.codec.Shapes;
+import takt.runtime.state.StoreShape;
+import takt.runtime.time.Fronts;
+import takt.runtime.time.TimeFeedback;
+import takt.runtime.time.TimeStep;
+
+/** Does {@link takt.api.Stream#watermarks}. */
+final class Watermarks {
+  private Watermarks() {}
+
+  static <T> void declare(
+      Flow<T> input, ToLongFunction<? super T> timeMs, long lagMs, long idleMs, Flow<T> next) {
+    Definition job = input.job;
+    require(!job.hasWatermarks, "A job has one watermark; declare it before the stream is split");
+    require(
+        input.isUnshuffled(),
+        "Watermarks follow the source's partitions; declare them before keyBy");
+    require(
+        lagMs >= 0 && lagMs <= Windows.MAX_MS,
+        "The watermark's lag is %d ms; give 0 to %d ms",
+        lagMs,
+        Windows.MAX_MS);
+    require(
+        idleMs >= 1 && idleMs <= Windows.MAX_MS,
+        "A partition is to be idle after %d ms; give 1 to %d ms",
+        idleMs,
+        Windows.MAX_MS);
+    job.hasWatermarks = true;
+    job.setFeedback(TimeFeedback.INSTANCE);
+    Codec codec = job.codecs.of(Fronts.Front.class);
+    StoreShape shape =
+        job.addOwnStore(
+            new StoreShape(
+                "source/watermarks", "partition", Shapes.describe(codec.type), StateSpec.NEVER));
+    Definition.Site site =
+        job.addOperator(
+            input.phase, 0, "source", lane -> new Fronts(lane, shape, codec, lagMs, idleMs));
+    var step = Flow.copy(TimeStep.class);
+    input.use(lane -> step.make(timeMs, lane.frame, lane.task(site.index()), next.open(lane)));
+  }
+}

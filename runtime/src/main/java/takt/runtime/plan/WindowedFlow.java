@@ -1,0 +1,131 @@
+package takt.runtime.plan;
+
+import static takt.runtime.plan.Definition.require;
+
+import java.lang.invoke.MethodType;
+import java.math.BigInteger;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import takt.api.Aggregator;
+import takt.api.StateSpec;
+import takt.api.Stream;
+import takt.api.Timer;
+import takt.api.WindowedStream;
+import takt.api.Windows;
+import takt.runtime.aggregate.Aggregation;
+import takt.runtime.aggregate.SessionWindows;
+import takt.runtime.aggregate.SlidingWindows;
+import takt.runtime.aggregate.WindowStep;
+import takt.runtime.codec.Codec;
+import takt.runtime.codec.Shapes;
+import takt.runtime.codec.Trees;
+import takt.runtime.codec.Type;
+import takt.runtime.codec.Words;
+import takt.runtime.state.StoreShape;
+import takt.runtime.time.TimeFeedback;
+
+/** A keyed stream with its windows. */
+final class WindowedFlow<K, T> implements WindowedStream<K, T> {
+  /**
+   * A row of the late output, after its origin. Its columns outlast a change of the stream's type.
+   */
+  record Late(long timeMs, String record) {}
+
+  private final KeyedFlow<K, T> keyed;
+  private final Definition job;
+  private final String name;
+  private final Windows windows;
+  private final @Nullable ToLongFunction<? super T> timeMs;
+  private final Timer.Kind kind;
+  private final Flow<T> late;
+  private boolean aggregated;
+
+  /**
+   * @param timeMs null for windows on the batch clock
+   */
+  WindowedFlow(
+      KeyedFlow<K, T> keyed,
+      String name,
+      Windows windows,
+      @Nullable ToLongFunction<? super T> timeMs) {
+    Flow<T> input = keyed.input();
+    this.keyed = keyed;
+    this.job = input.job;
+    this.name = name;
+    this.windows = windows;
+    this.timeMs = timeMs;
+    kind = timeMs == null ? Timer.Kind.CLOCK : Timer.Kind.EVENT_TIME;
+    late = new Flow<>(job, input.type, input.phase, input.stage, input.repeats);
+    job.setFeedback(TimeFeedback.INSTANCE);
+    job.atEnd(this::finish);
+  }
+
+  /** Adds the late output after the user's, so that it is never the job's first. */
+  private void finish() {
+    require(aggregated, "Window '%s' gives nothing; call aggregate on it", name);
+    ToLongFunction<? super T> time = timeMs;
+    if (time != null) {
+      require(job.hasWatermarks, "Window '%s' would never close; call Stream.watermarks", name);
+      Codec codec = late.codec();
+      late.map(Late.class, record -> new Late(time.applyAsLong(record), toJson(codec, record)))
+          .outputWithOrigin(name + "-late");
+    }
+  }
+
+  private static String toJson(Codec codec, Object record) {
+    Words words = new Words();
+    codec.write(record, words);
+    return Trees.toJson(Trees.read(codec.type, words));
+  }
+
+  @Override
+  public Stream<T> late() {
+    return late;
+  }
+
+  @Override
+  public <A, R> Stream<R> aggregate(
+      Aggregator<? super T, A> aggregator, Class<R> type, Result<K, A, R> result) {
+    require(!aggregated, "Window '%s' is aggregated twice; add a window with another name", name);
+    aggregated = true;
+    Aggregating<K, T, A> ends = new Aggregating<>(keyed, name, aggregator);
+    Aggregation aggregation = ends.aggregation;
+    var parts = ends.parts(paneMs());
+    var step = Flow.copy(WindowStep.class);
+    keyed.input().use(lane -> step.make(lane, timeMs, windows, parts.apply(lane), late.open(lane)));
+    if (windows instanceof Windows.Sliding sliding) {
+      String cut = "windows of " + sliding.sizeMs() + " ms every " + sliding.slideMs() + " ms";
+      StoreShape shape = addStore(cut, aggregation.codec().type);
+      return ends.addOperator(
+          type,
+          result,
+          (lane, out) -> new SlidingWindows(lane, aggregation, shape, out, kind, sliding));
+    }
+    Class<?> values = MethodType.methodType(aggregator.type()).wrap().returnType().arrayType();
+    var layout = new SessionWindows.Layout(job.codecs.of(long[].class), job.codecs.of(values));
+    StoreShape shape = addStore("sessions with a gap of " + paneMs() + " ms", layout.type());
+    return ends.addOperator(
+        type,
+        result,
+        (lane, out) -> new SessionWindows(lane, aggregation, shape, out, kind, layout, paneMs()));
+  }
+
+  /** The longest step of time within which a key's records all have the same windows. */
+  private long paneMs() {
+    return windows instanceof Windows.Sliding sliding
+        ? BigInteger.valueOf(sliding.sizeMs())
+            .gcd(BigInteger.valueOf(sliding.slideMs()))
+            .longValue()
+        : ((Windows.Sessions) windows).gapMs();
+  }
+
+  /** The windows are part of the key, so that an upgrade that changes them is refused. */
+  private StoreShape addStore(String cut, Type value) {
+    String key =
+        Shapes.describe(keyed.keyCodec().type)
+            + " in "
+            + cut
+            + (kind == Timer.Kind.CLOCK ? " on the clock" : " on event time");
+    return job.addStore(new StoreShape(name, key, Shapes.describe(value), StateSpec.NEVER));
+  }
+}

@@ -1,0 +1,27 @@
+package takt.runtime.state;
+
+import takt.runtime.codec.Hashes;
+
+/** How a store hashes its keys, which decides their key groups. Part of the stored format. */
+enum KeyHash {
+  /** A key as it is shuffled. */
+  WHOLE,
+
+  /** A shuffled key and then a time. It lies in the group of the shuffled key. */
+  WITH_TIME,
+
+  /** A source partition's number. It lies in the group that reads the partition. */
+  PARTITION;
+
+  private static final int GROUP_SHIFT = 48;
+
+  long of(long[] words, int start, int count) {
+    long whole = Hashes.ofKey(words, start, count);
+    if (this == WHOLE) {
+      return whole;
+    }
+    long group =
+        this == PARTITION ? words[start] : Hashes.ofKey(words, start, count - 1) >>> GROUP_SHIFT;
+    return group << GROUP_SHIFT | (whole & ((1L << GROUP_SHIFT) - 1));
+  }
+}

@@ -1,0 +1,223 @@
+package takt.runtime.state;
+
+import java.util.Objects;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import takt.runtime.Step;
+import takt.runtime.codec.Hashes;
+import takt.runtime.codec.Type;
+import takt.runtime.codec.Words;
+
+/**
+ * Reads and writes a keyed store one entry at a time, and finds the entries that are due.
+ *
+ * <p>Only the entries are state. The heap that orders a group's entries by time is made from them
+ * when it is first needed after an undo or a restore, so neither has to know of it. It may name an
+ * entry too early, or one that is gone; that is put right when the name comes to the top.
+ */
+public final class StoreCursor {
+  private static final int SPARE_HEAP_ENTRIES = 64;
+
+  /** Where an entry says when it is due. */
+  private enum Due {
+    NEVER,
+    LAST_KEY_WORD,
+    FIRST_VALUE_WORD
+  }
+
+  private final KeyedStore store;
+  private final Due due;
+  private final Words changed = new Words();
+  private long batch;
+  private Words key = new Words();
+  private long hash;
+  private int address;
+
+  private StoreCursor(KeyedStore store, Due due) {
+    this.store = store;
+    this.due = due;
+  }
+
+  /** Adds a store whose entries are never due. */
+  public static StoreCursor byKey(LaneState lane, StoreShape shape, Type key, Type value) {
+    return new StoreCursor(lane.addKeyed(shape, key, value), Due.NEVER);
+  }
+
+  /** Adds a store whose keys are followed by the time at which their entries are due. */
+  public static StoreCursor byKeyAndTime(LaneState lane, StoreShape shape, Type key, Type value) {
+    int words = key.words() == Type.VARIABLE ? Type.VARIABLE : key.words() + 1;
+    return new StoreCursor(
+        lane.addKeyed(shape, words, KeyHash.WITH_TIME, value), Due.LAST_KEY_WORD);
+  }
+
+  /** Adds a store whose values start with the time at which they are due. */
+  public static StoreCursor dueByValue(LaneState lane, StoreShape shape, Type key, Type value) {
+    return new StoreCursor(lane.addKeyed(shape, key, value), Due.FIRST_VALUE_WORD);
+  }
+
+  /** Adds a store whose keys are one word: the number of a partition that the lane reads. */
+  public static StoreCursor byPartition(LaneState lane, StoreShape shape, Type value) {
+    return new StoreCursor(lane.addKeyed(shape, 1, KeyHash.PARTITION, value), Due.NEVER);
+  }
+
+  public void begin(Step step) {
+    batch = step.batch();
+    store.begin(batch, step.intervalMs(), changed.size);
+    changed.clearAndTrim();
+  }
+
+  /** Turns to a key, whose words must stay as they are while the cursor is there. */
+  public void seek(Words sought) {
+    key = sought;
+    hash = store.keyHash.of(key.array, key.at, key.size - key.at);
+    address = store.find(hash, key.array, key.at, key.size - key.at, KeyedStore.ABSENT);
+  }
+
+  private void moveTo(int entry) {
+    address = entry;
+    key = keyOf(entry);
+    hash = store.keyHash.of(key.array, key.at, key.size - key.at);
+  }
+
+  /** A view of the key, valid until the batch ends if the entry exists. */
+  public Words key() {
+    return new Words(key.array, key.at, key.size);
+  }
+
+  /** A view of the value, valid until the next write, or null if there is none. */
+  public @Nullable Words value() {
+    return store.hasValue(address) ? store.value(address) : null;
+  }
+
+  /** Sets the value to the words from {@link Words#at} on. */
+  public void set(Words value) {
+    boolean had = store.hasValue(address);
+    long dueBefore = had && due != Due.NEVER ? dueMs() : Long.MAX_VALUE;
+    if (address == KeyedStore.ABSENT) {
+      address = store.insert(hash, key.array, key.at, key.size - key.at);
+    }
+    write(value);
+    if (due != Due.NEVER && (!had || dueMs() < dueBefore)) {
+      schedule();
+    }
+  }
+
+  public void clear() {
+    if (store.hasValue(address)) {
+      write(null);
+    }
+  }
+
+  private void write(@Nullable Words value) {
+    long stamp = stampOf(address);
+    if (stamp == Table.FREE || KeyedStore.batchOf(stamp) != batch) {
+      changed.add(address);
+    }
+    store.write(hash, address, value);
+  }
+
+  private void schedule() {
+    Table table = Objects.requireNonNull(store.tables[Hashes.group(hash, store.tables.length)]);
+    DueHeap heap = table.due;
+    if (heap != null && heap.size() > 2 * table.size + SPARE_HEAP_ENTRIES) {
+      table.due = null;
+    } else if (heap != null) {
+      heap.add(dueMs(), address);
+    }
+  }
+
+  /** When the current entry, which must have a value, is due. */
+  public long dueMs() {
+    return dueOf(address);
+  }
+
+  /** Turns to the entry of a group that is due first. Returns false if it has none. */
+  public boolean seekFirstDue(int group) {
+    Table table = store.tables[group];
+    if (table == null) {
+      return false;
+    }
+    DueHeap heap = table.due;
+    if (heap == null) {
+      DueHeap made = new DueHeap();
+      scan(table, entry -> made.add(dueOf(entry), entry));
+      table.due = made;
+      heap = made;
+    }
+    while (heap.size() > 0) {
+      int first = heap.firstAddress();
+      if (!isLive(first)) {
+        heap.removeFirst();
+      } else if (dueOf(first) > heap.firstTime()) {
+        heap.replaceFirst(dueOf(first), first);
+      } else {
+        moveTo(first);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Turns to each of a group's entries that has a value. */
+  public void forEach(int group, Runnable visitor) {
+    Table table = store.tables[group];
+    if (table != null) {
+      scan(
+          table,
+          entry -> {
+            moveTo(entry);
+            visitor.run();
+          });
+    }
+  }
+
+  /** Turns to each entry that this batch has written. */
+  public void forEachChanged(Runnable visitor) {
+    for (int i = 0; i < changed.size; i++) {
+      moveTo((int) changed.array[i]);
+      visitor.run();
+    }
+  }
+
+  /**
+   * The batch's part in the work digest. It covers only each entry's last value, since the steps on
+   * the way there may depend on the placement.
+   */
+  public long digest() {
+    long sum = 0;
+    for (int i = 0; i < changed.size; i++) {
+      moveTo((int) changed.array[i]);
+      Words value = value();
+      sum += value == null ? hash : Hashes.of(hash, value.array, value.at, value.size - value.at);
+    }
+    return sum;
+  }
+
+  private void scan(Table table, IntConsumer visitor) {
+    for (int number = 0; number < table.carved; number++) {
+      if (isLive(table.entry(number))) {
+        visitor.accept(table.entry(number));
+      }
+    }
+  }
+
+  private boolean isLive(int entry) {
+    return stampOf(entry) != Table.FREE && store.hasValue(entry);
+  }
+
+  private long stampOf(int entry) {
+    return store.arena.slab(entry)[Arena.place(entry)];
+  }
+
+  private Words keyOf(int entry) {
+    return store.keys.view(store.arena.slab(entry), Arena.place(entry));
+  }
+
+  private long dueOf(int entry) {
+    if (due == Due.FIRST_VALUE_WORD) {
+      return store.value(entry).next();
+    }
+    Words words = keyOf(entry);
+    return words.array[words.size - 1];
+  }
+}

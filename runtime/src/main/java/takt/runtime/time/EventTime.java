@@ -1,0 +1,64 @@
+package takt.runtime.time;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import takt.api.Timer;
+import takt.runtime.DamagedDataException;
+import takt.runtime.Step;
+
+/**
+ * The carry of a job with timers or windows: a version byte and these two numbers.
+ *
+ * <p>A batch takes its input first and fires afterwards. So a record is late only by the watermark
+ * of the batch before, and what one stage's windows give is in time for the next stage's.
+ *
+ * @param closedMs the watermark that the batch before had
+ * @param watermarkMs the one that this batch fires by
+ */
+public record EventTime(long closedMs, long watermarkMs) {
+  static final long NONE = Long.MIN_VALUE;
+  static final long ENDED = Long.MAX_VALUE;
+  private static final byte VERSION = 1;
+  private static final int BYTES = 1 + 2 * Long.BYTES;
+
+  public static EventTime of(Step step) {
+    ByteBuffer carry = ByteBuffer.wrap(step.carry()).order(ByteOrder.LITTLE_ENDIAN);
+    if (carry.remaining() != BYTES || carry.get() != VERSION) {
+      throw new DamagedDataException(
+          "A watermark is damaged, or of a version unknown to this release");
+    }
+    return new EventTime(carry.getLong(), carry.getLong());
+  }
+
+  byte[] toCarry() {
+    return ByteBuffer.allocate(BYTES)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .put(VERSION)
+        .putLong(closedMs)
+        .putLong(watermarkMs)
+        .array();
+  }
+
+  boolean inputEnded() {
+    return watermarkMs == ENDED;
+  }
+
+  /** The time up to which a batch fires. */
+  public static long nowMs(Timer.Kind kind, Step step) {
+    EventTime time = of(step);
+    return kind == Timer.Kind.CLOCK && !time.inputEnded()
+        ? step.batch() * step.intervalMs()
+        : time.watermarkMs;
+  }
+
+  /** The first later batch that would fire something due at this time if no input came. */
+  public static long firingBatch(Timer.Kind kind, Step step, long dueMs) {
+    if (dueMs == Long.MAX_VALUE) {
+      return Long.MAX_VALUE;
+    }
+    if (dueMs <= nowMs(kind, step)) {
+      return step.batch() + 1;
+    }
+    return kind == Timer.Kind.CLOCK ? (dueMs - 1) / step.intervalMs() + 1 : Long.MAX_VALUE;
+  }
+}

@@ -1,0 +1,191 @@
+package takt.runtime.time;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import takt.api.KeyContext;
+import takt.api.KeyedStream.Handler;
+import takt.api.Timer;
+import takt.runtime.codec.Codec;
+import takt.runtime.codec.Hashes;
+import takt.runtime.codec.Words;
+import takt.runtime.exec.Fanout;
+import takt.runtime.exec.Operator;
+import takt.runtime.exec.Relay;
+import takt.runtime.exec.Stage;
+import takt.runtime.exec.StateCell;
+import takt.runtime.shuffle.Arrivals;
+import takt.runtime.shuffle.Edge;
+import takt.runtime.shuffle.Envelope;
+import takt.runtime.state.KeyedStore;
+
+/**
+ * Passes the records of one or two streams, and then the timers that are due, to functions that use
+ * their keys' state. A {@link takt.runtime.exec.Template}.
+ */
+public final class ProcessLoop extends Relay
+    implements Operator.Task, KeyContext<Object, Object>, Timers.Callback {
+  private static final int BLOCK = 128;
+
+  private final Stage stage;
+  private final ProcessInput first;
+  private final @Nullable ProcessInput second;
+  private final Codec keyCodec;
+  private final KeyedStore store;
+  private final StateCell cell;
+  private final Fanout out;
+  private final @Nullable Timers timers;
+  private final @Nullable Handler<Object, Object, Object, Object> onTimer;
+  private final long[] hashes = new long[BLOCK];
+  private final int[] guesses = new int[BLOCK];
+  private final Words key = new Words();
+  private int fired;
+
+  ProcessLoop(
+      Stage stage,
+      List<ProcessInput> inputs,
+      Codec keyCodec,
+      KeyedStore store,
+      StateCell cell,
+      Fanout out,
+      @Nullable Timers timers,
+      @Nullable Handler<Object, Object, Object, Object> onTimer) {
+    super(stage.frame);
+    this.stage = stage;
+    this.first = inputs.get(0);
+    this.second = inputs.size() > 1 ? inputs.get(1) : null;
+    this.keyCodec = keyCodec;
+    this.store = store;
+    this.cell = cell;
+    this.out = out;
+    this.timers = timers;
+    this.onTimer = onTimer;
+  }
+
+  @Override
+  public void run(Arrivals arrivals) {
+    store.begin(frame.batch(), frame.step().intervalMs(), arrivals.count() + fired);
+    fired = 0;
+    if (timers != null) {
+      timers.begin();
+    }
+    long[] words = arrivals.words();
+    for (int done = 0; done < arrivals.count(); done += BLOCK) {
+      int count = Math.min(BLOCK, arrivals.count() - done);
+      for (int i = 0; i < count; i++) {
+        findKey(words, arrivals.start(done + i));
+        hashes[i] = Hashes.ofKey(words, key.at, key.size - key.at);
+        stage.admit(hashes[i]);
+      }
+      store.prefetch(hashes, guesses, count);
+      for (int i = 0; i < count; i++) {
+        process(words, arrivals.start(done + i), hashes[i], guesses[i]);
+      }
+      stage.drainFullTapes();
+    }
+    if (timers != null) {
+      timers.fireDue(this);
+    }
+  }
+
+  private void findKey(long[] words, int start) {
+    Edge edge = first.edge();
+    key.array = words;
+    key.at = edge.keyAt(start, words[start + 1]);
+    key.size = key.at + edge.keyWords(words, key.at);
+  }
+
+  private void process(long[] words, int start, long hash, int guess) {
+    long header = words[start + 1];
+    int end = start + Envelope.words(header);
+    ProcessInput input =
+        second != null && Envelope.edge(header) == second.edge().id() ? second : first;
+    findKey(words, start);
+    frame.enter(words, start);
+    cell.open(store.find(hash, words, key.at, key.size - key.at, guess));
+    try {
+      if (second != null) {
+        // Both streams may hold a record of the same input.
+        frame.extendPath(input.edge().id());
+      }
+      out.begin();
+      input.handler().apply(input.codec().read(new Words(words, key.size, end)), cell, this);
+      out.end();
+      cell.check();
+    } catch (Throwable failure) {
+      reject(failure, input.codec(), new Words(words, key.size, end));
+      return;
+    }
+    keep(hash);
+  }
+
+  @Override
+  public void fire(Timer timer, Words of) {
+    fired++;
+    key.array = of.array;
+    key.at = of.at;
+    key.size = of.size;
+    long hash = Hashes.ofKey(key.array, key.at, key.size - key.at);
+    cell.open(store.find(hash, key.array, key.at, key.size - key.at, KeyedStore.ABSENT));
+    try {
+      out.begin();
+      requireNonNull(onTimer).apply(timer, cell, this);
+      out.end();
+      cell.check();
+    } catch (Throwable failure) {
+      reject(failure, keyCodec, of);
+      return;
+    }
+    keep(hash);
+  }
+
+  private void reject(Throwable failure, Codec codec, Words shown) {
+    stage.reject(failure, codec.type, shown);
+    if (timers != null) {
+      timers.takeBack();
+    }
+  }
+
+  private void keep(long hash) {
+    stage.addWork(cell.keep(hash, key.array, key.at, key.size - key.at));
+    if (timers != null) {
+      timers.keep(key.array, key.at, key.size - key.at);
+    }
+  }
+
+  @Override
+  public long nextBatch() {
+    return timers == null ? Long.MAX_VALUE : timers.nextBatch();
+  }
+
+  @Override
+  public void emit(Object result) {
+    out.emit(result);
+  }
+
+  @Override
+  public Object key() {
+    return keyCodec.read(new Words(key.array, key.at, key.size));
+  }
+
+  @Override
+  public void set(Timer timer) {
+    requireNonNull(timers).request(timer, true);
+  }
+
+  @Override
+  public void cancel(Timer timer) {
+    requireNonNull(timers).request(timer, false);
+  }
+
+  @Override
+  public long watermarkMs() {
+    return requireNonNull(timers).time().watermarkMs();
+  }
+
+  @Override
+  public boolean inputEnded() {
+    return requireNonNull(timers).time().inputEnded();
+  }
+}
