@@ -19,6 +19,7 @@ import takt.runtime.OutputSchema;
  * @param firstKeptBatch the oldest that retention has left
  * @param checkpointBatch the last batch that the latest checkpoint covers, or -1
  * @param late records that surfaced after their own batch had closed
+ * @param lateForWindows records that came after one of their windows had closed
  */
 public record JobStatus(
     String name,
@@ -39,6 +40,7 @@ public record JobStatus(
     long records,
     long rejects,
     long late,
+    long lateForWindows,
     long outputBytes,
     long submittedAtMs,
     List<Parameter> parameters) {
@@ -65,6 +67,7 @@ public record JobStatus(
         head.totals().records(),
         head.totals().rejects(),
         head.totals().late(),
+        head.totals().lateForWindows(),
         head.totals().outputBytes(),
         job.traits().submittedAtMs(),
         job.parameters().stream()

@@ -98,7 +98,7 @@ final class FakeLog implements Blocks {
             batch,
             5,
             6,
-            new Totals(10, 1, 0, 0, 0),
+            new Totals(10, 1, 0, 0, 0, 0),
             1,
             blocks,
             new byte[0],

@@ -102,6 +102,11 @@ public final class LocalRun implements AutoCloseable {
     return carry;
   }
 
+  /** The JSON value of each parameter that has been set. */
+  public Map<String, String> parameters() {
+    return parameters;
+  }
+
   /** Sets a parameter from the next batch on. */
   public void setParameter(String name, String json) {
     program.checkParameter(name, json);
@@ -158,7 +163,15 @@ public final class LocalRun implements AutoCloseable {
 
   /** Takes a checkpoint of the last batch, which builds on the one last taken or restored. */
   public Checkpoint checkpoint() {
-    Checkpoint base = lastCheckpoint;
+    return checkpoint(lastCheckpoint);
+  }
+
+  /** Takes a checkpoint of the last batch that builds on no other. */
+  public Checkpoint fullCheckpoint() {
+    return checkpoint(null);
+  }
+
+  private Checkpoint checkpoint(@Nullable Checkpoint base) {
     List<Chunk> chunks = new ArrayList<>(base == null ? List.of() : base.chunks());
     long batch = nextBatch - 1;
     for (Lane lane : lanes) {

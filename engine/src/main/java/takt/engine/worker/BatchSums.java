@@ -64,7 +64,13 @@ final class BatchSums {
     cuts.addAll(part.cuts().ends());
     totals =
         totals.plus(
-            new Totals(result.records(), result.rejects(), part.cuts().late(), rowBytes, 0));
+            new Totals(
+                result.records(),
+                result.rejects(),
+                part.cuts().late(),
+                result.late(),
+                rowBytes,
+                0));
     inputDigest += result.inputDigest();
     work[stage] += result.workDigest();
     outputDigest += result.outputDigest();
@@ -75,7 +81,7 @@ final class BatchSums {
   }
 
   void shuffled(Shuffle.Delivery delivery) {
-    totals = totals.plus(new Totals(0, 0, 0, 0, delivery.frames()));
+    totals = totals.plus(new Totals(0, 0, 0, 0, 0, delivery.frames()));
     took(delivery.slowest());
   }
 

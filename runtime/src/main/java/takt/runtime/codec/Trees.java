@@ -50,7 +50,12 @@ public final class Trees {
 
   /** Encodes JSON, or throws {@link IllegalArgumentException} if it is not exactly of the type. */
   public static void fromJson(String place, Type type, String json, Words out) {
-    new Trees(out, false).write(place, type, parse(json));
+    fromTree(place, type, parse(json), out);
+  }
+
+  /** Like {@link #fromJson}, for JSON that is parsed already. */
+  public static void fromTree(String place, Type type, @Nullable Object tree, Words out) {
+    new Trees(out, false).write(place, type, tree);
   }
 
   /** Encodes a value anew, in a type that passed {@link Shapes#checkGrowth}. */

@@ -98,6 +98,10 @@ final class Metrics {
         "late_records_total",
         "Those that surfaced after their own batch.",
         job -> job.status().late());
+    each.add(
+        "late_for_windows_total",
+        "Records that came after one of their windows had closed.",
+        job -> job.status().lateForWindows());
     each.add("output_bytes_total", "Committed output.", job -> job.status().outputBytes());
   }
 

@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import takt.api.Job;
+import takt.jobs.AdCampaignJob;
 import takt.jobs.EmptyIterationJob;
 import takt.jobs.FraudJob;
 import takt.jobs.KMeansJob;
@@ -18,6 +19,7 @@ public final class BuiltInJobs {
     JOBS.put("fraud", FraudJob::new);
     JOBS.put("refit", RefitJob::new);
     JOBS.put("kmeans", KMeansJob::new);
+    JOBS.put("ad-campaigns", AdCampaignJob::new);
     JOBS.put("empty-iteration", EmptyIterationJob::new);
   }
 

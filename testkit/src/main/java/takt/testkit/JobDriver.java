@@ -1,0 +1,205 @@
+package takt.testkit;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import takt.api.Job;
+import takt.runtime.LocalRun;
+import takt.runtime.Program;
+import takt.runtime.Programs;
+
+/**
+ * Runs a job on the test's thread, with the runtime that a cluster uses and a clock that the test
+ * moves.
+ *
+ * <p>By default every batch is run, lost in a crash, and run again from a checkpoint on another
+ * number of lanes. If the two runs differ, the driver throws {@link AssertionError}. If the job
+ * would fail on a cluster, it throws {@link takt.runtime.JobFailedException}.
+ *
+ * @param <T> the job's input
+ */
+public final class JobDriver<T extends Record> {
+  /** The settings of a driver that has not started yet. */
+  public static final class Builder<T extends Record> {
+    private final Job job;
+    private final Class<T> inputType;
+    private final Map<String, String> options = new HashMap<>();
+    private long intervalMs = 100;
+    private boolean crashes = true;
+
+    private Builder(Job job, Class<T> inputType) {
+      this.job = job;
+      this.inputType = inputType;
+    }
+
+    public Builder<T> option(String name, String value) {
+      options.put(name, value);
+      return this;
+    }
+
+    /** The default is 100 ms. */
+    public Builder<T> batchInterval(Duration interval) {
+      if (interval.toMillis() < 1) {
+        throw new IllegalArgumentException(
+            "The batch interval is " + interval + "; give at least 1 ms");
+      }
+      intervalMs = interval.toMillis();
+      return this;
+    }
+
+    /** Runs each batch once, which is faster with much state. */
+    public Builder<T> withoutCrashes() {
+      crashes = false;
+      return this;
+    }
+
+    /** Throws {@link IllegalArgumentException} if a cluster would refuse the job. */
+    public JobDriver<T> start() {
+      return new JobDriver<>(this);
+    }
+  }
+
+  /**
+   * A row of {@code rejects}.
+   *
+   * @param record as JSON
+   */
+  public record Reject(long batch, int partition, long offset, String reason, String record) {}
+
+  private final Map<String, String> options;
+  private final long intervalMs;
+  private final SentRecords input;
+  private final Outputs outputs = new Outputs();
+  private final Runner runner;
+  private boolean ended;
+
+  private JobDriver(Builder<T> settings) {
+    options = Map.copyOf(settings.options);
+    intervalMs = settings.intervalMs;
+    input = new SentRecords(settings.inputType);
+    runner = new Runner(compile(settings.job), input, intervalMs, settings.crashes);
+  }
+
+  public static <T extends Record> Builder<T> of(Job job, Class<T> inputType) {
+    return new Builder<>(job, inputType);
+  }
+
+  /** Starts with the default settings. */
+  public static <T extends Record> JobDriver<T> start(Job job, Class<T> inputType) {
+    return of(job, inputType).start();
+  }
+
+  private Program compile(Job job) {
+    Program program = Programs.compile(job, options);
+    if (!program.inputType().equals(input.type())) {
+      throw new IllegalArgumentException(
+          "The job reads " + program.inputType().getName() + ", not " + input.type().getName());
+    }
+    return program;
+  }
+
+  /** Adds records to partition 0, for the next batch. */
+  @SafeVarargs
+  public final JobDriver<T> send(T... records) {
+    return sendTo(0, records);
+  }
+
+  /** Adds records to a partition, for the next batch. */
+  @SafeVarargs
+  public final JobDriver<T> sendTo(int partition, T... records) {
+    requireRunning();
+    for (T record : records) {
+      input.add(partition, record);
+    }
+    return this;
+  }
+
+  /** Sets a parameter from the next batch on. */
+  public JobDriver<T> setParameter(String name, String json) {
+    runner.setParameter(name, json);
+    return this;
+  }
+
+  /** What {@link takt.api.Context#clockMs} will be in the next batch. It starts at 0. */
+  public long clockMs() {
+    return runner.nextBatch() * intervalMs;
+  }
+
+  /** Runs the next batch. What it does to the watermark shows in the batch after. */
+  public JobDriver<T> runBatch() {
+    return advance(Duration.ZERO);
+  }
+
+  /**
+   * Runs the next batch, and then all whose clock is at most this much later. Batches in which
+   * nothing would happen cost no time.
+   */
+  public JobDriver<T> advance(Duration time) {
+    requireRunning();
+    if (time.isNegative()) {
+      throw new IllegalArgumentException("The clock cannot go back, as " + time + " would ask");
+    }
+    long end = runner.nextBatch() + time.toMillis() / intervalMs + 1;
+    while (runner.nextBatch() < end) {
+      byte[] carry = runner.carry();
+      LocalRun.Batch batch = run(false);
+      if (Arrays.equals(carry, runner.carry())) {
+        runner.skipTo(Math.min(end, batch.nextBatch()));
+      }
+    }
+    return this;
+  }
+
+  /**
+   * Ends the input as a bounded source does, and runs the job to its end: all windows close, all
+   * timers fire and all iterations run.
+   */
+  public JobDriver<T> endInput() {
+    requireRunning();
+    while (!ended) {
+      ended = run(true).last();
+    }
+    return this;
+  }
+
+  /**
+   * Goes on with another version of the job, keeping the state. Throws {@link
+   * IllegalArgumentException} if a cluster would refuse the change.
+   */
+  public JobDriver<T> upgrade(Job job) {
+    requireRunning();
+    runner.upgrade(compile(job));
+    return this;
+  }
+
+  /**
+   * Removes and returns the rows that an output has got so far, batch after batch. A cluster gives
+   * a batch's rows in any order; here they are sorted by their columns.
+   *
+   * @param type a record whose components are some of the columns, or the class of a lone {@code
+   *     value}
+   */
+  public <R> List<R> take(String output, Class<R> type) {
+    return outputs.take(runner.program().outputs(), output, type);
+  }
+
+  /** Removes and returns the records that have been rejected so far. */
+  public List<Reject> takeRejects() {
+    return take("rejects", Reject.class);
+  }
+
+  private LocalRun.Batch run(boolean inputEnded) {
+    LocalRun.Batch batch = runner.run(inputEnded);
+    input.clear();
+    outputs.add(runner.program().outputs(), batch);
+    return batch;
+  }
+
+  private void requireRunning() {
+    if (ended) {
+      throw new IllegalStateException("The job has ended; start a new driver");
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package takt.testkit;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import takt.runtime.LocalRun;
+import takt.runtime.LocalRun.Checkpoint;
+import takt.runtime.Program;
+
+/** Runs batches, and if asked to, each one again after a crash. */
+final class Runner {
+  private static final int KEY_GROUPS = 256;
+  private static final int MAX_LANES = 3;
+
+  /** A restore reads all deltas since the last full checkpoint, so their number needs a bound. */
+  private static final int MAX_DELTAS = 8;
+
+  private final SentRecords input;
+  private final long intervalMs;
+  private final boolean crashes;
+  private Program program;
+  private LocalRun run;
+  private Checkpoint saved;
+  private int restarts;
+
+  Runner(Program program, SentRecords input, long intervalMs, boolean crashes) {
+    this.program = program;
+    this.input = input;
+    this.intervalMs = intervalMs;
+    this.crashes = crashes;
+    run = new LocalRun(program, input, intervalMs, KEY_GROUPS, 1);
+    saved = new Checkpoint(-1, program.firstCarry(), Map.of(), List.of());
+  }
+
+  Program program() {
+    return program;
+  }
+
+  long nextBatch() {
+    return run.nextBatch();
+  }
+
+  byte[] carry() {
+    return run.carry();
+  }
+
+  void skipTo(long batch) {
+    run.skipTo(batch);
+  }
+
+  void setParameter(String name, String json) {
+    run.setParameter(name, json);
+  }
+
+  void upgrade(Program next) {
+    next.checkUpgrade(program.shape());
+    program = next;
+    saved = run.fullCheckpoint();
+    restart(run.nextBatch());
+  }
+
+  LocalRun.Batch run(boolean inputEnded) {
+    try {
+      LocalRun.Batch first = run.run(input, inputEnded);
+      return crashes ? runAgain(first, inputEnded) : first;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private LocalRun.Batch runAgain(LocalRun.Batch first, boolean inputEnded) throws IOException {
+    byte[] carry = run.carry();
+    restart(first.batch());
+    LocalRun.Batch again = run.run(input, inputEnded);
+    List<String> stages = program.stages(saved.carry());
+    for (int stage = 0; stage < stages.size(); stage++) {
+      if (!first.workDigests().get(stage).equals(again.workDigests().get(stage))) {
+        throw differs("Stage " + stage + " (" + stages.get(stage) + ")", first);
+      }
+    }
+    if (first.outputDigest() != again.outputDigest() || !Arrays.equals(carry, run.carry())) {
+      throw differs("The update of the model", first);
+    }
+    saved = restarts % MAX_DELTAS == 0 ? run.fullCheckpoint() : run.checkpoint();
+    return again;
+  }
+
+  private void restart(long nextBatch) {
+    LocalRun lost = run;
+    run = new LocalRun(program, input, intervalMs, KEY_GROUPS, 1 + ++restarts % MAX_LANES);
+    run.restore(new Checkpoint(saved.batch(), saved.carry(), lost.parameters(), saved.chunks()));
+    run.skipTo(nextBatch);
+    lost.close();
+  }
+
+  private static AssertionError differs(String what, LocalRun.Batch batch) {
+    return new AssertionError(
+        what
+            + " is not deterministic: batch "
+            + batch.batch()
+            + " gave another result after a crash. Look for the wall clock, random numbers, a field"
+            + " that changes, or a merge that is said to work in any order and does not.");
+  }
+}

@@ -1,0 +1,106 @@
+package takt.testkit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import takt.api.connector.Decoder;
+import takt.api.connector.Position;
+import takt.api.connector.ReaderContext;
+import takt.api.connector.RecordSink;
+import takt.api.connector.Source;
+import takt.api.connector.SourceReader;
+import takt.runtime.LocalRun;
+import takt.runtime.codec.Codec;
+import takt.runtime.codec.Codecs;
+import takt.runtime.codec.Trees;
+import takt.runtime.codec.Words;
+
+/**
+ * The input of the next batch. A record's bytes are its JSON, which is what {@code rejects} shows.
+ * It is decoded from a copy that is kept beside them, since JSON cannot hold every double.
+ */
+final class SentRecords implements Source, LocalRun.Input {
+  private static final int MAX_PARTITIONS = 10_000;
+
+  private static final class Partition {
+    final List<byte[]> records = new ArrayList<>();
+    long firstOffset;
+  }
+
+  private final Class<?> type;
+  private final Codec codec;
+  private final List<Partition> partitions = new ArrayList<>();
+  private final IdentityHashMap<byte[], Words> copies = new IdentityHashMap<>();
+
+  SentRecords(Class<?> type) {
+    this.type = type;
+    codec = new Codecs().of(type);
+  }
+
+  Class<?> type() {
+    return type;
+  }
+
+  void add(int partition, Object record) {
+    if (partition < 0 || partition >= MAX_PARTITIONS) {
+      throw new IllegalArgumentException(
+          "There is no partition " + partition + "; give 0 to " + (MAX_PARTITIONS - 1));
+    }
+    while (partitions.size() <= partition) {
+      partitions.add(new Partition());
+    }
+    Words copy = new Words();
+    codec.write(record, copy);
+    byte[] json = Trees.toJson(Trees.read(codec.type, copy)).getBytes(UTF_8);
+    copies.put(json, copy);
+    partitions.get(partition).records.add(json);
+  }
+
+  /** Moves on to the next batch. */
+  void clear() {
+    for (Partition partition : partitions) {
+      partition.firstOffset += partition.records.size();
+      partition.records.clear();
+    }
+    copies.clear();
+  }
+
+  @Override
+  public void read(int partition, RecordSink into) {
+    long offset = partitions.get(partition).firstOffset;
+    for (byte[] json : partitions.get(partition).records) {
+      into.accept(offset++, json, 0, json.length);
+    }
+  }
+
+  @Override
+  public <T> Decoder<T> decoder(int partition, Class<T> as) {
+    return (bytes, start, length) -> {
+      Words copy = requireNonNull(copies.get(bytes));
+      return as.cast(codec.read(new Words(copy.array, 0, copy.size)));
+    };
+  }
+
+  @Override
+  public int partitions() {
+    return partitions.size();
+  }
+
+  @Override
+  public boolean paced() {
+    return false;
+  }
+
+  @Override
+  public boolean bounded() {
+    return true;
+  }
+
+  @Override
+  public SourceReader open(List<Position> from, ReaderContext context) {
+    throw new UnsupportedOperationException("A local run needs no reader");
+  }
+}
