@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds one encoded message. Small buffers are copied into it, and large ones attached. */
 final class WireWriter {
-  private static final int ATTACH_BYTES = 8192;
+  private static final int ATTACH_BYTES = 2048;
 
   private final ByteBufAllocator allocator;
   private ByteBuf tail;

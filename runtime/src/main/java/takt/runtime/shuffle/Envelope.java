@@ -3,7 +3,7 @@ package takt.runtime.shuffle;
 import takt.runtime.DamagedDataException;
 
 /**
- * The layout of a shuffled record. A parcel is nothing but records, in little-endian words.
+ * The layout of a shuffled record. {@link ParcelFormat} packs those for one lane into a parcel.
  *
  * <pre>
  * word 0   offset

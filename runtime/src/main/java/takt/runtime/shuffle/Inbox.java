@@ -1,7 +1,5 @@
 package takt.runtime.shuffle;
 
-import io.netty.buffer.ByteBuf;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import takt.runtime.JobFailedException;
@@ -10,35 +8,16 @@ import takt.runtime.codec.Words;
 
 /** Opens a stage's parcels, and deals their records to its operators. A lane has one. */
 public final class Inbox {
-  private static final int SMALL_PARCEL_WORDS = 24;
   private static final long MAX_BYTES = 8L << 30;
 
   private final Edge[] edges;
   private final Words words = new Words();
   private final List<Arrivals> arrivals = new ArrayList<>();
+  private final ParcelFormat format = new ParcelFormat();
   private final OriginSorter sorter = new OriginSorter();
 
   public Inbox(Edge[] edges) {
     this.edges = edges;
-  }
-
-  static void append(ByteBuf parcel, Words into) {
-    if (parcel.readableBytes() % Long.BYTES != 0) {
-      throw Envelope.damaged("it does not end with a whole word");
-    }
-    int count = parcel.readableBytes() / Long.BYTES;
-    int start = into.extend(count);
-    if (count > SMALL_PARCEL_WORDS) {
-      parcel
-          .nioBuffer()
-          .order(ByteOrder.LITTLE_ENDIAN)
-          .asLongBuffer()
-          .get(into.array, start, count);
-    } else {
-      for (int i = 0; i < count; i++) {
-        into.array[start + i] = parcel.getLongLE(parcel.readerIndex() + i * Long.BYTES);
-      }
-    }
   }
 
   /** Replaces the inbox's content. */
@@ -50,7 +29,7 @@ public final class Inbox {
     arrivals.forEach(Arrivals::clear);
     for (Parcel parcel : parcels) {
       int start = words.size;
-      append(parcel.bytes(), words);
+      format.read(parcel.bytes(), words);
       deal(start, stage, operators);
     }
   }
@@ -58,7 +37,7 @@ public final class Inbox {
   private void reserve(List<Parcel> parcels) {
     long bytes = 0;
     for (Parcel parcel : parcels) {
-      bytes += parcel.bytes().readableBytes();
+      bytes += (long) Long.BYTES * ParcelFormat.words(parcel.bytes());
     }
     if (bytes > MAX_BYTES) {
       throw new JobFailedException(

@@ -2,7 +2,6 @@ package takt.runtime.shuffle;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,10 +17,11 @@ import takt.runtime.codec.Words;
 public final class Router {
   private final Edge[] edges;
   private final ByteBufAllocator allocator;
-  private final Words sorted = new Words();
+  private final ParcelFormat format = new ParcelFormat();
+  private int[] startsByLane = {};
   private int[] laneOfRecord = {};
 
-  /** First a lane's words, then where its next record goes. All zero between calls. */
+  /** First a lane's records, then the place of its next one. All zero between calls. */
   private int[] cursors = {};
 
   private int[] lanesUsed = {};
@@ -34,7 +34,7 @@ public final class Router {
   /** Does {@link takt.runtime.Program#reroute}. */
   public List<Parcel> reroute(Parcel kept, Routing routing) {
     Words records = new Words();
-    Inbox.append(kept.bytes(), records);
+    format.read(kept.bytes(), records);
     for (int at = 0; at < records.size; at += Envelope.words(records.array[at + 1])) {
       Envelope.check(records.array, at, records.size, edges);
     }
@@ -51,6 +51,8 @@ public final class Router {
     long digest = 0;
     int used = 0;
     int count = 0;
+    int firstLength = records.size == 0 ? 0 : Envelope.words(words[1]);
+    int unlike = 0;
     for (int at = 0; at < records.size; ) {
       long header = words[at + 1];
       int length = Envelope.words(header);
@@ -63,14 +65,15 @@ public final class Router {
         if (cursors[lane] == 0) {
           lanesUsed[used++] = lane;
         }
-        cursors[lane] += length;
+        cursors[lane]++;
       }
+      unlike |= length ^ firstLength;
       digest += Hashes.of(hash, words, at, length);
       at += length;
     }
     if (used > 0) {
       scatter(words, count, used);
-      cut(used, into);
+      cut(records, used, unlike == 0 ? firstLength : 0, into);
     }
     return digest;
   }
@@ -79,6 +82,7 @@ public final class Router {
     int mostRecords = words / (Envelope.HEADER_WORDS + 1);
     if (laneOfRecord.length < mostRecords) {
       laneOfRecord = new int[mostRecords + mostRecords / 2];
+      startsByLane = new int[laneOfRecord.length];
     }
     if (cursors.length < lanes) {
       cursors = new int[lanes];
@@ -88,38 +92,39 @@ public final class Router {
 
   private void scatter(long[] words, int count, int used) {
     Arrays.sort(lanesUsed, 0, used);
-    sorted.clearAndTrim();
     int total = 0;
     for (int i = 0; i < used; i++) {
       int size = cursors[lanesUsed[i]];
       cursors[lanesUsed[i]] = total;
       total += size;
     }
-    sorted.extend(total);
-    long[] target = sorted.array;
     int at = 0;
     for (int i = 0; i < count; i++) {
-      int length = Envelope.words(words[at + 1]);
       int lane = laneOfRecord[i];
       if (lane != Routing.NOWHERE) {
-        System.arraycopy(words, at, target, cursors[lane], length);
-        cursors[lane] += length;
+        startsByLane[cursors[lane]++] = at;
       }
-      at += length;
+      at += Envelope.words(words[at + 1]);
     }
   }
 
-  private void cut(int used, List<Parcel> into) {
-    int bytes = Math.multiplyExact(sorted.size, Long.BYTES);
-    ByteBuf all = allocator.buffer(bytes, bytes).writerIndex(bytes);
-    all.nioBuffer().order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().put(sorted.array, 0, sorted.size);
+  private void cut(Words records, int used, int commonLength, List<Parcel> into) {
+    format.begin(records.size, used);
+    int from = 0;
+    for (int i = 0; i < used; i++) {
+      int to = cursors[lanesUsed[i]];
+      cursors[lanesUsed[i]] = format.write(records.array, startsByLane, from, to, commonLength);
+      from = to;
+    }
+    int bytes = cursors[lanesUsed[used - 1]];
+    ByteBuf all = allocator.buffer(bytes, bytes);
+    format.copyTo(all);
     int start = 0;
     for (int i = 0; i < used; i++) {
       int lane = lanesUsed[i];
-      int end = cursors[lane] * Long.BYTES;
+      into.add(new Parcel(lane, all.slice(start, cursors[lane] - start)));
+      start = cursors[lane];
       cursors[lane] = 0;
-      into.add(new Parcel(lane, all.slice(start, end - start)));
-      start = end;
     }
     if (used > 1) {
       all.retain(used - 1);
