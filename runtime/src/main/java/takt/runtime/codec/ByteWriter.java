@@ -74,6 +74,10 @@ public final class ByteWriter {
   /** Writes a length, then the bytes. */
   public void putBytes(byte[] value) {
     putUnsigned(value.length);
+    putAll(value);
+  }
+
+  public void putAll(byte[] value) {
     ensure(value.length);
     System.arraycopy(value, 0, bytes, size, value.length);
     size += value.length;

@@ -4,7 +4,9 @@ import java.util.ArrayDeque;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import takt.runtime.codec.ByteReader;
+import takt.runtime.codec.ByteWriter;
 import takt.runtime.codec.Hashes;
+import takt.runtime.codec.Packer;
 import takt.runtime.codec.Type;
 import takt.runtime.codec.Words;
 
@@ -30,6 +32,8 @@ public final class KeyedStore implements Store {
   private final ArrayDeque<Segment> spareSegments = new ArrayDeque<>();
   final KeyHash keyHash;
   final Arena arena;
+  final Packer packer = new Packer();
+  final ByteWriter packing = new ByteWriter();
   final Cell keys;
   final Cell values;
   final @Nullable Table[] tables;

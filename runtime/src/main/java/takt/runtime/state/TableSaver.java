@@ -1,8 +1,8 @@
 package takt.runtime.state;
 
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 import takt.runtime.codec.ByteWriter;
-import takt.runtime.codec.Packer;
 
 /**
  * Saves one table as it stood after a batch, while later batches change it. It scans the entries in
@@ -17,7 +17,11 @@ final class TableSaver implements Store.Saver {
   private final long since;
   private final long batch;
   private final boolean tombstones;
-  private final ArrayDeque<Segment> segments = new ArrayDeque<>(2);
+
+  /** Full segments, packed at once: a table may wait many seconds for its turn. */
+  private final ArrayDeque<byte[]> packed = new ArrayDeque<>(2);
+
+  private @Nullable Segment open;
   private int scanned;
 
   TableSaver(KeyedStore store, int group, long since, long batch, boolean tombstones) {
@@ -42,34 +46,40 @@ final class TableSaver implements Store.Saver {
     if (stamp == Table.FREE || written <= since || written > batch || (cleared && !tombstones)) {
       return;
     }
-    if (segments.isEmpty() || segments.getLast().isFull()) {
-      segments.addLast(store.newSegment());
+    if (open == null) {
+      open = store.newSegment();
     }
-    segments
-        .getLast()
-        .add(
-            written, store.keys.view(slab, entry), cleared ? null : store.values.view(slab, entry));
+    open.add(
+        written, store.keys.view(slab, entry), cleared ? null : store.values.view(slab, entry));
+    if (open.isFull()) {
+      open.flush(store.packer, store.packing);
+      packed.addLast(store.packing.toArray());
+      store.packing.clear();
+    }
   }
 
   @Override
   public boolean next(ByteWriter out) {
     Table table = store.tables[group];
-    boolean scanning = table != null && table.newestBatch > since && scanned < table.carved;
-    if (table != null && scanning) {
+    if (!packed.isEmpty()) {
+      out.putAll(packed.removeFirst());
+      return true;
+    }
+    if (table != null && table.newestBatch > since && scanned < table.carved) {
       int end = Math.min(table.carved, scanned + SCAN_ENTRIES);
-      for (; scanned < end && segments.size() < 2; scanned++) {
+      for (; scanned < end && packed.isEmpty(); scanned++) {
         int address = table.entry(scanned);
         keepIfWanted(store.arena.slab(address), Arena.place(address));
       }
-    } else {
-      abandon();
+      return true;
     }
-    if (segments.size() > (scanning ? 1 : 0)) {
-      Segment segment = segments.removeFirst();
-      segment.flush(new Packer(), out);
-      store.recycle(segment);
+    abandon();
+    if (open != null) {
+      open.flush(store.packer, out);
+      store.recycle(open);
+      open = null;
     }
-    return scanning || !segments.isEmpty();
+    return false;
   }
 
   /** Stops the copying. */
