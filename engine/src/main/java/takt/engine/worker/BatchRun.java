@@ -219,9 +219,13 @@ final class BatchRun {
   }
 
   private void finish() {
-    site.holdings
-        .kept()
-        .add(phase.kept(), step.batch(), new Kept.Batch(sums.parcels, sums.digests()));
+    Kept kept = site.holdings.kept();
+    // A job that runs flat out has no deadline to recover by, and would keep gigabytes a second.
+    if (site.job.traits().paced() && site.program.readsSource(step.carry())) {
+      kept.add(phase.kept(), step.batch(), new Kept.Batch(sums.parcels, sums.digests()));
+    } else {
+      kept.skip(phase.kept(), step.batch());
+    }
     if (phase.replay() == null) {
       listener.computed(this, sums.partials, inputEnded());
     }

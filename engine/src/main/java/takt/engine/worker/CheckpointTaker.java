@@ -64,8 +64,8 @@ final class CheckpointTaker {
     }
     started = true;
     startedMs = site.scope.millis();
-    // Stored state takes under half the room of its tables.
-    long expectedBytes = Arrays.stream(site.holdings.load().stateBytes()).sum() / 2;
+    // Stored state takes about a third of the room of its tables.
+    long expectedBytes = Arrays.stream(site.holdings.load().stateBytes()).sum() / 3;
     bytesAMs =
         order.spreadMs() == 0
             ? Long.MAX_VALUE

@@ -92,10 +92,15 @@ final class Kept {
     return run;
   }
 
+  /** Notes that a batch is not kept. */
+  void skip(Run run, long number) {
+    dropThrough(run, number);
+  }
+
   /** Retains a batch's parcels, if there is room. */
   void add(Run run, long number, Batch batch) {
     if (number <= keepAfter || number < run.firstBatch) {
-      run.firstBatch = Math.max(run.firstBatch, number + 1);
+      skip(run, number);
       return;
     }
     batch.parcels().forEach(Parcels::retain);
