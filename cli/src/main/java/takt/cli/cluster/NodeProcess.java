@@ -87,7 +87,7 @@ record NodeProcess(Path cluster, LocalNode node) {
             .redirectErrorStream(true)
             .redirectOutput(dir().resolve(STDERR_FILE).toFile());
     builder.environment().put("CLASSPATH", classPath());
-    builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
+    builder.environment().putIfAbsent("GLIBC_TUNABLES", JvmFlags.MALLOC_TUNABLES);
     Process process = builder.start();
     Files.writeString(pidFile(), process.pid() + "\n");
     return process;

@@ -15,10 +15,21 @@ import java.util.Objects;
 
 /** Sizes a node's JVM to its machine. Memory sizes are limits: a node takes what it needs. */
 public final class JvmFlags {
+  /**
+   * For glibc, whose habit is to give freed buffers back to the system at once. A worker would take
+   * them again a moment later, at the price of a fault for each page. {@link Tidier} gives them
+   * back instead. The start script has the same.
+   */
+  public static final String MALLOC_TUNABLES =
+      "glibc.malloc.arena_max=4:glibc.malloc.mmap_threshold=33554432"
+          + ":glibc.malloc.top_pad=67108864:glibc.malloc.trim_threshold=1099511627776";
+
   private static final long LEAST_SHARE_MB = 768;
 
   /** Above this the JVM's references double in size. */
   private static final long MOST_HEAP_MB = 31 << 10;
+
+  private static final long YOUNG_MB_A_CORE = 24;
 
   private JvmFlags() {}
 
@@ -73,11 +84,15 @@ public final class JvmFlags {
     long machineMb =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
     long ownMb = Math.max(LEAST_SHARE_MB, (long) (machineMb * 0.8 * share));
+    long heapMb = Math.min(MOST_HEAP_MB, ownMb * 3 / 4);
     List<String> flags =
         shortPauses(
             Math.min(cores, 8),
-            "-Xms96m",
-            "-Xmx" + Math.min(MOST_HEAP_MB, ownMb * 3 / 4) + "m",
+            // Untouched heap is free, and each growth of a small one sets off a marking cycle.
+            "-Xms" + Math.min(heapMb, Math.min(4096, 512L * cores)) + "m",
+            "-Xmx" + heapMb + "m",
+            // Left alone, G1 spreads garbage over gigabytes, and pays to touch each page.
+            "-Xmn" + Math.min(heapMb / 8, 16 + YOUNG_MB_A_CORE * cores) + "m",
             "-XX:G1HeapRegionSize=4m",
             "-XX:MaxDirectMemorySize=" + ownMb * 3 / 4 + "m",
             "-Dio.netty.allocator.numDirectArenas=" + (cores + 1));

@@ -23,7 +23,7 @@ import takt.server.publish.Publishers;
  */
 public final class Nodes {
   private static final Logger LOG = LoggerFactory.getLogger(Nodes.class);
-  private static final long MOST_KEPT_BYTES = 4L << 30;
+  private static final long KEPT_BYTES_A_LANE = 1L << 30;
 
   /** Who a node is, and where. */
   public record Place(Access access, String id, Path dir, Endpoint listen, Endpoint advertised) {
@@ -46,10 +46,11 @@ public final class Nodes {
   public static void startWorker(Place place, String host, int lanes) throws IOException {
     RealWorld world = place.open();
     // The rest is for frames in flight, blocks on their way to disk, and a second job.
-    long keptBytes = Math.min(MOST_KEPT_BYTES, PlatformDependent.maxDirectMemory() / 3);
+    long keptBytes = Math.min(KEPT_BYTES_A_LANE * lanes, PlatformDependent.maxDirectMemory() / 3);
     WorkerConfig config = new WorkerConfig(place.id, host, lanes, keptBytes);
     Loader loader = place.loader();
     Worker worker = world.call(() -> new Worker(world, config, loader, new Publishers(world)));
+    Tidier.start();
     LOG.info("{} listens on {}, with {} lanes", place.id, world.network().address(), lanes);
     try {
       Files.writeString(incarnationFile(place.dir), Long.toString(worker.incarnation()));
