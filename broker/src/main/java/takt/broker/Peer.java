@@ -53,7 +53,11 @@ final class Peer {
 
   State state() {
     try (Call call = new Call(CatchUpServer.STATE, ANSWER_TIMEOUT_MS)) {
-      return call.answer().readBoolean() ? State.SERVING : State.STARTING;
+      return switch (call.answer().readByte()) {
+        case 0 -> State.STARTING;
+        case 1 -> State.SERVING;
+        default -> State.SILENT;
+      };
     } catch (IOException e) {
       return State.SILENT;
     }

@@ -23,6 +23,7 @@ import takt.engine.job.Submission;
 import takt.platform.Access;
 import takt.platform.metastore.MemberProbe;
 import takt.platform.metastore.MemberStatus;
+import takt.server.node.Role;
 
 /**
  * A cluster to try things on. One that it started is stopped and deleted when the rig is closed or
@@ -200,6 +201,9 @@ public final class Rig implements AutoCloseable {
         missing.remove(node.id());
       }
     }
+    local().nodes(Role.KAFKA).stream()
+        .filter(broker -> local().brokerServes(broker.index()))
+        .forEach(broker -> missing.remove(broker.id()));
     return missing;
   }
 
