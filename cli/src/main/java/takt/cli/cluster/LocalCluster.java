@@ -286,8 +286,7 @@ public final class LocalCluster {
     NodeProcess process = process(id);
     try {
       if (process.running().isEmpty()) {
-        Process child = launch(process);
-        Waiting.until(STOP_LIMIT_MS, () -> process.running().isPresent() || !child.isAlive());
+        launch(process);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -29,7 +29,7 @@ import takt.server.node.Role;
  */
 record NodeProcess(Path cluster, LocalNode node) {
   private static final String STDERR_FILE = "stderr.log";
-  private static final long PORT_WAIT_MS = 10_000;
+  private static final long WAIT_LIMIT_MS = 10_000;
 
   Path dir() {
     return cluster.resolve(node.id());
@@ -90,6 +90,13 @@ record NodeProcess(Path cluster, LocalNode node) {
     builder.environment().putIfAbsent("GLIBC_TUNABLES", JvmFlags.MALLOC_TUNABLES);
     Process process = builder.start();
     Files.writeString(pidFile(), process.pid() + "\n");
+    // While the launcher turns into the JVM, it has no command line and would pass for ended.
+    Waiting.until(
+        WAIT_LIMIT_MS,
+        () ->
+            !process.isAlive()
+                || (process.info().command().orElse("").endsWith("/java")
+                    && running().isPresent()));
     return process;
   }
 
@@ -108,7 +115,7 @@ record NodeProcess(Path cluster, LocalNode node) {
   void awaitFreePorts() {
     int first = node.port();
     int end = first + node.role().ports();
-    if (!Waiting.until(PORT_WAIT_MS, () -> IntStream.range(first, end).allMatch(Ports::isFree))) {
+    if (!Waiting.until(WAIT_LIMIT_MS, () -> IntStream.range(first, end).allMatch(Ports::isFree))) {
       throw new SetupException(
           "%s needs port %d to %d, which another program holds; stop that program"
               .formatted(node.id(), first, end - 1));

@@ -6,7 +6,7 @@ import takt.platform.SetupException;
 
 /** Polls for what other processes do. */
 final class Waiting {
-  private static final long GAP_MS = 25;
+  private static final long LONGEST_GAP_MS = 200;
 
   private Waiting() {}
 
@@ -19,7 +19,7 @@ final class Waiting {
         return false;
       }
       try {
-        Thread.sleep(Math.min(10 * GAP_MS, GAP_MS + waitedMs / 50));
+        Thread.sleep(Math.min(LONGEST_GAP_MS, 2 + waitedMs / 20));
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
         throw new SetupException("interrupted while waiting for the cluster's nodes", e);
