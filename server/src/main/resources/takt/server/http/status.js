@@ -69,14 +69,15 @@ function drawWorkers(workers) {
     const text = few ? [worker.id, element('br'), state] : [];
     return element('i', { class: kind, title: `${worker.id} on ${worker.host}: ${state}` }, ...text);
   }));
+  const ifUp = (cell) => (worker) => (isDown(worker) ? '–' : cell(worker));
   const ranked = [...workers].sort((a, b) => isDown(b) - isDown(a) || b.load - a.load);
   show('workers', table([
     [workers.length > ROWS ? 'Down or busiest' : 'Worker', (worker) => worker.id],
     ['Standing', (worker) => element('span', { class: isDown(worker) ? 'bad' : '' }, worker.standing)],
-    ['Load', (worker) => percent(worker.load), 'number'],
-    ['State', (worker) => bytes(worker.state_bytes), 'number'],
-    ['Stored', (worker) => bytes(worker.disk.stored_bytes), 'number'],
-    ['Disk free', (worker) => bytes(worker.disk.free_bytes), 'number'],
+    ['Load', ifUp((worker) => percent(worker.load)), 'number'],
+    ['State', ifUp((worker) => bytes(worker.state_bytes)), 'number'],
+    ['Stored', ifUp((worker) => bytes(worker.disk.stored_bytes)), 'number'],
+    ['Disk free', ifUp((worker) => bytes(worker.disk.free_bytes)), 'number'],
   ], ranked.slice(0, ROWS), 'No worker has joined.'));
 }
 
@@ -130,7 +131,7 @@ function drawJob(job, overview) {
     ['Batch', (row) => whole(row.batch), 'number'],
     ['Partition', (row) => whole(row.partition), 'number'],
     ['Offset', (row) => whole(row.offset), 'number'],
-    ['Reason', (row) => row.reason ?? '', 'long'],
+    ['Reason', (row) => row.reason ?? '', 'long reason'],
     ['Record', (row) => row.record ?? '', 'long'],
   ], seen.rejects, seen.rejectsProblem ?? (rejects > 0 ? "None lately. 'takt read --output rejects' prints all." : 'None.')));
 }
@@ -139,7 +140,7 @@ function drawEvents(events) {
   show('events', table([
     ['Time', (event) => clock(event.at_ms)],
     ['Job', (event) => event.job],
-    ['What', (event) => event.text, 'long fill'],
+    ['What', (event) => event.text, 'prose'],
   ], events.filter((event) => !['group', 'checkpoint'].includes(event.kind)).slice(-ROWS).reverse(), 'None.'));
 }
 
