@@ -27,6 +27,9 @@ import takt.sim.workload.Row;
  * and digest, and keeps what each batch must look like to a reader.
  */
 public final class Ledger {
+  /** Longer than any write takes to reach the metastore. */
+  private static final long LATE_WRITE_MS = 6_000;
+
   /** One manifest, with its right rows and the true time of its commit. */
   public record Commit(Manifest manifest, List<Row> rows, long unixMs) {}
 
@@ -37,7 +40,7 @@ public final class Ledger {
   private final List<Consumer<Commit>> listeners = new ArrayList<>();
   private @Nullable JobRecord record;
   private Head head = Head.EMPTY;
-  private long clockErrorMs;
+  private long clockErrorMs = 50;
 
   public Ledger(SimCluster cluster, SimJob job) {
     this.cluster = cluster;
@@ -170,6 +173,20 @@ public final class Ledger {
     Violation.unless(
         digest(rows) == manifest.digest(),
         () -> "the digest of batch " + manifest.batch() + " is not the plain loop's");
+    Violation.unless(
+        !now.traits().paced()
+            || iteration
+            || now.closesAtMs(manifest.lastBatch()) <= cluster.sim().unixMs() + clockErrorMs,
+        () -> "batch " + manifest.lastBatch() + " was committed before it closed");
+    Violation.unless(
+        Math.abs(manifest.committedAtMs() - cluster.sim().unixMs()) <= LATE_WRITE_MS + clockErrorMs,
+        () ->
+            "batch "
+                + manifest.batch()
+                + " is stamped "
+                + manifest.committedAtMs()
+                + " at "
+                + cluster.sim().unixMs());
     Commit commit = new Commit(manifest, rows, cluster.sim().unixMs());
     kept.put(manifest.batch(), commit);
     listeners.forEach(listener -> listener.accept(commit));

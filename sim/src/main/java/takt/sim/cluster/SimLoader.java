@@ -1,5 +1,6 @@
 package takt.sim.cluster;
 
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -47,7 +48,7 @@ public final class SimLoader implements JobLoader {
   }
 
   @Override
-  public LoadedJob load(JobSpec spec, byte[] jar) {
+  public LoadedJob load(JobSpec spec, byte[] jar) throws IOException {
     SimJob job = Objects.requireNonNull(jobs.get(spec.name()));
     if (!Arrays.equals(jar, job.jar())) {
       throw new AssertionError("the jar of " + job.name() + " is not the one that was submitted");

@@ -1,5 +1,6 @@
 package takt.sim.input;
 
+import java.io.IOException;
 import java.util.SplittableRandom;
 import java.util.function.LongFunction;
 import takt.api.connector.Source;
@@ -85,7 +86,7 @@ public final class SimLog {
     overloadNanos = nanos;
   }
 
-  /** Has a live log's reads fail or hang now and then. */
+  /** Has the log fail to open, and a live log's reads fail or hang, now and then. */
   public void setFlaky(boolean flaky) {
     this.flaky = flaky;
   }
@@ -96,7 +97,10 @@ public final class SimLog {
   }
 
   /** What one process reads the log with. The function throws for a record it cannot decode. */
-  public Source open(LongFunction<? extends Record> decode) {
+  public Source open(LongFunction<? extends Record> decode) throws IOException {
+    if (flaky && sim.newRandom().nextBoolean()) {
+      throw new IOException("the log is out of reach");
+    }
     return new SimSource(this, decode);
   }
 

@@ -153,7 +153,7 @@ record SimSource(SimLog log, LongFunction<? extends Record> decode) implements S
 
     @Override
     long limit() throws IOException {
-      if (log.isFlaky() && random.nextInt(500) == 0) {
+      if (log.isFlaky() && random.nextInt(50) == 0) {
         throw new IOException("the log is out of reach");
       }
       return random.nextInt(6) == 0 ? random.nextInt(3) : Long.MAX_VALUE;

@@ -63,15 +63,19 @@ public final class Scenario {
     for (int left = Pick.of(random, 1, 1, 1, 1, 2, 3); left > 0; left--) {
       trial.submit(job("j" + left)).ledger().allowClockError(clockErrorMs);
     }
-    Storm storm = new Storm(trial, faults, Pick.scaled(random, 300, 4_000));
+    Storm storm = new Storm(trial, faults, Pick.scaled(random, 100, 3_000));
     sim.runFor(stormMs);
-    storm.end();
+    Runnable mend = storm.end();
     trial.catchUp(CATCH_UP_MS);
     trial.finish(stormMs + Trial.PATIENCE_MS);
     trial
         .owners()
         .forEach(owner -> owner.wish(Pick.of(random, Owner.Wish.STOP, Owner.Wish.CANCEL)));
     trial.finish(Trial.PATIENCE_MS);
+    if (random.nextBoolean()) {
+      trial.audit();
+    }
+    mend.run();
     if (random.nextInt(4) == 0) {
       restartWithFewerDisks(!faults.contains(Fault.DAMAGED_DISK));
     }
@@ -101,8 +105,14 @@ public final class Scenario {
 
   private SimJob job(String name) {
     boolean large = shape.workers() > 20;
+    // Enough commits for the log to seal pages into pages.
+    boolean marathon = !sluggish && shape.workers() <= 3 && random.nextInt(30) == 0;
     long intervalMs =
-        large ? 100 : Pick.of(random, sluggish ? 100L : 20L, 100L, 100L, 100L, 100L, 250L, 1_000L);
+        large
+            ? 100
+            : marathon
+                ? 4
+                : Pick.of(random, sluggish ? 100L : 20L, 100L, 100L, 100L, 100L, 250L, 1_000L);
     Workload workload =
         switch (random.nextInt(5)) {
           case 0 -> new Refit(Pick.of(random, 3, 40, large ? 40 : 600), Pick.of(random, 1, 7));
@@ -119,9 +129,9 @@ public final class Scenario {
                 SimLog.Kind.PACED,
                 SimLog.Kind.LIVE,
                 SimLog.Kind.LIVE);
-    int batches = (int) Math.min(300, (stormMs + 1_000) / intervalMs);
+    int batches = (int) Math.min(marathon ? 5_000 : 300, (stormMs + 1_000) / intervalMs);
     int partitions = (int) Pick.scaled(random, 1, 4L * shape.workers());
-    int records = (int) Pick.scaled(random, 1, large ? 2L * shape.workers() : 30);
+    int records = (int) Pick.scaled(random, 1, large ? 2L * shape.workers() : marathon ? 2 : 30);
     Traffic traffic =
         Traffic.uneven(random, partitions, workload instanceof Refit ? 10 : batches, records);
     long backlog = 0;
@@ -133,7 +143,14 @@ public final class Scenario {
     Settings settings =
         new Settings(
             intervalMs,
-            Pick.of(random, Settings.AUTOMATIC, Settings.AUTOMATIC, 1, 2, 10, 50),
+            Pick.of(
+                random,
+                Settings.AUTOMATIC,
+                Settings.AUTOMATIC,
+                marathon || (sluggish && intervalMs < 250) ? 100 : 1,
+                2,
+                10,
+                50),
             Settings.AUTOMATIC,
             Pick.of(random, 0L, 200L, 1_000L, 3_000L),
             Pick.of(random, Settings.DAY_MS, Settings.DAY_MS, 8_000L, 0L),

@@ -64,26 +64,36 @@ final class Storm {
   }
 
   /**
-   * Undoes every fault, and waits for hung disks. A cluster that can do without may be left with
-   * one dead link, or without its doomed worker.
+   * Undoes every fault, and waits for hung disks. A cluster that can do without may be left with a
+   * dead link, or with a {@link Scar} on its doomed worker or its leader.
+   *
+   * @return what ends that too
    */
-  void end() {
+  Runnable end() {
     sim.log("the storm ends");
     over = true;
     List.copyOf(undos).forEach(this::undo);
     cluster.nodes().forEach(node -> node.machine().disk().cancelInterruption());
     cluster.nodes().forEach(Node::start);
     trial.owners().forEach(owner -> owner.job().log().addPartitions(1 << 16));
-    List<Node> staying = cluster.workers().stream().filter(w -> !retired.contains(w)).toList();
-    if (staying.size() > 2 && !faults.isEmpty()) {
-      int scar = random.nextInt(6);
-      if (scar == 0 && doomed != null) {
-        doomed.machine().losePower();
-      } else if (scar == 1) {
-        network.cut(Pick.from(random, staying).machine(), Pick.from(random, staying).machine());
-      }
-    }
+    Runnable mend = maybeLeaveScar();
     sim.runFor(Math.max(0, hungUntilMs - sim.millis()));
+    return mend;
+  }
+
+  private Runnable maybeLeaveScar() {
+    List<Node> staying = cluster.workers().stream().filter(w -> !retired.contains(w)).toList();
+    Scar scar = Pick.of(random, Scar.values());
+    int choice = random.nextInt(6);
+    if (choice <= 1 && doomed != null && staying.size() > 2) {
+      return scar.inflict(cluster, doomed);
+    } else if (choice == 2 && cluster.coordinators().size() > 1) {
+      return scar.inflict(cluster, leader());
+    } else if (choice == 3 && staying.size() > 2) {
+      return network.cut(Pick.from(random, staying).machine(), Pick.from(random, staying).machine())
+          ::heal;
+    }
+    return () -> {};
   }
 
   private void scheduleNext() {
@@ -148,6 +158,10 @@ final class Storm {
       case LOSE_MESSAGES ->
           during(
               () -> network.setLoss(Pick.of(random, 0.001, 0.02, 0.2)), () -> network.setLoss(0));
+      case DELAY_MESSAGES ->
+          during(
+              () -> network.setStraggling(Pick.of(random, 0.002, 0.05)),
+              () -> network.setStraggling(0));
       case SLOW_WORKER ->
           during(() -> worker.machine().slowDown(factor()), () -> worker.machine().slowDown(1));
       case SLOW_DISK -> during(() -> disk.slowDown(factor()), () -> disk.slowDown(1));
@@ -233,7 +247,7 @@ final class Storm {
     sim.log("the disk of " + worker + " fills up");
     during(
         () -> disk.setCapacity(disk.usedBytes() + random.nextLong(2_000)),
-        () -> disk.setCapacity(1L << 40));
+        () -> disk.setCapacity(Long.MAX_VALUE));
   }
 
   private void loseDisk(Fault fault) {

@@ -4,18 +4,19 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import takt.base.Roster;
+import takt.base.World;
 import takt.engine.coordinator.Insight;
-import takt.engine.meta.Paths;
+import takt.sim.check.Inventory;
+import takt.sim.check.Leftovers;
 import takt.sim.check.Reader;
 import takt.sim.check.Succession;
 import takt.sim.check.Violation;
 import takt.sim.cluster.Node;
 import takt.sim.cluster.SimCluster;
 import takt.sim.cluster.SimJob;
-import takt.sim.world.SimProcess;
 import takt.sim.world.Simulation;
 
 /** A cluster with all checkers attached, and the steps of a run. A broken promise is thrown. */
@@ -96,14 +97,13 @@ public final class Trial {
         () -> "no progress: " + owners.stream().filter(owner -> !owner.isContent()).toList());
   }
 
-  /** Has new readers read all that retention has left. */
+  /** Has new clients read all output and checkpoints that are left of jobs at rest. */
   public void audit() {
     for (Owner owner : owners) {
       Reader reader = new Reader(owner.ledger());
-      String id = "a" + audits++;
-      Node node = cluster.add(id, id, reader::main);
-      await(reader::hasReadAll, PATIENCE_MS, () -> "committed output is lost: " + reader);
-      node.machine().kill();
+      runClient(reader::main, reader::hasReadAll, () -> "committed output is lost: " + reader);
+      Inventory inventory = new Inventory(cluster, owner.ledger());
+      runClient(inventory::main, inventory::hasFoundAll, () -> "state is lost: " + inventory);
     }
   }
 
@@ -125,15 +125,13 @@ public final class Trial {
         () -> "lost copies were not made again");
   }
 
-  /** Deletes every job, and checks that nothing of them stays in memory or in the metastore. */
+  /** Deletes every job, and checks that nothing of them stays anywhere. */
   public void cleanUp() {
     owners.forEach(owner -> owner.wish(Owner.Wish.DELETE));
     finish(PATIENCE_MS);
-    BooleanSupplier clean =
-        () -> leftInMetastore().isEmpty() && processes().allMatch(Trial::holdsNothing);
-    runUntil(clean, PATIENCE_MS);
-    Violation.unless(leftInMetastore().isEmpty(), () -> "the metastore keeps " + leftInMetastore());
-    processes().forEach(process -> process.allocator().requireAllReleased(process.machine() + ""));
+    Leftovers leftovers = new Leftovers(cluster);
+    runUntil(leftovers::areGone, PATIENCE_MS);
+    leftovers.requireGone();
   }
 
   /** Runs until a condition holds, and throws if it does not within the limit. */
@@ -142,6 +140,13 @@ public final class Trial {
       String problem = otherwise.get();
       throw new Violation(problem + leadersView());
     }
+  }
+
+  private void runClient(Consumer<World> main, BooleanSupplier done, Supplier<String> otherwise) {
+    String id = "a" + audits++;
+    Node node = cluster.add(id, id, main);
+    await(done, PATIENCE_MS, otherwise);
+    node.machine().kill();
   }
 
   private boolean runUntil(BooleanSupplier condition, long limitMs) {
@@ -170,28 +175,18 @@ public final class Trial {
     return view.toString();
   }
 
+  /** Until the leader has noticed a death, the others count on the dead worker's copies. */
   private boolean hasAllCopies(Insight insight) {
-    return insight.roster().members().stream()
-        .filter(member -> member.standing().answers())
-        .map(member -> insight.heartbeats().get(member.id()))
-        .allMatch(
-            heartbeat ->
-                heartbeat != null
-                    && heartbeat.rosterVersion() == insight.roster().version()
-                    && heartbeat.disk().blocksShort() == 0);
-  }
-
-  private Stream<SimProcess> processes() {
-    return cluster.nodes().stream().flatMap(node -> Stream.ofNullable(node.machine().process()));
-  }
-
-  private static boolean holdsNothing(SimProcess process) {
-    return process.allocator().liveBuffers() == 0;
-  }
-
-  private List<String> leftInMetastore() {
-    return sim.metastore().paths().stream()
-        .filter(path -> path.startsWith(Paths.LOGS + "/") || path.startsWith(Paths.JOBS + "/"))
-        .toList();
+    return cluster.workers().stream()
+            .allMatch(worker -> worker.machine().isRunning() || !cluster.standing(worker).answers())
+        && insight.roster().equals(cluster.roster())
+        && insight.roster().members().stream()
+            .filter(member -> member.standing().answers())
+            .map(member -> insight.heartbeats().get(member.id()))
+            .allMatch(
+                heartbeat ->
+                    heartbeat != null
+                        && heartbeat.rosterVersion() == insight.roster().version()
+                        && heartbeat.disk().blocksShort() == 0);
   }
 }

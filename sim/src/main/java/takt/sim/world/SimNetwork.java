@@ -51,6 +51,7 @@ public final class SimNetwork {
   private long mostLatencyNanos = 600_000;
   private double nanosPerByte = 1;
   private double lossShare;
+  private double stragglingShare;
 
   final RandomGenerator random;
 
@@ -74,6 +75,12 @@ public final class SimNetwork {
   public void setLoss(double share) {
     sim.log("the network loses " + share + " of its messages");
     lossShare = share;
+  }
+
+  /** Has this share of all messages come up to seconds late, behind others of their link. */
+  public void setStraggling(double share) {
+    sim.log("the network delays " + share + " of its messages");
+    stragglingShare = share;
   }
 
   public void tap(Tap tap) {
@@ -110,10 +117,11 @@ public final class SimNetwork {
     resetOneWay(other, one);
   }
 
-  /** Ends every cut, and the loss of messages. */
+  /** Ends every cut, and the loss and delay of messages. */
   public void heal() {
     List.copyOf(cuts).forEach(Cut::heal);
     lossShare = 0;
+    stragglingShare = 0;
   }
 
   boolean passes(SimMachine from, SimMachine to) {
@@ -127,6 +135,12 @@ public final class SimNetwork {
 
   long latencyNanos() {
     return random.nextLong(leastLatencyNanos, mostLatencyNanos + 1);
+  }
+
+  /** How much later than its turn a message comes. */
+  long stragglingNanos() {
+    boolean late = stragglingShare > 0 && random.nextDouble() < stragglingShare;
+    return late ? random.nextLong(Simulation.MS << random.nextInt(3, 13)) : 0;
   }
 
   /** Notes a message, and says whether it is to be lost. */

@@ -65,10 +65,15 @@ final class SimPort implements Network {
     }
   }
 
-  /** The process has died. What it had sent arrives up to some point. */
+  /**
+   * The process has died. What it had sent arrives up to some point, since its machine may go on
+   * sending.
+   */
   void close(boolean resets) {
     for (Link link : outgoing.values()) {
-      link.lostAfterNanos = sim.nanos() + network.latencyNanos();
+      if (!resets || network.random.nextBoolean()) {
+        link.lostAfterNanos = sim.nanos() + network.latencyNanos();
+      }
       if (resets) {
         link.tellPeer();
       }
@@ -132,7 +137,7 @@ final class SimPort implements Network {
 
     void send(byte[] bytes) {
       lastArrivalNanos = Math.max(lastArrivalNanos, network.arrivalNanos(from(), bytes.length));
-      sim.at(lastArrivalNanos, () -> arrive(bytes));
+      sim.at(lastArrivalNanos + network.stragglingNanos(), () -> arrive(bytes));
     }
 
     private void arrive(byte[] bytes) {

@@ -36,6 +36,7 @@ public final class SimProcess implements World {
   private final Loop loop = new SimLoop();
   private final Disk disk;
   private final Metastore metastore;
+  private final long startNanos;
   private final long uptimeNanos;
   private final List<Task> heldBack = new ArrayList<>();
   private boolean alive = true;
@@ -49,6 +50,7 @@ public final class SimProcess implements World {
     this.machine = machine;
     random = sim.newRandom();
     scheduling = sim.newRandom();
+    startNanos = sim.nanos();
     uptimeNanos = scheduling.nextLong(1L << scheduling.nextInt(20, 52)) - sim.nanos();
     allocator = new CountingAllocator(sim.logs());
     port = new SimPort(sim, this);
@@ -68,7 +70,7 @@ public final class SimProcess implements World {
     return frozen;
   }
 
-  /** The strands that were started and not closed. */
+  /** The strands that were started after the first task, and not closed. */
   public int openStrands() {
     return openStrands;
   }
@@ -106,8 +108,9 @@ public final class SimProcess implements World {
 
   @Override
   public Strand strand(String name) {
-    openStrands++;
-    return new SimStrand(sim, this, scheduling, name, () -> openStrands--);
+    int counts = sim.nanos() > startNanos + HANDOFF_NANOS ? 1 : 0;
+    openStrands += counts;
+    return new SimStrand(sim, this, scheduling, name, () -> openStrands -= counts);
   }
 
   /** Runs an action as this process at a true time, unless it is dead by then. */

@@ -156,6 +156,23 @@ class RecoveryTest {
   }
 
   @Test
+  void withNoCopyInReachAJobWaitsAndNamesTheBlock() {
+    Run run =
+        Runs.paced(
+                Runs.cluster(1, 8),
+                new Fraud(500),
+                TRAFFIC,
+                Runs.settings(50, 1_000, Shuffling.DIRECT))
+            .until(50);
+    List<Node> lost = run.trial().cluster().workers().subList(0, 6);
+    lost.forEach(worker -> worker.machine().kill());
+    assertThatThrownBy(() -> run.trial().finish(20_000))
+        .hasMessageContaining("no worker in reach has a copy of BlockId[");
+    lost.forEach(Node::start);
+    run.finish().trial().audit();
+  }
+
+  @Test
   void workersJoinAndLeaveARunningJob() {
     Run run =
         Runs.paced(Runs.cluster(1, 3), new Fraud(500), Traffic.steady(16, 900, 3), Settings.DEFAULT)

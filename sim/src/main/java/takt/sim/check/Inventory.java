@@ -1,0 +1,72 @@
+package takt.sim.check;
+
+import io.netty.buffer.ByteBufUtil;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import takt.base.Post;
+import takt.base.World;
+import takt.engine.job.JobRecord;
+import takt.engine.log.Checkpoint;
+import takt.sim.cluster.SimCluster;
+import takt.store.BlockClient;
+import takt.store.BlockRef;
+import takt.store.Blocks;
+
+/** A client that fetches all that a job at rest would need to go on: its checkpoints and jar. */
+public final class Inventory {
+  private final SimCluster cluster;
+  private final Ledger ledger;
+  private final Set<BlockRef> missing = new LinkedHashSet<>();
+  private boolean started;
+
+  public Inventory(SimCluster cluster, Ledger ledger) {
+    this.cluster = cluster;
+    this.ledger = ledger;
+  }
+
+  /** The program of the client's machine. */
+  public void main(World world) {
+    Blocks blocks = new BlockClient(world, new Post(world));
+    blocks.use(cluster.roster());
+    JobRecord job = ledger.record();
+    if (job != null && job.spec().code().jar() != null) {
+      fetch(blocks, job.spec().code().jar(), jar -> {});
+    }
+    for (Checkpoint checkpoint : List.of(ledger.head().checkpoint(), ledger.head().older())) {
+      for (Checkpoint.Layer layer : checkpoint.layers()) {
+        fetch(
+            blocks,
+            layer.index(),
+            index ->
+                Checkpoint.Index.FORMAT
+                    .decode(index)
+                    .chunks()
+                    .forEach(chunk -> fetch(blocks, chunk, bytes -> {})));
+      }
+    }
+    started = true;
+  }
+
+  public boolean hasFoundAll() {
+    return started && missing.isEmpty();
+  }
+
+  @Override
+  public String toString() {
+    return "no copy was found of " + missing.stream().limit(3).map(BlockRef::id).toList();
+  }
+
+  private void fetch(Blocks blocks, BlockRef block, Consumer<byte[]> found) {
+    if (missing.add(block)) {
+      blocks.get(
+          block,
+          bytes -> {
+            found.accept(ByteBufUtil.getBytes(bytes));
+            bytes.release();
+            missing.remove(block);
+          });
+    }
+  }
+}

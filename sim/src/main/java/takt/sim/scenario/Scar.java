@@ -1,0 +1,60 @@
+package takt.sim.scenario;
+
+import java.util.List;
+import takt.sim.cluster.Node;
+import takt.sim.cluster.SimCluster;
+import takt.sim.world.SimMachine;
+import takt.sim.world.SimNetwork;
+import takt.sim.world.Simulation;
+
+/** A fault of one node that does not pass, so that the cluster must get on without the node. */
+enum Scar {
+  DEAD,
+  FROZEN,
+  CUT_OFF,
+  DEAF,
+  MUTE,
+  CUT_FROM_WORKERS,
+  CUT_FROM_COORDINATORS,
+  CUT_FROM_METASTORE,
+  FULL_DISK,
+  HUNG_DISK;
+
+  private static final long HUNG_MS = 3_600_000;
+
+  /** Returns what ends it. */
+  Runnable inflict(SimCluster cluster, Node node) {
+    Simulation sim = cluster.sim();
+    sim.log(node + " stays " + this);
+    SimNetwork network = sim.network();
+    SimMachine machine = node.machine();
+    List<SimMachine> self = List.of(machine);
+    switch (this) {
+      case DEAD -> machine.losePower();
+      case FROZEN -> machine.freeze();
+      case CUT_OFF -> network.isolate(self);
+      case DEAF -> network.cutOneWay(sim.machines(), self);
+      case MUTE -> network.cutOneWay(self, sim.machines());
+      case CUT_FROM_WORKERS -> network.cut(self, machines(cluster.workers()));
+      case CUT_FROM_COORDINATORS -> network.cut(self, machines(cluster.coordinators()));
+      case CUT_FROM_METASTORE -> sim.metastore().setReachable(machine, false);
+      case FULL_DISK -> machine.disk().setCapacity(0);
+      case HUNG_DISK -> machine.disk().hang(HUNG_MS);
+    }
+    return () -> {
+      sim.log(node + " is mended");
+      network.heal();
+      sim.metastore().heal();
+      machine.disk().setCapacity(Long.MAX_VALUE);
+      machine.thaw();
+      if (this == HUNG_DISK) {
+        machine.losePower();
+      }
+      node.start();
+    };
+  }
+
+  private static List<SimMachine> machines(List<Node> nodes) {
+    return nodes.stream().map(Node::machine).toList();
+  }
+}
