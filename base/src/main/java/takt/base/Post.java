@@ -91,6 +91,7 @@ public final class Post implements Network.Receiver {
 
   /** Sends directly. A message to this node itself is handled later, like any other. */
   public void send(String address, Record message) {
+    LOG.trace("To {}: {}", address, message);
     ByteBuf bytes = encode(message);
     if (address.equals(address())) {
       loop.execute(

@@ -38,6 +38,12 @@ public final class Main implements Callable<Integer> {
   @Option(names = "--log", description = "Prints faults and what nodes log, in simulated time.")
   private boolean log;
 
+  @Option(
+      names = "--messages",
+      paramLabel = "MS",
+      description = "With --log, also prints every message from this time on.")
+  private long messagesFromMs = Long.MAX_VALUE;
+
   @Option(names = "--soak", paramLabel = "BATCHES", description = "Runs one long job, not a storm.")
   private long soakBatches;
 
@@ -93,6 +99,7 @@ public final class Main implements Callable<Integer> {
   private void prepare(Simulation sim) {
     if (log) {
       sim.logTo(System.out::println);
+      sim.traceFrom(messagesFromMs);
     }
   }
 }

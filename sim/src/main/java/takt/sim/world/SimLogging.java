@@ -49,7 +49,8 @@ public final class SimLogging implements SLF4JServiceProvider {
 
     @Override
     public boolean isTraceEnabled() {
-      return false;
+      Simulation sim = Simulation.running();
+      return isErrorEnabled() && sim != null && sim.traces();
     }
 
     @Override

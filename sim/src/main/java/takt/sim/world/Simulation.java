@@ -52,6 +52,7 @@ public final class Simulation {
   private long nanos;
   private long scheduled;
   private long eventsRun;
+  private long traceFromMs = Long.MAX_VALUE;
   private @Nullable Consumer<String> log;
 
   long taskNanos = 200_000;
@@ -196,6 +197,15 @@ public final class Simulation {
    */
   public void logTo(Consumer<String> sink) {
     log = sink;
+  }
+
+  /** Adds every message to the log, from this time on. */
+  public void traceFrom(long timeMs) {
+    traceFromMs = timeMs;
+  }
+
+  boolean traces() {
+    return millis() >= traceFromMs;
   }
 
   public boolean logs() {
