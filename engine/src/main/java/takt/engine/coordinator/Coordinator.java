@@ -32,7 +32,7 @@ public final class Coordinator {
   public Coordinator(World world, CoordinatorConfig config, JobLoader loader) {
     Post post = new Post(world);
     Scope scope = new Scope(world);
-    ClusterClock clock = new ClusterClock(world.loop(), post);
+    ClusterClock clock = new ClusterClock(world, post);
     office =
         new Office(
             scope,

@@ -7,6 +7,7 @@ import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 import takt.base.Loop;
 import takt.base.Post;
+import takt.base.World;
 
 /**
  * The leading coordinator's time, as this node estimates it. Batches close, and commits are
@@ -20,24 +21,32 @@ public final class ClusterClock {
   private static final long STEADY_MS = 10_000;
   private static final long SLEW_MICROS = 1000;
 
-  record TimeAsked(long sentMicros) {}
+  /**
+   * The asker tells an answer to its own question from one to an earlier process's, whose clock had
+   * another origin.
+   */
+  record TimeAsked(long asker, long sentMicros) {}
 
-  record TimeIs(long sentMicros, long clusterMicros) {}
+  record TimeIs(long asker, long sentMicros, long clusterMicros) {}
 
   private record Sample(long roundTripMicros, long offsetMicros) {}
 
   private final Loop loop;
   private final Post post;
+  private final long asker;
   private final Deque<Sample> samples = new ArrayDeque<>();
   private volatile long offsetMicros;
   private @Nullable String leader;
   private Loop.Timer next = Loop.Timer.NONE;
 
-  public ClusterClock(Loop loop, Post post) {
-    this.loop = loop;
+  public ClusterClock(World world, Post post) {
+    loop = world.loop();
+    asker = world.random().nextLong();
     this.post = post;
     offsetMicros = loop.wallMicros() - localMicros();
-    post.on(TimeAsked.class, (from, m) -> post.send(from, new TimeIs(m.sentMicros(), micros())));
+    post.on(
+        TimeAsked.class,
+        (from, m) -> post.send(from, new TimeIs(m.asker(), m.sentMicros(), micros())));
     post.on(TimeIs.class, this::onAnswer);
   }
 
@@ -66,7 +75,7 @@ public final class ClusterClock {
       long wall = loop.wallMicros() - localMicros();
       offsetMicros = Math.max(now - SLEW_MICROS, Math.min(now + SLEW_MICROS, wall));
     } else {
-      post.send(address, new TimeAsked(localMicros()));
+      post.send(address, new TimeAsked(asker, localMicros()));
     }
     boolean settling = samples.size() < SAMPLES && count < 4 * SAMPLES;
     next = loop.schedule(settling ? QUICK_MS : STEADY_MS, () -> tick(address, count + 1));
@@ -74,7 +83,7 @@ public final class ClusterClock {
 
   /** The answer with the shortest round trip has the smallest error. */
   private void onAnswer(Post.Route from, TimeIs answer) {
-    if (!from.address().equals(leader)) {
+    if (answer.asker() != asker || !from.address().equals(leader)) {
       return;
     }
     long roundTrip = localMicros() - answer.sentMicros();

@@ -24,7 +24,7 @@ public final class Worker {
 
   public Worker(World world, WorkerConfig config, JobLoader loader, Followers followers) {
     Post post = new Post(world);
-    ClusterClock clock = new ClusterClock(world.loop(), post);
+    ClusterClock clock = new ClusterClock(world, post);
     Blocks blocks = new BlockClient(world, post);
     CoordinatorLink link =
         new CoordinatorLink(
