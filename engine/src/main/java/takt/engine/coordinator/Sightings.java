@@ -9,10 +9,13 @@ import takt.engine.plan.Heartbeat;
 
 /** The latest heartbeat of each worker. */
 final class Sightings {
-  /** How long a late heartbeat of a worker's earlier process is told from a return to it. */
-  private static final long REPLACED_MS = 5000;
+  /**
+   * While a worker's process is heard this often, a heartbeat of the one it replaced is a late one.
+   * Otherwise it may be the newer process that was replaced by a late heartbeat.
+   */
+  private static final long REPLACED_MS = 600;
 
-  private record Sighting(Heartbeat heartbeat, long atMs, long replaced, long replacedAtMs) {}
+  private record Sighting(Heartbeat heartbeat, long atMs, long replaced) {}
 
   private final Scope scope;
   private final Map<String, Sighting> byWorker = new TreeMap<>();
@@ -28,16 +31,16 @@ final class Sightings {
     Sighting last = byWorker.get(heartbeat.self().id());
     Sighting next;
     if (last == null) {
-      next = new Sighting(heartbeat, nowMs, incarnation, nowMs - REPLACED_MS);
+      next = new Sighting(heartbeat, nowMs, incarnation);
     } else if (last.heartbeat().self().incarnation() == incarnation) {
       if (heartbeat.sequence() <= last.heartbeat().sequence()) {
         return false;
       }
-      next = new Sighting(heartbeat, nowMs, last.replaced(), last.replacedAtMs());
-    } else if (last.replaced() == incarnation && nowMs - last.replacedAtMs() < REPLACED_MS) {
+      next = new Sighting(heartbeat, nowMs, last.replaced());
+    } else if (last.replaced() == incarnation && nowMs - last.atMs() < REPLACED_MS) {
       return false;
     } else {
-      next = new Sighting(heartbeat, nowMs, last.heartbeat().self().incarnation(), nowMs);
+      next = new Sighting(heartbeat, nowMs, last.heartbeat().self().incarnation());
     }
     byWorker.put(heartbeat.self().id(), next);
     return true;
