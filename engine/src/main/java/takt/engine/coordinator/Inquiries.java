@@ -53,10 +53,15 @@ final class Inquiries {
   private final Scope scope;
   private final BiConsumer<Integer, String> markDown;
   private final Map<Integer, Integer> rounds = new TreeMap<>();
+
+  /** The number of the first ping that each worker has not answered. */
+  private final Map<Integer, Long> owed = new HashMap<>();
+
   private final Map<Integer, Accusation> accusations = new TreeMap<>();
   private final Map<Integer, Long> evictedAtMs = new HashMap<>();
   private final Map<Integer, Quarantine> quarantines = new HashMap<>();
   private final long begunAtMs;
+  private long pings;
   private int patience = 1;
   private long wrongAtMs;
   private boolean ticking;
@@ -69,16 +74,36 @@ final class Inquiries {
   }
 
   void open(int seat) {
-    if (rounds.putIfAbsent(seat, 0) == null) {
-      term.send(seat, new Control.Ping(term.epoch()));
+    if (!rounds.containsKey(seat)) {
+      ping(seat);
     }
+    doubt(seat);
+  }
+
+  /** Opens an inquiry whose first ping waits for the next round. */
+  void doubt(int seat) {
+    rounds.putIfAbsent(seat, 0);
+    owed.putIfAbsent(seat, pings + 1);
     if (!ticking) {
       ticking = true;
       scope.after(ROUND_MS, this::tick);
     }
   }
 
-  void answered(int seat) {
+  /**
+   * A heartbeat shows only that the worker can speak. One that echoes a recent ping shows that it
+   * hears too.
+   */
+  void heard(int seat, Heartbeat heartbeat) {
+    if (heartbeat.epoch() == term.epoch()
+        && heartbeat.ping() >= owed.getOrDefault(seat, Long.MAX_VALUE)) {
+      close(seat);
+    }
+  }
+
+  /** The worker has answered, or another process has taken its place. */
+  void close(int seat) {
+    owed.remove(seat);
     rounds.remove(seat);
     Long evictedMs = evictedAtMs.remove(seat);
     if (evictedMs != null && scope.millis() - evictedMs < WRONG_IF_BACK_MS) {
@@ -117,9 +142,19 @@ final class Inquiries {
     markDown.accept(seat, why);
   }
 
-  boolean mayReturn(int seat) {
+  /** Whether a worker that is down, and has just sent this heartbeat, may come back. */
+  boolean mayReturn(int seat, Heartbeat heartbeat) {
+    if (heartbeat.epoch() != term.epoch() || owed.containsKey(seat)) {
+      ping(seat);
+      return false;
+    }
     Quarantine last = quarantines.get(seat);
     return last == null || scope.millis() >= last.untilMs();
+  }
+
+  private void ping(int seat) {
+    owed.putIfAbsent(seat, ++pings);
+    term.send(seat, new Control.Ping(term.epoch(), pings));
   }
 
   private long blame(int seat) {
@@ -157,7 +192,7 @@ final class Inquiries {
       evictedAtMs.put(seat, scope.millis());
       markDown.accept(seat, "it does not answer");
     }
-    rounds.keySet().forEach(seat -> term.send(seat, new Control.Ping(term.epoch())));
+    rounds.keySet().forEach(this::ping);
     ticking = !rounds.isEmpty();
     if (ticking) {
       scope.after(ROUND_MS, this::tick);

@@ -154,6 +154,9 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
     }
     if (crew.stateOn(seat) == null) {
       term.send(seat, new Control.Load(term.epoch(), record.spec()));
+      if (scope.millis() - loadingSinceMs > Membership.HEARD_WITHIN_MS) {
+        term.membership().doubt(seat);
+      }
     }
     if (attempt != null) {
       attempt.heard(seat);

@@ -21,6 +21,9 @@ import takt.engine.plan.Heartbeat;
  * stored.
  */
 final class Membership {
+  /** By this time a heartbeat should show what its worker was told. */
+  static final long HEARD_WITHIN_MS = 500;
+
   private static final long DISK_STALL_MS = 5000;
   private static final long DISK_WELL_MS = 1000;
   private static final long WATCH_MS = 250;
@@ -89,15 +92,16 @@ final class Membership {
       return -1;
     }
     Member known = wanted.get(seat);
-    inquiries.answered(seat);
+    inquiries.heard(seat, heartbeat);
     if (known.incarnation() != self.incarnation()) {
+      inquiries.close(seat);
       set(
           seat,
           self.with(known.standing() == Standing.LEAVING ? Standing.LEAVING : Standing.UP),
           "has started");
     } else if (known.standing() == Standing.DOWN
         && heartbeat.disk().stalledMs() < DISK_WELL_MS
-        && inquiries.mayReturn(seat)) {
+        && inquiries.mayReturn(seat, heartbeat)) {
       set(seat, self, "is back");
     } else if (known.standing() == Standing.UP
         && heartbeat.disk().stalledMs() > DISK_STALL_MS
@@ -108,6 +112,9 @@ final class Membership {
     }
     if (heartbeat.epoch() < term.epoch() || heartbeat.rosterVersion() < roster.version()) {
       term.office().post().send(self.address(), announcement);
+      if (quietMs() > HEARD_WITHIN_MS) {
+        doubt(seat);
+      }
     }
     Member stored = seat < roster.members().size() ? roster.member(seat) : null;
     if (stored != null && stored.standing() == Standing.GONE) {
@@ -136,6 +143,13 @@ final class Membership {
   void inquire(int seat) {
     if (isSettled(seat) && wanted.get(seat).standing().answers()) {
       inquiries.open(seat);
+    }
+  }
+
+  /** The worker sends heartbeats, but has not acted on what it was told a while ago. */
+  void doubt(int seat) {
+    if (isSettled(seat) && wanted.get(seat).standing().answers()) {
+      inquiries.doubt(seat);
     }
   }
 

@@ -54,6 +54,7 @@ final class Supervision {
   private Heartbeat.@Nullable Commits commits;
   private long checkpointed;
   private long checkpointedAtMs;
+  private long plannedAtMs;
   private long resendAtMs;
   private boolean ending;
 
@@ -148,6 +149,9 @@ final class Supervision {
           && scope.isOpen()
           && state.plannedThrough() < now.planner().plan().throughBatch()) {
         term.send(seat, now.planner().plan());
+        if (scope.millis() - plannedAtMs > Membership.HEARD_WITHIN_MS) {
+          term.membership().doubt(seat);
+        }
       }
     }
   }
@@ -196,6 +200,7 @@ final class Supervision {
         || (job.state() == JobState.STOPPING && latest.checkpointed() == latest.committed())) {
       end(latest);
     } else if (now.planner().committed(latest.committed())) {
+      plannedAtMs = scope.millis();
       now.starts().keySet().forEach(seat -> term.send(seat, now.planner().plan()));
       if (now.planner().groupSize() > 1) {
         event(

@@ -64,8 +64,8 @@ public final class Control {
    */
   public record Plan(long job, Fence fence, long groupEnd, long throughBatch) {}
 
-  /** Send a heartbeat now. */
-  public record Ping(long epoch) {}
+  /** Send a heartbeat now, with this number in it. Numbers rise within an epoch. */
+  public record Ping(long epoch, long number) {}
 
   /**
    * A worker reports a peer.

@@ -13,6 +13,7 @@ import takt.store.BlockId;
  * @param self the worker, as it would stand in the roster
  * @param sequence rises within an incarnation
  * @param epoch the highest that the worker has seen
+ * @param ping the highest number of that epoch's pings that it has got
  * @param storedJobs the jobs that it holds blocks of; listed only now and then
  * @param missingBlocks blocks that it waits for and no worker in reach has
  */
@@ -20,6 +21,7 @@ public record Heartbeat(
     Roster.Member self,
     long sequence,
     long epoch,
+    long ping,
     long rosterVersion,
     DiskState disk,
     List<Job> jobs,

@@ -41,6 +41,7 @@ final class CoordinatorLink {
   private List<Coordinators.Entry> coordinators = List.of();
   private @Nullable String leader;
   private long epoch;
+  private long ping;
   private Roster roster = Roster.EMPTY;
   private int seat = -1;
   private long sequence;
@@ -70,7 +71,7 @@ final class CoordinatorLink {
             Roster.Standing.UP);
     store = new BlockServer(world, post, config.id(), () -> scope.execute(this::storeOpened));
     on(Control.RosterIs.class, Control.RosterIs::epoch, this::use);
-    on(Control.Ping.class, Control.Ping::epoch, ping -> report());
+    on(Control.Ping.class, Control.Ping::epoch, this::answer);
     world.metastore().watch(Paths.COORDINATORS, this::findCoordinators);
     findCoordinators();
   }
@@ -101,6 +102,7 @@ final class CoordinatorLink {
           if (its > epoch) {
             LOG.info("The coordinator at {} leads epoch {}", from.address(), its);
             epoch = its;
+            ping = 0;
             leader = from.address();
             clock.follow(from.address());
           }
@@ -126,6 +128,11 @@ final class CoordinatorLink {
             tellLeader(heartbeat());
           });
     }
+  }
+
+  private void answer(Control.Ping latest) {
+    ping = Math.max(ping, latest.number());
+    report();
   }
 
   private void storeOpened() {
@@ -159,6 +166,7 @@ final class CoordinatorLink {
         self,
         ++sequence,
         epoch,
+        ping,
         roster.version(),
         disk,
         jobs.get(),
