@@ -12,6 +12,7 @@ import takt.engine.log.Head;
 import takt.engine.log.Segment;
 import takt.engine.meta.Coordinators;
 import takt.engine.meta.Scope;
+import takt.engine.meta.Tenure;
 import takt.engine.plan.ClusterClock;
 import takt.engine.plan.Control;
 import takt.engine.plan.Heartbeat;
@@ -48,6 +49,8 @@ public final class Coordinator {
             scope,
             new Coordinators.Entry(config.id(), post.address(), config.http()),
             clock,
+            office.sightings(),
+            this::reach,
             this::lead,
             this::standBy);
     admin = new Requests(world.loop(), () -> term);
@@ -96,6 +99,10 @@ public final class Coordinator {
   private void lead(long epoch) {
     office.events().add(Insight.Kind.LEADER, "", office.config().id() + " leads epoch " + epoch);
     term = new Term(office, epoch, lease::resign);
+  }
+
+  private int reach() {
+    return term != null && term.isReady() ? term.membership().reach() : Tenure.MOST;
   }
 
   private void standBy() {

@@ -60,7 +60,7 @@ final class Inquiries {
   private final Map<Integer, Accusation> accusations = new TreeMap<>();
   private final Map<Integer, Long> evictedAtMs = new HashMap<>();
   private final Map<Integer, Quarantine> quarantines = new HashMap<>();
-  private final long begunAtMs;
+
   private long pings;
   private int patience = 1;
   private long wrongAtMs;
@@ -70,7 +70,6 @@ final class Inquiries {
     this.term = term;
     this.markDown = markDown;
     scope = term.scope();
-    begunAtMs = scope.millis();
   }
 
   void open(int seat) {
@@ -157,6 +156,14 @@ final class Inquiries {
     term.send(seat, new Control.Ping(term.epoch(), pings));
   }
 
+  /** How many workers this coordinator can talk with. */
+  int inReach() {
+    return (int)
+        Arrays.stream(term.roster().seats(Roster.Standing::answers))
+            .filter(seat -> !seemsSilent(seat))
+            .count();
+  }
+
   private long blame(int seat) {
     long accuses =
         accusations.values().stream().filter(other -> other.reporters.contains(seat)).count();
@@ -170,23 +177,13 @@ final class Inquiries {
     Roster roster = term.roster();
     rounds.keySet().removeIf(seat -> !roster.member(seat).standing().answers());
     rounds.replaceAll((seat, count) -> count + 1);
-    int[] answering = roster.seats(Roster.Standing::answers);
-    long silent = Arrays.stream(answering).filter(this::seemsSilent).count();
-    boolean mostSilent = 2 * silent > answering.length;
+    boolean mostSilent = 2 * inReach() < roster.seats(Roster.Standing::answers).length;
     int limit = Math.max(mostSilent ? MOST_SILENT_ROUNDS : 0, ROUNDS * patience);
     List<Integer> lost =
         rounds.entrySet().stream()
             .filter(entry -> entry.getValue() >= limit)
             .map(Map.Entry::getKey)
             .toList();
-    if (mostSilent
-        && !lost.isEmpty()
-        && scope.millis() - begunAtMs > 2 * MOST_SILENT_ROUNDS * ROUND_MS) {
-      // This coordinator may be the one that is cut off. A successor that finds the same does not
-      // resign in turn.
-      term.resign();
-      return;
-    }
     for (int seat : lost) {
       rounds.remove(seat);
       evictedAtMs.put(seat, scope.millis());
@@ -203,7 +200,6 @@ final class Inquiries {
   private boolean seemsSilent(int seat) {
     Roster roster = term.roster();
     return rounds.getOrDefault(seat, 0) > 1
-        || term.office().sightings().silentMs(roster.member(seat).id())
-            > Heartbeat.intervalMs(roster.members().size()) + 3 * ROUND_MS;
+        || term.office().sightings().isOverdue(roster.member(seat).id(), roster.members().size());
   }
 }

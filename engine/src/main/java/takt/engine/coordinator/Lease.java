@@ -2,6 +2,7 @@ package takt.engine.coordinator;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import takt.base.Metastore;
@@ -12,12 +13,14 @@ import takt.engine.meta.Leader;
 import takt.engine.meta.Meta;
 import takt.engine.meta.Paths;
 import takt.engine.meta.Scope;
+import takt.engine.meta.Tenure;
 import takt.engine.plan.ClusterClock;
 
 /**
  * Elects the leader. It rewrites the lease several times a second, and a standby that sees no
- * change for a while takes the next epoch. Safety does not rest on that timing: whoever loses the
- * epoch can write nothing more, whatever it believes.
+ * change for a while takes the next epoch. So does a standby that hears far more workers than the
+ * leader says it reaches. Safety does not rest on that timing: whoever loses the epoch can write
+ * nothing more, whatever it believes.
  */
 final class Lease {
   private static final long TICK_MS = 250;
@@ -28,10 +31,14 @@ final class Lease {
    */
   private static final int QUIET_LOOKS = 8;
 
+  private static final int STRANDED_LOOKS = 4;
+
   private final Scope scope;
   private final Meta meta;
   private final Coordinators.Entry self;
   private final ClusterClock clock;
+  private final Sightings sightings;
+  private final IntSupplier reach;
   private final LongConsumer onLead;
   private final Runnable onStandBy;
   private long token;
@@ -40,16 +47,23 @@ final class Lease {
   private @Nullable String leaderAddress;
   private int seenVersion = -1;
   private int quietLooks;
+  private int strandedLooks;
+  private long seenEpoch;
+  private long refusedEpoch;
 
   Lease(
       Scope scope,
       Coordinators.Entry self,
       ClusterClock clock,
+      Sightings sightings,
+      IntSupplier reach,
       LongConsumer onLead,
       Runnable onStandBy) {
     this.scope = scope;
     this.self = self;
     this.clock = clock;
+    this.sightings = sightings;
+    this.reach = reach;
     this.onLead = onLead;
     this.onStandBy = onStandBy;
     meta = new Meta(scope);
@@ -69,7 +83,7 @@ final class Lease {
   void linkBroke(String address, boolean refused) {
     if (address.equals(leaderAddress)) {
       if (refused) {
-        quietLooks = Math.max(quietLooks, QUIET_LOOKS - 1);
+        refusedEpoch = seenEpoch;
       } else {
         scope.after(TICK_MS / 5, () -> scope.world().network().connect(address));
       }
@@ -102,22 +116,22 @@ final class Lease {
         Paths.LEASE,
         found -> {
           if (found == null) {
-            byte[] first = bid(1);
+            Leader first = new Leader(1, self, token);
             write(
                 0,
                 List.of(
-                    new Metastore.Create(Paths.LEADER, first),
-                    new Metastore.Create(Paths.LEASE, first),
+                    new Metastore.Create(Paths.LEADER, Leader.FORMAT.encode(first)),
+                    new Metastore.Create(Paths.LEASE, tenure(first)),
                     new Metastore.Create(Paths.JOBS, new byte[0]),
                     new Metastore.Create(Paths.LOGS, new byte[0]),
                     new Metastore.Create(Paths.PUBLISHED, new byte[0])));
             return;
           }
-          Leader holder = Leader.FORMAT.decode(found.data());
-          if (holder.token() == token) {
-            hold(holder, found);
+          Tenure tenure = Tenure.FORMAT.decode(found.data());
+          if (tenure.leader().token() == token) {
+            hold(tenure.leader(), found);
           } else {
-            watch(holder, found);
+            watch(tenure, found);
           }
         });
   }
@@ -130,10 +144,11 @@ final class Lease {
       clock.follow(self.address());
       onLead.accept(holder.epoch());
     }
-    write(TICK_MS, List.of(Meta.put(Paths.LEASE, lease, lease.data())));
+    write(TICK_MS, List.of(Meta.put(Paths.LEASE, lease, tenure(holder))));
   }
 
-  private void watch(Leader holder, Found lease) {
+  private void watch(Tenure tenure, Found lease) {
+    Leader holder = tenure.leader();
     if (leadingEpoch != 0) {
       resign();
     }
@@ -145,20 +160,24 @@ final class Lease {
     boolean ownEarlierProcess = wasSelf && holder.epoch() > highestEpoch;
     quietLooks = lease.version() == seenVersion ? quietLooks + 1 : Math.min(0, quietLooks + 1);
     seenVersion = lease.version();
-    if (quietLooks < (ownEarlierProcess ? 1 : QUIET_LOOKS)) {
+    seenEpoch = holder.epoch();
+    strandedLooks = sightings.heard() > 2L * tenure.reach() ? strandedLooks + 1 : 0;
+    boolean dead = ownEarlierProcess || refusedEpoch == holder.epoch();
+    if (quietLooks < (dead ? 1 : QUIET_LOOKS) && strandedLooks < STRANDED_LOOKS) {
       scope.after(TICK_MS, this::look);
       return;
     }
-    byte[] next = bid(holder.epoch() + 1);
+    Leader next = new Leader(holder.epoch() + 1, self, token);
     write(
         0,
         List.of(
-            new Metastore.Update(Paths.LEADER, Term.leaderVersion(holder.epoch()), next),
-            Meta.put(Paths.LEASE, lease, next)));
+            new Metastore.Update(
+                Paths.LEADER, Term.leaderVersion(holder.epoch()), Leader.FORMAT.encode(next)),
+            Meta.put(Paths.LEASE, lease, tenure(next))));
   }
 
-  private byte[] bid(long epoch) {
-    return Leader.FORMAT.encode(new Leader(epoch, self, token));
+  private byte[] tenure(Leader leader) {
+    return Tenure.FORMAT.encode(new Tenure(leader, reach.getAsInt()));
   }
 
   /** The next look shows what became of a write. */

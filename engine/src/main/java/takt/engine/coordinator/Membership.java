@@ -13,6 +13,7 @@ import takt.base.Roster.Standing;
 import takt.base.Wire;
 import takt.engine.meta.Paths;
 import takt.engine.meta.Scope;
+import takt.engine.meta.Tenure;
 import takt.engine.plan.Control;
 import takt.engine.plan.Heartbeat;
 
@@ -73,6 +74,12 @@ final class Membership {
 
   Roster roster() {
     return roster;
+  }
+
+  /** See {@link Tenure#reach}. */
+  int reach() {
+    int inReach = inquiries.inReach();
+    return 2 * inReach >= roster.seats(s -> s != Standing.GONE).length ? Tenure.MOST : inReach;
   }
 
   /** How long the roster has stood as it is. */

@@ -15,6 +15,8 @@ final class Sightings {
    */
   private static final long REPLACED_MS = 600;
 
+  private static final long GRACE_MS = 300;
+
   private record Sighting(Heartbeat heartbeat, long atMs, long replaced) {}
 
   private final Scope scope;
@@ -57,6 +59,15 @@ final class Sightings {
   long silentMs(String worker) {
     Sighting last = byWorker.get(worker);
     return last == null ? Long.MAX_VALUE : scope.millis() - last.atMs();
+  }
+
+  boolean isOverdue(String worker, int workers) {
+    return silentMs(worker) > Heartbeat.intervalMs(workers) + GRACE_MS;
+  }
+
+  /** How many workers' heartbeats come on time. */
+  int heard() {
+    return (int) byWorker.keySet().stream().filter(id -> !isOverdue(id, byWorker.size())).count();
   }
 
   Map<String, Heartbeat> all() {

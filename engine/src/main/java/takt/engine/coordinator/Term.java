@@ -107,10 +107,6 @@ final class Term {
     return reserved;
   }
 
-  void resign() {
-    resign.run();
-  }
-
   void send(int seat, Record message) {
     office.post().send(roster().member(seat).address(), message);
   }

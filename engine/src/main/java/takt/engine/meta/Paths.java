@@ -10,7 +10,7 @@ public final class Paths {
    */
   public static final String LEADER = "/leader";
 
-  /** A {@link Leader} that is rewritten several times a second. */
+  /** A {@link Tenure}. */
   public static final String LEASE = "/lease";
 
   public static final String COORDINATORS = "/coordinators";
