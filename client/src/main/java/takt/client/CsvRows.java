@@ -6,9 +6,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import takt.runtime.OutputSchema;
 import takt.runtime.RowReader;
 
@@ -18,11 +15,7 @@ import takt.runtime.RowReader;
  * allocating, which a CSV library's strings would not allow.
  */
 public final class CsvRows implements RowWriter {
-  /** A sign and three words, since digits are written a whole word at a time. */
-  private static final int MAX_INTEGER_BYTES = 1 + 3 * Long.BYTES;
-
-  private static final long EIGHT_DIGITS = 100_000_000;
-  private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final int MAX_DIGITS = 19;
   private static final byte[] TRUE = "true".getBytes(US_ASCII);
   private static final byte[] FALSE = "false".getBytes(US_ASCII);
   private static final byte[] EMPTY = {};
@@ -84,47 +77,22 @@ public final class CsvRows implements RowWriter {
   }
 
   void integer(long value) {
-    reserve(MAX_INTEGER_BYTES);
+    reserve(MAX_DIGITS + 1);
     if (value < 0) {
       buffer[used++] = '-';
     }
-    // Split before the sign goes, since the least long has no positive counterpart.
-    long high = Math.abs(value / EIGHT_DIGITS);
-    long low = Math.abs(value % EIGHT_DIGITS);
-    if (high == 0) {
-      leadingDigits(low);
-      return;
+    // Every long has a negative counterpart, but not a positive one.
+    long rest = value < 0 ? value : -value;
+    int digits = 1;
+    for (long power = -10; digits < MAX_DIGITS && rest <= power; power *= 10) {
+      digits++;
     }
-    if (high < EIGHT_DIGITS) {
-      leadingDigits(high);
-    } else {
-      leadingDigits(high / EIGHT_DIGITS);
-      putDigits(spread(high % EIGHT_DIGITS), Long.BYTES);
+    used += digits;
+    for (int at = used - 1; at >= used - digits; at--) {
+      long tens = rest / 10;
+      buffer[at] = (byte) ('0' + tens * 10 - rest);
+      rest = tens;
     }
-    putDigits(spread(low), Long.BYTES);
-  }
-
-  private void leadingDigits(long value) {
-    long digits = spread(value);
-    int zeros = Math.min(Long.BYTES - 1, Long.numberOfTrailingZeros(digits) / Byte.SIZE);
-    putDigits(digits >>> (zeros * Byte.SIZE), Long.BYTES - zeros);
-  }
-
-  private void putDigits(long digits, int count) {
-    WORDS.set(buffer, used, digits | 0x3030303030303030L);
-    used += count;
-  }
-
-  /**
-   * The eight digits of a value below 10^8, one in each byte, the first in the lowest. It halves
-   * the groups of digits three times, dividing all groups at once by a multiplication and a shift.
-   */
-  private static long spread(long value) {
-    long fours = (value / 10_000) | ((value % 10_000) << 32);
-    long hundreds = ((fours * 10_486) >>> 20) & 0x0000007F0000007FL;
-    long twos = hundreds | ((fours - 100 * hundreds) << 16);
-    long tens = ((twos * 103) >>> 10) & 0x000F000F000F000FL;
-    return tens | ((twos - 10 * tens) << 8);
   }
 
   private void text(byte[] utf8) {
