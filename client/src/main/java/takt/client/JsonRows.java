@@ -20,9 +20,13 @@ public final class JsonRows implements RowWriter {
   private final OutputSchema schema;
   private final JsonGenerator json;
 
-  public JsonRows(OutputSchema schema, OutputStream out) throws IOException {
+  public JsonRows(OutputSchema schema, OutputStream out) {
     this.schema = schema;
-    json = FACTORY.createGenerator(out);
+    try {
+      json = FACTORY.createGenerator(out);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override

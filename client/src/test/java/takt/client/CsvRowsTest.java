@@ -17,7 +17,9 @@ class CsvRowsTest {
     Random random = new Random(3);
     LongStream.Builder values = LongStream.builder().add(Long.MIN_VALUE).add(Long.MAX_VALUE);
     LongStream.range(0, 10_000).forEach(four -> values.add(four).add(four * 10_001));
-    LongStream.iterate(1, power -> power * 10).limit(19).forEach(power -> values.add(power - 1).add(power).add(-power));
+    LongStream.iterate(1, power -> power * 10)
+        .limit(19)
+        .forEach(power -> values.add(power - 1).add(power).add(-power));
     random.longs(100_000).forEach(bits -> values.add(bits >> random.nextInt(Long.SIZE)));
 
     ByteArrayOutputStream out = new ByteArrayOutputStream();

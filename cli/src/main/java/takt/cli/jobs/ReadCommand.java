@@ -4,13 +4,13 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import takt.client.BatchExport;
 import takt.client.CsvRows;
-import takt.client.Export;
 import takt.client.JobReader;
 import takt.client.Reading;
+import takt.client.RowExport;
 import takt.client.TaktClient;
 import takt.runtime.OutputSchema;
-import takt.runtime.RowReader;
 
 /** {@code takt read}. */
 @Command(
@@ -18,6 +18,8 @@ import takt.runtime.RowReader;
     sortOptions = false,
     description = "Prints a job's committed output, or its batches, as CSV.")
 public final class ReadCommand extends JobCommand {
+  private static final int MAX_THREADS = 4;
+
   @Option(
       names = "--output",
       paramLabel = "OUT",
@@ -53,10 +55,12 @@ public final class ReadCommand extends JobCommand {
         Reading.from(fromBatch).following(follow).noticing(text -> tell("takt: " + text));
     try (JobReader reader = client.read(name, batches ? reading.withoutRows() : reading)) {
       if (output == null) {
-        Export.batches(reader, stdout());
+        BatchExport.run(reader, stdout());
       } else {
         OutputSchema schema = reader.output(output);
-        Export.rows(reader, new RowReader(schema), new CsvRows(schema, stdout()).header());
+        new CsvRows(schema, stdout()).header().flush();
+        int threads = Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors());
+        new RowExport(reader, schema, out -> new CsvRows(schema, out), stdout()).run(threads);
       }
     }
   }

@@ -11,19 +11,18 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import takt.base.Roster;
 import takt.client.Batch;
+import takt.client.BatchExport;
 import takt.client.CsvRows;
 import takt.client.Explanation;
-import takt.client.Export;
 import takt.client.JobReader;
 import takt.client.JobStatus;
 import takt.client.Json;
 import takt.client.JsonRows;
 import takt.client.Reading;
-import takt.client.RowWriter;
+import takt.client.RowExport;
 import takt.client.TaktClient;
 import takt.engine.job.JobRecord;
 import takt.runtime.OutputSchema;
-import takt.runtime.RowReader;
 
 /**
  * The requests that read jobs and their output. Any coordinator meets them.
@@ -81,7 +80,7 @@ final class ReadRoutes {
       if (json) {
         writeBatches(reader, new BufferedOutputStream(request.stream(JSON_LINES)));
       } else {
-        Export.batches(reader, request.stream(CSV));
+        BatchExport.run(reader, request.stream(CSV));
       }
     }
   }
@@ -110,11 +109,13 @@ final class ReadRoutes {
     acquireReader();
     try (JobReader reader = client.read(request.path("name"), reading)) {
       OutputSchema output = reader.output(request.path("output"));
-      RowWriter out =
-          json
-              ? new JsonRows(output, request.stream(JSON_LINES))
-              : new CsvRows(output, request.stream(CSV)).header();
-      Export.rows(reader, new RowReader(output), out);
+      OutputStream out = request.stream(json ? JSON_LINES : CSV);
+      if (!json) {
+        new CsvRows(output, out).header().flush();
+      }
+      new RowExport(
+              reader, output, to -> json ? new JsonRows(output, to) : new CsvRows(output, to), out)
+          .run(1);
     } finally {
       readers.release();
     }
