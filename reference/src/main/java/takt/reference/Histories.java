@@ -31,6 +31,11 @@ final class Histories {
   private final Table cards = new Table(CARD_WIDTH);
   private final Table merchants = new Table(MERCHANT_WIDTH);
 
+  /** See {@link Table#warm}. */
+  long warmCard(long card) {
+    return cards.warm(card);
+  }
+
   /** Updates the card, and returns the features but for the merchant's two. */
   long card(Txn txn, long clockMs) {
     Table.Shard shard = cards.shard(txn.card());

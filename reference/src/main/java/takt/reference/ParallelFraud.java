@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -16,6 +17,7 @@ import java.util.stream.IntStream;
 public final class ParallelFraud {
   private static final int ROUND_RECORDS = 1 << 21;
   private static final int OWNERS = 256;
+  private static final int LOOK_AHEAD = 32;
 
   /** Records {@code first} to {@code first + count - 1} of the round. */
   private record Run(long batch, int partition, long offset, int first, int count) {}
@@ -33,6 +35,9 @@ public final class ParallelFraud {
   private final long[] features;
   private final short[] cardOwner;
   private final short[] merchantOwner;
+
+  /** Written only so that the compiler keeps the reads that fill the cache. */
+  private final long[] lookedAt = new long[OWNERS];
 
   private int size;
 
@@ -85,9 +90,13 @@ public final class ParallelFraud {
     runs.parallelStream().forEach(this::read);
     List<int[][]> lists =
         List.of(cardOwner, merchantOwner).parallelStream().map(this::byOwner).toList();
-    inLogOrder(lists.get(0), i -> features[i] = histories.card(txn(i), clockMs[i]));
+    inLogOrder(
+        lists.get(0),
+        i -> histories.warmCard(txn(i).card()),
+        i -> features[i] = histories.card(txn(i), clockMs[i]));
     inLogOrder(
         lists.get(1),
+        i -> txn(i).merchant(),
         i -> features[i] = histories.merchant(txn(i).merchant(), features[i], clockMs[i]));
     long[] sums = runs.parallelStream().mapToLong(this::sumOfHashes).toArray();
     for (int run = 0; run < sums.length; run++) {
@@ -121,10 +130,25 @@ public final class ParallelFraud {
     return lists;
   }
 
-  private static void inLogOrder(int[][] byOwner, IntConsumer step) {
+  /** Looks at a few records before it steps through them, so that their cache misses overlap. */
+  private void inLogOrder(int[][] byOwner, IntToLongFunction look, IntConsumer step) {
     IntStream.range(0, OWNERS)
         .parallel()
-        .forEach(owner -> Arrays.stream(byOwner[owner]).forEach(step));
+        .forEach(
+            owner -> {
+              int[] own = byOwner[owner];
+              long sum = 0;
+              for (int first = 0; first < own.length; first += LOOK_AHEAD) {
+                int end = Math.min(own.length, first + LOOK_AHEAD);
+                for (int k = first; k < end; k++) {
+                  sum += look.applyAsLong(own[k]) + clockMs[own[k]] + features[own[k]];
+                }
+                for (int k = first; k < end; k++) {
+                  step.accept(own[k]);
+                }
+              }
+              lookedAt[owner] = sum;
+            });
   }
 
   private long sumOfHashes(Run run) {

@@ -37,8 +37,12 @@ final class Table {
       return at + 1;
     }
 
+    private int home(long key) {
+      return (int) (((hash(key) >>> 32) * slots) >>> 32) * stride;
+    }
+
     private int slotOf(long key) {
-      int at = (int) (((hash(key) >>> 32) * slots) >>> 32) * stride;
+      int at = home(key);
       while (cells[at] != 0 && cells[at] != ~key) {
         at = at + stride == cells.length ? 0 : at + stride;
       }
@@ -71,6 +75,15 @@ final class Table {
 
   Shard shard(long key) {
     return shards[shardIndex(key)];
+  }
+
+  /**
+   * Reads where a key's row is likely to be, to get it into the cache. The result means nothing.
+   */
+  long warm(long key) {
+    Shard shard = shard(key);
+    int at = shard.home(key);
+    return shard.cells[at] + shard.cells[at + shard.stride - 1];
   }
 
   private static long hash(long key) {
