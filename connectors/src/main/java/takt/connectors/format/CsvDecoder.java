@@ -39,7 +39,7 @@ public final class CsvDecoder<T> implements Decoder<T> {
 
   /**
    * Makes a decoder that finds its columns by a header line, whatever their order, letter case and
-   * padding.
+   * padding. A space in a name counts as an underscore.
    *
    * @throws DecodeException if the header is not CSV, or lacks or repeats a needed column
    */
@@ -53,7 +53,7 @@ public final class CsvDecoder<T> implements Decoder<T> {
     for (int column = 0; column < columns; column++) {
       int start = cells.trimmedStart(column);
       String name = new String(cells.text(), start, cells.trimmedEnd(column, start) - start);
-      names.add(name.toLowerCase(Locale.ROOT));
+      names.add(name.toLowerCase(Locale.ROOT).replace(' ', '_'));
     }
     int[] columnOf = new int[shape.size()];
     Arrays.setAll(columnOf, field -> names.indexOf(shape.field(field).name()));

@@ -75,9 +75,13 @@ final class JsonValues {
     @Nullable Object[] values = new Object[shape.size()];
     boolean[] seen = new boolean[shape.size()];
     int likely = 0;
-    for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
-      boolean inOrder = likely < seen.length && shape.field(likely).name().equals(key);
-      int index = inOrder ? likely : shape.indexOf(key);
+    while (true) {
+      // Matching the expected key is much cheaper than looking one up.
+      boolean inOrder = parser.nextFieldName(shape.jsonKey(likely));
+      if (parser.hasToken(JsonToken.END_OBJECT)) {
+        return shape.make(values);
+      }
+      int index = inOrder && likely < seen.length ? likely : shape.indexOf(parser.currentName());
       JsonToken token = parser.nextToken();
       if (index < 0) {
         parser.skipChildren();
@@ -93,13 +97,12 @@ final class JsonValues {
         values[index] = token == JsonToken.VALUE_NULL ? null : value(field.type(), parser);
       } catch (DecodeException e) {
         if (!field.optional()) {
-          throw e.in(key);
+          throw e.in(field.name());
         }
         values[index] = null;
         skipBackTo(object, parser);
       }
     }
-    return shape.make(values);
   }
 
   @SuppressWarnings("ReferenceEquality") // A context stands for one open object or array.

@@ -1,5 +1,6 @@
 package takt.connectors.format;
 
+import com.fasterxml.jackson.core.io.SerializedString;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies.NamingBase;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
 import java.lang.invoke.MethodHandle;
@@ -32,6 +33,7 @@ final class RecordShape implements ValueType {
 
   private final Class<?> type;
   private final Field[] fields;
+  private final SerializedString[] jsonKeys;
   private final Map<String, Integer> indexByName = new HashMap<>();
   private final MethodHandle constructor;
   private final MethodHandle spreadConstructor;
@@ -61,6 +63,8 @@ final class RecordShape implements ValueType {
             type.getName() + " has two components that read the field " + fields[i].name());
       }
     }
+    jsonKeys = new SerializedString[fields.length + 1];
+    Arrays.setAll(jsonKeys, i -> new SerializedString(i < fields.length ? fields[i].name() : ""));
     constructor = canonicalConstructor(type);
     spreadConstructor =
         constructor
@@ -69,7 +73,7 @@ final class RecordShape implements ValueType {
   }
 
   private Field describe(RecordComponent component, Set<String> optionals, List<Class<?>> path) {
-    String name = SNAKE_CASE.translate(component.getName()).intern();
+    String name = SNAKE_CASE.translate(component.getName());
     String place = type.getSimpleName() + "." + component.getName();
     boolean optional = optionals.contains(name) || optionals.contains(component.getName());
     boolean nullable =
@@ -108,6 +112,11 @@ final class RecordShape implements ValueType {
 
   Field field(int index) {
     return fields[index];
+  }
+
+  /** A field's name, prepared for the parser. The index may be one past the last. */
+  SerializedString jsonKey(int index) {
+    return jsonKeys[index];
   }
 
   /** The index of the field with this snake-case name, or -1. */

@@ -69,7 +69,7 @@ class FilesTest {
         "\uFEFFsale_id,item\r\n1,tea\r\n2,é\r\n3,jam",
         "\uFEFF\"sale_id\",\"item\"\r\"1\",\"tea\"\r\" 2 \",\"é\"\r\"3\",\"jam\"",
         "\n \t\n Item , note, SALE_ID \n\n tea ,\"a,\n\n\"\"b\"\"\", 1\n  \r\né,5\" nail,2\njam,,3\n\n",
-        "sale_id,item,,\n 1 , \"tea\" ,,\n2,é,,,\n+3,jam\n"
+        "Sale ID,item,,\n 1 , \"tea\" ,,\n2,é,,,\n+3,jam\n"
       })
   void aMessyFileReadsTheSameAsACleanOne(String text) throws IOException {
     write("a.csv", text);
