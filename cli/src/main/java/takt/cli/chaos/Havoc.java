@@ -53,9 +53,9 @@ final class Havoc {
     for (int i = 0; i < victims.size(); i++) {
       Blow blow = round.blows().get(i);
       Rig.sleep(blow.afterMs());
-      rig.tell("        " + blow.harm() + " " + String.join(" ", victims.get(i)));
-      for (String node : victims.get(i)) {
-        if (down.add(node) || blow.harm() != Harm.FREEZE) {
+      if (down.addAll(victims.get(i)) || blow.harm() != Harm.FREEZE) {
+        rig.tell("        " + blow.harm() + " " + String.join(" ", victims.get(i)));
+        for (String node : victims.get(i)) {
           hit(node, blow);
         }
       }

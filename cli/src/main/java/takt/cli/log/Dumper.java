@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Cut;
@@ -38,12 +39,15 @@ final class Dumper {
 
   private final OutputStream out;
   private final StringBuilder text = new StringBuilder();
+  private long failures;
+  private @Nullable String firstFailure;
 
   private Dumper(OutputStream out) {
     this.out = out;
   }
 
-  static void dump(Source source, OutputStream out) throws IOException {
+  /** Returns a warning if some records could not be decoded. */
+  static Optional<String> dump(Source source, OutputStream out) throws IOException {
     List<Position> starts = new ArrayList<>();
     List<Decoder<Fields>> decoders = new ArrayList<>();
     PriorityQueue<Due> queue =
@@ -66,23 +70,31 @@ final class Dumper {
             reader.read(
                 due.batch(),
                 due.from(),
-                (offset, bytes, start, length) ->
-                    dumper.line(due, offset, decode(decoder, bytes, start, length)));
+                (offset, bytes, start, length) -> {
+                  try {
+                    dumper.line(due, offset, decoder.decode(bytes, start, length));
+                  } catch (IOException e) {
+                    dumper.undecodable(due, offset, e);
+                  }
+                });
         if (cut.nextBatch() != Cut.ENDED) {
           queue.add(new Due(cut.nextBatch(), cut.end()));
         }
       }
     }
     dumper.flush();
+    return Optional.ofNullable(dumper.firstFailure)
+        .map(
+            first ->
+                "records that cannot be decoded: " + dumper.failures + "; the first is " + first);
   }
 
-  private static @Nullable Fields decode(
-      Decoder<Fields> decoder, byte[] bytes, int start, int length) {
-    try {
-      return decoder.decode(bytes, start, length);
-    } catch (IOException undecodable) {
-      return null;
+  private void undecodable(Due due, long offset, IOException why) {
+    if (failures++ == 0) {
+      firstFailure =
+          "partition %d, offset %d: %s".formatted(due.from().partition(), offset, why.getMessage());
     }
+    line(due, offset, null);
   }
 
   private void line(Due due, long offset, @Nullable Fields fields) {

@@ -53,7 +53,8 @@ public final class LogCommand {
           throw new IllegalArgumentException(
               "a " + provider.scheme() + " source has no end, so it cannot be dumped");
         }
-        Dumper.dump(source, ((Main) spec.root().userObject()).stdout());
+        Dumper.dump(source, ((Main) spec.root().userObject()).stdout())
+            .ifPresent(warning -> spec.commandLine().getErr().println("takt: " + warning));
       }
       return 0;
     }
