@@ -1,9 +1,11 @@
 package takt.kafka.source;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.admin.ListGroupsOptions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -21,6 +23,9 @@ import takt.kafka.Topics;
  * the time at which that was released.
  */
 final class InputHold {
+  private static final String PREFIX = "takt-hold-";
+  private static final Duration TRIAL = Duration.ofHours(1);
+
   private final Topics topics;
   private final PinnedTopic pinned;
   private final String group;
@@ -28,15 +33,24 @@ final class InputHold {
   InputHold(Topics topics, PinnedTopic pinned, String jobName, long jobId) {
     this.topics = topics;
     this.pinned = pinned;
-    group = "takt-hold-" + jobName + "-" + jobId;
+    group = PREFIX + jobName + "-" + jobId;
   }
 
-  /** Holds all that the job will read. */
-  void take() throws IOException {
+  /** Holds all that the job will read, for a while: its submit may yet be refused. */
+  void takeOnTrial(long nowMs) throws IOException {
+    holdAll(offset -> Groups.noted(offset, offset, 0, nowMs + TRIAL.toMillis()));
+  }
+
+  /** Makes the hold last, before the job's first batch. */
+  void confirm() throws IOException {
+    holdAll(OffsetAndMetadata::new);
+  }
+
+  private void holdAll(LongFunction<OffsetAndMetadata> hold) throws IOException {
     if (pinned.ours()) {
       Map<TopicPartition, OffsetAndMetadata> start = new HashMap<>();
       for (TopicPartition each : Topics.partitions(pinned.topic(), pinned.firstOffsets().size())) {
-        start.put(each, new OffsetAndMetadata(pinned.firstOffset(each.partition())));
+        start.put(each, hold.apply(pinned.firstOffset(each.partition())));
       }
       Groups.commit(topics, group, start);
     }
@@ -66,11 +80,11 @@ final class InputHold {
     }
     if (!moved.isEmpty()) {
       Groups.commit(topics, group, moved);
-      trim(moved);
+      trim(moved, nowMs);
     }
   }
 
-  private void trim(Map<TopicPartition, OffsetAndMetadata> ours) throws IOException {
+  private void trim(Map<TopicPartition, OffsetAndMetadata> ours, long nowMs) throws IOException {
     Map<TopicPartition, Long> floors = new HashMap<>();
     ours.forEach((partition, hold) -> floors.put(partition, hold.offset()));
     var listing = topics.admin().listGroups(ListGroupsOptions.forConsumerGroups()).all();
@@ -79,7 +93,11 @@ final class InputHold {
         continue;
       }
       var offsets = Groups.offsets(topics, other.groupId());
-      if (offsets.keySet().stream().anyMatch(each -> each.topic().equals(pinned.topic()))) {
+      if (other.groupId().startsWith(PREFIX)
+          && offsets.values().stream()
+              .anyMatch(hold -> Groups.number(hold, 2).orElse(nowMs) < nowMs)) {
+        Groups.delete(topics, other.groupId());
+      } else if (offsets.keySet().stream().anyMatch(each -> each.topic().equals(pinned.topic()))) {
         // A reader that has not come to a partition yet needs all of it.
         floors.replaceAll(
             (partition, floor) ->

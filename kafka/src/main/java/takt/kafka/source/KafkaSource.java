@@ -42,7 +42,8 @@ final class KafkaSource implements Source {
   }
 
   @Override
-  public OptionalLong origin(long nowMs) {
+  public OptionalLong origin(long nowMs) throws IOException {
+    hold().confirm();
     return OptionalLong.of(pinned.originMs());
   }
 
@@ -87,8 +88,11 @@ final class KafkaSource implements Source {
   @Override
   public void released(List<Position> positions) throws IOException {
     topic.verify();
-    new InputHold(topic.topics(), pinned, job.jobName(), job.jobId())
-        .release(positions, System.currentTimeMillis());
+    hold().release(positions, System.currentTimeMillis());
+  }
+
+  private InputHold hold() throws IOException {
+    return new InputHold(topic.topics(), pinned, job.jobName(), job.jobId());
   }
 
   @Override

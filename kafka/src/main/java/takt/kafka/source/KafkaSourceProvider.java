@@ -69,7 +69,8 @@ public final class KafkaSourceProvider implements SourceProvider {
               backlog,
               topics.copiesIfOurs().isPresent() ? topics.clusterId() : "",
               keepMs);
-      new InputHold(topics, pinned, job.jobName(), job.jobId()).take();
+      new InputHold(topics, pinned, job.jobName(), job.jobId())
+          .takeOnTrial(System.currentTimeMillis());
       return pinned.write();
     }
   }

@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import takt.api.connector.Decoder;
 import takt.api.connector.InputLostException;
 import takt.api.connector.Position;
+import takt.api.connector.SourceContext;
 import takt.kafka.SharedBroker;
 
 @Timeout(120)
@@ -118,7 +120,9 @@ class InputSafetyTest {
     try (Run run = new Run(kept, "keep_hours=1")) {
       var hold =
           new InputHold(TOPICS, PinnedTopic.read(run.pinned), run.job.jobName(), run.job.jobId());
-      long nowMs = System.currentTimeMillis();
+      var refused = new SourceContext("refused", 0, 100, Run.Word.class, Set.of());
+      new KafkaSourceProvider().pin(SharedBroker.address(kept, ""), refused);
+      long nowMs = System.currentTimeMillis() + 1;
       hold.release(List.of(new Position(0, 2, 0)), nowMs);
       hold.release(List.of(new Position(0, 3, 0)), nowMs + 3_599_000);
       assertThat(firstOffset(kept)).isZero();
