@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.quorum.Election;
+import org.apache.zookeeper.server.quorum.FastLeaderElection;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.Vote;
@@ -36,6 +37,7 @@ final class GuardedPeer extends QuorumPeer {
   private static final Logger LOG = LoggerFactory.getLogger(GuardedPeer.class);
   private static final long ASK_LIMIT_MS = 2_000;
   private static final long ASK_GAP_MS = 100;
+  private static final int STUCK_CHECKS = 3;
   private static final long REMINDER_GAP_MS = 10_000;
 
   private final int self;
@@ -48,7 +50,8 @@ final class GuardedPeer extends QuorumPeer {
   private volatile boolean loaded;
   private volatile boolean joining;
   private volatile boolean caughtUp;
-  private @Nullable Election election;
+  private volatile @Nullable Election election;
+  private int checksWhileElecting;
 
   GuardedPeer(int self, int members, Set<Integer> gone, Inquiry inquiry, Path dir)
       throws SaslException {
@@ -158,6 +161,18 @@ final class GuardedPeer extends QuorumPeer {
   public void setZKDatabase(ZKDatabase database) {
     super.setZKDatabase(database);
     this.database = database;
+  }
+
+  /**
+   * Called once a second, and may block. ZooKeeper keeps an election's connections through a cut, and
+   * TCP may then retry only a minute after it has healed. So a long election gets new ones.
+   */
+  void redialIfStuck() {
+    checksWhileElecting = getPeerState() == ServerState.LOOKING ? checksWhileElecting + 1 : 0;
+    if (checksWhileElecting >= STUCK_CHECKS && election instanceof FastLeaderElection running) {
+      checksWhileElecting = 0;
+      running.getCnxManager().softHalt();
+    }
   }
 
   boolean isLoaded() {

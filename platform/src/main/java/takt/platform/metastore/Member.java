@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import javax.security.sasl.SaslException;
 import org.apache.commons.io.file.PathUtils;
 import org.apache.zookeeper.server.PurgeTxnLog;
@@ -41,7 +42,7 @@ public final class Member {
   private final Path dir;
   private final Path data;
   private final RealWorld world;
-  private final Strand chores;
+  private final Strand reporter;
   private final Inquiry inquiry;
   private volatile @Nullable GuardedPeer peer;
   private volatile boolean damaged;
@@ -54,7 +55,7 @@ public final class Member {
     data = dir.resolve("data");
     world = RealWorld.node(access, dir, listen, members.get(index), RealWorld::halt);
     Endpoint server = new MemberPorts(listen).zooKeeper();
-    chores = world.strand("chores");
+    reporter = world.strand("reporter");
     inquiry =
         world.call(
             () -> {
@@ -107,7 +108,8 @@ public final class Member {
       }
       LOG.info(
           "{} listens on {}, and asks the others how far they are", MemberStatus.id(index), listen);
-      world.loop().execute(this::purgeLater);
+      repeat(world.strand("purge"), PURGE_GAP_MS, this::purge);
+      repeat(world.strand("redial"), 1_000, GuardedPeer::redialIfStuck);
       new QuorumPeerMain() {
         @Override
         protected QuorumPeer getQuorumPeer() throws SaslException {
@@ -149,7 +151,7 @@ public final class Member {
 
   /** A member that is still reading its disk says nothing, since it does not yet know. */
   private void answer(Post post, Post.Route from, Question question) {
-    chores.execute(
+    reporter.execute(
         () -> {
           GuardedPeer running = peer;
           boolean loaded = running != null && running.isLoaded();
@@ -166,21 +168,27 @@ public final class Member {
         });
   }
 
-  /** ZooKeeper's own purging runs hourly at best. */
-  private void purgeLater() {
-    world.loop().schedule(PURGE_GAP_MS, () -> chores.execute(this::purge));
+  /** Repeats a task, which may block, once ZooKeeper has read the disk. */
+  private void repeat(Strand strand, long gapMs, Consumer<GuardedPeer> task) {
+    Runnable once =
+        () -> {
+          GuardedPeer running = peer;
+          if (running != null && running.isLoaded()) {
+            task.accept(running);
+          }
+          repeat(strand, gapMs, task);
+        };
+    world.loop().execute(() -> world.loop().schedule(gapMs, () -> strand.execute(once)));
   }
 
-  private void purge() {
-    GuardedPeer running = peer;
+  /** ZooKeeper's own purging runs hourly at best. */
+  private void purge(GuardedPeer running) {
     try {
-      if (running != null && running.isLoaded() && running.report(false).phase().isServing()) {
-        File folder = data.toFile();
-        PurgeTxnLog.purge(folder, folder, SNAPSHOTS_KEPT);
+      if (running.report(false).phase().isServing()) {
+        PurgeTxnLog.purge(data.toFile(), data.toFile(), SNAPSHOTS_KEPT);
       }
     } catch (IOException e) {
       LOG.warn("Cannot remove old snapshots from {}: {}", data, e.toString());
     }
-    world.loop().execute(this::purgeLater);
   }
 }

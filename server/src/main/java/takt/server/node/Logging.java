@@ -6,6 +6,7 @@ import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.spi.Configurator;
 import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.classic.spi.IThrowableProxy;
 import ch.qos.logback.classic.spi.ThrowableProxyUtil;
 import ch.qos.logback.core.Appender;
 import ch.qos.logback.core.ConsoleAppender;
@@ -123,7 +124,7 @@ public final class Logging extends ContextAwareBase implements Configurator {
     return queue;
   }
 
-  /** One line for each event, whatever text a user got into it, and then any stack trace. */
+  /** One line for each event, whatever text a user got into it. Only Takt's own events get a stack trace: ZooKeeper and Kafka give one for every lost connection. */
   private static final class Lines extends LayoutBase<ILoggingEvent> {
     private static final Pattern CONTROL = Pattern.compile("\\p{Cntrl}+");
     private static final DateTimeFormatter TIME =
@@ -132,13 +133,17 @@ public final class Logging extends ContextAwareBase implements Configurator {
     @Override
     public String doLayout(ILoggingEvent event) {
       String logger = event.getLoggerName();
+      IThrowableProxy cause = event.getThrowableProxy();
+      boolean own = logger.startsWith("takt");
+      String brief =
+          cause == null || own ? "" : " (" + cause.getClassName() + ": " + cause.getMessage() + ")";
       return "%s %-5s %s: %s%n%s"
           .formatted(
               TIME.format(Instant.ofEpochMilli(event.getTimeStamp())),
               event.getLevel(),
               logger.substring(logger.lastIndexOf('.') + 1),
-              CONTROL.matcher(String.valueOf(event.getFormattedMessage())).replaceAll(" "),
-              ThrowableProxyUtil.asString(event.getThrowableProxy()));
+              CONTROL.matcher(event.getFormattedMessage() + brief).replaceAll(" "),
+              own ? ThrowableProxyUtil.asString(cause) : "");
     }
   }
 }
