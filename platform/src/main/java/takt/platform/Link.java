@@ -51,6 +51,10 @@ final class Link {
     return address;
   }
 
+  boolean isOpen() {
+    return open != null;
+  }
+
   void connect() {
     want(DIALS_AHEAD);
   }

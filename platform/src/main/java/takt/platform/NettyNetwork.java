@@ -188,8 +188,8 @@ final class NettyNetwork implements Network {
   }
 
   private void dial(Link link, InetSocketAddress target) {
-    if (target.isUnresolved()) {
-      link.dialFailed("its name is unknown", false);
+    if (link.isOpen() || target.isUnresolved()) {
+      link.dialFailed(link.isOpen() ? "the peer dialed first" : "its name is unknown", false);
       return;
     }
     Channel channel;

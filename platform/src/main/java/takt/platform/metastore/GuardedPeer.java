@@ -156,7 +156,7 @@ final class GuardedPeer extends QuorumPeer {
     }
   }
 
-  /** Kept because {@link #getLastLoggedZxid} may reload the database under ZooKeeper's feet. */
+  /** Kept for reports, since {@link #getLastLoggedZxid} may load the database a second time. */
   @Override
   public void setZKDatabase(ZKDatabase database) {
     super.setZKDatabase(database);
@@ -164,8 +164,8 @@ final class GuardedPeer extends QuorumPeer {
   }
 
   /**
-   * Called once a second, and may block. ZooKeeper keeps an election's connections through a cut, and
-   * TCP may then retry only a minute after it has healed. So a long election gets new ones.
+   * Called once a second, and may block. ZooKeeper keeps an election's connections through a cut,
+   * and TCP may then retry only a minute after it has healed. So a long election gets new ones.
    */
   void redialIfStuck() {
     checksWhileElecting = getPeerState() == ServerState.LOOKING ? checksWhileElecting + 1 : 0;

@@ -1,6 +1,5 @@
 package takt.platform.metastore;
 
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

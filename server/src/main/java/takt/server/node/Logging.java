@@ -124,7 +124,10 @@ public final class Logging extends ContextAwareBase implements Configurator {
     return queue;
   }
 
-  /** One line for each event, whatever text a user got into it. Only Takt's own events get a stack trace: ZooKeeper and Kafka give one for every lost connection. */
+  /**
+   * One line for each event, whatever text a user got into it. Only Takt's own events get a stack
+   * trace: ZooKeeper and Kafka give one for every lost connection.
+   */
   private static final class Lines extends LayoutBase<ILoggingEvent> {
     private static final Pattern CONTROL = Pattern.compile("\\p{Cntrl}+");
     private static final DateTimeFormatter TIME =

@@ -1,0 +1,77 @@
+# The metastore
+
+All figures are from one 32-core machine that others were using at the same time, with load averages of 5 to
+50, on Java 17. They come from small throwaway drivers on top of the tests' `TestEnsemble`.
+
+## Why ZooKeeper
+
+The engine needs conditional writes of several entries, watches, and a store that `takt cluster up` can start
+with nothing but a JDK. ZooKeeper 3.9 embeds from Maven Central, and many users already run one. No other
+store was tried: etcd is not a jar, and a Raft of our own would be the riskiest code in the project.
+
+Curator was planned and left out. What it adds is retries and recipes. A retried write hides an unknown
+outcome, and leadership here is a lease made of plain writes.
+
+A write of 300 bytes takes 3.7 ms at p50 and 24 ms at p99, on a disk shared with other work. Forty writers made
+943,000 writes in 94 s, and a member's folder swung between 36 and 156 MB with no trend. ZooKeeper purges
+hourly at best, so the member does it every 30 s.
+
+## How nodes reach it
+
+**The problem.** ZooKeeper hangs up on all clients at each election. The table has the longest gap between
+confirmed writes, over three writers, for each of five faults in a row. The 600 idle clients each hold a
+watch, and all run in one JVM.
+
+| design | clients | leader killed, ms | leader frozen, ms |
+| --- | --- | --- | --- |
+| every node is a ZooKeeper client | 3, plain | 758, 665, 468, 845, 715 | 2824, 2516, 2256, 2799, 2759 |
+| the same | 3, TLS | 537, 696, 665, 750, 850 | 4759, 4467, 4401, 4705, 4434 |
+| the same | 603, TLS | 47898, none, none, 8232, 14318 | not collected |
+| nodes call a member over Takt's network | 3, plain | 424, 584, 420, 590, 666 | 2533, 2534, 2377, 2384, 2410 |
+| the same | 603, TLS | 1169, 830, 616, 584, 616 | 2573, 2389, 2445, 2708, 2712 |
+
+"None" means that no write at all was confirmed between those faults; the 48 s gap spans them.
+
+**The loser** is in commit 239344f. It already avoided ZooKeeper's own reconnection, which sleeps for up to a
+second between tries. With 600 clients it collapsed: logins timed out and were made again faster than they
+finished. Part of that was the driver, whose one JVM grew to 6,600 threads, so real machines might have done
+better. But the members were busy too, and by our reading ZooKeeper builds a new TLS context for each session.
+
+**Chosen** (4104294): a member holds the only session with its own server, on loopback, and serves calls on the
+network that nodes use anyway. Links stay open through an election, and only the clients of a dead member move.
+Workers load no ZooKeeper client. The price is one more hop and about 400 lines. A user's own ZooKeeper is still
+reached directly, and has the loser's weakness.
+
+The 4.5 s for a frozen leader under TLS went away in the same step as `closeSocketAsync` was set (723a3e5). We
+believe that closing the TLS socket waited out a second timeout, but did not measure that change alone.
+
+Giving up a leader after 2 s is most of a freeze's cost. The same limit applies to a follower's fsync, so a
+shorter one would trade a rare 2.5 s for elections on every busy disk.
+
+## Latest reads
+
+`sync` followed by a read is the usual advice. But `sync` asks only the leader, and a leader that was frozen
+answers before it learns that it was replaced. A latest read here follows an empty write, which a quorum must
+accept. It costs an fsync, so whatever polls uses plain reads and watches. A new session starts with such a write
+too, which keeps reads from going back in time when a node changes members.
+
+## Old and empty disks
+
+ZooKeeper believes its disk. With the guard switched off, `OldDiskTest` shows the loss: a member restored from a
+copy and one that lags elect each other, and a read returns the entry as it was before a confirmed write.
+
+The first plan was `autocreate=false` for empty disks, and holding a restarted member back until a quorum runs
+without it. That leaves a hole: the leader can die between that check and the catch-up, and the member then
+votes with its old disk. So the guard stays on until the member has caught up. The member asks the others how far
+they are, takes the highest (epoch, zxid) as a floor, and refuses any winner below it. A winner leads only once
+a majority has copied its history, so the member counts for nothing before it has caught up. The one rule covers
+a running quorum, a cold start, an empty disk and the founding, so no marker file is needed.
+
+The cost is availability: with one of three members down, a second one that restarts must wait for the first.
+
+## A wrong guess: that a healed cut heals at once
+
+Five members ran in network namespaces, and the leader was cut off for 20 s. Takt's own links were back within
+1 s of the heal, but the member took 9.2 s: ZooKeeper had kept the election's connections, and TCP had backed off
+on them. A member that has been electing for 3 s now makes new ones. After a cut of 29 s it was back in 0.9 s.
+Each figure is one run.
