@@ -1,0 +1,261 @@
+package takt.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Drives lanes as the engine does, in a seeded random order: overlapping batches, checkpoints in
+ * slices, undo, moves, and rebuilding from a checkpoint and kept parcels.
+ */
+class LaneStormTest {
+  private static final int BATCHES = 50;
+  private static final int STAGES = 3;
+  private static final int WINDOW = 4;
+
+  private record Chunk(int group, ByteBuf bytes) {}
+
+  /** A batch, as far as it has run. */
+  private static final class Flight {
+    final List<List<Parcel>> parcelsAfter = new ArrayList<>();
+    final List<Long> workDigests = new ArrayList<>();
+    final List<String> rows = new ArrayList<>();
+    long inputDigest;
+    long outputDigest;
+
+    void release() {
+      parcelsAfter.forEach(parcels -> parcels.forEach(parcel -> parcel.bytes().release()));
+    }
+  }
+
+  private final UnpooledByteBufAllocator allocator = new UnpooledByteBufAllocator(false);
+  private final List<Lane> lanes = new ArrayList<>();
+  private final TreeMap<Long, Flight> flights = new TreeMap<>();
+  private final List<Chunk> counted = new ArrayList<>();
+  private final List<Chunk> pending = new ArrayList<>();
+  private final BitSet saving = new BitSet();
+  private Random random;
+  private TangledJob job;
+  private Program program;
+  private int[] owners;
+  private long committed = -1;
+  private long countedBatch = -1;
+  private long pendingBatch = -1;
+  private boolean pendingIsFull;
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("seeds", 16));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void everyBatchEqualsTheModelWhateverHappensToTheLanes(long seed) throws IOException {
+    random = new Random(seed * 0x9E3779B97F4A7C15L);
+    boolean large = seed % 20 == 7;
+    job = new TangledJob(seed, large ? 4000 : 3 + random.nextInt(300), large ? 200 : 30);
+    program = Programs.compile(job, Map.of());
+    owners = new int[large ? 2 : 8 << random.nextInt(6)];
+    for (int left = 1 + random.nextInt(6); left > 0; left--) {
+      lanes.add(newLane());
+    }
+    Arrays.setAll(owners, group -> random.nextInt(lanes.size()));
+    assignAll();
+    List<List<String>> model = job.model(BATCHES);
+    try (var calm = new LocalRun(program, new Lines(TangledJob.PARTITIONS), 100, 16, 1)) {
+      while (committed < BATCHES - 1) {
+        int draw = random.nextInt(100);
+        if (draw < 45) {
+          runSomeStage();
+        } else if (draw < 60 && isFinished(committed + 1)) {
+          commit(model, calm.run((p, into) -> job.read(committed + 1, p, into), false));
+        } else if (draw < 99) {
+          advanceCheckpoint();
+        } else {
+          recover();
+        }
+      }
+    }
+    lanes.forEach(Lane::close);
+    flights.values().forEach(Flight::release);
+    release(counted);
+    release(pending);
+    assertThat(allocator.metric().usedHeapMemory()).as("bytes not released").isZero();
+  }
+
+  private Lane newLane() {
+    return program.newLane(owners.length, new Lines(TangledJob.PARTITIONS), allocator);
+  }
+
+  private BitSet groupsOf(int lane, int[] placement) {
+    BitSet groups = new BitSet();
+    for (int group = 0; group < placement.length; group++) {
+      groups.set(group, placement[group] == lane);
+    }
+    return groups;
+  }
+
+  private void assignAll() {
+    for (int i = 0; i < lanes.size(); i++) {
+      lanes.get(i).assign(groupsOf(i, owners), new Routing(owners.clone(), lanes.size()), false);
+    }
+  }
+
+  private int stagesDone(long batch) {
+    Flight flight = flights.get(batch);
+    return batch <= committed ? STAGES : flight == null ? 0 : flight.workDigests.size();
+  }
+
+  private boolean isFinished(long batch) {
+    return stagesDone(batch) == STAGES;
+  }
+
+  private StageResult run(int lane, int[] placement, long batch, int stage, List<Parcel> all)
+      throws IOException {
+    Step step = new Step(batch, TangledJob.INTERVAL_MS, program.firstCarry(), Map.of());
+    if (stage > 0) {
+      List<Parcel> own = new ArrayList<>(all.stream().filter(p -> p.lane() == lane).toList());
+      Collections.shuffle(own, random);
+      return lanes.get(lane).run(step, stage, own);
+    }
+    Lane.Input input =
+        sinks -> {
+          for (int p = 0; p < TangledJob.PARTITIONS; p++) {
+            if (placement[Routing.groupOfPartition(p, placement.length)] == lane) {
+              job.read(batch, p, sinks.apply(p));
+            }
+          }
+        };
+    return lanes.get(lane).runFirst(step, input);
+  }
+
+  private void runSomeStage() throws IOException {
+    long batch = committed + 1 + random.nextInt(WINDOW);
+    int stage = stagesDone(batch);
+    if (batch >= BATCHES || stage >= stagesDone(batch - 1)) {
+      return;
+    }
+    Flight flight = flights.computeIfAbsent(batch, b -> new Flight());
+    List<Parcel> input = stage == 0 ? List.of() : flight.parcelsAfter.get(stage - 1);
+    List<Parcel> output = new ArrayList<>();
+    long workDigest = 0;
+    for (int lane = 0; lane < lanes.size(); lane++) {
+      StageResult result = run(lane, owners, batch, stage, input);
+      output.addAll(result.parcels());
+      workDigest += result.workDigest();
+      flight.inputDigest += result.inputDigest();
+      flight.outputDigest += result.outputDigest();
+      for (OutputSchema schema : program.outputs()) {
+        int shown = schema.name().equals("rejects") ? 3 : schema.columns().size();
+        for (RowReader rows = new RowReader(schema).open(result.rows()); rows.next(); ) {
+          flight.rows.add(schema.name() + rows.values().subList(0, shown));
+        }
+      }
+      result.rows().release();
+    }
+    flight.parcelsAfter.add(output);
+    flight.workDigests.add(workDigest);
+  }
+
+  private void commit(List<List<String>> model, LocalRun.Batch calm) {
+    Flight flight = flights.get(++committed);
+    assertThat(flight.rows.stream().sorted().toList())
+        .as("batch %d", committed)
+        .isEqualTo(model.get((int) committed));
+    assertThat(List.of(flight.inputDigest, flight.workDigests, flight.outputDigest))
+        .isEqualTo(List.of(calm.inputDigest(), calm.workDigests(), calm.outputDigest()));
+    lanes.forEach(lane -> lane.committed(committed));
+  }
+
+  private void advanceCheckpoint() {
+    long newest = flights.isEmpty() ? -1 : flights.lastKey();
+    int lane = random.nextInt(lanes.size());
+    if (pendingBatch < 0 && newest > countedBatch && random.nextInt(8) == 0) {
+      pendingBatch = newest;
+      pendingIsFull = countedBatch < 0 || random.nextInt(6) == 0;
+      lanes.forEach(each -> each.beginCheckpoint(newest, pendingIsFull ? -1 : countedBatch));
+      saving.set(0, lanes.size());
+    } else if (saving.get(lane) && isFinished(pendingBatch)) {
+      saving.set(lane, !lanes.get(lane).continueCheckpoint((g, b) -> pending.add(new Chunk(g, b))));
+    } else if (pendingBatch >= 0 && saving.isEmpty() && pendingBatch <= committed) {
+      if (pendingIsFull) {
+        release(counted);
+      }
+      counted.addAll(pending);
+      pending.clear();
+      countedBatch = pendingBatch;
+      pendingBatch = -1;
+      lanes.forEach(each -> each.checkpointCounted(countedBatch));
+    }
+  }
+
+  private static void release(List<Chunk> chunks) {
+    chunks.forEach(chunk -> chunk.bytes().release());
+    chunks.clear();
+  }
+
+  private void recover() throws IOException {
+    lanes.forEach(lane -> lane.undoAfter(committed));
+    flights.tailMap(committed, false).values().forEach(Flight::release);
+    flights.tailMap(committed, false).clear();
+    release(pending);
+    saving.clear();
+    pendingBatch = -1;
+    for (int left = random.nextInt(owners.length); left > 0; left--) {
+      int group = random.nextInt(owners.length);
+      List<Chunk> chunks = new ArrayList<>();
+      lanes.get(owners[group]).handOver(group, (g, bytes) -> chunks.add(new Chunk(g, bytes)));
+      assertThat(lanes.get(owners[group]).stateBytes(group)).isZero();
+      owners[group] = random.nextInt(lanes.size());
+      chunks.forEach(chunk -> lanes.get(owners[group]).restore(group, chunk.bytes()));
+      release(chunks);
+    }
+    if (random.nextBoolean()) {
+      rebuild(random.nextInt(lanes.size()));
+    }
+    assignAll();
+  }
+
+  /** Deals a lost lane's groups to all lanes, which replay them beside the groups they have. */
+  private void rebuild(int lost) throws IOException {
+    lanes.set(lost, newLane()).close();
+    int[] heirs = new int[owners.length];
+    Arrays.setAll(heirs, g -> owners[g] == lost ? random.nextInt(lanes.size()) : Routing.NOWHERE);
+    Routing routing = new Routing(heirs, lanes.size());
+    for (Chunk chunk : counted) {
+      if (heirs[chunk.group()] != Routing.NOWHERE) {
+        lanes.get(heirs[chunk.group()]).restore(chunk.group(), chunk.bytes());
+      }
+    }
+    for (int lane = 0; lane < lanes.size(); lane++) {
+      lanes.get(lane).assign(groupsOf(lane, heirs), routing, true);
+    }
+    for (long batch = countedBatch + 1; batch <= committed; batch++) {
+      for (int stage = 1; stage < STAGES; stage++) {
+        List<Parcel> parcels = new ArrayList<>();
+        for (Parcel kept : flights.get(batch).parcelsAfter.get(stage - 1)) {
+          parcels.addAll(program.reroute(kept, routing, allocator));
+        }
+        for (int lane = 0; lane < lanes.size(); lane++) {
+          StageResult result = run(lane, heirs, batch, stage, parcels);
+          result.rows().release();
+          result.parcels().forEach(parcel -> parcel.bytes().release());
+        }
+        parcels.forEach(parcel -> parcel.bytes().release());
+      }
+    }
+    Arrays.setAll(owners, group -> heirs[group] == Routing.NOWHERE ? owners[group] : heirs[group]);
+  }
+}

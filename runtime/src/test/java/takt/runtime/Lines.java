@@ -1,0 +1,84 @@
+package takt.runtime;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import takt.api.Job;
+import takt.api.Stream;
+import takt.api.connector.Decoder;
+import takt.api.connector.Position;
+import takt.api.connector.ReaderContext;
+import takt.api.connector.Source;
+import takt.api.connector.SourceReader;
+
+/** A source of lines of text, and the shortest way to run a job on some. */
+record Lines(@Override int partitions) implements Source {
+  record Line(String text) {}
+
+  /** Runs a job on one partition, with batches of 100 ms. */
+  static final class Run {
+    final Program program;
+    final LocalRun local;
+    private long offset;
+
+    Run(Job job, int lanes) {
+      program = Programs.compile(job, Map.of());
+      local = new LocalRun(program, new Lines(1), 100, 16, lanes);
+    }
+
+    LocalRun.Batch batch(String... lines) {
+      try {
+        return local.run(
+            (partition, into) -> {
+              for (String line : lines) {
+                byte[] bytes = line.getBytes(UTF_8);
+                into.accept(offset++, bytes, 0, bytes.length);
+              }
+            },
+            true);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    List<List<@Nullable Object>> read(LocalRun.Batch batch, String output) {
+      return batch.read(
+          program.outputs().stream().filter(o -> o.name().equals(output)).findAny().orElseThrow());
+    }
+  }
+
+  /** A job that writes what a function makes of the lines to the output {@code out}. */
+  static Job job(Function<Stream<Line>, Stream<?>> steps) {
+    return (pipeline, options) -> steps.apply(pipeline.source(Line.class)).output("out");
+  }
+
+  @Override
+  public boolean paced() {
+    return false;
+  }
+
+  @Override
+  public boolean bounded() {
+    return true;
+  }
+
+  @Override
+  public <T> Decoder<T> decoder(int partition, Class<T> type) {
+    return (bytes, start, length) -> {
+      if (length == 0) {
+        throw new IOException("the line is empty");
+      }
+      return type.cast(new Line(new String(bytes, start, length, UTF_8)));
+    };
+  }
+
+  @Override
+  public SourceReader open(List<Position> from, ReaderContext context) {
+    throw new UnsupportedOperationException("Tests hand over their lines themselves");
+  }
+}

@@ -1,0 +1,228 @@
+package takt.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import takt.api.Job;
+import takt.api.RejectedException;
+import takt.api.State;
+import takt.api.StateSpec;
+import takt.runtime.Lines.Line;
+
+class StepsTest {
+  private static final StateSpec<Long> COUNTS = StateSpec.of("counts", Long.class);
+
+  private static long count(State<Long> state) {
+    state.set(state.orElse(0L) + 1);
+    return state.orElse(-1L);
+  }
+
+  private static Lines.Run failingAfterCount(Runnable failure) {
+    return new Lines.Run(
+        Lines.job(
+            lines ->
+                lines
+                    .keyBy(line -> 0)
+                    .map(COUNTS, Line.class, (line, state, c) -> new Line(line.text() + count(state)))
+                    .filter(
+                        line -> {
+                          if (line.text().startsWith("bad")) {
+                            failure.run();
+                          }
+                          return true;
+                        })),
+        2);
+  }
+
+  private static int descend(int depth) {
+    return depth < 0 ? 0 : descend(depth + 1) + 1;
+  }
+
+  @Test
+  void aThrowRejectsTheRecordOnceAndLeavesTheStateAsItWas() {
+    Map<String, Runnable> failures =
+        Map.of(
+            "too odd", () -> { throw new RejectedException("too odd"); },
+            "java.lang.AssertionError: no", () -> { throw new AssertionError("no"); },
+            "java.lang.StackOverflowError", () -> descend(0));
+    failures.forEach(
+        (reason, failure) -> {
+          Lines.Run run = failingAfterCount(failure);
+          LocalRun.Batch batch = run.batch("a", "bad", "b", "");
+          assertThat(run.read(batch, "out")).containsExactly(List.of("a1"), List.of("b2"));
+          assertThat(batch.rejects()).isEqualTo(2);
+          assertThat(run.read(batch, "rejects"))
+              .containsExactly(
+                  List.of(0L, 0L, 3L, "the line is empty", ""),
+                  List.of(0L, 0L, 1L, reason, "{\"text\":\"bad\"}"));
+        });
+  }
+
+  @Test
+  void aRecordIsNotBlamedForLackOfMemoryOrOfAClass() {
+    assertThatThrownBy(() -> failingAfterCount(() -> { throw new OutOfMemoryError(); }).batch("bad"))
+        .isInstanceOf(OutOfMemoryError.class);
+    assertThatThrownBy(() -> failingAfterCount(() -> { throw new NoClassDefFoundError("x/Y"); }).batch("bad"))
+        .isInstanceOf(JobFailedException.class)
+        .hasMessageContaining("x/Y");
+  }
+
+  @Test
+  void aFunctionCannotHideThatALaterStepThrew() {
+    Job job =
+        Lines.job(
+            lines ->
+                lines
+                    .<String>flatMap(
+                        String.class,
+                        (line, out) -> {
+                          out.emit("1");
+                          try {
+                            out.emit(line.text());
+                          } catch (NumberFormatException e) {
+                            out.emit("3");
+                          }
+                        })
+                    .map(Long.class, text -> Long.valueOf(text)));
+    Lines.Run run = new Lines.Run(job, 1);
+    LocalRun.Batch batch = run.batch("x", "2");
+    assertThat(run.read(batch, "out")).containsExactly(List.of(1L), List.of(2L));
+    assertThat(batch.rejects()).isEqualTo(1);
+  }
+
+  @Test
+  void aValueOverEightMegabytesIsRejectedAndOneUnderIsKept() {
+    var spec = StateSpec.of("large", long[].class);
+    Job job =
+        Lines.job(
+            lines ->
+                lines
+                    .keyBy(line -> 0)
+                    .map(
+                        spec,
+                        Integer.class,
+                        (line, state, context) -> {
+                          int before = state.orElse(new long[0]).length;
+                          state.set(new long[Integer.parseInt(line.text())]);
+                          return before;
+                        }));
+    Lines.Run run = new Lines.Run(job, 1);
+    LocalRun.Batch batch = run.batch("1000000", "1100000");
+    assertThat(run.read(batch, "rejects").get(0).get(3)).asString().contains("limit is 8 MB");
+    Lines.Run next = new Lines.Run(job, 2);
+    next.local.restore(run.local.checkpoint());
+    assertThat(next.read(next.batch("1"), "out")).containsExactly(List.of(1_000_000L));
+  }
+
+  @Test
+  void expiredAndClearedKeysGiveBackTheirMemory() {
+    var expiring = COUNTS.expiringAfter(Duration.ofSeconds(1));
+    Job job =
+        (pipeline, options) -> {
+          var keyed = pipeline.source(Line.class).keyBy(String.class, Line::text);
+          keyed.map(expiring, Long.class, (line, state, context) -> count(state));
+          keyed.<Long, Long>flatMap(
+              StateSpec.of("pairs", Long.class),
+              Long.class,
+              (line, state, out) -> {
+                if (count(state) == 2) {
+                  state.clear();
+                }
+              });
+        };
+    Lines.Run run = new Lines.Run(job, 2);
+    String[] keys = IntStream.range(0, 3000).mapToObj(Integer::toString).toArray(String[]::new);
+    run.batch(keys);
+    run.batch(keys);
+    run.local.checkpoint();
+    assertThat(run.local.stateBytes()).isGreaterThan(200_000);
+    for (int i = 0; i < 50; i++) {
+      run.batch();
+    }
+    assertThat(run.local.stateBytes()).isZero();
+    assertThat(run.program.stages(new byte[0])).containsExactly("source", "counts, pairs");
+  }
+
+  @Test
+  void aDeltaHoldsOnlyWhatChanged() {
+    Lines.Run run =
+        new Lines.Run(
+            Lines.job(
+                lines ->
+                    lines
+                        .keyBy(String.class, Line::text)
+                        .map(COUNTS, Long.class, (line, state, context) -> count(state))),
+            1);
+    run.batch(IntStream.range(0, 3000).mapToObj(Integer::toString).toArray(String[]::new));
+    int full = run.local.checkpoint().chunks().size();
+    run.batch("7");
+    List<LocalRun.Chunk> chunks = run.local.checkpoint().chunks();
+    assertThat(chunks).hasSize(full + 1);
+    assertThat(chunks.get(full).bytes().length).isLessThan(80);
+  }
+
+  @Test
+  void anIterationSeesRepeatedRecordsInOrderAndStopsOnItsTest() {
+    Job job =
+        (pipeline, options) -> {
+          var loop =
+              pipeline
+                  .source(Line.class)
+                  .<String>flatMap(
+                      String.class, (line, out) -> List.of(line.text().split(" ", -1)).forEach(out::emit))
+                  .iterate("words", 2, String.class, "");
+          var longest =
+              loop.records()
+                  .keyBy(word -> 0)
+                  .map(
+                      StateSpec.of("joined", String.class),
+                      String.class,
+                      (word, state, context) -> {
+                        state.set(state.orElse("") + word);
+                        return state.orElse("");
+                      })
+                  .reduce("", (a, b) -> a.length() > b.length() ? a : b);
+          loop.repeat(100, longest, (model, result, iteration) -> result)
+              .until(model -> model.length() > 7)
+              .output("out", String.class, model -> model);
+        };
+    Lines.Run run = new Lines.Run(job, 3);
+    assertThat(run.batch("a b c", "x y", "d e").last()).isFalse();
+    for (String expected : List.of("abcde", "abcdexy", "abcdexyabcde")) {
+      LocalRun.Batch batch = run.batch();
+      assertThat(run.read(batch, "out")).containsExactly(List.of(expected));
+      assertThat(batch.last()).isEqualTo(expected.length() > 7);
+    }
+  }
+
+  private static void assertRefused(Job job, Map<String, String> options, String message) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Programs.compile(job, options))
+        .withMessageContaining(message);
+  }
+
+  @Test
+  void aMistakeInADefinitionIsRefusedByName() {
+    assertRefused((pipeline, options) -> {}, Map.of(), "no input");
+    assertRefused((p, o) -> p.source(Line.class, "txt"), Map.of(), "'txt' is not one of [text]");
+    assertRefused((p, o) -> p.source(Line.class).output("rejects"), Map.of(), "built in");
+    assertRefused((p, o) -> p.source(Line.class).output("a/b"), Map.of(), "'a/b' must have");
+    assertRefused(Lines.job(lines -> lines), Map.of("slice", "3"), "no option 'slice'");
+    assertRefused((p, o) -> o.integer("n", 1, 1, 9), Map.of("n", "0"), "from 1 to 9");
+    assertRefused(
+        (p, o) -> p.source(Line.class).iterate("kept", 1, Long.class, 0L), Map.of(), "no end");
+    assertRefused(
+        Lines.job(lines -> {
+              lines.output("out");
+              return lines;
+            }),
+        Map.of(),
+        "'out' is used twice");
+  }
+}

@@ -1,0 +1,162 @@
+package takt.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.lang.ref.WeakReference;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import takt.api.Job;
+import takt.api.Options;
+import takt.api.Pipeline;
+import takt.api.StateSpec;
+import takt.runtime.Lines.Line;
+
+class UpgradeTest {
+  enum Level {
+    LOW,
+    HIGH
+  }
+
+  enum MoreLevels {
+    NONE,
+    HIGH,
+    MIDDLE,
+    LOW
+  }
+
+  record Old(int count, Level level) {}
+
+  record Grown(String note, MoreLevels level, long extra, int count) {}
+
+  record Shrunk(int count) {}
+
+  record Retyped(String count, Level level) {}
+
+  /** Shows each key's state before it changes it. */
+  private static <S> Lines.Run start(StateSpec<S> spec, UnaryOperator<S> change) {
+    return new Lines.Run(
+        Lines.job(
+            lines ->
+                lines
+                    .keyBy(String.class, Line::text)
+                    .map(
+                        spec,
+                        String.class,
+                        (line, state, context) -> {
+                          S before = state.get();
+                          state.set(change.apply(before));
+                          return String.valueOf(before);
+                        })),
+        2);
+  }
+
+  private static Lines.Run old() {
+    return start(
+        StateSpec.of("levels", Old.class).expiringAfter(Duration.ofHours(1)),
+        before -> new Old(before == null ? -5 : before.count() + 1, Level.LOW));
+  }
+
+  @Test
+  void stateGainsFieldsAndConstantsByName() {
+    Lines.Run old = old();
+    old.batch("a", "a", "b");
+    var spec = StateSpec.of("levels", Grown.class).expiringAfter(Duration.ofMinutes(1));
+    Lines.Run grown = start(spec, before -> new Grown("new", MoreLevels.MIDDLE, 1, 2));
+    grown.program.checkUpgrade(old.program.shape());
+    grown.local.restore(old.local.checkpoint());
+    assertThat(grown.read(grown.batch("a"), "out"))
+        .containsExactly(List.of(new Grown(null, MoreLevels.LOW, 0, -4).toString()));
+
+    Lines.Run again = start(spec, before -> before);
+    again.local.restore(grown.local.checkpoint());
+    assertThat(again.read(again.batch("a", "b"), "out"))
+        .containsExactlyInAnyOrder(
+            List.of(new Grown("new", MoreLevels.MIDDLE, 1, 2).toString()),
+            List.of(new Grown(null, MoreLevels.LOW, 0, -5).toString()));
+  }
+
+  private static void assertRefused(String name, Class<?> type, long expiryMs, String message) {
+    Lines.Run old = old();
+    old.batch("a");
+    Lines.Run next = start(new StateSpec<>(name, type, expiryMs), before -> before);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> next.program.checkUpgrade(old.program.shape()))
+        .withMessageContaining(message);
+    assertThatThrownBy(() -> next.local.restore(old.local.checkpoint()))
+        .isInstanceOf(JobFailedException.class)
+        .hasMessageContaining("levels");
+  }
+
+  @Test
+  void aChangeThatWouldLoseStateIsRefusedByName() {
+    assertRefused("levels", Shrunk.class, 1, "levels.level was removed");
+    assertRefused("levels", Retyped.class, 1, "levels.count changed from \"int\" to \"text\"");
+    assertRefused("renamed", Old.class, 1, "'levels' was removed or renamed");
+    assertRefused("levels", Old.class, StateSpec.NEVER, "may only shorten");
+  }
+
+  /** Loaded apart, as a user's jar is. */
+  public static final class Guest implements Job {
+    private enum Kind {
+      ONE
+    }
+
+    private record Value(Kind kind, List<String> texts, long[] numbers) {}
+
+    @Override
+    @SuppressWarnings("unchecked")
+    public void define(Pipeline pipeline, Options options) {
+      Value value = new Value(Kind.ONE, List.of("a"), new long[1]);
+      var given = pipeline.parameter("given", Value.class, value);
+      try {
+        pipeline
+            .source((Class<Record>) Class.forName("takt.runtime.Lines$Line"))
+            .map(Value.class, (line, context) -> context.get(given))
+            .keyBy(Value.class, key -> key)
+            .map(StateSpec.of("s", Value.class), Value.class, (v, state, c) -> state.orElse(v))
+            .output("out");
+      } catch (ClassNotFoundException e) {
+        throw new IllegalStateException(e);
+      }
+    }
+  }
+
+  private static WeakReference<ClassLoader> runGuest() throws Exception {
+    ClassLoader host = UpgradeTest.class.getClassLoader();
+    URL folder = UpgradeTest.class.getProtectionDomain().getCodeSource().getLocation();
+    ClassLoader hidingGuest =
+        new ClassLoader(null) {
+          @Override
+          protected Class<?> findClass(String name) throws ClassNotFoundException {
+            if (name.startsWith(UpgradeTest.class.getName())) {
+              throw new ClassNotFoundException(name);
+            }
+            return host.loadClass(name);
+          }
+        };
+    try (var loader = new URLClassLoader(new URL[] {folder}, hidingGuest)) {
+      Job job = (Job) loader.loadClass(Guest.class.getName()).getConstructor().newInstance();
+      assertThat(job.getClass().getClassLoader() == loader).isTrue();
+      Lines.Run run = new Lines.Run(job, 2);
+      run.local.setParameter("given", "{\"kind\": \"ONE\", \"texts\": null, \"numbers\": [4]}");
+      assertThat(run.read(run.batch("x"), "out").toString()).isEqualTo("[[ONE, null, [4]]]");
+      run.program.checkUpgrade(run.program.shape());
+      return new WeakReference<>(loader);
+    }
+  }
+
+  @Test
+  void aJobsClassesAreUnloadedOnceItIsGone() throws Exception {
+    WeakReference<ClassLoader> loader = runGuest();
+    for (int i = 0; i < 10 && loader.get() != null; i++) {
+      System.gc();
+    }
+    assertThat(loader.get() == null).isTrue();
+  }
+}

@@ -1,0 +1,180 @@
+package takt.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import takt.runtime.codec.ByteReader;
+import takt.runtime.codec.ByteWriter;
+import takt.runtime.codec.Codec;
+import takt.runtime.codec.Codecs;
+import takt.runtime.codec.Packer;
+import takt.runtime.codec.Shapes;
+import takt.runtime.codec.Trees;
+import takt.runtime.codec.Words;
+
+class ValuesTest {
+  private enum Colour {
+    RED,
+    GREEN {},
+    BLUE
+  }
+
+  private record Nothing() {}
+
+  private record Flat(
+      boolean flag, byte b, short s, char c, int i, long l, float f, double d, Colour colour) {}
+
+  private record Everything(
+      Flat flat,
+      Nothing nothing,
+      String text,
+      Integer boxed,
+      Float real,
+      boolean[] flags,
+      byte[] bytes,
+      short[] shorts,
+      char[] chars,
+      int[] ints,
+      float[] floats,
+      double[] doubles,
+      long[][] table,
+      Colour[] colours,
+      List<List<String>> lists,
+      List<Flat> flats) {}
+
+  private final Random random = new Random(1);
+
+  private <T> T orNull(T value) {
+    return random.nextInt(4) == 0 ? null : value;
+  }
+
+  private String text() {
+    int limit = random.nextBoolean() ? 0x100 : 0x10000;
+    return random
+        .ints(random.nextInt(20), 0, limit)
+        .collect(StringBuilder::new, (to, c) -> to.append((char) c), StringBuilder::append)
+        .toString();
+  }
+
+  private Flat flat() {
+    long bits = random.nextLong();
+    return new Flat(
+        bits < 0,
+        (byte) bits,
+        (short) bits,
+        (char) bits,
+        (int) bits,
+        bits,
+        -random.nextFloat(),
+        random.nextGaussian(),
+        orNull(Colour.values()[random.nextInt(3)]));
+  }
+
+  private Everything everything() {
+    int n = random.nextInt(70);
+    byte[] bytes = new byte[n];
+    random.nextBytes(bytes);
+    boolean[] flags = new boolean[n];
+    List<Flat> flats = new ArrayList<>();
+    for (int i = 0; i < n; i++) {
+      flags[i] = bytes[i] < 0;
+      flats.add(orNull(flat()));
+    }
+    return new Everything(
+        orNull(flat()),
+        orNull(new Nothing()),
+        orNull(text()),
+        orNull(random.nextInt()),
+        orNull(random.nextFloat()),
+        orNull(flags),
+        orNull(bytes),
+        new short[] {-1, 2, (short) n, Short.MIN_VALUE, 5},
+        orNull(text().toCharArray()),
+        orNull(random.ints(n).toArray()),
+        new float[] {-0f, 1.5f, n},
+        random.doubles(n % 3).toArray(),
+        new long[][] {orNull(random.longs(n).toArray()), {}},
+        new Colour[] {orNull(Colour.GREEN), Colour.BLUE},
+        Arrays.asList(orNull(Arrays.asList(text(), null)), List.of()),
+        flats);
+  }
+
+  private static long[] encode(Codec codec, Object value) {
+    Words words = new Words();
+    codec.write(value, words);
+    return Arrays.copyOf(words.array, words.size);
+  }
+
+  @Test
+  void everyKindOfValueComesBackAsItWas() {
+    Codec codec = new Codecs().of(Everything.class);
+    for (int i = 0; i < 100; i++) {
+      Everything value = everything();
+      long[] words = encode(codec, value);
+      Words in = new Words(words, 0, words.length);
+      assertThat(codec.read(in)).usingRecursiveComparison().isEqualTo(value);
+      assertThat(in.at).isEqualTo(words.length);
+    }
+  }
+
+  @Test
+  void aTypesDescriptionAloneReadsAndWritesTheSameWords() {
+    Codec codec = new Codecs().of(Everything.class);
+    var described = Shapes.parse(Shapes.describe(codec.type));
+    for (int i = 0; i < 100; i++) {
+      long[] words = encode(codec, everything());
+      String json = Trees.toJson(Trees.read(described, new Words(words, 0, words.length)));
+      Words again = new Words();
+      Trees.fromJson("value", described, json, again);
+      assertThat(Arrays.copyOf(again.array, again.size)).isEqualTo(words);
+    }
+  }
+
+  @Test
+  void allNansAreTheSameKey() {
+    Codec codec = new Codecs().of(Double.class);
+    assertThat(encode(codec, Double.longBitsToDouble(0xFFF8000000000001L)))
+        .isEqualTo(encode(codec, Double.NaN));
+  }
+
+  private record Chain(long id, Chain next) {}
+
+  private record Lookup(Flat flat, Map<String, Long> counts) {}
+
+  @Test
+  void aClassThatIsNoValueIsRefusedByItsPlace() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new Codecs().of(Chain.class))
+        .withMessageContaining("Chain.next makes Chain contain itself");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new Codecs().of(Lookup.class))
+        .withMessageContaining("Lookup.counts is a java.util.Map");
+  }
+
+  @Test
+  void columnsOfAnyWidthAndPatternUnpackExactly() {
+    for (int round = 0; round < 3000; round++) {
+      long[] values = new long[1 + random.nextInt(200)];
+      long value = random.nextLong() >> random.nextInt(64);
+      for (int i = 0; i < values.length; i++) {
+        long noise = random.nextLong() >>> round;
+        value = round % 3 == 0 ? value + noise : value;
+        values[i] = round % 5 == 0 && random.nextBoolean() ? 0 : value + noise;
+      }
+      ByteWriter out = new ByteWriter();
+      new Packer().pack(values, 0, 1, values.length, out);
+      ByteReader in = new ByteReader("test").load(Unpooled.wrappedBuffer(out.toArray()), 0, out.size());
+      long[] back = new long[values.length];
+      new Packer().unpack(in, back, 0, 1, back.length);
+      assertThat(back).isEqualTo(values);
+      assertThat(in.remaining()).isZero();
+    }
+  }
+}
