@@ -76,8 +76,16 @@ public final class LaneBenchmark {
     Arrays.setAll(each, i -> Arrays.stream(reports).mapToLong(report -> report[i]).sum() / events);
     System.out.printf(
         "an event: %.0f ns = %.0f + %.0f + %.0f, %.0f B allocated, %.1f B of rows;"
-            + " checkpoints: %.0f ns, %.1f B%n",
-        each[1] + each[2] + each[3], each[1], each[2], each[3], each[4], each[5], each[6], each[7]);
+            + " checkpoints: %.0f ns, %.1f B; parcels: %.0f B%n",
+        each[1] + each[2] + each[3],
+        each[1],
+        each[2],
+        each[3],
+        each[4],
+        each[5],
+        each[6],
+        each[7],
+        each[8]);
   }
 
   private final class Runner implements Runnable {
@@ -88,6 +96,7 @@ public final class LaneBenchmark {
     private long records;
     private long rowBytes;
     private long chunkBytes;
+    private long parcelBytes;
     private long allocatedBefore;
 
     Runner(int number) {
@@ -127,6 +136,7 @@ public final class LaneBenchmark {
         records += result.records();
         rowBytes += result.rows().readableBytes();
         result.rows().release();
+        result.parcels().forEach(parcel -> parcelBytes += parcel.bytes().readableBytes());
         results[number] = result;
         barrier.arriveAndAwaitAdvance();
         parcels.clear();
@@ -169,7 +179,15 @@ public final class LaneBenchmark {
       long checkpointNanos = THREADS.getCurrentThreadCpuTime() - start;
       reports[number] =
           new long[] {
-            records, nanos[0], nanos[1], nanos[2], allocated, rowBytes, checkpointNanos, chunkBytes
+            records,
+            nanos[0],
+            nanos[1],
+            nanos[2],
+            allocated,
+            rowBytes,
+            checkpointNanos,
+            chunkBytes,
+            parcelBytes
           };
       barrier.arriveAndAwaitAdvance();
       if (number == 0) {
@@ -179,6 +197,7 @@ public final class LaneBenchmark {
       records = 0;
       rowBytes = 0;
       chunkBytes = 0;
+      parcelBytes = 0;
       allocatedBefore = THREADS.getCurrentThreadAllocatedBytes();
     }
   }

@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.RecordSink;
 import takt.api.connector.Source;
@@ -124,20 +125,15 @@ public final class LocalRun implements AutoCloseable {
   public Batch run(Input input, boolean inputEnded) throws IOException {
     Step step = new Step(nextBatch, intervalMs, carry, parameters);
     Sum sum = new Sum();
-    List<Parcel> parcels = List.of();
     try {
       for (int stage = 0; stage < program.stages(carry).size(); stage++) {
-        sum.workDigests.add(0L);
+        Map<Integer, List<Parcel>> parcels = sum.beginStage();
         for (int i = 0; i < lanes.size(); i++) {
-          int lane = i;
-          List<Parcel> own = parcels.stream().filter(parcel -> parcel.lane() == lane).toList();
           sum.add(
               stage == 0
-                  ? lanes.get(i).runFirst(step, share(input, lane))
-                  : lanes.get(i).run(step, stage, own));
+                  ? lanes.get(i).runFirst(step, share(input, i))
+                  : lanes.get(i).run(step, stage, parcels.getOrDefault(i, List.of())));
         }
-        parcels = List.copyOf(sum.parcels.subList(sum.delivered, sum.parcels.size()));
-        sum.delivered = sum.parcels.size();
       }
     } finally {
       sum.parcels.forEach(parcel -> parcel.bytes().release());
@@ -231,6 +227,14 @@ public final class LocalRun implements AutoCloseable {
     long inputDigest;
     long outputDigest;
     long wakeBatch = Long.MAX_VALUE;
+
+    /** Returns the parcels of the stage before, by lane. */
+    Map<Integer, List<Parcel>> beginStage() {
+      workDigests.add(0L);
+      List<Parcel> fresh = parcels.subList(delivered, parcels.size());
+      delivered = parcels.size();
+      return fresh.stream().collect(Collectors.groupingBy(Parcel::lane));
+    }
 
     void add(StageResult result) {
       parcels.addAll(result.parcels());

@@ -210,7 +210,8 @@ class FormatsTest {
   @Test
   void damagedParcelsAreReportedOrStayInBounds() throws IOException {
     Step step = new Step(0, 100, new byte[0], Map.of());
-    for (List<String> lines : List.of(List.of("a", "much longer"), List.of("a", "b", "c", "d"))) {
+    for (List<String> lines :
+        List.of(List.of("a", "much longer"), List.of("a", "b", "c", "d", "e", "f", "g"))) {
       Lane lane = newLane();
       Lane.Input input =
           sinks -> {

@@ -29,7 +29,10 @@ class StepsTest {
             lines ->
                 lines
                     .keyBy(line -> 0)
-                    .map(COUNTS, Line.class, (line, state, c) -> new Line(line.text() + count(state)))
+                    .map(
+                        COUNTS,
+                        Line.class,
+                        (line, state, c) -> new Line(line.text() + count(state)))
                     .filter(
                         line -> {
                           if (line.text().startsWith("bad")) {
@@ -48,8 +51,14 @@ class StepsTest {
   void aThrowRejectsTheRecordOnceAndLeavesTheStateAsItWas() {
     Map<String, Runnable> failures =
         Map.of(
-            "too odd", () -> { throw new RejectedException("too odd"); },
-            "java.lang.AssertionError: no", () -> { throw new AssertionError("no"); },
+            "too odd",
+                () -> {
+                  throw new RejectedException("too odd");
+                },
+            "java.lang.AssertionError: no",
+                () -> {
+                  throw new AssertionError("no");
+                },
             "java.lang.StackOverflowError", () -> descend(0));
     failures.forEach(
         (reason, failure) -> {
@@ -66,9 +75,21 @@ class StepsTest {
 
   @Test
   void aRecordIsNotBlamedForLackOfMemoryOrOfAClass() {
-    assertThatThrownBy(() -> failingAfterCount(() -> { throw new OutOfMemoryError(); }).batch("bad"))
+    assertThatThrownBy(
+            () ->
+                failingAfterCount(
+                        () -> {
+                          throw new OutOfMemoryError();
+                        })
+                    .batch("bad"))
         .isInstanceOf(OutOfMemoryError.class);
-    assertThatThrownBy(() -> failingAfterCount(() -> { throw new NoClassDefFoundError("x/Y"); }).batch("bad"))
+    assertThatThrownBy(
+            () ->
+                failingAfterCount(
+                        () -> {
+                          throw new NoClassDefFoundError("x/Y");
+                        })
+                    .batch("bad"))
         .isInstanceOf(JobFailedException.class)
         .hasMessageContaining("x/Y");
   }
@@ -175,7 +196,8 @@ class StepsTest {
               pipeline
                   .source(Line.class)
                   .<String>flatMap(
-                      String.class, (line, out) -> List.of(line.text().split(" ", -1)).forEach(out::emit))
+                      String.class,
+                      (line, out) -> List.of(line.text().split(" ", -1)).forEach(out::emit))
                   .iterate("words", 2, String.class, "");
           var longest =
               loop.records()
@@ -218,7 +240,8 @@ class StepsTest {
     assertRefused(
         (p, o) -> p.source(Line.class).iterate("kept", 1, Long.class, 0L), Map.of(), "no end");
     assertRefused(
-        Lines.job(lines -> {
+        Lines.job(
+            lines -> {
               lines.output("out");
               return lines;
             }),

@@ -37,7 +37,8 @@ record TangledJob(long seed, int keys, int linesPerPartition) implements Job {
 
   @Override
   public void define(Pipeline pipeline, Options options) {
-    var words = StateSpec.of("words", long[].class).expiringAfter(Duration.ofMillis(WORDS_EXPIRY_MS));
+    var words =
+        StateSpec.of("words", long[].class).expiringAfter(Duration.ofMillis(WORDS_EXPIRY_MS));
     var sums = StateSpec.of("sums", Long.class).expiringAfter(Duration.ofMillis(SUMS_EXPIRY_MS));
     Stream<Mark> marks =
         pipeline
@@ -55,7 +56,8 @@ record TangledJob(long seed, int keys, int linesPerPartition) implements Job {
   private void split(String line, Consumer<Word> out) {
     var random = new SplittableRandom(Long.parseLong(line));
     for (int left = random.nextInt(4); left > 0; left--) {
-      out.accept(new Word("w".repeat(random.nextInt(3) * 5) + random.nextInt(keys), random.nextLong()));
+      out.accept(
+          new Word("w".repeat(random.nextInt(3) * 5) + random.nextInt(keys), random.nextLong()));
     }
     failAtTimes(random.nextLong());
   }
@@ -114,18 +116,33 @@ record TangledJob(long seed, int keys, int linesPerPartition) implements Job {
       List<String> rows = new ArrayList<>();
       for (int p = 0; p < PARTITIONS; p++) {
         String lead = "[" + b + ", " + p + ", ";
-        read(b, p, (offset, bytes, start, length) -> {
-          String origin = lead + offset;
-          Runnable reject = () -> rows.add("rejects" + origin + "]");
-          for (Word word : TangledJob.<Word>attempt(out -> split(new String(bytes, UTF_8), out), reject)) {
-            var list = new Draft<long[]>(words, word.word(), clockMs, WORDS_EXPIRY_MS);
-            for (Mark mark : TangledJob.<Mark>attempt(out -> { mark(word, list, out); list.keep(); }, reject)) {
-              rows.add("marks" + origin + ", " + mark.key() + ", " + mark.hash() + "]");
-              var sum = new Draft<Long>(sums, mark.key(), clockMs, SUMS_EXPIRY_MS);
-              attempt(out -> { rows.add("sums" + origin + ", " + sum(mark, sum) + "]"); sum.keep(); }, reject);
-            }
-          }
-        });
+        read(
+            b,
+            p,
+            (offset, bytes, start, length) -> {
+              String origin = lead + offset;
+              Runnable reject = () -> rows.add("rejects" + origin + "]");
+              for (Word word :
+                  TangledJob.<Word>attempt(out -> split(new String(bytes, UTF_8), out), reject)) {
+                var list = new Draft<long[]>(words, word.word(), clockMs, WORDS_EXPIRY_MS);
+                for (Mark mark :
+                    TangledJob.<Mark>attempt(
+                        out -> {
+                          mark(word, list, out);
+                          list.keep();
+                        },
+                        reject)) {
+                  rows.add("marks" + origin + ", " + mark.key() + ", " + mark.hash() + "]");
+                  var sum = new Draft<Long>(sums, mark.key(), clockMs, SUMS_EXPIRY_MS);
+                  attempt(
+                      out -> {
+                        rows.add("sums" + origin + ", " + sum(mark, sum) + "]");
+                        sum.keep();
+                      },
+                      reject);
+                }
+              }
+            });
       }
       all.add(rows.stream().sorted().toList());
     }

@@ -170,7 +170,8 @@ class ValuesTest {
       }
       ByteWriter out = new ByteWriter();
       new Packer().pack(values, 0, 1, values.length, out);
-      ByteReader in = new ByteReader("test").load(Unpooled.wrappedBuffer(out.toArray()), 0, out.size());
+      ByteReader in =
+          new ByteReader("test").load(Unpooled.wrappedBuffer(out.toArray()), 0, out.size());
       long[] back = new long[values.length];
       new Packer().unpack(in, back, 0, 1, back.length);
       assertThat(back).isEqualTo(values);

@@ -28,6 +28,10 @@ final class ParcelFormat {
   private static final int MIN_COLUMN_RECORDS = 6;
 
   private static final int MAX_COLUMNS = 127;
+
+  /** Equal words take no bytes, so only this bounds the memory that a parcel can ask for. */
+  private static final int MAX_COLUMN_WORDS = 1 << 18;
+
   private static final int COLUMN_HEADER_BYTES = 2 + Long.BYTES;
 
   /** The column of a record's key, unless it has a path. A key is mostly in the value too. */
@@ -44,7 +48,10 @@ final class ParcelFormat {
     if (parcel.readableBytes() < Integer.BYTES) {
       throw Envelope.damaged("it has no header");
     }
-    return parcel.getIntLE(parcel.readerIndex()) >>> 1;
+    int header = parcel.getIntLE(parcel.readerIndex());
+    int words = header >>> 1;
+    require(words <= ((header & 1) == 0 ? parcel.readableBytes() / Long.BYTES : MAX_COLUMN_WORDS));
+    return words;
   }
 
   /** Starts anew, with room for parcels that hold so much in all. */
@@ -64,7 +71,8 @@ final class ParcelFormat {
     int head = size;
     size += Integer.BYTES;
     int header;
-    if (length == 0 || length > MAX_COLUMNS || to - from < MIN_COLUMN_RECORDS) {
+    boolean fits = length > 0 && length <= MAX_COLUMNS && length * (to - from) <= MAX_COLUMN_WORDS;
+    if (!fits || to - from < MIN_COLUMN_RECORDS) {
       header = 2 * writePlain(words, starts, from, to);
     } else {
       bytes[size++] = (byte) length;
