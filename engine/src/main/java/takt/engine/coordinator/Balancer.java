@@ -71,13 +71,11 @@ final class Balancer {
         return new Wish(roster.member(seat).id() + " is leaving", loads.emptyLeavers(), -1);
       }
     }
-    filling = loads.hasLaneBelow(filling ? 0.8 : 0.4);
-    if (!filling) {
-      return relieveBusiestLane(job, loads, moment);
-    }
-    Map<Integer, Integer> moves = loads.even();
+    Map<Integer, Integer> moves = loads.fillLanesBelow(filling ? 0.8 : 0.4, term.office().blocks());
     filling = !moves.isEmpty();
-    return filling ? new Wish("some lanes have too little work", moves, -1) : null;
+    return filling
+        ? new Wish("some lanes have too little work", moves, -1)
+        : relieveBusiestLane(job, loads, moment);
   }
 
   private @Nullable Wish relieveBusiestLane(JobRecord job, LaneLoads loads, Moment moment) {

@@ -65,6 +65,9 @@ public final class Coordinator {
     post.on(
         Control.Stopped.class,
         (from, m) -> inTerm(now -> now.withJob(m.job(), job -> job.stopped(m))));
+    post.on(
+        Control.LayoutIs.class,
+        (from, m) -> inTerm(now -> now.withJob(m.job(), job -> job.layoutIs(m))));
     post.on(Control.Suspect.class, (from, m) -> inTerm(now -> now.suspect(m)));
     post.onBroken(
         (address, refused) -> {

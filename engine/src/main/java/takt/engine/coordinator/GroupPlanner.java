@@ -28,14 +28,14 @@ final class GroupPlanner {
   private long groupSize;
   private Control.Plan plan;
 
-  GroupPlanner(JobRecord job, long committed, ClusterClock clock) {
+  GroupPlanner(long epoch, JobRecord job, long committed, ClusterClock clock) {
     this.job = job;
     this.clock = clock;
     batchesAMs =
         isOnSchedule() ? 1.0 / job.spec().settings().intervalMs() : FIRST_GUESS_BATCHES_A_MS;
     measuredBatch = committed;
     measuredAtMs = clock.millis();
-    plan = new Control.Plan(job.id(), job.fence(), committed, committed);
+    plan = new Control.Plan(epoch, job.id(), job.fence(), committed, committed);
     if (job.state() == JobState.RUNNING) {
       extend(committed);
     }
@@ -85,6 +85,7 @@ final class GroupPlanner {
       through = Math.max(groupEnd, due) + Math.max(1, groupsAhead) * groupSize;
     }
     plan =
-        new Control.Plan(job.id(), job.fence(), groupEnd, Math.max(plan.throughBatch(), through));
+        new Control.Plan(
+            plan.epoch(), job.id(), job.fence(), groupEnd, Math.max(plan.throughBatch(), through));
   }
 }

@@ -28,6 +28,9 @@ final class Inquiries {
   /** Rounds are counted, not time, so that the coordinator's own pause evicts nobody. */
   private static final int ROUNDS = 7;
 
+  /** For a worker that its peers have already found silent on every path. */
+  private static final int ACCUSED_ROUNDS = 4;
+
   private static final int MOST_SILENT_ROUNDS = 30;
   private static final int MAX_PATIENCE = 8;
   private static final long WRONG_IF_BACK_MS = 1500;
@@ -178,10 +181,9 @@ final class Inquiries {
     rounds.keySet().removeIf(seat -> !roster.member(seat).standing().answers());
     rounds.replaceAll((seat, count) -> count + 1);
     boolean mostSilent = 2 * inReach() < roster.seats(Roster.Standing::answers).length;
-    int limit = Math.max(mostSilent ? MOST_SILENT_ROUNDS : 0, ROUNDS * patience);
     List<Integer> lost =
         rounds.entrySet().stream()
-            .filter(entry -> entry.getValue() >= limit)
+            .filter(entry -> entry.getValue() >= roundsFor(entry.getKey(), mostSilent))
             .map(Map.Entry::getKey)
             .toList();
     for (int seat : lost) {
@@ -194,6 +196,14 @@ final class Inquiries {
     if (ticking) {
       scope.after(ROUND_MS, this::tick);
     }
+  }
+
+  private int roundsFor(int seat, boolean mostSilent) {
+    Accusation accusation = accusations.get(seat);
+    boolean accused =
+        accusation != null && scope.millis() - accusation.lastMs <= ACCUSATION_LAPSES_MS;
+    return Math.max(
+        mostSilent ? MOST_SILENT_ROUNDS : 0, patience * (accused ? ACCUSED_ROUNDS : ROUNDS));
   }
 
   /** Whether a worker has not answered a ping, or its heartbeat is overdue. */

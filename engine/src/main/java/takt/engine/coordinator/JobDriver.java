@@ -66,12 +66,7 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
     scope = term.scope().child();
     crew = new Crew(term, () -> this.record.spec());
     afterlife = new Afterlife(term, scope, record.id());
-    wish = new Wish("epoch " + term.epoch() + " takes the job on");
-    scope.execute(
-        () -> {
-          fitToState();
-          proceed();
-        });
+    scope.execute(this::takeOn);
   }
 
   @Override
@@ -169,6 +164,12 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
     }
   }
 
+  void layoutIs(Control.LayoutIs answer) {
+    if (attempt != null) {
+      attempt.layoutIs(answer);
+    }
+  }
+
   void stopped(Control.Stopped answer) {
     if (attempt != null) {
       attempt.stopped(answer);
@@ -219,6 +220,15 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
     endAttempt();
     wish = why;
     proceed();
+  }
+
+  private void takeOn() {
+    fitToState();
+    Wish anew = new Wish("epoch " + term.epoch() + " takes the job on");
+    if (record.state().isActive() && !writing && attempt == null) {
+      attempt = new Supervision(term, scope.child(), this, crew, record, null);
+      attempt.adopt(anew);
+    }
   }
 
   private void proceed() {
@@ -273,48 +283,38 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
         next.withFence(new Fence(term.epoch(), before.fence().attempt() + 1)),
         () -> {
           if (record.state() != before.state()) {
+            String why = record.failure().isEmpty() ? "" : ": " + record.failure();
             term.office()
                 .events()
-                .add(
-                    Insight.Kind.JOB,
-                    record.spec().name(),
-                    Requests.word(record.state())
-                        + (record.failure().isEmpty() ? "" : ": " + record.failure()));
+                .add(Insight.Kind.JOB, record.spec().name(), Requests.word(record.state()) + why);
           }
           fitToState();
           stored.run();
           new Meta(scope)
               .latest(
-                  Paths.head(record.id()),
-                  found -> {
-                    Head head = Head.FORMAT.decode(requireNonNull(found).data());
-                    spent.add(
-                        new Floors.Spent(
-                            before.fence(), head.committed(), head.checkpoint().batch()));
-                    if (spent.size() > SPENT_KEPT) {
-                      spent.remove();
-                    }
-                    afterlife.floorsAre(head.floors(record.id(), List.copyOf(spent)));
-                    storeSettings(
-                        head,
-                        () -> {
-                          writing = false;
-                          if (edits.isEmpty() && settings.isEmpty() && wish != null && mayStart()) {
-                            attempt =
-                                new Supervision(
-                                    term,
-                                    scope.child(),
-                                    this,
-                                    crew,
-                                    new Footing(
-                                        record, version, head, found.version(), List.copyOf(spent)),
-                                    wish,
-                                    previous);
-                            wish = null;
-                          }
-                          proceed();
-                        });
-                  });
+                  Paths.head(record.id()), found -> fenced(before.fence(), requireNonNull(found)));
+        });
+  }
+
+  private void fenced(Fence over, Metastore.Found found) {
+    Head head = Head.FORMAT.decode(found.data());
+    spent.add(new Floors.Spent(over, head.committed(), head.checkpoint().batch()));
+    if (spent.size() > SPENT_KEPT) {
+      spent.remove();
+    }
+    afterlife.floorsAre(head.floors(record.id(), List.copyOf(spent)));
+    storeSettings(
+        head,
+        () -> {
+          writing = false;
+          Wish why = wish;
+          if (edits.isEmpty() && settings.isEmpty() && why != null && mayStart()) {
+            wish = null;
+            attempt = new Supervision(term, scope.child(), this, crew, record, previous);
+            attempt.recover(
+                new Footing(record, version, head, found.version(), List.copyOf(spent)), why);
+          }
+          proceed();
         });
   }
 
@@ -385,7 +385,7 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
   private void endAttempt() {
     if (attempt != null) {
       attempt.close();
-      previous = attempt;
+      previous = attempt.hasRun() ? attempt : previous;
       attempt = null;
     }
   }

@@ -11,15 +11,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import takt.base.Roster;
 import takt.engine.plan.Heartbeat;
 import takt.engine.plan.Layout;
+import takt.store.Blocks;
 
 /** The load on each lane of a layout, and moves that even it out. Planned moves count at once. */
 final class LaneLoads {
   /** What one worker may give, or take, in one attempt, so that the pause stays short. */
   private static final long MOVED_BYTES = 48 << 20;
+
+  private static final long COLD_MICROS_A_SECOND = 25_000;
 
   /** One lane and its groups. */
   private static final class Share {
@@ -92,13 +96,36 @@ final class LaneLoads {
     return share == null ? 0 : share.micros;
   }
 
-  /** Whether some lane has less than this part of the mean, both in groups and in weight. */
-  boolean hasLaneBelow(double part) {
-    double groups = (double) micros.length / takers.size();
-    double weight = takers.stream().mapToLong(this::weight).average().orElse(0);
-    return takers.stream()
-        .anyMatch(
-            share -> share.groups.size() + 1 <= part * groups && weight(share) < part * weight);
+  /**
+   * Gives groups to each lane that has less than this part of the mean, both in groups and in
+   * weight. It gets those whose checkpoints its worker holds first. Its code may be cold, so its
+   * load at most doubles.
+   */
+  Map<Integer, Integer> fillLanesBelow(double part, Blocks blocks) {
+    double meanGroups = (double) micros.length / takers.size();
+    double meanWeight = takers.stream().mapToLong(this::weight).average().orElse(0);
+    for (Share to : takers) {
+      if (to.groups.size() + 1 > part * meanGroups || weight(to) >= part * meanWeight) {
+        continue;
+      }
+      int seat = layout.seatOfLane(to.lane);
+      long mostMicros = Math.max(COLD_MICROS_A_SECOND, 2 * to.micros);
+      IntPredicate near =
+          group -> Arrays.stream(blocks.holders(group)).anyMatch(holder -> holder == seat);
+      for (int group :
+          IntStream.concat(groups().filter(near), groups().filter(near.negate())).toArray()) {
+        Share from = requireNonNull(shares.get(layout.laneOfGroup()[group]));
+        boolean wanted =
+            to.groups.size() + 1 <= meanGroups && to.micros < mostMicros && hasRoom(to);
+        if (wanted
+            && from.groups.size() > meanGroups
+            && hasRoom(from)
+            && !moves.containsKey(group)) {
+          move(group, from, to);
+        }
+      }
+    }
+    return moves;
   }
 
   Map<Integer, Integer> emptyLeavers() {
@@ -119,11 +146,12 @@ final class LaneLoads {
    */
   Map<Integer, Integer> even() {
     List<Share> open = new ArrayList<>(takers);
+    long enough = takers.stream().mapToLong(this::weight).sum() / takers.size() * 17 / 16;
     while (open.size() > 1) {
       Share from = Collections.max(open, Comparator.comparingLong(this::weight));
       Share to = Collections.min(open, Comparator.comparingLong(this::weight));
       long gap = weight(from) - weight(to);
-      if (gap <= weight(from) / 16) {
+      if (weight(from) <= enough) {
         break;
       }
       Optional<Integer> best =
@@ -138,6 +166,10 @@ final class LaneLoads {
       }
     }
     return moves;
+  }
+
+  private IntStream groups() {
+    return IntStream.range(0, micros.length);
   }
 
   private boolean hasRoom(Share share) {

@@ -1,8 +1,13 @@
 package takt.engine.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import takt.base.Wire;
 import takt.engine.job.Code;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
@@ -23,6 +28,7 @@ final class Supervision {
   private static final long CALM_MS = 1000;
   private static final long METASTORE_STALL_MS = 2000;
   private static final long RETRY_SOURCE_MS = 1000;
+  private static final long ADOPT_MS = 1000;
 
   /** What an attempt asks of its job. */
   interface Driver {
@@ -33,7 +39,11 @@ final class Supervision {
     void fail(String why);
   }
 
-  /** An attempt whose starts have been sent. */
+  /**
+   * An attempt that is under way.
+   *
+   * @param starts those that this coordinator sent, by seat
+   */
   private record Running(
       Layout layout, Map<Integer, Start> starts, GroupPlanner planner, long sinceMs) {
     int committerSeat() {
@@ -47,8 +57,9 @@ final class Supervision {
   private final Crew crew;
   private final JobRecord job;
   private final Map<Integer, Long> sessions;
-  private final Recovery recovery;
+
   private final Balancer balancer;
+  private @Nullable Recovery recovery;
   private Recovery.@Nullable Earlier earlier;
   private @Nullable Running running;
   private Heartbeat.@Nullable Commits commits;
@@ -63,20 +74,25 @@ final class Supervision {
       Scope scope,
       Driver driver,
       Crew crew,
-      Footing footing,
-      Wish wish,
+      JobRecord job,
       @Nullable Supervision previous) {
     this.term = term;
     this.scope = scope;
     this.driver = driver;
     this.crew = crew;
-    job = footing.job();
+    this.job = job;
     sessions = crew.sessions();
     earlier = previous == null ? null : previous.earlier;
     balancer = previous == null ? new Balancer(term, crew) : previous.balancer;
-    checkpointed = footing.head().checkpoint().batch();
+
     checkpointedAtMs = previous == null ? scope.millis() : previous.checkpointedAtMs;
-    GroupPlanner planner = new GroupPlanner(job, footing.head().committed(), term.office().clock());
+    scope.every(REVIEW_MS, this::review);
+  }
+
+  /** Starts a new attempt. */
+  void recover(Footing footing, Wish wish) {
+    checkpointed = footing.head().checkpoint().batch();
+    GroupPlanner planner = plannerFrom(footing.head().committed());
     recovery =
         new Recovery(
             term,
@@ -87,12 +103,59 @@ final class Supervision {
             earlier,
             planner.plan(),
             (layout, starts) -> start(new Running(layout, starts, planner, scope.millis())));
-    scope.every(REVIEW_MS, this::review);
+  }
+
+  /**
+   * Takes over the attempt that an earlier leader started, if all its workers still run it, so that
+   * a takeover does not pause the job.
+   *
+   * @param otherwise the reason for a new attempt if they don't
+   */
+  void adopt(Wish otherwise) {
+    for (int seat : sessions.keySet()) {
+      if (runs(seat) && requireNonNull(crew.stateOn(seat)).committer() != null) {
+        term.send(seat, new Control.LayoutAsked(term.epoch(), job.id()));
+        scope.after(
+            ADOPT_MS,
+            () -> {
+              if (running == null) {
+                driver.restart(otherwise);
+              }
+            });
+        return;
+      }
+    }
+    driver.restart(otherwise);
+  }
+
+  void layoutIs(Control.LayoutIs answer) {
+    if (recovery != null || running != null || !answer.fence().equals(job.fence())) {
+      return;
+    }
+    Layout layout = Wire.unpack(Layout.class, answer.layout());
+    OptionalInt missing =
+        Arrays.stream(layout.seats())
+            .filter(seat -> !sessions.containsKey(seat) || !runs(seat))
+            .findFirst();
+    if (missing.isPresent()) {
+      restartWithout(missing.getAsInt());
+      return;
+    }
+    Heartbeat.Job root = requireNonNull(crew.stateOn(layout.seats()[layout.committer()]));
+    Heartbeat.Commits latest = requireNonNull(root.committer());
+    checkpointed = latest.checkpointed();
+    Running adopted =
+        new Running(layout, Map.of(), plannerFrom(latest.committed()), scope.millis());
+    start(adopted);
+    sendPlan(adopted);
+    event(
+        Insight.Kind.RECOVERY,
+        "epoch " + term.epoch() + " takes over attempt " + job.fence() + " as it runs");
   }
 
   String waitingFor() {
     if (running == null) {
-      return recovery.waitingFor();
+      return recovery == null ? "" : recovery.waitingFor();
     }
     if (ending) {
       return job.spec().sink().isOutside() ? "the sink to take the last batches" : "";
@@ -109,14 +172,19 @@ final class Supervision {
         job,
         waitingFor,
         term.roster().member(running.committerSeat()).id(),
-        running.starts().size(),
+        running.layout().seats().length,
         planner.groupStart(),
         planner.groupSize(),
         planner.plan().throughBatch());
   }
 
+  /** Whether this attempt or an earlier one got under way. */
+  boolean hasRun() {
+    return earlier != null;
+  }
+
   boolean mayNeed(int seat) {
-    return running == null || running.starts().containsKey(seat);
+    return running == null || Arrays.binarySearch(running.layout().seats(), seat) >= 0;
   }
 
   void close() {
@@ -124,7 +192,9 @@ final class Supervision {
   }
 
   void stopped(Control.Stopped answer) {
-    recovery.stopped(answer);
+    if (recovery != null) {
+      recovery.stopped(answer);
+    }
   }
 
   void rosterChanged() {
@@ -154,6 +224,19 @@ final class Supervision {
         }
       }
     }
+  }
+
+  private boolean runs(int seat) {
+    Heartbeat.Job state = crew.stateOn(seat);
+    return state != null && state.started().equals(job.fence());
+  }
+
+  private GroupPlanner plannerFrom(long committed) {
+    return new GroupPlanner(term.epoch(), job, committed, term.office().clock());
+  }
+
+  private void sendPlan(Running now) {
+    Arrays.stream(now.layout().seats()).forEach(seat -> term.send(seat, now.planner().plan()));
   }
 
   private boolean isLost(int seat) {
@@ -201,7 +284,7 @@ final class Supervision {
       end(latest);
     } else if (now.planner().committed(latest.committed())) {
       plannedAtMs = scope.millis();
-      now.starts().keySet().forEach(seat -> term.send(seat, now.planner().plan()));
+      sendPlan(now);
       if (now.planner().groupSize() > 1) {
         event(
             Insight.Kind.GROUP,
@@ -285,8 +368,7 @@ final class Supervision {
     now.starts()
         .forEach(
             (seat, start) -> {
-              Heartbeat.Job state = crew.stateOn(seat);
-              if (state == null || !state.started().equals(job.fence())) {
+              if (!runs(seat)) {
                 resendAtMs = scope.millis() + Recovery.resendMs(sessions.size());
                 term.send(seat, start);
                 term.membership().inquire(seat);

@@ -62,7 +62,15 @@ public final class Control {
    * @param groupEnd the batch after whose commit the coordinator wants to plan again
    * @param throughBatch the last batch that may run, which is groups ahead of that
    */
-  public record Plan(long job, Fence fence, long groupEnd, long throughBatch) {}
+  public record Plan(long epoch, long job, Fence fence, long groupEnd, long throughBatch) {}
+
+  /**
+   * A new leader asks a committer for the layout of its attempt, to lead that without stopping it.
+   */
+  public record LayoutAsked(long epoch, long job) {}
+
+  /** A packed {@link Layout}. */
+  public record LayoutIs(long job, Fence fence, byte[] layout) {}
 
   /** Send a heartbeat now, with this number in it. Numbers rise within an epoch. */
   public record Ping(long epoch, long number) {}

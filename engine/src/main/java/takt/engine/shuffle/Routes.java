@@ -113,8 +113,9 @@ public final class Routes {
             .filter(
                 rank -> rank != self && rank != peer && aligned(rank, self) && aligned(rank, peer))
             .toArray();
-    int[] choice =
-        shared.length > 1 ? shared : ranks().filter(rank -> rank != self && rank != peer).toArray();
+    // Now and then any worker, where so few are shared that they may all be out of reach.
+    boolean near = shared.length > 2 || (shared.length > 0 && random.nextInt(4) > 0);
+    int[] choice = near ? shared : ranks().filter(rank -> rank != self && rank != peer).toArray();
     return choice.length == 0 ? -1 : choice[random.nextInt(choice.length)];
   }
 

@@ -124,6 +124,12 @@ final class JobHost {
     node.coordinators().report();
   }
 
+  void tellLayout() {
+    if (layout != null) {
+      node.coordinators().tellLeader(new Control.LayoutIs(spec.id(), layoutOf, Wire.pack(layout)));
+    }
+  }
+
   void plan(Control.Plan plan) {
     if (attempt != null && plan.fence().equals(fence)) {
       attempt.plan(plan);

@@ -41,7 +41,11 @@ public final class Worker {
     link.on(Control.Trim.class, Control.Trim::epoch, m -> node.store().trim(m.floors()));
     link.on(Control.Stop.class, m -> m.fence().epoch(), m -> withJob(m.job(), job -> job.stop(m)));
     link.on(Start.class, m -> m.fence().epoch(), m -> withJob(m.job().id(), job -> job.start(m)));
-    link.on(Control.Plan.class, m -> m.fence().epoch(), m -> withJob(m.job(), job -> job.plan(m)));
+    link.on(
+        Control.LayoutAsked.class,
+        Control.LayoutAsked::epoch,
+        m -> withJob(m.job(), JobHost::tellLayout));
+    link.on(Control.Plan.class, Control.Plan::epoch, m -> withJob(m.job(), job -> job.plan(m)));
     post.on(Frame.class, (from, m) -> withJob(m.job(), job -> job.receive(m)));
     post.on(Frame.Ask.class, (from, m) -> withJob(m.job(), job -> job.receive(from, m)));
     post.on(Frame.NotYet.class, (from, m) -> withJob(m.job(), job -> job.receive(m)));
