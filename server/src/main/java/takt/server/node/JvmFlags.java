@@ -96,6 +96,13 @@ public final class JvmFlags {
             "-XX:G1HeapRegionSize=4m",
             "-XX:MaxDirectMemorySize=" + ownMb * 3 / 4 + "m",
             "-Dio.netty.allocator.numDirectArenas=" + (cores + 1));
+    if (cores == 1) {
+      // The optimizing compiler wants some 15 s of the only core, and batches must not wait for it.
+      // The JVM warns that raising priorities needs root, though this only lowers one.
+      flags.addAll(
+          List.of(
+              "-XX:ThreadPriorityPolicy=1", "-XX:CompilerThreadPriority=7", "-XX:-PrintWarnings"));
+    }
     if (hasHugePages()) {
       flags.add("-XX:+UseTransparentHugePages");
     }
