@@ -174,6 +174,11 @@ final class FakeLog implements Blocks {
   }
 
   @Override
+  public int[] silentHolders() {
+    return new int[0];
+  }
+
+  @Override
   public int[] holders(int shelf) {
     throw new AssertionError("a reader stores nothing");
   }

@@ -57,6 +57,11 @@ public final class BlockClient implements Blocks {
   }
 
   @Override
+  public int[] silentHolders() {
+    return uploads.silentHolders();
+  }
+
+  @Override
   public int[] holders(int shelf) {
     return placement.holders(shelf).clone();
   }

@@ -35,6 +35,11 @@ public interface Blocks {
    */
   List<BlockId> missing();
 
+  /**
+   * The seats of holders that puts wait for, and that have not answered on any path for seconds.
+   */
+  int[] silentHolders();
+
   /** The workers that hold a shelf's copies under the current roster, best first. */
   int[] holders(int shelf);
 

@@ -32,6 +32,8 @@ final class Feed {
   private static final long ASSUMED_BYTES_PER_MS = 25_000;
   private static final long ASK_GAP_MS = 20;
   private static final int MOST_ASKED = 512;
+  private static final int SILENT_ASKS = 4;
+  private static final long SILENT_MS = 2000;
 
   private enum State {
     QUEUED,
@@ -52,6 +54,8 @@ final class Feed {
       new TreeSet<>(Comparator.<Copy>comparingLong(c -> c.askMs).thenComparingLong(c -> c.ticket));
   private Loop.Timer timer = Loop.Timer.NONE;
   private long timerMs = Long.MAX_VALUE;
+  private int unanswered;
+  private long firstUnansweredMs;
   private boolean isClosed;
 
   Feed(Loop loop, Post post, Routes routes, int seat, Roster.Member holder) {
@@ -66,6 +70,17 @@ final class Feed {
     Copy copy = new Copy(upload, ticket);
     copy.enqueue();
     return copy;
+  }
+
+  void heard() {
+    unanswered = 0;
+  }
+
+  /** Whether copies wait, and the holder has been asked after them for a while, in vain. */
+  boolean isSilent() {
+    return !toAsk.isEmpty()
+        && unanswered >= SILENT_ASKS
+        && loop.millis() - firstUnansweredMs >= SILENT_MS;
   }
 
   /** Nothing is sent after this. */
@@ -94,6 +109,7 @@ final class Feed {
       late.add(copy);
     }
     if (!late.isEmpty()) {
+      firstUnansweredMs = unanswered++ == 0 ? loop.millis() : firstUnansweredMs;
       long[] tickets = late.stream().mapToLong(copy -> copy.ticket).toArray();
       List<BlockRef> refs = late.stream().map(copy -> copy.upload.ref).toList();
       post.send(routes.to(seat, tries), new Ask(holder.id(), tickets, refs));

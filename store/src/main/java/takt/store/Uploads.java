@@ -63,11 +63,19 @@ final class Uploads {
     world.loop().execute(() -> moved.forEach(Upload::settle));
   }
 
+  int[] silentHolders() {
+    return feeds.values().stream().filter(Feed::isSilent).mapToInt(feed -> feed.seat).toArray();
+  }
+
   private void receive(Route from, Receipts receipts) {
     for (int i = 0; i < Math.min(receipts.tickets().length, receipts.statuses().size()); i++) {
       Feed.Copy copy = byTicket.get(receipts.tickets()[i]);
       Status status = receipts.statuses().get(i);
-      if (copy == null || status == Status.WRITING) {
+      if (copy == null) {
+        continue;
+      }
+      copy.feed().heard();
+      if (status == Status.WRITING) {
         continue;
       }
       routes.heard(from, receipts.asked());

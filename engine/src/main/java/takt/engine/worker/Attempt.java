@@ -2,6 +2,7 @@ package takt.engine.worker;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,8 @@ import takt.store.Floors;
  * on the committer's news.
  */
 final class Attempt implements Committer.Host {
+  private static final long HOLDERS_MS = 250;
+
   private final Site site;
   private final Preparation preparation;
   private final @Nullable Committer committer;
@@ -66,6 +69,10 @@ final class Attempt implements Committer.Host {
       seatOfPeer.put(
           node.coordinators().roster().member(routes.seat(rank)).address(), routes.seat(rank));
     }
+    // A holder may have no part in the attempt, and so be missed by nobody else.
+    failing.every(
+        HOLDERS_MS,
+        () -> Arrays.stream(node.blocks().silentHolders()).forEach(seat -> suspect(seat, true)));
     site.tree.onNews(Progress.class, this::announce);
     node.followers().follow(site.job, holdings.code(), node.blocks(), routes.self(), routes.size());
     if (!start.ended()) {
