@@ -69,7 +69,7 @@ record Crew(Term term, Supplier<JobSpec> spec) {
     boolean allLoaded = ready.size() == roster.seats(Roster.Standing::answers).length;
     boolean noneDown = roster.seats(s -> s == Roster.Standing.DOWN).length == 0;
     return waitedMs >= LOAD_MS
-        || (allLoaded && (noneDown || term.membership().quietMs() >= GATHER_MS));
+        || (allLoaded && (noneDown || term.membership().sinceArrivalMs() >= GATHER_MS));
   }
 
   /** A reason that some worker gives for not going on, or empty. */

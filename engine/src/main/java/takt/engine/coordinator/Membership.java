@@ -40,6 +40,7 @@ final class Membership {
   private Control.RosterIs announcement;
   private int storedVersion;
   private long changedAtMs;
+  private long arrivedAtMs;
   private boolean writing;
 
   Membership(Term term, Metastore.@Nullable Found stored, Runnable onChange) {
@@ -57,6 +58,7 @@ final class Membership {
     wanted = new ArrayList<>(roster.members());
     IntStream.range(0, wanted.size()).forEach(seat -> seats.put(wanted.get(seat).id(), seat));
     changedAtMs = scope.millis();
+    arrivedAtMs = changedAtMs;
   }
 
   void begin() {
@@ -82,8 +84,13 @@ final class Membership {
     return 2 * inReach >= roster.seats(s -> s != Standing.GONE).length ? Tenure.MOST : inReach;
   }
 
+  /** The time since a worker last came up, or since the term began. */
+  long sinceArrivalMs() {
+    return scope.millis() - arrivedAtMs;
+  }
+
   /** How long the roster has stood as it is. */
-  long quietMs() {
+  private long quietMs() {
     return writing ? 0 : scope.millis() - changedAtMs;
   }
 
@@ -264,6 +271,7 @@ final class Membership {
 
   private void set(int seat, Member member, String what) {
     wanted.set(seat, member);
+    arrivedAtMs = member.standing() == Standing.UP ? scope.millis() : arrivedAtMs;
     term.office().events().add(Insight.Kind.WORKER, "", member.id() + " " + what);
     if (!writing) {
       writing = true;
