@@ -2,13 +2,13 @@ package takt.sim.check;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import takt.base.Metastore;
 import takt.base.Wire;
@@ -95,8 +95,8 @@ public final class Ledger {
         Arrays.equals(Wire.encode(manifest), Wire.encode(commit.manifest())),
         () -> what + " changed from " + commit.manifest() + " to " + manifest);
     Violation.unless(
-        sorted(rows).equals(sorted(commit.rows())),
-        () -> what + " has the rows " + sorted(rows) + ", not " + sorted(commit.rows()));
+        counted(rows).equals(counted(commit.rows())),
+        () -> what + " has the rows " + rows + ", not " + commit.rows());
   }
 
   private void applied(List<Metastore.Change> changes) {
@@ -210,7 +210,7 @@ public final class Ledger {
     return rows.stream().mapToLong(Row::digest).sum();
   }
 
-  private static List<Row> sorted(List<Row> rows) {
-    return rows.stream().sorted(Comparator.comparingLong(Row::digest)).toList();
+  private static Map<Row, Long> counted(List<Row> rows) {
+    return rows.stream().collect(Collectors.groupingBy(row -> row, Collectors.counting()));
   }
 }

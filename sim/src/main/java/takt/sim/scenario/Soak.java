@@ -129,13 +129,13 @@ public final class Soak {
     return cluster.nodes().stream().mapToLong(measure).sum();
   }
 
-  /** Steady growth from nothing would make the last third half as large again as the middle one. */
+  /** Steady growth from nothing would make the last third twice as large as the first half. */
   private static void requireFlat(String what, List<Usage> rounds, ToLongFunction<Usage> measure) {
     Comparator<Usage> bySize = Comparator.comparingLong(measure);
-    Usage middle = rounds.subList(0, 2 * ROUNDS / 3).stream().max(bySize).orElseThrow();
+    Usage early = rounds.subList(0, ROUNDS / 2).stream().max(bySize).orElseThrow();
     Usage last = rounds.subList(2 * ROUNDS / 3, ROUNDS).stream().max(bySize).orElseThrow();
     Violation.unless(
-        measure.applyAsLong(last) <= 1.25 * measure.applyAsLong(middle),
-        () -> "the " + what + " grew from " + middle + " to " + last);
+        measure.applyAsLong(last) <= 1.25 * measure.applyAsLong(early),
+        () -> "the " + what + " grew from " + early + " to " + last);
   }
 }

@@ -136,6 +136,11 @@ public final class SimMetastore {
     watchers.computeIfAbsent(path, unused -> new ArrayList<>()).add(watcher);
   }
 
+  /** A watch would keep its whole process in memory. */
+  void dropEndedWatches() {
+    watchers.values().forEach(standing -> standing.removeIf(SimSession.Watcher::isOver));
+  }
+
   boolean apply(SimProcess writer, List<Change> changes) {
     Map<String, @Nullable Found> replaced = new LinkedHashMap<>();
     for (Change change : changes) {

@@ -36,11 +36,12 @@ public final class SimProcess implements World {
   private final Loop loop = new SimLoop();
   private final Disk disk;
   private final Metastore metastore;
-  private final long startNanos;
+
   private final long uptimeNanos;
   private final List<Task> heldBack = new ArrayList<>();
   private boolean alive = true;
   private boolean frozen;
+  private boolean hasRun;
   private int openStrands;
 
   final SimPort port;
@@ -50,7 +51,7 @@ public final class SimProcess implements World {
     this.machine = machine;
     random = sim.newRandom();
     scheduling = sim.newRandom();
-    startNanos = sim.nanos();
+
     uptimeNanos = scheduling.nextLong(1L << scheduling.nextInt(20, 52)) - sim.nanos();
     allocator = new CountingAllocator(sim.logs());
     port = new SimPort(sim, this);
@@ -108,7 +109,7 @@ public final class SimProcess implements World {
 
   @Override
   public Strand strand(String name) {
-    int counts = sim.nanos() > startNanos + HANDOFF_NANOS ? 1 : 0;
+    int counts = hasRun ? 1 : 0;
     openStrands += counts;
     return new SimStrand(sim, this, scheduling, name, () -> openStrands -= counts);
   }
@@ -155,6 +156,7 @@ public final class SimProcess implements World {
     alive = false;
     heldBack.clear();
     port.close(resets);
+    sim.metastore().dropEndedWatches();
   }
 
   /** The true time as the running task sees it: a strand's task moves on as it works. */
@@ -196,6 +198,7 @@ public final class SimProcess implements World {
               machine + " crashed at " + sim.millis() + " ms of seed " + sim.seed() + ": " + e, e);
         }
       } finally {
+        hasRun = true;
         sim.current = null;
         sim.currentStrand = null;
       }
