@@ -5,31 +5,27 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import takt.base.Post;
 import takt.base.World;
 import takt.engine.job.JobRecord;
 import takt.engine.log.Checkpoint;
-import takt.sim.cluster.SimCluster;
-import takt.store.BlockClient;
 import takt.store.BlockRef;
 import takt.store.Blocks;
 
 /** A client that fetches all that a job at rest would need to go on: its checkpoints and jar. */
 public final class Inventory {
-  private final SimCluster cluster;
+
   private final Ledger ledger;
   private final Set<BlockRef> missing = new LinkedHashSet<>();
   private boolean started;
 
-  public Inventory(SimCluster cluster, Ledger ledger) {
-    this.cluster = cluster;
+  public Inventory(Ledger ledger) {
+
     this.ledger = ledger;
   }
 
   /** The program of the client's machine. */
   public void main(World world) {
-    Blocks blocks = new BlockClient(world, new Post(world));
-    blocks.use(cluster.roster());
+    Blocks blocks = RosterFollower.blocks(world);
     JobRecord job = ledger.record();
     if (job != null && job.spec().code().jar() != null) {
       fetch(blocks, job.spec().code().jar(), jar -> {});

@@ -4,20 +4,14 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import takt.base.Metastore;
-import takt.base.Post;
 import takt.base.World;
 import takt.engine.job.JobRecord;
 import takt.engine.log.LogReader;
 import takt.engine.log.Manifest;
-import takt.engine.meta.Meta;
-import takt.engine.meta.Paths;
 import takt.engine.meta.Scope;
 import takt.runtime.OutputSchema;
 import takt.runtime.RowReader;
 import takt.sim.workload.Row;
-import takt.store.BlockClient;
 import takt.store.BlockRef;
 import takt.store.Blocks;
 
@@ -41,7 +35,7 @@ public final class Reader {
 
   /** The program of the reader's machine. */
   public void main(World world) {
-    new Session(world).start();
+    new Session(world).read();
   }
 
   public long nextBatch() {
@@ -62,29 +56,11 @@ public final class Reader {
     private final Blocks blocks;
     private final List<Blocks.Request> requests = new ArrayList<>();
     private Scope reading;
-    private long rosterVersion = -1;
 
     Session(World world) {
       scope = new Scope(world);
       reading = scope.child();
-      blocks = new BlockClient(world, new Post(world));
-    }
-
-    void start() {
-      scope.world().metastore().watch(Paths.ROSTER, this::readRoster);
-      readRoster();
-      read();
-    }
-
-    private void readRoster() {
-      new Meta(scope).recent(Paths.ROSTER, this::useRoster);
-    }
-
-    private void useRoster(Metastore.@Nullable Found found) {
-      if (found != null && found.version() > rosterVersion) {
-        rosterVersion = found.version();
-        blocks.use(Paths.ROSTER_FORMAT.decode(found.data()));
-      }
+      blocks = RosterFollower.blocks(world);
     }
 
     private void read() {

@@ -102,7 +102,7 @@ public final class Trial {
     for (Owner owner : owners) {
       Reader reader = new Reader(owner.ledger());
       runClient(reader::main, reader::hasReadAll, () -> "committed output is lost: " + reader);
-      Inventory inventory = new Inventory(cluster, owner.ledger());
+      Inventory inventory = new Inventory(owner.ledger());
       runClient(inventory::main, inventory::hasFoundAll, () -> "state is lost: " + inventory);
     }
   }
