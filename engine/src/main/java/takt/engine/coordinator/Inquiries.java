@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import takt.base.Post;
 import takt.base.Roster;
 import takt.engine.meta.Scope;
 import takt.engine.plan.Control;
@@ -141,13 +142,33 @@ final class Inquiries {
             ? QUARANTINE_MS
             : Math.min(FORGIVE_MS, 2 * last.lengthMs());
     quarantines.put(seat, new Quarantine(nowMs + lengthMs, lengthMs));
+    awaitEcho(seat);
     markDown.accept(seat, why);
   }
 
-  /** Whether a worker that is down, and has just sent this heartbeat, may come back. */
-  boolean mayReturn(int seat, Heartbeat heartbeat) {
-    if (heartbeat.epoch() != term.epoch() || owed.containsKey(seat)) {
-      ping(seat);
+  /** Has a worker answer a new ping before it may return. */
+  void awaitEcho(int seat) {
+    owed.put(seat, pings + 1);
+  }
+
+  /**
+   * Whether a worker that is down, and has just sent a heartbeat, may come back. It is pinged
+   * through a peer, since one that only the coordinator reaches would stall the jobs again.
+   */
+  boolean mayReturn(int seat) {
+    if (owed.containsKey(seat)) {
+      Roster roster = term.roster();
+      int[] up = roster.seats(s -> s == Roster.Standing.UP);
+      // A worker that is up alone may be the one that is cut off.
+      String via =
+          up.length < 2
+              ? null
+              : roster.member(up[scope.world().random().nextInt(up.length)]).address();
+      term.office()
+          .post()
+          .send(
+              new Post.Route(roster.member(seat).address(), via),
+              new Control.Ping(term.epoch(), ++pings));
       return false;
     }
     Quarantine last = quarantines.get(seat);

@@ -62,6 +62,7 @@ final class Membership {
   }
 
   void begin() {
+    IntStream.of(roster.seats(s -> s == Standing.DOWN)).forEach(inquiries::awaitEcho);
     announce();
     sightings
         .all()
@@ -115,7 +116,8 @@ final class Membership {
           "has started");
     } else if (known.standing() == Standing.DOWN
         && heartbeat.disk().stalledMs() < DISK_WELL_MS
-        && inquiries.mayReturn(seat, heartbeat)) {
+        && isSettled(seat)
+        && inquiries.mayReturn(seat)) {
       set(seat, self, "is back");
     } else if (known.standing() == Standing.UP
         && heartbeat.disk().stalledMs() > DISK_STALL_MS

@@ -36,6 +36,7 @@ public final class Mail {
   private static final long TICK_MS = 8;
   private static final long NEEDS_ANSWER_MS = 150;
   private static final int KEYS_AN_ASK = 16;
+  private static final int WITNESSES = 2;
   private static final long BOTH_WAYS_BYTES = 256 << 10;
   private static final long SLOW_LINK_BYTES_A_MS = 20_000;
 
@@ -247,15 +248,28 @@ public final class Mail {
         }
       }
     }
-    overdue.forEach((rank, late) -> ask(rank, late, nowMs));
+    boolean anySilent = false;
+    for (Map.Entry<Integer, List<Wait>> late : overdue.entrySet()) {
+      boolean needsAnswer =
+          late.getValue().stream().anyMatch(wait -> wait.waitedMs(nowMs) >= NEEDS_ANSWER_MS);
+      long[] keys =
+          late.getValue().stream().limit(KEYS_AN_ASK).mapToLong(wait -> wait.key).toArray();
+      anySilent |= ask(late.getKey(), keys, needsAnswer, nowMs);
+    }
+    if (anySilent) {
+      // Two workers that accuse only each other leave it open which of them is cut off.
+      Arrays.stream(routes.peers())
+          .filter(rank -> !overdue.containsKey(rank))
+          .limit(WITNESSES)
+          .forEach(rank -> ask(rank, new long[0], true, nowMs));
+    }
     if (ticking) {
       scope.after(TICK_MS, this::tick);
     }
   }
 
-  private void ask(int rank, List<Wait> late, long nowMs) {
-    boolean needsAnswer = late.stream().anyMatch(wait -> wait.waitedMs(nowMs) >= NEEDS_ANSWER_MS);
-    long[] keys = late.stream().limit(KEYS_AN_ASK).mapToLong(wait -> wait.key).toArray();
+  /** Returns whether the peer is silent, and has been reported. */
+  private boolean ask(int rank, long[] keys, boolean needsAnswer, long nowMs) {
     Frame.Ask ask =
         new Frame.Ask(job, fence, routes.self(), routes.seat(routes.self()), keys, needsAnswer);
     RandomGenerator random = scope.world().random();
@@ -263,8 +277,10 @@ public final class Mail {
     // Now and then directly, in case it is the third workers that are out of reach.
     boolean direct = via < 0 || (needsAnswer && random.nextInt(3) == 0);
     post.send(new Post.Route(peers[rank].address, direct ? null : peers[via].address), ask);
-    if (needsAnswer && peers[rank].askedAndIsSilent(nowMs)) {
+    boolean silent = needsAnswer && peers[rank].askedAndIsSilent(nowMs);
+    if (silent) {
       onSilentSeat.accept(routes.seat(rank));
     }
+    return silent;
   }
 }
