@@ -24,7 +24,7 @@ import takt.platform.metastore.MemberStatus;
 final class Survey {
   private static final Duration PATIENCE = Duration.ofSeconds(8);
 
-  /** For a metastore whose members have just shown that they have no quorum. */
+  /** For a metastore most of whose members have just failed to answer. */
   private static final Duration LITTLE_PATIENCE = Duration.ofMillis(500);
 
   private static final Executor OWN_THREAD =
@@ -41,7 +41,7 @@ final class Survey {
           Optional.empty(),
           List.of(),
           List.of(),
-          "the metastore does not answer, so the epoch and the jobs are unknown; most of its members must run");
+          "the metastore does not answer, so the epoch and the jobs are unknown; most of its members must run, and the secret must be this cluster's");
     }
   }
 
@@ -62,8 +62,9 @@ final class Survey {
               return pinger.ask(others);
             });
 
-    boolean quorum =
-        members.join().isEmpty() || members.join().stream().anyMatch(MemberStatus::serving);
+    long silent = members.join().stream().filter(member -> !member.alive()).count();
+    // Members that answer elect a leader in a moment, if they have none. A user's own are not asked.
+    boolean quorum = silent == 0 || 2 * silent < members.join().size();
     Optional<Stored> read = Waits.atMost(quorum ? PATIENCE : LITTLE_PATIENCE, reading);
     Stored stored = read.orElseGet(Stored::unknown);
     Set<String> others = read.isPresent() ? otherAnswers.join() : Set.of();
