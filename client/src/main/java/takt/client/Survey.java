@@ -63,7 +63,8 @@ final class Survey {
             });
 
     long silent = members.join().stream().filter(member -> !member.alive()).count();
-    // Members that answer elect a leader in a moment, if they have none. A user's own are not asked.
+    // Members that answer elect a leader in a moment, if they have none. A user's own are not
+    // asked.
     boolean quorum = silent == 0 || 2 * silent < members.join().size();
     Optional<Stored> read = Waits.atMost(quorum ? PATIENCE : LITTLE_PATIENCE, reading);
     Stored stored = read.orElseGet(Stored::unknown);
