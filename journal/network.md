@@ -13,6 +13,8 @@ new links some never open.
   long message is read straight into its place. The sliced design was not built.
 - **Either side dials, and a dial gives way** to a connection that arrives first. A fixed rule, such as "the lower
   address dials", would leave a pair apart whenever that one direction does not open.
+  At first the dial that gave way was reported as a broken link. A test of twelve nodes that dial at once passed
+  several times by luck; repeated on four busy cores, it failed 263 times in 300, and after the fix never.
 - **TCP gives up after 5 s** without an acknowledgement, and a dial after 1.2 s. After a cut of 20 s between network
   namespaces, a worker's links were all back 0.02 to 0.95 s after the heal (one run).
 - **One certificate for the cluster, and no check of host names.** All nodes hold the same secret anyway, and

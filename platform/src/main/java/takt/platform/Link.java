@@ -109,8 +109,6 @@ final class Link {
     if (dialed) {
       dialing = null;
       busy = false;
-    } else if (dialing != null && !dialing.isNamed()) {
-      dialing.close("the peer dialed first");
     }
     if (open != null && dialed) {
       return;
@@ -121,6 +119,10 @@ final class Link {
     open = connection;
     dialsWanted = 0;
     failures = 0;
+    // Only now that the link is open: closing reports the dial as failed before it returns.
+    if (dialing != null && !dialing.isNamed()) {
+      dialing.close("the peer dialed first");
+    }
     takeWaiting().forEach(this::send);
   }
 

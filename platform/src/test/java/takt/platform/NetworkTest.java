@@ -16,6 +16,7 @@ import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,7 +95,7 @@ class NetworkTest {
     assertThat(next(node.breaks).address()).isEqualTo(client.address());
   }
 
-  @Test
+  @RepeatedTest(10)
   void nodesThatAllDialAtOnceLoseNothingAndSeeNoBreak() throws Exception {
     for (int i = 0; i < 12; i++) {
       node(plain);
