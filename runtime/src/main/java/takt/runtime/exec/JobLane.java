@@ -70,6 +70,8 @@ public final class JobLane implements Lane {
       throw new IllegalArgumentException("The routing is not for this job's key groups");
     }
     this.routing = routing;
+    // An abandoned replay leaves parcels of batches that no undo reaches.
+    releaseHeld(address -> true);
     state.assign(groups, replaying);
   }
 
