@@ -28,6 +28,7 @@ import takt.engine.plan.Start;
 import takt.engine.shuffle.Routes;
 import takt.runtime.Advance;
 import takt.runtime.Program;
+import takt.runtime.Step;
 import takt.store.BlockId;
 import takt.store.BlockRef;
 
@@ -56,6 +57,11 @@ public final class Committer {
   /** A batch's receipt, and what it ran with. */
   private record Finished(Receipt receipt, byte[] carry) {}
 
+  /**
+   * @param leapEnd the last of the empty batches that are committed with it, or the batch itself
+   */
+  private record Ending(Advance advance, long leapEnd) {}
+
   private final ClusterClock clock;
   private final Start start;
   private final JobRecord job;
@@ -69,7 +75,7 @@ public final class Committer {
   private final Deque<Long> replays = new ArrayDeque<>();
   private final Deque<Digests> expected;
   private final NavigableMap<Long, Finished> finished = new TreeMap<>();
-  private final Map<Long, Advance> advances = new HashMap<>();
+  private final Map<Long, Ending> advances = new HashMap<>();
   private long next;
   private long confirmed;
   private long limit;
@@ -129,14 +135,22 @@ public final class Committer {
   }
 
   /**
-   * Takes the root's result of a batch that feeds back. It comes before the batch's receipt, or
-   * soon after.
+   * Takes the root's result of a batch that feeds back, before the batch's receipt or soon after.
+   * No worker starts another batch until it hears the answer, so even a short leap is safe.
+   *
+   * @param busyBatch the first later batch that may have anything to do
+   * @return the batch to run next
    */
-  public void advanced(long batch, Advance advance) {
-    if (batch >= next) {
-      advances.put(batch, advance);
-      commitWhatIsReady();
-    }
+  public long advanced(Step step, Advance advance, long busyBatch) {
+    long batch = step.batch();
+    boolean settled =
+        !advance.last()
+            && program.readsSource(step.carry())
+            && Arrays.equals(step.carry(), advance.carry());
+    long leapEnd = settled ? leapEnd(batch, busyBatch, 1) : batch;
+    advances.put(batch, new Ending(advance, leapEnd));
+    commitWhatIsReady();
+    return leapEnd + 1;
   }
 
   /** Takes a whole batch's receipt. They may come in any order. */
@@ -198,17 +212,22 @@ public final class Committer {
         && finished.containsKey(next)
         && (!program.feedsBack() || advances.containsKey(next))) {
       Finished batch = requireNonNull(finished.remove(next));
-      Advance advance = advances.remove(next);
-      append(
-          batch,
-          advance != null
-              ? advance
-              : new Advance(batch.carry(), new byte[0], 0, batch.receipt().inputEnded()));
+      Ending ending = advances.remove(next);
+      append(batch, ending != null ? ending : endWithoutFeedback(batch));
     }
     log.flush();
   }
 
-  private void append(Finished batch, Advance advance) {
+  /** Workers run ahead, so a leap must end beyond any batch that one of them may have started. */
+  private Ending endWithoutFeedback(Finished batch) {
+    Receipt receipt = batch.receipt();
+    return new Ending(
+        new Advance(batch.carry(), new byte[0], 0, receipt.inputEnded()),
+        receipt.inputEnded() ? next : leapEnd(next, receipt.nextBatch(), Progress.MAX_WINDOW + 1));
+  }
+
+  private void append(Finished batch, Ending ending) {
+    Advance advance = ending.advance();
     Receipt receipt = batch.receipt();
     boolean iteration = !program.readsSource(batch.carry());
     long closedAtMs = job.traits().paced() && !iteration ? job.closesAtMs(next) : receipt.cutAtMs();
@@ -230,21 +249,20 @@ public final class Committer {
     log.append(new LogWriter.Entry(manifest, iteration, advance.last(), clock.millis()));
     policy.ran(receipt);
     sawLast = advance.last();
-    next++;
-    if (!sawLast
-        && !iteration
-        && !receipt.inputEnded()
-        && Arrays.equals(batch.carry(), advance.carry())) {
-      maybeLeap(manifest, receipt.nextBatch() - 1);
+    if (ending.leapEnd() > next) {
+      log.append(
+          new LogWriter.Entry(manifest.emptyUntil(ending.leapEnd()), false, false, clock.millis()));
+      finished.headMap(ending.leapEnd(), true).clear();
     }
+    next = ending.leapEnd() + 1;
   }
 
   /**
-   * Commits a long run of empty batches without running them. It must end beyond any batch that a
-   * worker may have started.
+   * The last of the empty batches after this one that can be committed without being run. If there
+   * are not more than {@code tooFew}, this batch.
    */
-  private void maybeLeap(Manifest after, long lastEmpty) {
-    long last = lastEmpty;
+  private long leapEnd(long batch, long busyBatch, int tooFew) {
+    long last = busyBatch - 1;
     if (job.traits().paced()) {
       last =
           Math.min(
@@ -252,12 +270,7 @@ public final class Committer {
               Math.floorDiv(clock.millis() - job.originMs(), job.spec().settings().intervalMs())
                   - 1);
     }
-    if (last > after.batch() + Progress.MAX_WINDOW + 1 && last < Long.MAX_VALUE - 1) {
-      log.append(new LogWriter.Entry(after.emptyUntil(last), false, false, clock.millis()));
-      next = last + 1;
-      finished.clear();
-      advances.clear();
-    }
+    return last > batch + tooFew && last < Long.MAX_VALUE - 1 ? last : batch;
   }
 
   private void written(List<Manifest> manifests, int sizeBytes) {

@@ -36,7 +36,7 @@ final class BatchRun {
     void advanced();
 
     /** The lanes are done with the batch. */
-    void computed(BatchRun batch, List<byte[]> partials, boolean inputEnded);
+    void computed(BatchRun batch, List<Feedback.Partial> partials);
 
     /** At the root: the whole cluster has finished the batch. */
     void finished(BatchRun batch, Receipt receipt);
@@ -227,7 +227,7 @@ final class BatchRun {
       kept.skip(phase.kept(), step.batch());
     }
     if (phase.replay() == null) {
-      listener.computed(this, sums.partials, inputEnded());
+      listener.computed(this, sums.partials(inputEnded()));
     }
     boolean stores = phase.replay() == null && !site.job.spec().sink().equals(Endpoint.DISCARD);
     ByteBuf rows = stores ? sums.takeRows(scope.world().allocator()) : null;

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Cut;
 import takt.api.connector.Position;
@@ -31,8 +32,7 @@ final class BatchSums {
   /** By the stage that made them. */
   final List<List<Parcel>> parcels = new ArrayList<>();
 
-  final List<byte[]> partials = new ArrayList<>();
-
+  private final List<byte[]> partials = new ArrayList<>();
   private final List<ByteBuf> rows = new ArrayList<>();
   private final List<Position> cuts = new ArrayList<>();
   private final long[] work;
@@ -95,6 +95,13 @@ final class BatchSums {
 
   boolean partitionsEnded() {
     return nextInput == Cut.ENDED;
+  }
+
+  /** The lanes' partials, led by an empty one in case they gave none. */
+  List<Feedback.Partial> partials(boolean inputEnded) {
+    return Stream.concat(Stream.of(new byte[0]), partials.stream())
+        .map(value -> new Feedback.Partial(value, inputEnded, Math.min(nextInput, nextWork)))
+        .toList();
   }
 
   Digests digests() {

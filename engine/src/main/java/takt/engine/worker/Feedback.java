@@ -1,8 +1,11 @@
 package takt.engine.worker;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import takt.engine.commit.Committer;
 import takt.engine.shuffle.Keys;
 import takt.runtime.Advance;
 import takt.runtime.Step;
@@ -11,29 +14,29 @@ import takt.runtime.Step;
  * Takes a batch's partials up the tree, and brings the next batch's carry down. Neither the commit
  * nor the coordinator is waited for.
  */
-record Feedback(Site site, BiConsumer<Long, Advance> atRoot) {
-  record Partial(byte[] value, boolean inputEnded) {}
+record Feedback(Site site, @Nullable Committer committer) {
+  /**
+   * @param busyBatch the first later batch that may have input, or work of its own
+   */
+  record Partial(byte[] value, boolean inputEnded, long busyBatch) {}
 
-  /** What the next batch starts with, unless there is none. */
-  record Carry(byte[] value, boolean last) {}
+  /** The batch that runs next and what it starts with, unless there is none. */
+  record Carry(byte[] value, boolean last, long batch) {}
 
-  void exchange(Step step, List<byte[]> partials, boolean inputEnded, Consumer<Carry> next) {
+  /** Takes this worker's partials, of which there is at least one. */
+  void exchange(Step step, List<Partial> partials, Consumer<Carry> next) {
     long key = Keys.carry(step.batch() + 1);
-    Partial own =
-        merge(
-            step,
-            partials.stream().map(value -> new Partial(value, inputEnded)).toList(),
-            inputEnded);
     site.tree.gather(
         Keys.partial(step.batch()),
         Partial.class,
-        own,
-        (all, link) -> merge(step, all, true),
+        merge(step, partials),
+        (all, link) -> merge(step, all),
         whole -> {
           Advance advance = site.program.advance(step, whole.value(), whole.inputEnded());
-          Carry carry = new Carry(advance.carry(), advance.last());
+          long busyBatch = whole.inputEnded() ? step.batch() + 1 : whole.busyBatch();
+          long following = requireNonNull(committer).advanced(step, advance, busyBatch);
+          Carry carry = new Carry(advance.carry(), advance.last(), following);
           site.tree.spread(key, carry);
-          atRoot.accept(step.batch(), advance);
           next.accept(carry);
         });
     if (!site.mail.routes().isRoot()) {
@@ -41,12 +44,14 @@ record Feedback(Site site, BiConsumer<Long, Advance> atRoot) {
     }
   }
 
-  private Partial merge(Step step, List<Partial> parts, boolean inputEnded) {
-    byte[] value =
-        parts.stream()
-            .map(Partial::value)
-            .reduce((a, b) -> site.program.merge(step.carry(), a, b))
-            .orElse(new byte[0]);
-    return new Partial(value, inputEnded && parts.stream().allMatch(Partial::inputEnded));
+  private Partial merge(Step step, List<Partial> parts) {
+    return parts.stream()
+        .reduce(
+            (a, b) ->
+                new Partial(
+                    site.program.merge(step.carry(), a.value(), b.value()),
+                    a.inputEnded() && b.inputEnded(),
+                    Math.min(a.busyBatch(), b.busyBatch())))
+        .orElseThrow();
   }
 }

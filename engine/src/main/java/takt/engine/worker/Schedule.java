@@ -55,8 +55,7 @@ final class Schedule implements BatchRun.Listener {
   Schedule(Site site, @Nullable Committer committer) {
     this.site = site;
     this.committer = committer;
-    feedback =
-        new Feedback(site, (batch, advance) -> requireNonNull(committer).advanced(batch, advance));
+    feedback = new Feedback(site, committer);
     next = site.start.committed().batch() + 1;
     limit = site.start.committed().batch() + Progress.MIN_WINDOW;
     plannedThrough = site.start.plan().throughBatch();
@@ -131,15 +130,18 @@ final class Schedule implements BatchRun.Listener {
   }
 
   @Override
-  public void computed(BatchRun batch, List<byte[]> partials, boolean inputEnded) {
+  public void computed(BatchRun batch, List<Feedback.Partial> partials) {
     if (site.program.feedsBack()) {
       feedback.exchange(
           batch.step(),
           partials,
-          inputEnded,
           following -> {
-            carry = following.last() ? null : following.value();
-            advanced();
+            // News of a committed leap may have overtaken the carry.
+            if (next == batch.step().batch() + 1) {
+              next = following.batch();
+              carry = following.last() ? null : following.value();
+              advanced();
+            }
           });
     }
   }
