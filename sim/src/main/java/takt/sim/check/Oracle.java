@@ -40,12 +40,20 @@ final class Oracle {
         () -> "it counts " + manifest.totals().records() + " records, not " + records.size());
     Violation.unless(
         records.isEmpty() || !manifest.isRun(), () -> "a run of empty batches took records");
-    return loop.run(manifest.batch(), records, parameters);
+    List<Row> rows = loop.run(manifest.batch(), records, parameters);
+    long late = rows.stream().filter(row -> row.output().endsWith("-late")).count();
+    Violation.unless(
+        manifest.totals().lateForWindows() == late,
+        () -> "it counts " + manifest.totals().lateForWindows() + " late records, not " + late);
+    if (log.kind() != SimLog.Kind.LIVE && hasReadAll()) {
+      loop.endInput();
+    }
+    return rows;
   }
 
   /** Whether all input has been read, and all iterations run. */
   boolean isComplete() {
-    return hasReadAll() && iterations == loop.iterations();
+    return hasReadAll() && iterations == loop.iterations() && !loop.owesBatch();
   }
 
   private boolean hasReadAll() {

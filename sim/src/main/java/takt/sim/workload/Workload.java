@@ -32,6 +32,14 @@ public interface Workload {
     /** Takes a batch's records in the order (partition, offset), and gives its rows. */
     List<Row> run(long batch, List<Input> records, Map<String, String> parameters);
 
+    /** Hears that a bounded source has no record after the batch that has just run. */
+    default void endInput() {}
+
+    /** Whether the batch that closes all windows has yet to run. */
+    default boolean owesBatch() {
+      return false;
+    }
+
     /** Gives the rows of an iterative job's next iteration. */
     default List<Row> iterate() {
       throw new AssertionError("a job that does not iterate committed an iteration");

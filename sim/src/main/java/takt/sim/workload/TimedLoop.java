@@ -1,0 +1,176 @@
+package takt.sim.workload;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import takt.sim.workload.PlainAlarms.Made;
+import takt.sim.workload.Timed.Item;
+import takt.sim.workload.Workload.Input;
+
+/** The plain loop of {@link Timed}. */
+final class TimedLoop implements Workload.PlainLoop {
+  /** After so long without input, every partition is idle and every timer on the clock is gone. */
+  private static final long SETTLING_BATCHES = 1_000;
+
+  private final Timed job;
+  private final long intervalMs;
+  private final PlainWatermark watermark;
+  private final PlainAlarms alarms = new PlainAlarms();
+  private final PlainWindows tumbling =
+      new PlainWindows(Timed.TUMBLE_MS, Timed.TUMBLE_MS, TimedLoop::chain);
+  private final PlainWindows coarse =
+      new PlainWindows(Timed.COARSE_MS, Timed.COARSE_MS, TimedLoop::chain);
+  private final PlainWindows counts =
+      new PlainWindows(Timed.COARSE_MS, Timed.COARSE_MS, List::size);
+  private final PlainWindows sliding =
+      new PlainWindows(
+          Timed.SLIDING_MS, Timed.SLIDE_MS, items -> items.stream().mapToLong(Item::value).sum());
+  private final Map<Long, List<Long>> sessionTimes = new TreeMap<>();
+  private final Map<Long, Long> buckets = new HashMap<>();
+  private final long[] totals = new long[2];
+  private long nextBatch;
+
+  TimedLoop(Timed job, long intervalMs) {
+    this.job = job;
+    this.intervalMs = intervalMs;
+    watermark = new PlainWatermark(Timed.LAG_MS, job.idleMs());
+  }
+
+  private static long chain(List<Item> items) {
+    return items.stream().mapToLong(Item::value).reduce(0, (hash, value) -> hash * 31 + value);
+  }
+
+  @Override
+  public List<Row> run(long batch, List<Input> records, Map<String, String> parameters) {
+    for (long leapt = nextBatch; leapt < Math.min(batch, nextBatch + SETTLING_BATCHES); leapt++) {
+      List<Row> missed = new Batch(leapt).run(List.of());
+      if (!missed.isEmpty()) {
+        throw new AssertionError("batch " + leapt + " was leapt over, and should give " + missed);
+      }
+    }
+    nextBatch = batch + 1;
+    return new Batch(batch).run(records);
+  }
+
+  @Override
+  public void endInput() {
+    watermark.nowMs = Long.MAX_VALUE;
+  }
+
+  @Override
+  public boolean owesBatch() {
+    return watermark.nowMs == Long.MAX_VALUE && watermark.closedMs != Long.MAX_VALUE;
+  }
+
+  private final class Batch {
+    private final long batch;
+    private final long clockMs;
+    private final List<Row> rows = new ArrayList<>();
+    private final Set<Integer> touchedTotals = new TreeSet<>();
+
+    Batch(long batch) {
+      this.batch = batch;
+      clockMs = batch * intervalMs;
+    }
+
+    List<Row> run(List<Input> records) {
+      PlainAlarms.Batch ringing = alarms.new Batch(batch, clockMs, watermark.nowMs);
+      Map<Integer, List<Long>> times = new TreeMap<>();
+      for (Input record : records) {
+        Item item = Timed.item(job.decode(record.bits()), clockMs);
+        Made input = new Made(record.partition(), record.offset(), item);
+        times.computeIfAbsent(record.partition(), p -> new ArrayList<>()).add(item.timeMs());
+        addToWindows(input);
+        if (Timed.isPassedOn(item)) {
+          ringing.made.add(input);
+        } else {
+          ringing.take(input);
+        }
+      }
+      ringing.made.forEach(made -> fold(made, 31));
+      ringing.made.clear();
+      for (Item item : tumbling.close(watermark.nowMs)) {
+        fold(new Made(-1, item.timeMs() + 1, item), 31);
+        coarse.add(Timed.bucket(item), item.timeMs(), item, Long.MIN_VALUE);
+      }
+      sliding
+          .close(watermark.nowMs)
+          .forEach(item -> fold(new Made(-1, item.timeMs() + 1, item), 37));
+      ringing.fire();
+      ringing.made.forEach(made -> fold(made, 31));
+      rows.addAll(ringing.rejects);
+      sessionTimes.forEach(this::closeSessions);
+      sessionTimes.values().removeIf(List::isEmpty);
+      write("coarse", coarse.close(watermark.nowMs));
+      write("counts", counts.close(watermark.nowMs == Long.MAX_VALUE ? Long.MAX_VALUE : clockMs));
+      write("totals", touchedTotals.stream().map(key -> new Item(key, 0, totals[key])).toList());
+      watermark.endBatch(clockMs, times);
+      return rows;
+    }
+
+    private void addToWindows(Made input) {
+      Item item = input.item();
+      if (!tumbling.add(item.key(), item.timeMs(), item, watermark.closedMs)) {
+        late("tumbling", input);
+      }
+      if (!sliding.add(item.key(), item.timeMs(), item, watermark.closedMs)) {
+        late("sliding", input);
+      }
+      if (item.timeMs() < watermark.closedMs) {
+        late("sessions", input);
+      } else {
+        sessionTimes.computeIfAbsent(item.key(), key -> new ArrayList<>()).add(item.timeMs());
+      }
+    }
+
+    private void late(String window, Made input) {
+      Item item = input.item();
+      String json =
+          "{\"key\":"
+              + item.key()
+              + ",\"time_ms\":"
+              + item.timeMs()
+              + ",\"value\":"
+              + item.value()
+              + "}";
+      rows.add(
+          Row.of(window + "-late", batch, input.partition(), input.offset(), item.timeMs(), json));
+    }
+
+    private void closeSessions(long key, List<Long> times) {
+      times.sort(null);
+      while (!times.isEmpty()) {
+        int count = 1;
+        while (count < times.size() && times.get(count) - times.get(count - 1) < Timed.GAP_MS) {
+          count++;
+        }
+        long endMs = times.get(count - 1) + Timed.GAP_MS;
+        if (endMs > watermark.nowMs) {
+          return;
+        }
+        rows.add(Row.of("sessions", "k" + key, times.get(0), endMs, (long) count));
+        times.subList(0, count).clear();
+      }
+    }
+
+    private void fold(Made made, long factor) {
+      Item item = made.item();
+      long bucket = Timed.bucket(item);
+      long hash = buckets.getOrDefault(bucket, 0L) * factor + item.value();
+      buckets.put(bucket, hash);
+      rows.add(
+          Row.of("folded", batch, made.partition(), made.offset(), bucket, item.timeMs(), hash));
+      counts.add(bucket, clockMs, item, Long.MIN_VALUE);
+      totals[(int) bucket % 2] += hash;
+      touchedTotals.add((int) bucket % 2);
+    }
+
+    private void write(String output, List<Item> items) {
+      items.forEach(item -> rows.add(Row.of(output, item.key(), item.timeMs(), item.value())));
+    }
+  }
+}
