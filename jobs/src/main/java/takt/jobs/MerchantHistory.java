@@ -13,10 +13,10 @@ record MerchantHistory(long window, long count, long risky, long prevCount, long
     MerchantHistory now =
         state.orElse(NEW).with(clockMs / WINDOW_MS, CardSignals.bit(card.risk() >= RISKY_FROM));
     state.set(now);
-    return new Features(
+    return Features.of(
         card,
-        (short) ((now.risky + now.prevRisky) * 1000 / (now.count + now.prevCount + 20)),
-        (byte) Math.min(now.count * 10 / (now.prevCount + 10), 100));
+        (now.risky + now.prevRisky) * 1000 / (now.count + now.prevCount + 20),
+        Math.min(now.count * 10 / (now.prevCount + 10), 100));
   }
 
   private MerchantHistory with(long current, long isRisky) {

@@ -47,9 +47,9 @@ public final class RefitJob implements Job {
     Reduced<long[]> gradient =
         loop.records()
             .map(Guess.class, (sample, context) -> predict(sample, context.get(loop.model())))
-            .keyBy(guess -> guess.sample().card())
+            .keyBy(Guess::card)
             .map(CARD_BIAS, Guess.class, RefitJob::fitCard)
-            .keyBy(guess -> guess.sample().merchant())
+            .keyBy(Guess::merchant)
             .map(MERCHANT_BIAS, Miss.class, RefitJob::fitMerchant)
             .sum(Features.COUNT + 1, RefitJob::addGradient);
     loop.repeat(iterations, gradient, RefitJob::descend).output(MODEL, Row.class, Row::of);
@@ -74,7 +74,7 @@ public final class RefitJob implements Job {
 
   record Sample(long card, long merchant, byte label, Features features) {}
 
-  record Guess(Sample sample, double z) {}
+  record Guess(long card, long merchant, byte label, Features features, double z) {}
 
   record Miss(Features features, double error) {}
 
@@ -116,21 +116,22 @@ public final class RefitJob implements Job {
     for (int j = 0; j < Features.COUNT; j++) {
       z += model.theta()[j] * (sample.features().get(j) / SCALE[j]);
     }
-    return new Guess(sample, z);
+    return new Guess(sample.card(), sample.merchant(), sample.label(), sample.features(), z);
   }
 
   private static Guess fitCard(Guess guess, State<Bias> state, Context context) {
     double bias = state.orElse(NO_BIAS).value();
     double z = guess.z() + bias;
-    state.set(new Bias(bias - BIAS_RATE * (sigmoid(z) - guess.sample().label())));
-    return new Guess(guess.sample(), Math.max(-30, Math.min(30, z)));
+    state.set(new Bias(bias - BIAS_RATE * (sigmoid(z) - guess.label())));
+    double clipped = Math.max(-30, Math.min(30, z));
+    return new Guess(guess.card(), guess.merchant(), guess.label(), guess.features(), clipped);
   }
 
   private static Miss fitMerchant(Guess guess, State<Bias> state, Context context) {
     double bias = state.orElse(NO_BIAS).value();
-    double error = sigmoid(guess.z() + bias) - guess.sample().label();
+    double error = sigmoid(guess.z() + bias) - guess.label();
     state.set(new Bias(bias - BIAS_RATE * error));
-    return new Miss(guess.sample().features(), error);
+    return new Miss(guess.features(), error);
   }
 
   /** The last total counts the records. */

@@ -186,7 +186,7 @@ public final class RowWriter {
   private void writeBodies(Type type, int nullWords, Words records, ByteWriter out) {
     boolean json = type instanceof Type.Struct || type instanceof Type.Sequence;
     Words in = new Words(records.array, 0, records.size);
-    Map<String, Entry> entries = new HashMap<>();
+    Map<String, Entry> entries = new HashMap<>(2 * rows);
     boolean anyNull = false;
     for (int i = 0; i < rows; i++) {
       in.at = bodies[i];

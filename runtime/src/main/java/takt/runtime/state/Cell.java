@@ -1,6 +1,5 @@
 package takt.runtime.state;
 
-import java.util.Arrays;
 import takt.runtime.codec.Hashes;
 import takt.runtime.codec.Type;
 import takt.runtime.codec.Words;
@@ -48,20 +47,42 @@ final class Cell {
     if (fixedWords == 1) {
       return slab[entry + offset] == words[start];
     }
-    Words own = view(slab, entry);
-    return Arrays.equals(own.array, own.at, own.size, words, start, start + count);
+    if (words(slab, entry) != count) {
+      return false;
+    }
+    long[] own = array(slab, entry);
+    int first = start(slab, entry);
+    long differing = 0;
+    for (int i = 0; i < count; i++) {
+      differing |= own[first + i] ^ words[start + i];
+    }
+    return differing == 0;
   }
 
-  /** Fills a cell that owns nothing. Returns the words that it took from the arena. */
-  int fill(long[] slab, int entry, long[] words, int start, int count) {
-    if (inline) {
-      System.arraycopy(words, start, slab, entry + offset, count);
-      return 0;
+  /** Empties the cell of a new entry. */
+  void init(long[] slab, int entry) {
+    if (!inline) {
+      slab[entry + offset] = 0;
     }
-    int address = arena.allocate(count);
-    System.arraycopy(words, start, arena.slab(address), Arena.place(address), count);
-    slab[entry + offset] = (long) count << 32 | Integer.toUnsignedLong(address);
-    return Arena.rounded(count);
+  }
+
+  /** Overwrites in place if the size allows. Returns how many more words the cell now takes. */
+  int fill(long[] slab, int entry, long[] words, int start, int count) {
+    int growth = 0;
+    if (!inline) {
+      int address = (int) slab[entry + offset];
+      if (address == 0 || Arena.rounded(words(slab, entry)) != Arena.rounded(count)) {
+        growth = Arena.rounded(count) - free(slab, entry);
+        address = arena.allocate(count);
+      }
+      slab[entry + offset] = (long) count << 32 | Integer.toUnsignedLong(address);
+    }
+    long[] own = array(slab, entry);
+    int first = start(slab, entry);
+    for (int i = 0; i < count; i++) {
+      own[first + i] = words[start + i];
+    }
+    return growth;
   }
 
   /** Fills an inline cell, and returns {@link Hashes#of} its words. */
@@ -75,30 +96,25 @@ final class Cell {
     return Hashes.finish(hash);
   }
 
-  /** The words that the cell has taken from the arena. */
-  int owned(long[] slab, int entry) {
-    return inline || slab[entry + offset] == 0 ? 0 : Arena.rounded(length(slab[entry + offset]));
-  }
-
-  /** Gives back what the cell took from the arena. */
-  void free(long[] slab, int entry) {
-    if (!inline && slab[entry + offset] != 0) {
-      arena.free((int) slab[entry + offset], length(slab[entry + offset]));
+  /** Gives back what the cell took from the arena, and returns how many words that was. */
+  int free(long[] slab, int entry) {
+    long reference = slab[entry + offset];
+    if (inline || reference == 0) {
+      return 0;
     }
-    disown(slab, entry);
+    arena.free((int) reference, length(reference));
+    slab[entry + offset] = 0;
+    return Arena.rounded(length(reference));
   }
 
-  /** Forgets what the cell took from the arena, because a copy of the entry now owns it. */
-  void disown(long[] slab, int entry) {
-    if (!inline) {
-      slab[entry + offset] = 0;
-    }
-  }
-
-  /** Reads the cell's first word outside the entry, to bring it into the cache. */
+  /** Reads both ends of what the cell has outside the entry, to bring them into the cache. */
   long touch(long[] slab, int entry) {
-    int address = (int) slab[entry + offset];
-    return address == 0 ? 0 : arena.slab(address)[Arena.place(address)];
+    if (slab[entry + offset] == 0) {
+      return 0;
+    }
+    long[] own = array(slab, entry);
+    int first = start(slab, entry);
+    return own[first] + own[first + words(slab, entry) - 1];
   }
 
   private static int length(long reference) {

@@ -62,7 +62,7 @@ public final class KeyedStore implements Store {
     this.valueType = valueType;
     keys = new Cell(arena, 1, keyWords);
     values = new Cell(arena, keys.end(), valueType.words());
-    undo = new UndoLog(values.end());
+    undo = new UndoLog();
     tables = new Table[lane.keyGroups()];
     savers = new TableSaver[lane.keyGroups()];
     sweeper = new Sweeper(this);
@@ -198,8 +198,9 @@ public final class KeyedStore implements Store {
     long[] slab = arena.slab(address);
     int entry = Arena.place(address);
     slab[entry] = Table.FREE;
+    keys.init(slab, entry);
+    values.init(slab, entry);
     table.outsideWords += keys.fill(slab, entry, key, at, words);
-    values.disown(slab, entry);
     return address;
   }
 
@@ -211,57 +212,58 @@ public final class KeyedStore implements Store {
   public long write(long hash, int address, @Nullable Words value) {
     long[] slab = arena.slab(address);
     int entry = Arena.place(address);
-    if (value == null || !values.inline) {
-      return writeSlowly(hash, address, value);
-    }
-    long stamp = batch << 2 | LIVE;
+    long stamp = stamp(batch, value);
     if (slab[entry] != stamp) {
-      int group = Hashes.group(hash, tables.length);
-      var unused = copyIfFirstWrite(group, address, slab, entry);
-      slab[entry] = stamp;
-      table(group).noteStamp(stamp);
+      restamp(Hashes.group(hash, tables.length), address, slab, entry, stamp);
     }
-    return values.fillAndDigest(slab, entry, value.array, value.at, hash);
-  }
-
-  private long writeSlowly(long hash, int address, @Nullable Words value) {
-    int group = Hashes.group(hash, tables.length);
-    Table table = table(group);
-    long[] slab = arena.slab(address);
-    int entry = Arena.place(address);
-    table.outsideWords -= values.owned(slab, entry);
-    if (copyIfFirstWrite(group, address, slab, entry)) {
-      values.disown(slab, entry);
+    if (value != null && values.inline) {
+      return values.fillAndDigest(slab, entry, value.array, value.at, hash);
     }
-    replace(table, slab, entry, batch, value);
+    setValue(table(Hashes.group(hash, tables.length)), slab, entry, value);
     return value == null ? hash : Hashes.of(hash, value.array, value.at, value.size - value.at);
   }
 
-  /** Returns whether the undo log took a copy. */
-  private boolean copyIfFirstWrite(int group, int address, long[] slab, int entry) {
-    if (slab[entry] != Table.FREE && batchOf(slab[entry]) == batch) {
-      return false;
-    }
-    TableSaver saver = savers[group];
-    if (saver != null) {
-      saver.beforeWrite(batch, slab, entry);
-    }
-    if (lane.isReplaying()) {
-      return false;
-    }
-    undo.add(batch, group, address, slab, entry);
-    return true;
+  private static long stamp(long written, @Nullable Words value) {
+    return written << 2 | (value == null ? CLEARED : LIVE);
   }
 
-  private void replace(Table table, long[] slab, int entry, long written, @Nullable Words value) {
-    values.free(slab, entry);
-    if (value == null) {
-      slab[entry] = written << 2 | CLEARED;
-    } else {
-      slab[entry] = written << 2 | LIVE;
-      table.outsideWords += values.fill(slab, entry, value.array, value.at, value.size - value.at);
+  /** Before a batch's first write to an entry, copies it for whoever may still need it. */
+  private void restamp(int group, int address, long[] slab, int entry, long stamp) {
+    long old = slab[entry];
+    if (old == Table.FREE || batchOf(old) != batch) {
+      TableSaver saver = savers[group];
+      if (saver != null) {
+        saver.beforeWrite(batch, slab, entry);
+      }
+      if (!lane.isReplaying()) {
+        long[] array = values.array(slab, entry);
+        undo.add(
+            batch,
+            group,
+            address,
+            old,
+            array,
+            values.start(slab, entry),
+            values.words(slab, entry));
+      }
     }
-    table.noteStamp(slab[entry]);
+    slab[entry] = stamp;
+    table(group).noteStamp(stamp);
+  }
+
+  private void setValue(Table table, long[] slab, int entry, @Nullable Words value) {
+    table.outsideWords +=
+        value == null
+            ? -values.free(slab, entry)
+            : values.fill(slab, entry, value.array, value.at, value.size - value.at);
+  }
+
+  /** Sets an entry as a batch left it, with no copy. */
+  private void replace(Table table, int address, long written, @Nullable Words value) {
+    long[] slab = arena.slab(address);
+    slab[Arena.place(address)] = stamp(written, value);
+    table.noteStamp(stamp(written, value));
+    setValue(table, slab, Arena.place(address), value);
   }
 
   private Table table(int group) {
@@ -279,9 +281,7 @@ public final class KeyedStore implements Store {
     int entry = Arena.place(address);
     Words key = keys.view(slab, entry);
     long hash = keyHash.of(key.array, key.at, key.size - key.at);
-    table.outsideWords -= keys.owned(slab, entry) + values.owned(slab, entry);
-    keys.free(slab, entry);
-    values.free(slab, entry);
+    table.outsideWords -= keys.free(slab, entry) + (long) values.free(slab, entry);
     table.remove((int) hash, address);
   }
 
@@ -292,7 +292,7 @@ public final class KeyedStore implements Store {
 
   @Override
   public void committed(long committed) {
-    undo.forgetUpTo(committed, !values.inline, (group, address, copy, at) -> values.free(copy, at));
+    undo.forgetUpTo(committed);
   }
 
   @Override
@@ -300,19 +300,14 @@ public final class KeyedStore implements Store {
     undo.unwindTo(kept, this::putBack);
   }
 
-  private void putBack(int group, int address, long[] copy, int at) {
+  private void putBack(int group, int address, long stamp, Words value) {
     Table table = Objects.requireNonNull(tables[group]);
     table.due = null;
-    if (copy[at] == Table.FREE) {
+    if (stamp == Table.FREE) {
       remove(table, address);
-      return;
+    } else {
+      replace(table, address, batchOf(stamp), isCleared(stamp) ? null : value);
     }
-    long[] slab = arena.slab(address);
-    int entry = Arena.place(address);
-    table.outsideWords += values.owned(copy, at) - values.owned(slab, entry);
-    table.noteStamp(copy[at]);
-    values.free(slab, entry);
-    System.arraycopy(copy, at, slab, entry, values.end());
   }
 
   @Override
@@ -352,8 +347,7 @@ public final class KeyedStore implements Store {
           }
           int found = probe(hash, key.array, key.at, words);
           int address = found != ABSENT ? found : insert(hash, key.array, key.at, words);
-          table.outsideWords -= values.owned(arena.slab(address), Arena.place(address));
-          replace(table, arena.slab(address), Arena.place(address), written, value);
+          replace(table, address, written, value);
         });
   }
 
@@ -363,13 +357,12 @@ public final class KeyedStore implements Store {
     if (table == null) {
       return;
     }
-    undo.forgetGroup(group, (same, address, copy, at) -> values.free(copy, at));
+    undo.forgetGroup(group);
     for (int number = 0; table.outsideWords > 0 && number < table.carved; number++) {
       long[] slab = arena.slab(table.entry(number));
       int entry = Arena.place(table.entry(number));
       if (slab[entry] != Table.FREE) {
-        keys.free(slab, entry);
-        values.free(slab, entry);
+        table.outsideWords -= keys.free(slab, entry) + (long) values.free(slab, entry);
       }
     }
     table.freePages();
