@@ -27,5 +27,10 @@
       <artifactId>takt-reference</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.takt</groupId>
+      <artifactId>takt-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

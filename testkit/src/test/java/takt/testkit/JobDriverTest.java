@@ -1,0 +1,89 @@
+package takt.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static takt.testkit.Jobs.SECOND;
+import static takt.testkit.Jobs.at;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import takt.api.Job;
+import takt.api.Parameter;
+import takt.api.StateSpec;
+import takt.testkit.Jobs.Count;
+import takt.testkit.Jobs.Event;
+
+class JobDriverTest {
+  enum Colour {
+    RED
+  }
+
+  record Rich(
+      String text, double number, float small, Colour colour, List<Event> events, Long absent) {}
+
+  @Test
+  void valuesComeOutAsTheyWentIn() {
+    Rich rich = new Rich("é\"", Double.NaN, 0.1f, Colour.RED, List.of(new Event(1, 2)), null);
+    JobDriver<Rich> job =
+        JobDriver.start((p, options) -> p.source(Rich.class).output("out"), Rich.class);
+    assertThat(job.send(rich).runBatch().take("out", Rich.class)).containsExactly(rich);
+    assertThat(job.take("out", Rich.class)).isEmpty();
+  }
+
+  @Test
+  void aFieldThatChangesIsFoundByDefault() {
+    AtomicLong calls = new AtomicLong();
+    Job counting = Jobs.job(e -> e.map(Long.class, event -> calls.incrementAndGet()).output("out"));
+    assertThatThrownBy(JobDriver.start(counting, Event.class).send(at(1))::runBatch)
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("Stage 0 (source) is not deterministic: batch 0");
+    JobDriver<Event> once = JobDriver.of(counting, Event.class).withoutCrashes().start();
+    assertThat(once.send(at(1)).runBatch().take("out", Long.class)).containsExactly(3L);
+  }
+
+  @Test
+  void optionsParametersStateAndTheClockOutlastCrashes() {
+    Job scaled =
+        (pipeline, options) -> {
+          int step = options.integer("step", 1, 1, 9);
+          Parameter<Long> factor = pipeline.parameter("factor", Long.class, 1L);
+          pipeline
+              .source(Event.class)
+              .keyBy(Event::key)
+              .map(
+                  StateSpec.of("n", Long.class).expiringAfter(Duration.ofMinutes(1)),
+                  Long.class,
+                  (event, state, context) -> {
+                    state.set(state.orElse(0L) + step);
+                    return state.orElse(0L) * context.get(factor);
+                  })
+              .output("out");
+        };
+    JobDriver<Event> job =
+        JobDriver.of(scaled, Event.class).option("step", "2").batchInterval(SECOND).start();
+    for (int i = 0; i < 20; i++) {
+      job.send(at(0)).runBatch();
+    }
+    assertThat(job.take("out", Long.class)).hasSize(20).endsWith(40L);
+    job.setParameter("factor", "10")
+        .send(at(0))
+        .advance(Duration.ofSeconds(59))
+        .send(at(0))
+        .runBatch();
+    assertThat(job.take("out", Long.class)).containsExactly(420L, 20L);
+    assertThat(job.clockMs()).isEqualTo(81_000);
+  }
+
+  @Test
+  void mistakesInATestSayWhatThereIs() {
+    JobDriver<Event> job = Jobs.start(events -> events.output("out")).send(at(1)).endInput();
+    assertThatThrownBy(() -> job.take("ot", Event.class)).hasMessageContaining("[out, rejects]");
+    assertThatThrownBy(() -> job.take("out", Count.class))
+        .hasMessageContaining("no column 'start_ms'");
+    assertThatThrownBy(job::runBatch).hasMessageContaining("has ended");
+    assertThatThrownBy(() -> JobDriver.start(Jobs.job(events -> {}), Count.class))
+        .hasMessageContaining("reads");
+  }
+}
