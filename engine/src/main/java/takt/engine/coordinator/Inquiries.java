@@ -1,7 +1,6 @@
 package takt.engine.coordinator;
 
-import static java.util.Objects.requireNonNull;
-
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -116,8 +115,8 @@ final class Inquiries {
   }
 
   /**
-   * A worker that is cut off from its peers accuses them as they accuse it, so the most accused
-   * goes, and one at a time.
+   * A worker that is cut off from its peers accuses them as they accuse it, so the one in most
+   * accusations goes, and one at a time.
    */
   void accused(int seat, int reporter) {
     long nowMs = scope.millis();
@@ -127,7 +126,9 @@ final class Inquiries {
     accusation.lastMs = nowMs;
     boolean anyUnanswered = rounds.values().stream().anyMatch(count -> count > 1);
     if (nowMs - accusation.firstMs >= ACCUSED_MS * patience && !anyUnanswered) {
-      int worst = Collections.max(accusations.keySet(), Comparator.comparingLong(this::blame));
+      List<Integer> suspects = new ArrayList<>(accusations.keySet());
+      accusations.values().forEach(each -> suspects.addAll(each.reporters));
+      int worst = Collections.max(suspects, Comparator.comparingLong(this::blame));
       accusations.clear();
       quarantine(worst, "its peers cannot reach it");
     }
@@ -191,7 +192,8 @@ final class Inquiries {
   private long blame(int seat) {
     long accuses =
         accusations.values().stream().filter(other -> other.reporters.contains(seat)).count();
-    return requireNonNull(accusations.get(seat)).reporters.size() + accuses;
+    Accusation against = accusations.get(seat);
+    return (against == null ? 0 : against.reporters.size()) + accuses;
   }
 
   private void tick() {

@@ -63,6 +63,7 @@ final class Supervision {
   private Recovery.@Nullable Earlier earlier;
   private @Nullable Running running;
   private Heartbeat.@Nullable Commits commits;
+  private long startedAfter;
   private long checkpointed;
   private long checkpointedAtMs;
   private long plannedAtMs;
@@ -232,6 +233,7 @@ final class Supervision {
   }
 
   private GroupPlanner plannerFrom(long committed) {
+    startedAfter = committed;
     return new GroupPlanner(term.epoch(), job, committed, term.office().clock());
   }
 
@@ -348,6 +350,7 @@ final class Supervision {
     if (latest == null
         || latest.rebuilding()
         || ending
+        || isStuck(latest)
         || job.state() != JobState.RUNNING
         || nowMs - now.sinceMs() < CALM_MS) {
       return;
@@ -361,6 +364,16 @@ final class Supervision {
     if (wish != null) {
       driver.restart(wish);
     }
+  }
+
+  /**
+   * A move would not help an attempt that commits nothing, and would restart the search for the
+   * cause.
+   */
+  private boolean isStuck(Heartbeat.Commits latest) {
+    return latest.committed() == startedAfter
+        && (!job.traits().paced()
+            || job.closesAtMs(startedAfter + 1) + CALM_MS < term.office().clock().millis());
   }
 
   private void resendStarts(Running now) {
