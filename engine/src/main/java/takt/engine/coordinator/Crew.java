@@ -68,8 +68,11 @@ record Crew(Term term, Supplier<JobSpec> spec) {
     }
     boolean allLoaded = ready.size() == roster.seats(Roster.Standing::answers).length;
     boolean noneDown = roster.seats(s -> s == Roster.Standing.DOWN).length == 0;
+    boolean mostLoaded = 2 * ready.size() > roster.seats(Roster.Standing::answers).length;
+    boolean gathered = term.membership().sinceArrivalMs() >= GATHER_MS;
     return waitedMs >= LOAD_MS
-        || (allLoaded && (noneDown || term.membership().sinceArrivalMs() >= GATHER_MS));
+        || (mostLoaded && gathered && waitedMs >= GATHER_MS)
+        || (allLoaded && (noneDown || gathered));
   }
 
   /** A reason that some worker gives for not going on, or empty. */
