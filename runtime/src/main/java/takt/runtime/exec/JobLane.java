@@ -132,7 +132,8 @@ public final class JobLane implements Lane {
 
   @Override
   public void undoAfter(long batch) {
-    releaseHeld(address -> address.batch() > batch);
+    // A replay that was broken off leaves parcels of committed batches, too.
+    releaseHeld(address -> true);
     state.undoAfter(batch);
   }
 
