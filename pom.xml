@@ -26,6 +26,7 @@
     <module>server</module>
     <module>cli</module>
     <module>dist</module>
+    <module>starter</module>
   </modules>
 
   <properties>

@@ -18,6 +18,10 @@
       <groupId>dev.takt</groupId>
       <artifactId>takt-cli</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.takt</groupId>
+      <artifactId>takt-testkit</artifactId>
+    </dependency>
   </dependencies>
   <build>
     <plugins>

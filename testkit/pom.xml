@@ -13,4 +13,15 @@
       <artifactId>takt-runtime</artifactId>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <!-- In a release's lib folder, this one jar then brings all that a user's test needs. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <archive><manifest><addClasspath>true</addClasspath></manifest></archive>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -25,7 +25,11 @@
         <include>CHANGELOG.md</include>
         <include>docs/**</include>
         <include>profiles/**</include>
+        <include>starter/**</include>
       </includes>
+      <excludes>
+        <exclude>starter/target/**</exclude>
+      </excludes>
     </fileSet>
   </fileSets>
   <!-- Only a broker's process has Kafka's server on its class path. -->
