@@ -1,0 +1,64 @@
+# State layout
+
+**Problem.** 20 million cards must fit in 128 bytes each, out of the collector's way. The same tables
+must be undone to the last committed batch, saved exactly as of one batch while later batches run, and
+grow without a pause.
+
+All numbers are from a shared 32-vCPU AMD EPYC VM with JDK 17, under load averages of 10 to 85.
+[The per-record path](record-path.md) says how they were taken.
+
+## What the machine allows
+
+A loop over a large array, with huge pages on in the guest:
+
+| Access | ns |
+| --- | --- |
+| a miss that depends on the one before | 220 to 285 |
+| independent misses, in blocks of 32, 128, 512 | 19, 14, 13 |
+| the same through an array of arrays, blocks of 128 | 22 |
+| three reads across an 80-byte entry, blocks of 128 | 37 |
+
+So a lookup made record by record would cost two misses, some 500 ns, and one made in blocks about 60.
+That mattered more than the layout. The keyed loop takes 128 records, touches their index slots, then
+their entries, and only then runs the user's code. Java has no prefetch instruction, so these are real
+reads whose sum is kept.
+
+## Options
+
+| Layout | For | Against |
+| --- | --- | --- |
+| entries inside an open-addressing table | one miss | a card's entry is 80 bytes, so 107 to 213 at loads of 3/4 to 3/8; growth moves entries under the undo log and a running checkpoint |
+| **dense entries and a separate index** | 80 + 11 to 21 bytes; entries never move; growth rewrites 8-byte slots of one key group | two misses |
+
+Only the second was built; the first fails the memory target by arithmetic. The price is the index's
+miss, which was 9% of the fraud job's profile.
+
+Entries lie in `long[]` slabs of 8 MB on the heap, not in direct buffers. On the heap one JVM flag gives
+huge pages, codecs read entries in place, and G1 never copies an array of that size. Direct memory was
+not measured. Without huge pages, one run took 770 ns an event where its neighbours took 640 to 720.
+
+## One stamp
+
+An entry's first word is the batch that last wrote it. That answers four questions: has it expired, does
+a delta need it, is this the batch's first write (so undo needs a copy), and does a checkpoint under way
+still need the old value. Deltas scan all stamps in place of keeping a dirty list: at 4 million events a
+second most cards change between two checkpoints anyway.
+
+Freeing is where the mistakes hide. An entry may go only if it has expired as of a batch that cannot be
+undone, never during a checkpoint, and a cleared key only once a checkpoint that has the clearing counts.
+Because freeing happens at no fixed time, an upgrade may not lengthen an expiry.
+
+## Wrong guesses
+
+- **Undo by ownership.** For values of varying size, the undo log first took over the old value's memory
+  and the write got a new piece, to save a copy (last in b2c1d17). Taking that piece from the free list
+  was a cache miss that no prefetch covered: 10% of a job with string keys. Since 0dcbca3 the log copies
+  and the write is in place. Two runs side by side gave 1,500 and 1,650 ns an event before, 1,570 and 1,120
+  after: within the noise, but the code is shorter.
+- **`System.arraycopy` for the undo copy** was 5% of the profile. A plain loop took the card stage from 14.1
+  to 12.6 units. `-XX:UseAVX=2` had given about the same, so the 64-byte loads are the suspect.
+
+## Sizes
+
+With 1.25 million cards on a lane and 250,000 events a second, a delta every 10 s was 27 MB, or 10.6 bytes
+and 40 to 55 ns for each event. Checkpoints use the packer of the output rows, a column for each word.
