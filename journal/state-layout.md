@@ -28,10 +28,11 @@ reads whose sum is kept.
 | Layout | For | Against |
 | --- | --- | --- |
 | entries inside an open-addressing table | one miss | a card's entry is 80 bytes, so 107 to 213 at loads of 3/4 to 3/8; growth moves entries under the undo log and a running checkpoint |
-| **dense entries and a separate index** | 80 + 11 to 21 bytes; entries never move; growth rewrites 8-byte slots of one key group | two misses |
+| **dense entries and a separate index** | 80 + 10 to 27 bytes; entries never move; growth rewrites 8-byte slots of one key group | two misses |
 
 Only the second was built; the first fails the memory target by arithmetic. The price is the index's
-miss, which was 9% of the fraud job's profile.
+miss, which was 9% of the fraud job's profile. Each group's index doubles at its own load, from 60 to 80%,
+so that a flood of new keys does not grow them all in one batch.
 
 Entries lie in `long[]` slabs of 8 MB on the heap, not in direct buffers. On the heap one JVM flag gives
 huge pages, codecs read entries in place, and G1 never copies an array of that size. Direct memory was
@@ -46,6 +47,8 @@ second most cards change between two checkpoints anyway.
 
 Freeing is where the mistakes hide. An entry may go only if it has expired as of a batch that cannot be
 undone, never during a checkpoint, and a cleared key only once a checkpoint that has the clearing counts.
+We broke these rules, and three others, one at a time: the seeded storm test noticed five of the six. Freeing
+during a checkpoint got through, and now has a test of its own.
 Because freeing happens at no fixed time, an upgrade may not lengthen an expiry.
 
 ## Wrong guesses

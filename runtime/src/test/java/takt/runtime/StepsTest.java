@@ -4,7 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -168,6 +173,40 @@ class StepsTest {
     }
     assertThat(run.local.stateBytes()).isZero();
     assertThat(run.program.stages(new byte[0])).containsExactly("source", "counts, pairs");
+  }
+
+  @Test
+  void aKeyThatExpiresDuringACheckpointIsStillInIt() throws IOException {
+    var spec = COUNTS.expiringAfter(Duration.ofMillis(200));
+    Job job =
+        Lines.job(
+            lines ->
+                lines.keyBy(line -> 0).map(spec, Long.class, (line, state, c) -> count(state)));
+    Lines.Run restored = new Lines.Run(job, 1);
+    Lane lane = restored.program.newLane(16, new Lines(1), ByteBufAllocator.DEFAULT);
+    lane.assign(BitSet.valueOf(new long[] {0xFFFF}), new Routing(new int[16], 1), false);
+    for (long batch = 0; batch < 20; batch++) {
+      Step step = new Step(batch, 100, new byte[0], Map.of());
+      int records = batch == 0 ? 1 : 0;
+      List<Parcel> parcels =
+          lane.runFirst(step, sinks -> sinks.apply(0).acceptAll(0, new byte[] {'a'}, 0, 1, records))
+              .parcels();
+      lane.run(step, 1, parcels).rows().release();
+      parcels.forEach(parcel -> parcel.bytes().release());
+      lane.committed(batch);
+      if (batch == 0) {
+        lane.beginCheckpoint(0, -1);
+      }
+    }
+    List<LocalRun.Chunk> chunks = new ArrayList<>();
+    Lane.ChunkSink sink =
+        (group, chunk) -> {
+          chunks.add(new LocalRun.Chunk(group, ByteBufUtil.getBytes(chunk)));
+          chunk.release();
+        };
+    assertThat(lane.continueCheckpoint(sink)).isTrue();
+    restored.local.restore(new LocalRun.Checkpoint(0, new byte[0], Map.of(), chunks));
+    assertThat(restored.read(restored.batch("a"), "out")).containsExactly(List.of(2L));
   }
 
   @Test

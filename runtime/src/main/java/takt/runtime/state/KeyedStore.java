@@ -269,7 +269,7 @@ public final class KeyedStore implements Store {
   private Table table(int group) {
     Table table = tables[group];
     if (table == null) {
-      table = new Table(arena, values.end());
+      table = new Table(arena, values.end(), group);
       tables[group] = table;
     }
     return table;

@@ -2,6 +2,7 @@ package takt.runtime.state;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import takt.runtime.codec.Hashes;
 
 /**
  * One key group's entries in one state. Entries lie densely in small pages and never move. An index
@@ -16,6 +17,13 @@ final class Table {
 
   private final Arena arena;
   private final int entryWords;
+
+  /**
+   * The load at which the index doubles, in 256ths: 60 to 80 percent. Groups fill at the same pace,
+   * and with one limit for all they would all grow in the same batch.
+   */
+  private final int fullShare;
+
   long[] index = new long[8];
   private int[] pages = new int[1];
   private int firstFree;
@@ -37,7 +45,8 @@ final class Table {
   /** Kept by a {@link StoreCursor}. Any other change to the entries drops it. */
   @Nullable DueHeap due;
 
-  Table(Arena arena, int entryWords) {
+  Table(Arena arena, int entryWords, int group) {
+    this.fullShare = 154 + Math.floorMod(Hashes.finish(group), 52);
     this.arena = arena;
     this.entryWords = entryWords;
   }
@@ -75,7 +84,7 @@ final class Table {
 
   /** Makes an entry that may hold anything. */
   int insert(int hash) {
-    if (++size > index.length - index.length / 4) {
+    if (++size > (long) index.length * fullShare / 256) {
       long[] old = index;
       index = new long[2 * old.length];
       for (long slot : old) {
