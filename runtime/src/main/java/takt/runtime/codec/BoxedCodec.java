@@ -10,6 +10,11 @@ final class BoxedCodec extends Codec {
   }
 
   @Override
+  public int words() {
+    return 1;
+  }
+
+  @Override
   public void write(Object value, Words out) {
     out.add(
         switch (primitive) {
