@@ -10,11 +10,6 @@ final class BoxedCodec extends Codec {
   }
 
   @Override
-  public int words() {
-    return 1;
-  }
-
-  @Override
   public void write(Object value, Words out) {
     out.add(
         switch (primitive) {

@@ -10,11 +10,6 @@ public abstract class Codec {
     this.type = type;
   }
 
-  /** {@link Type#words}. A record's codec returns a constant, so loops up to it are unrolled. */
-  public int words() {
-    return type.words();
-  }
-
   public abstract void write(Object value, Words out);
 
   /** Runs the constructors of the user's records, so it may throw anything. */

@@ -60,9 +60,6 @@ final class RecordCodecs {
     code.loadArgs();
     code.invokeConstructor(getType(Codec.class), constructor);
     end(code);
-    code = begin(ACC_PUBLIC, method("words", int.class));
-    code.push(struct.words());
-    end(code);
     emitWrite();
     emitRead();
     emitConstants();

@@ -40,7 +40,7 @@ public abstract class StateCell implements State<Object> {
   }
 
   /** Keeps the change, and returns its part in the work digest. */
-  public long keep(long hash, long[] key, int at, int words) {
+  public final long keep(long hash, long[] key, int at, int words) {
     if (change == SET) {
       int entry = address != KeyedStore.ABSENT ? address : store.insert(hash, key, at, words);
       return store.write(hash, entry, pending);

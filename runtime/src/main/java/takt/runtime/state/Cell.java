@@ -10,7 +10,7 @@ import takt.runtime.codec.Words;
  */
 final class Cell {
   private final Arena arena;
-  final int offset;
+  private final int offset;
   final int fixedWords;
   final boolean inline;
 

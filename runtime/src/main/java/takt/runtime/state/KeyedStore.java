@@ -213,13 +213,8 @@ public final class KeyedStore implements Store {
     long[] slab = arena.slab(address);
     int entry = Arena.place(address);
     long stamp = stamp(batch, value);
-    int copyAt = slab[entry] == stamp ? -1 : restamp(hash, address, slab, stamp);
-    if (copyAt >= 0) {
-      Words old = values.view(slab, entry);
-      // Not arraycopy, which measured slower: its wide loads may reach a line that was not fetched.
-      for (int i = old.at; i < old.size; i++) {
-        undo.array()[copyAt++] = old.array[i];
-      }
+    if (slab[entry] != stamp) {
+      restamp(Hashes.group(hash, tables.length), address, slab, entry, stamp);
     }
     if (value != null && values.inline) {
       return values.fillAndDigest(slab, entry, value.array, value.at, hash);
@@ -232,47 +227,28 @@ public final class KeyedStore implements Store {
     return written << 2 | (value == null ? CLEARED : LIVE);
   }
 
-  /**
-   * Starts a {@link #write} that the caller finishes, of a value of fixed size.
-   *
-   * @return where in {@link #undoArray} the caller must first copy the old value to, or -1
-   */
-  public int beforeOverwrite(long hash, int address, long[] slab) {
-    long stamp = batch << 2 | LIVE;
-    return slab[Arena.place(address)] == stamp ? -1 : restamp(hash, address, slab, stamp);
-  }
-
-  public long[] undoArray() {
-    return undo.array();
-  }
-
-  /** The array that holds an entry, and so its value if that has a fixed size. */
-  public long[] slab(int address) {
-    return arena.slab(address);
-  }
-
-  public int inlineValueStart(int address) {
-    return Arena.place(address) + values.offset;
-  }
-
-  /** Before a batch's first write to an entry, has it copied for whoever may still need it. */
-  private int restamp(long hash, int address, long[] slab, long stamp) {
-    int group = Hashes.group(hash, tables.length);
-    int entry = Arena.place(address);
+  /** Before a batch's first write to an entry, copies it for whoever may still need it. */
+  private void restamp(int group, int address, long[] slab, int entry, long stamp) {
     long old = slab[entry];
-    int copyAt = -1;
     if (old == Table.FREE || batchOf(old) != batch) {
       TableSaver saver = savers[group];
       if (saver != null) {
         saver.beforeWrite(batch, slab, entry);
       }
       if (!lane.isReplaying()) {
-        copyAt = undo.add(batch, group, address, old, values.words(slab, entry));
+        long[] array = values.array(slab, entry);
+        undo.add(
+            batch,
+            group,
+            address,
+            old,
+            array,
+            values.start(slab, entry),
+            values.words(slab, entry));
       }
     }
     slab[entry] = stamp;
     table(group).noteStamp(stamp);
-    return copyAt;
   }
 
   private void setValue(Table table, long[] slab, int entry, @Nullable Words value) {

@@ -24,19 +24,18 @@ final class UndoLog {
   private Words open = new Words();
   private long openBatch = -1;
 
-  /** Starts a copy, and returns where in {@link #array} the caller must put its value. */
-  int add(long batch, int group, int address, long stamp, int words) {
+  void add(long batch, int group, int address, long stamp, long[] value, int start, int words) {
     if (batch != openBatch || open.size + 2 + words > PAGE_WORDS) {
       turnPage(batch);
     }
     int at = open.extend(2 + words);
-    open.array[at] = (long) group << 32 | Integer.toUnsignedLong(address);
-    open.array[at + 1] = stamp << LENGTH_BITS | words;
-    return at + 2;
-  }
-
-  long[] array() {
-    return open.array;
+    long[] copies = open.array;
+    copies[at] = (long) group << 32 | Integer.toUnsignedLong(address);
+    copies[at + 1] = stamp << LENGTH_BITS | words;
+    // Not arraycopy, which measured slower: its wide loads may reach a line that was not fetched.
+    for (int i = 0; i < words; i++) {
+      copies[at + 2 + i] = value[start + i];
+    }
   }
 
   private void turnPage(long batch) {
