@@ -47,6 +47,9 @@ rows 6%, opening parcels 5%, sorting 4%.
 - **Letting the JIT inline everything** (`-XX:InlineSmallCode=30000 -XX:MaxInlineLevel=40`) ran into its
   limit on nodes, took 1.4 s for one method, and was no faster. `InlineSmallCode=5000`, no loop unrolling and
   no loop safepoints made no gain beyond the noise. The runtime needs no JIT flag.
+- **A state's size as a constant** (d880afc), so that the undo copy, the write and its digest can unroll, with
+  fewer look-ups of the slab: 27.4, 28.3 and 29.1 units against 28.2, 28.6 and 28.8. It allocated 233 bytes
+  an event, not 177. Removed.
 - Array growth was inlined at every write of every codec, which made a send step 6.4 KB of machine code,
   too large to inline into its caller. Behind a method handle that is not constant, it is 1.9 KB.
 - An empty first stage made a lane drop its inbox and grow it again in every batch (until 6a8c6fc).
@@ -63,5 +66,5 @@ took 590 to 710 ns an event in the same sitting.
 | an empty iteration: 3 stages on 16 lanes | 15 to 19 µs, so under 0.5 µs a stage |
 | an iteration of the refit, 10,000 records | 5.2 to 7.8 ms; the plain loop took 3.4 to 9 |
 
-What is left to try: a header of one word, no key where the value has it, nested records flattened into
-their parent's head, and loops with each record's size as a constant.
+What is left to try: a header of one word, no key where the value has it, and nested records flattened
+into their parent's head.
