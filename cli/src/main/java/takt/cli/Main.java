@@ -39,6 +39,9 @@ import takt.client.TaktException;
     description = "Runs streaming and iterative jobs as small, deterministic batches.",
     footer = "%nNew here? Try 'takt demo'. For a command's options: 'takt COMMAND --help'.")
 public final class Main {
+  /** What a shell reports of a program that wrote to a closed pipe. */
+  private static final int BROKEN_PIPE = 141;
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -113,6 +116,9 @@ public final class Main {
 
   private static int failed(Exception e, CommandLine command) {
     String message = messageForUser(e);
+    if ("Broken pipe".equals(message)) {
+      return BROKEN_PIPE;
+    }
     if (message == null) {
       command.getErr().println("takt: this is a bug; please report it, with the trace below");
       e.printStackTrace(command.getErr());

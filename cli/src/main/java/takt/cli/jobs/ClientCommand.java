@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -18,9 +17,6 @@ import takt.platform.Access;
 /** A command that works through a client of the cluster. */
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 abstract class ClientCommand implements Callable<Integer> {
-  /** What a shell reports of a program that wrote to a closed pipe. */
-  private static final int BROKEN_PIPE = 141;
-
   @Option(
       names = "--cluster",
       required = true,
@@ -42,11 +38,6 @@ abstract class ClientCommand implements Callable<Integer> {
       prepare(client.access());
       run(client);
       return 0;
-    } catch (IOException | UncheckedIOException e) {
-      if (String.valueOf(e.getMessage()).endsWith("Broken pipe")) {
-        return BROKEN_PIPE;
-      }
-      throw e;
     }
   }
 

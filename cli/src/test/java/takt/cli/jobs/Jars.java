@@ -62,9 +62,11 @@ final class Jars {
         public record Txn(long txnId, long timeMs, long card, long merchant, long amountCents, int mcc, short country, byte channel, byte label) {}
         public record Seen(%s count) {}
         public record Counted(long card, long count, int version) {}
+        public record Note(String text) {}
         """
             .formatted(countType),
         """
+        pipeline.parameter("note", Note.class, new Note(""));
         pipeline.source(Txn.class)
             .keyBy(Txn::card)
             .map(StateSpec.of("seen", Seen.class), Counted.class, (txn, state, context) -> {

@@ -44,12 +44,13 @@ class LeakTest {
   void submittingAndCancellingAJarLeavesClassesThreadsAndDescriptorsFlat() throws Exception {
     byte[] jar = Files.readAllBytes(Jars.counter(folder, 1, "long"));
     List<String> nodes = List.of(Shared.leader(), "worker-0");
-    cycle(jar, WARM_UP);
+    List<String> sources = sources();
+    cycle(jar, sources, WARM_UP);
     Map<String, Use> before = new HashMap<>();
     for (String node : nodes) {
       before.put(node, settledUse(node));
     }
-    cycle(jar, ROUNDS);
+    cycle(jar, sources, ROUNDS);
     for (String node : nodes) {
       Use old = before.get(node);
       Use now = settledUse(node);
@@ -62,14 +63,31 @@ class LeakTest {
     }
   }
 
+  /** Each format has a decoder of its own, which could hold on to the job's classes. */
+  private List<String> sources() throws IOException {
+    String header = "txn_id,time_ms,card,merchant,amount_cents,mcc,country,channel,label";
+    String json = "{\"" + header.replace(",", "\":1,\"") + "\":1}\n";
+    Path csv = Files.createDirectory(folder.resolve("csv"));
+    Path jsonl = Files.createDirectory(folder.resolve("jsonl"));
+    Files.writeString(csv.resolve("a.csv"), header + "\n" + "1,1,1,1,1,1,1,1,1\n".repeat(50_000));
+    Files.writeString(jsonl.resolve("a.jsonl"), json.repeat(50_000));
+    return List.of(
+        new Traffic(10, 600).unpaced(),
+        "files:" + csv + "?records=1",
+        "files:" + jsonl + "?records=1");
+  }
+
   /** Each job runs until it has committed, so that the workers have used its code. */
-  private static void cycle(byte[] jar, int rounds) {
-    String source = new Traffic(10, 600).unpaced();
+  private static void cycle(byte[] jar, List<String> sources, int rounds) {
     for (int round = 0; round < rounds; round++) {
+      String source = sources.get(round % sources.size());
       client()
           .submit(
               new Submission(
                   "leaky", "counter.jar", jar, Map.of(), source, "store", Settings.DEFAULT));
+      if (round % 10 == 0) {
+        client().setParameter("leaky", "note", "{\"text\": \"hello\"}");
+      }
       Shared.awaitBatches("leaky", 1);
       client().cancel("leaky");
       client().delete("leaky");

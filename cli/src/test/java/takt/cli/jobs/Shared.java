@@ -96,6 +96,10 @@ final class Shared implements BeforeAllCallback, AfterEachCallback {
   }
 
   static Result takt(String command, String... arguments) {
+    return takt(cluster, command, arguments);
+  }
+
+  static Result takt(LocalCluster cluster, String command, String... arguments) {
     String[] all =
         Stream.concat(
                 Stream.of(command, "--cluster", cluster.folder().toString()), Stream.of(arguments))

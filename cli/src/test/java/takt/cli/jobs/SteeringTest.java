@@ -173,6 +173,7 @@ class SteeringTest {
         .failsWith("--group is 0");
     takt("submit", "--name", "../m", "fraud", "--source", source).failsWith("name");
     takt("cancel", "--name", "m").failsWith("no job 'm'");
+    takt("retire", "worker-0").failsWith("add a worker first");
     takt("retire", "worker-9").failsWith("worker-9");
 
     takt("submit", "--name", "m", "fraud", "--source", source, "--wait").ok();

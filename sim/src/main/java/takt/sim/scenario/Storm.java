@@ -163,8 +163,10 @@ final class Storm {
               () -> network.setStraggling(Pick.of(random, 0.002, 0.05)),
               () -> network.setStraggling(0));
       case SLOW_WORKER ->
-          during(() -> worker.machine().slowDown(factor()), () -> worker.machine().slowDown(1));
-      case SLOW_DISK -> during(() -> disk.slowDown(factor()), () -> disk.slowDown(1));
+          during(
+              () -> worker.machine().slowDown((double) factor()),
+              () -> worker.machine().slowDown(1));
+      case SLOW_DISK -> during(() -> disk.slowDown((double) factor()), () -> disk.slowDown(1));
       case HUNG_DISK -> hang(worker);
       case FULL_DISK -> fill(worker);
       case DAMAGED_DISK, OLD_DISK, EMPTY_DISK -> loseDisk(fault);
