@@ -104,7 +104,12 @@ public final class SimCluster {
         .orElse(null);
   }
 
-  public Roster roster() {
+  public long epoch() {
+Leader leader = peek(Paths.LEADER, Leader.FORMAT);
+return leader == null ? 0 : leader.epoch();
+}
+
+public Roster roster() {
     Roster roster = peek(Paths.ROSTER, Paths.ROSTER_FORMAT);
     return roster == null ? Roster.EMPTY : roster;
   }

@@ -31,7 +31,7 @@ public final class Soak {
    * The most that was in use during a round.
    *
    * @param heapBytes of the whole JVM, after a collection at the round's end
-   * @param takeoverMs from the leader's death to the first commit under its successor
+   * @param takeoverMs from the leader's death until its successor plans the job
    */
   public record Usage(
       long batch,
@@ -116,11 +116,11 @@ public final class Soak {
   private long takeOver(Ledger ledger) {
     trial.await(() -> ledger.head().committed() >= 0, 10_000, () -> "the job did not start");
     Node leader = Objects.requireNonNull(cluster.leader());
-    Fence before = ledger.head().writtenBy();
-    long startMs = sim.millis();
+    
+    long epoch = cluster.epoch();
+long startMs = sim.millis();
     leader.machine().kill();
-    trial.await(
-        () -> ledger.head().writtenBy().epoch() > before.epoch(), 10_000, () -> "no takeover");
+    trial.awaitInsight(insight -> insight.epoch() > epoch && insight.jobs().stream().noneMatch(job -> job.committer().isEmpty()), 10_000, "no takeover");
     leader.start();
     return sim.millis() - startMs;
   }

@@ -1,5 +1,7 @@
 package takt.sim.scenario;
 
+import takt.engine.coordinator.Admin;
+import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -109,20 +111,20 @@ public final class Trial {
 
   /** Runs until each running worker has told the leader that all its blocks have all copies. */
   public void awaitAllCopies() {
-    boolean[] copied = {false};
-    Runnable ask =
-        () ->
-            cluster.ask(
-                admin -> admin.insight(),
-                (insight, failure) -> copied[0] |= insight != null && hasAllCopies(insight));
     sim.runFor(2_000);
+    awaitInsight(this::hasAllCopies, 2 * PATIENCE_MS, "lost copies were not made again");
+  }
+
+  /** Runs until what a leader says passes a test. */
+  public void awaitInsight(Predicate<Insight> test, long limitMs, String otherwise) {
+    boolean[] passed = {false};
     await(
         () -> {
-          ask.run();
-          return copied[0];
+          cluster.ask(Admin::insight, (insight, failure) -> passed[0] |= insight != null && test.test(insight));
+          return passed[0];
         },
-        2 * PATIENCE_MS,
-        () -> "lost copies were not made again");
+        limitMs,
+        () -> otherwise);
   }
 
   /** Deletes every job, and checks that nothing of them stays anywhere. */
@@ -162,7 +164,7 @@ public final class Trial {
   private String leadersView() {
     StringBuilder view = new StringBuilder();
     cluster.ask(
-        admin -> admin.insight(),
+        Admin::insight,
         (insight, failure) -> {
           if (insight != null) {
             insight

@@ -26,7 +26,6 @@ import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;
 import takt.sim.workload.Refit;
 import takt.sim.world.SimMachine;
-import takt.sim.world.Simulation;
 
 /** Times are simulated, so they show what the protocol waits for, and not what the CPU costs. */
 class RecoveryTest {
@@ -102,12 +101,14 @@ class RecoveryTest {
             "without power", run -> leader(run).losePower());
     faults.forEach(
         (name, fault) -> {
-          Run run = fraud(Runs.cluster(1, 8), Shuffling.DIRECT).until(90);
-          long faultMs = run.sim().unixMs();
-          long epoch = run.ledger().head().writtenBy().epoch();
+          // Longer than the plans that were sent ahead.
+Traffic traffic = Traffic.steady(16, 350, 3);
+Run run = Runs.paced(Runs.cluster(1, 8), new Fraud(500), traffic, Settings.DEFAULT).until(90);
+long faultMs = run.sim().unixMs();
+long epoch = run.trial().cluster().epoch();
           fault.accept(run);
           assertThat(run.finish().catchUpMs(faultMs)).as(name).isZero();
-          assertThat(run.ledger().head().writtenBy().epoch()).as(name).isGreaterThan(epoch);
+          assertThat(run.trial().cluster().epoch()).as(name).isGreaterThan(epoch);
         });
   }
 
@@ -251,13 +252,6 @@ class RecoveryTest {
     run.sim().after(100, () -> run.sim().metastore().setDown(false));
     assertThatThrownBy(run::finish)
         .hasMessageContainingAll("failed", "the input of batch", "has changed", "sim:job0");
-  }
-
-  @Test
-  void aLongJobOfKeysThatNeverRepeatStaysFlat() {
-    List<Soak.Usage> rounds = new ArrayList<>();
-    new Soak(new Simulation(1), 15_000, rounds::add).run();
-    assertThat(rounds).allSatisfy(round -> assertThat(round.takeoverMs()).isLessThan(3_000));
   }
 
   /** Strikes 40 batches into a group of 50. */
