@@ -2,9 +2,12 @@ package takt.store;
 
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
+import java.util.zip.CRC32;
 
-/** CRC-32C of buffers, which it leaves as they are. */
+/**
+ * CRC-32 of buffers, which it leaves as they are. It must not be CRC-32C: checkpoint chunks and
+ * stored records end in theirs, and so would all look alike.
+ */
 final class Checksum {
   private Checksum() {}
 
@@ -13,7 +16,7 @@ final class Checksum {
   }
 
   static int of(ByteBuf bytes, int from, int length) {
-    CRC32C crc = new CRC32C();
+    CRC32 crc = new CRC32();
     if (length > 0) {
       for (ByteBuffer part : bytes.nioBuffers(from, length)) {
         crc.update(part);

@@ -10,7 +10,7 @@ import takt.base.Fence;
  *
  * <pre>
  *  0 magic  4 version  5 kind  6 job  14 epoch  22 attempt  30 batch  38 shelf  42 index
- * 46 size  50 the block's CRC-32C  54 CRC-32C of bytes 0 to 53, xor the header's position
+ * 46 size  50 the block's CRC-32  54 CRC-32 of bytes 0 to 53, xor the header's position
  * </pre>
  *
  * The position keeps a record that lies inside a block from being taken for one of the file's own.

@@ -7,7 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.zip.CRC32C;
+import java.util.zip.CRC32;
 import takt.base.Disk;
 import takt.base.Fence;
 import takt.base.Post;
@@ -119,7 +119,7 @@ final class Node {
   }
 
   static int crc(byte[] bytes, int from, int length) {
-    CRC32C crc = new CRC32C();
+    CRC32 crc = new CRC32();
     crc.update(bytes, from, length);
     return (int) crc.getValue();
   }
