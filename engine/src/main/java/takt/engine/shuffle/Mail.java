@@ -254,14 +254,21 @@ public final class Mail {
           late.getValue().stream().anyMatch(wait -> wait.waitedMs(nowMs) >= NEEDS_ANSWER_MS);
       long[] keys =
           late.getValue().stream().limit(KEYS_AN_ASK).mapToLong(wait -> wait.key).toArray();
-      anySilent |= ask(late.getKey(), keys, needsAnswer, nowMs);
+      anySilent |= ask(late.getKey(), keys, late.getValue().get(0).tries, needsAnswer, nowMs);
     }
     if (anySilent) {
       // Two workers that accuse only each other leave it open which of them is cut off.
       Arrays.stream(routes.peers())
           .filter(rank -> !overdue.containsKey(rank))
           .limit(WITNESSES)
-          .forEach(rank -> ask(rank, new long[0], true, nowMs));
+          .forEach(
+              rank ->
+                  ask(
+                      rank,
+                      new long[0],
+                      scope.world().random().nextInt(routes.size()),
+                      true,
+                      nowMs));
     }
     if (ticking) {
       scope.after(TICK_MS, this::tick);
@@ -269,11 +276,11 @@ public final class Mail {
   }
 
   /** Returns whether the peer is silent, and has been reported. */
-  private boolean ask(int rank, long[] keys, boolean needsAnswer, long nowMs) {
+  private boolean ask(int rank, long[] keys, int tries, boolean needsAnswer, long nowMs) {
     Frame.Ask ask =
         new Frame.Ask(job, fence, routes.self(), routes.seat(routes.self()), keys, needsAnswer);
     RandomGenerator random = scope.world().random();
-    int via = routes.detourTo(rank, random);
+    int via = routes.detourTo(rank, tries, random);
     // Now and then directly, in case it is the third workers that are out of reach.
     boolean direct = via < 0 || (needsAnswer && random.nextInt(3) == 0);
     post.send(new Post.Route(peers[rank].address, direct ? null : peers[via].address), ask);

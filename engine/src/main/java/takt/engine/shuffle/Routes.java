@@ -107,7 +107,7 @@ public final class Routes {
   /**
    * A third worker, if there is one, on which links to both ends are likely to be open; else -1.
    */
-  int detourTo(int peer, RandomGenerator random) {
+  int detourTo(int peer, int tries, RandomGenerator random) {
     int[] shared =
         ranks()
             .filter(
@@ -116,7 +116,11 @@ public final class Routes {
     // Now and then any worker, where so few are shared that they may all be out of reach.
     boolean near = shared.length > 2 || (shared.length > 0 && random.nextInt(4) > 0);
     int[] choice = near ? shared : ranks().filter(rank -> rank != self && rank != peer).toArray();
-    return choice.length == 0 ? -1 : choice[random.nextInt(choice.length)];
+    if (choice.length == 0) {
+      return -1;
+    }
+    // In turn, so that a try does not take the way on which the last one was lost.
+    return choice[near ? (self + peer + tries) % choice.length : random.nextInt(choice.length)];
   }
 
   private boolean aligned(int a, int b) {

@@ -17,6 +17,7 @@ final class Wait {
   Holdup slowest = Holdup.NONE;
   int[] senders = new int[0];
   @Nullable Consumer<Mail.Arrived> done;
+  int tries;
   private long sinceMs;
   private long askAtMs;
 
@@ -48,6 +49,7 @@ final class Wait {
     if (nowMs < askAtMs || (!fewMissing && waitedMs < SLOW_ASK_MS / 2)) {
       return false;
     }
+    tries++;
     long pauseMs = isCheckpoint() ? CHECKPOINT_ASK_MS : SLOW_ASK_MS;
     askAtMs =
         waitedMs < SLOW_ASK_MS ? nowMs + waitedMs : (Math.floorDiv(nowMs, pauseMs) + 1) * pauseMs;
