@@ -3,6 +3,7 @@ package takt.client;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.io.SerializedString;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -17,11 +18,17 @@ public final class JsonRows implements RowWriter {
   private static final JsonFactory FACTORY =
       new JsonFactoryBuilder().rootValueSeparator("").build();
 
-  private final OutputSchema schema;
+  private final SerializedString[] names;
+  private final OutputSchema.Type[] types;
   private final JsonGenerator json;
 
   public JsonRows(OutputSchema schema, OutputStream out) {
-    this.schema = schema;
+    names =
+        schema.columns().stream()
+            .map(c -> new SerializedString(c.name()))
+            .toArray(SerializedString[]::new);
+    types =
+        schema.columns().stream().map(OutputSchema.Column::type).toArray(OutputSchema.Type[]::new);
     try {
       json = FACTORY.createGenerator(out);
     } catch (IOException e) {
@@ -33,8 +40,8 @@ public final class JsonRows implements RowWriter {
   public void write(RowReader row) {
     try {
       json.writeStartObject();
-      for (int column = 0; column < schema.columns().size(); column++) {
-        json.writeFieldName(schema.columns().get(column).name());
+      for (int column = 0; column < names.length; column++) {
+        json.writeFieldName(names[column]);
         value(row, column);
       }
       json.writeEndObject();
@@ -54,11 +61,14 @@ public final class JsonRows implements RowWriter {
       json.writeNull();
       return;
     }
-    switch (schema.columns().get(column).type()) {
+    switch (types[column]) {
       case INTEGER -> json.writeNumber(row.getLong(column));
       case DOUBLE -> json.writeNumber(row.getDouble(column));
       case BOOLEAN -> json.writeBoolean(row.getBoolean(column));
-      case TEXT -> json.writeString(row.getText(column));
+      case TEXT -> {
+        byte[] text = row.getUtf8(column);
+        json.writeUTF8String(text, 0, text.length);
+      }
       case JSON -> json.writeRawValue(row.getText(column));
     }
   }

@@ -7,6 +7,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.CloseOptions;
@@ -33,12 +36,20 @@ public final class Listener implements AutoCloseable {
   /** Slow answers this close together count as one stall. */
   private static final long STALL_GAP_MS = 1_000;
 
+  /** What the consumer got at a moment of the log's time. */
+  private record Poll(ConsumerRecords<byte[], byte[]> records, long logMs) {}
+
   private final Feed feed;
   private final Audit audit;
   private final Connection connection;
   private final String markers;
   private final Consumer<byte[], byte[]> consumer;
-  private final Thread thread = new Thread(this::run, "listen");
+
+  /** Two threads, so that checking some answers does not delay the next. */
+  private final Thread poller = new Thread(this::poll, "listen");
+
+  private final Thread checker = new Thread(this::check, "check");
+  private final BlockingQueue<Poll> polls = new ArrayBlockingQueue<>(256);
   private final Answer answer = new Answer();
   private final Histogram latencyMicros = new Histogram(3);
   private final List<LoadReport.Stall> stalls = new ArrayList<>();
@@ -82,8 +93,10 @@ public final class Listener implements AutoCloseable {
   public void start(long logStartMs, long warmUp) {
     startMs = logStartMs;
     warmUpMs = warmUp;
-    thread.setDaemon(true);
-    thread.start();
+    for (Thread thread : List.of(poller, checker)) {
+      thread.setDaemon(true);
+      thread.start();
+    }
   }
 
   public long answered() {
@@ -119,28 +132,45 @@ public final class Listener implements AutoCloseable {
     }
     closed = true;
     try {
-      thread.join();
+      poller.join();
+      checker.join();
       consumer.close(CloseOptions.timeout(Duration.ZERO));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
   }
 
-  private void run() {
+  private void poll() {
     try {
       while (!closed) {
         ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL);
-        long logMs = System.currentTimeMillis() - startMs;
-        for (TopicPartition partition : records.partitions()) {
-          if (partition.topic().equals(markers)) {
-            takeMarkers(records.records(partition));
-          } else {
-            takeAnswers(partition, records.records(partition), logMs);
-          }
-        }
+        polls.put(new Poll(records, System.currentTimeMillis() - startMs));
       }
-    } catch (IOException | KafkaException | ArithmeticException e) {
+    } catch (KafkaException | InterruptedException e) {
       problem(String.valueOf(connection.failure("read the sink", e).getMessage()));
+    }
+  }
+
+  private void check() {
+    while (poller.isAlive() || !polls.isEmpty()) {
+      try {
+        Poll next = polls.poll(POLL.toMillis(), TimeUnit.MILLISECONDS);
+        if (next != null) {
+          take(next);
+        }
+      } catch (IOException | ArithmeticException | InterruptedException e) {
+        problem("the sink holds a record that cannot be checked: " + e.getMessage());
+      }
+    }
+  }
+
+  private void take(Poll poll) throws IOException {
+    for (TopicPartition partition : poll.records().partitions()) {
+      if (partition.topic().equals(markers)) {
+        takeMarkers(poll.records().records(partition));
+      } else {
+        takeAnswers(partition, poll.records().records(partition), poll.logMs());
+      }
     }
   }
 
