@@ -50,13 +50,19 @@ final class Balancer {
     movedAtMs = term.scope().millis();
   }
 
-  @Nullable Wish review(JobRecord job, Layout layout, Moment moment) {
+  /** Takes in a worker that is ready and has no part yet. */
+  @Nullable Wish admit(Layout layout) {
     Roster roster = term.roster();
     for (int seat : roster.seats(s -> s == Roster.Standing.UP)) {
       if (Arrays.binarySearch(layout.seats(), seat) < 0 && crew.sessionOn(seat) != 0) {
         return new Wish(roster.member(seat).id() + " takes part");
       }
     }
+    return null;
+  }
+
+  @Nullable Wish review(JobRecord job, Layout layout, Moment moment) {
+    Roster roster = term.roster();
     LaneLoads loads = new LaneLoads(roster, layout, crew);
     boolean checkpointStarves =
         moment.sinceCheckpointMs()

@@ -64,6 +64,9 @@ final class Inquiries {
   private final Map<Integer, Long> evictedAtMs = new HashMap<>();
   private final Map<Integer, Quarantine> quarantines = new HashMap<>();
 
+  /** The parties to the last accusations. One that is party to the next too is likely the cause. */
+  private Set<Integer> spared = Set.of();
+
   private long pings;
   private int patience = 1;
   private long wrongAtMs;
@@ -128,7 +131,10 @@ final class Inquiries {
     if (nowMs - accusation.firstMs >= ACCUSED_MS * patience && !anyUnanswered) {
       List<Integer> suspects = new ArrayList<>(accusations.keySet());
       accusations.values().forEach(each -> suspects.addAll(each.reporters));
-      int worst = Collections.max(suspects, Comparator.comparingLong(this::blame));
+      int worst =
+          Collections.max(
+              suspects, Comparator.comparingLong(this::blame).thenComparing(spared::contains));
+      spared = Set.copyOf(suspects);
       accusations.clear();
       quarantine(worst, "its peers cannot reach it");
     }

@@ -350,17 +350,19 @@ final class Supervision {
     if (latest == null
         || latest.rebuilding()
         || ending
-        || isStuck(latest)
         || job.state() != JobState.RUNNING
         || nowMs - now.sinceMs() < CALM_MS) {
       return;
     }
-    Wish wish =
-        balancer.review(
-            job,
-            now.layout(),
-            new Balancer.Moment(
-                nowMs, nowMs - now.sinceMs(), latest.checkpointing(), nowMs - checkpointedAtMs));
+    Wish wish = balancer.admit(now.layout());
+    if (wish == null && !isStuck(latest)) {
+      wish =
+          balancer.review(
+              job,
+              now.layout(),
+              new Balancer.Moment(
+                  nowMs, nowMs - now.sinceMs(), latest.checkpointing(), nowMs - checkpointedAtMs));
+    }
     if (wish != null) {
       driver.restart(wish);
     }
