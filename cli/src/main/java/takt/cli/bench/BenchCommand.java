@@ -24,6 +24,8 @@ import takt.engine.job.Settings;
 public final class BenchCommand extends TrialCommand {
   private static final long PROGRESS_MS = 5000;
 
+  private static final int MAX_STAND_INS = 2000;
+
   @Mixin WorkloadOptions options;
 
   @Option(
@@ -91,8 +93,27 @@ public final class BenchCommand extends TrialCommand {
       description = "With --check: when faults were injected from outside.")
   List<Long> faultsAtMs = new ArrayList<>();
 
+  @Option(
+      names = "--scheduling",
+      description =
+          "Runs no profile: measures what scheduling costs a batch, at several group sizes.")
+  boolean scheduling;
+
+  @Option(
+      names = "--stand-ins",
+      description = "With --scheduling: the workers are stand-ins in this process, and do no work.")
+  boolean standIns;
+
   @Override
-  protected Report run(Rig rig) throws IOException {
+  protected Verdict run(Rig rig) throws IOException {
+    if (scheduling) {
+      int count = workers == null ? 4 : workers;
+      require("--workers", count, 1, MAX_STAND_INS);
+      return new SchedulingBench(rig, count, standIns, standIns ? 20 : 6).run();
+    }
+    if (standIns) {
+      throw new IllegalArgumentException("--stand-ins needs --scheduling");
+    }
     Recording recording = check != null ? Recording.read(check) : record(rig);
     if (recordTo != null) {
       recording.write(recordTo);

@@ -75,6 +75,11 @@ public final class Routes {
         .toArray();
   }
 
+  /** How many frames this worker sends in one shuffle. */
+  public int framesAShuffle() {
+    return rowPeers.length + columnTargets.length;
+  }
+
   int rankOfLane(int lane) {
     return rankOfSeat[layout.seatOfLane(lane)];
   }

@@ -50,9 +50,12 @@ public final class Shuffle {
               routes.columnSources(),
               downColumn -> {
                 downColumn.frames().forEach(frame -> mine.addAll(frame.parcels()));
-                int frames = routes.rowPeers().length + routes.columnTargets().length;
+
                 done.accept(
-                    new Delivery(mine, frames, alongRow.slowest().max(downColumn.slowest())));
+                    new Delivery(
+                        mine,
+                        routes.framesAShuffle(),
+                        alongRow.slowest().max(downColumn.slowest())));
               });
         });
   }

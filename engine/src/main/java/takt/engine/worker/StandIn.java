@@ -1,0 +1,124 @@
+package takt.engine.worker;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import takt.base.Fence;
+import takt.base.Post;
+import takt.base.Wire;
+import takt.base.World;
+import takt.engine.job.JobSpec;
+import takt.engine.meta.Scope;
+import takt.engine.plan.ClusterClock;
+import takt.engine.plan.Control;
+import takt.engine.plan.Heartbeat;
+import takt.engine.plan.Layout;
+import takt.engine.plan.Start;
+import takt.engine.shuffle.Routes;
+import takt.store.BlockClient;
+
+/**
+ * Looks like a worker to the coordinators, and does no work. It lets one machine show what a real
+ * coordinator spends on a thousand workers. As a committer, it claims each planned batch once its
+ * interval is over, and writes nothing. Make it on the loop.
+ */
+public final class StandIn {
+  private final Scope scope;
+  private final ClusterClock clock;
+  private final CoordinatorLink link;
+  private @Nullable JobSpec spec;
+  private @Nullable Start start;
+  private Control.@Nullable Plan plan;
+  private Heartbeat.Load load = Heartbeat.Load.NONE;
+  private volatile int framesAShuffle;
+
+  public StandIn(World world, String id) {
+    Post post = new Post(world);
+    scope = new Scope(world);
+    clock = new ClusterClock(world, post);
+    link =
+        new CoordinatorLink(
+            world,
+            new WorkerConfig(id, id, 1, 0),
+            post,
+            clock,
+            new BlockClient(world, post),
+            this::jobs);
+    link.on(Control.Load.class, Control.Load::epoch, m -> become(m.spec()));
+    link.on(
+        Control.Unload.class,
+        Control.Unload::epoch,
+        m -> become(spec != null && spec.id() != m.job() ? spec : null));
+    link.on(
+        Control.Stop.class,
+        m -> m.fence().epoch(),
+        m ->
+            link.tellLeader(
+                new Control.Stopped(
+                    m.job(),
+                    m.fence(),
+                    link.seat(),
+                    1,
+                    Fence.NONE,
+                    new int[0],
+                    new int[0],
+                    List.of())));
+    link.on(Start.class, m -> m.fence().epoch(), this::start);
+    link.on(Control.Plan.class, Control.Plan::epoch, this::plan);
+  }
+
+  /** What a worker in its place would send. May be called on any thread. */
+  public int framesAShuffle() {
+    return framesAShuffle;
+  }
+
+  private void become(@Nullable JobSpec job) {
+    if (!Objects.equals(job, spec)) {
+      spec = job;
+      start = null;
+    }
+    link.report();
+  }
+
+  private void start(Start message) {
+    start = message;
+    Layout layout = Wire.unpack(Layout.class, message.layout());
+    framesAShuffle = new Routes(layout, link.seat()).framesAShuffle();
+    int[] groups =
+        IntStream.range(0, layout.laneOfGroup().length)
+            .filter(group -> layout.seatOfGroup(group) == link.seat())
+            .toArray();
+    load = new Heartbeat.Load(groups, new long[groups.length], new long[groups.length], 0);
+    plan(message.plan());
+    link.report();
+  }
+
+  private void plan(Control.Plan next) {
+    plan = next;
+    if (start != null && start.root() != null) {
+      scope.after(
+          Math.max(0, start.job().closesAtMs(next.groupEnd()) - clock.millis()) + 1, link::report);
+    }
+  }
+
+  private List<Heartbeat.Job> jobs() {
+    if (spec == null) {
+      return List.of();
+    }
+    if (start == null || plan == null) {
+      return List.of(
+          new Heartbeat.Job(spec.id(), 0, 1, Fence.NONE, -1, null, null, Heartbeat.Load.NONE));
+    }
+    long closed =
+        Math.floorDiv(clock.millis() - start.job().originMs(), spec.settings().intervalMs()) - 1;
+    Heartbeat.Commits commits =
+        start.root() == null
+            ? null
+            : new Heartbeat.Commits(
+                Math.min(closed, plan.throughBatch()), false, false, -1, false, 0);
+    return List.of(
+        new Heartbeat.Job(
+            spec.id(), 0, 1, start.fence(), plan.throughBatch(), commits, null, load));
+  }
+}
