@@ -282,7 +282,7 @@ public final class Mail {
     RandomGenerator random = scope.world().random();
     int via = routes.detourTo(rank, tries, random);
     // Now and then directly, in case it is the third workers that are out of reach.
-    boolean direct = via < 0 || (needsAnswer && random.nextInt(3) == 0);
+    boolean direct = via < 0 || (needsAnswer && peers[rank].isDirectTurn());
     post.send(new Post.Route(peers[rank].address, direct ? null : peers[via].address), ask);
     boolean silent = needsAnswer && peers[rank].askedAndIsSilent(nowMs);
     if (silent) {

@@ -39,6 +39,11 @@ final class Peer {
     return unanswered >= SILENT_ASKS && nowMs - firstAskMs >= SILENT_MS;
   }
 
+  /** Whether the next ask should go directly. One has, by the time the peer counts as silent. */
+  boolean isDirectTurn() {
+    return unanswered % 3 == 1;
+  }
+
   /** The peer has missed a frame, so the next ones go this way too. */
   void missedFrame(Post.Route way, long nowMs) {
     if (way.via() != null) {
