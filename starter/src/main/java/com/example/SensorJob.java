@@ -62,6 +62,7 @@ public final class SensorJob implements Job {
     lastMs.set(Math.max(reading.timeMs(), lastMs.orElse(Long.MIN_VALUE)));
   }
 
+  /** At the end of a bounded input all timers fire, so every sensor is reported then. */
   static void onTimer(Timer timer, State<Long> lastMs, KeyContext<String, Silence> sensor) {
     long sinceMs = lastMs.get();
     if (sinceMs + SILENCE_MS > timer.timeMs()) {

@@ -105,11 +105,11 @@ public final class SimCluster {
   }
 
   public long epoch() {
-Leader leader = peek(Paths.LEADER, Leader.FORMAT);
-return leader == null ? 0 : leader.epoch();
-}
+    Leader leader = peek(Paths.LEADER, Leader.FORMAT);
+    return leader == null ? 0 : leader.epoch();
+  }
 
-public Roster roster() {
+  public Roster roster() {
     Roster roster = peek(Paths.ROSTER, Paths.ROSTER_FORMAT);
     return roster == null ? Roster.EMPTY : roster;
   }

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
-import takt.base.Fence;
 import takt.engine.job.Settings;
 import takt.sim.check.Ledger;
 import takt.sim.check.Violation;
@@ -116,11 +115,16 @@ public final class Soak {
   private long takeOver(Ledger ledger) {
     trial.await(() -> ledger.head().committed() >= 0, 10_000, () -> "the job did not start");
     Node leader = Objects.requireNonNull(cluster.leader());
-    
+
     long epoch = cluster.epoch();
-long startMs = sim.millis();
+    long startMs = sim.millis();
     leader.machine().kill();
-    trial.awaitInsight(insight -> insight.epoch() > epoch && insight.jobs().stream().noneMatch(job -> job.committer().isEmpty()), 10_000, "no takeover");
+    trial.awaitInsight(
+        insight ->
+            insight.epoch() > epoch
+                && insight.jobs().stream().noneMatch(job -> job.committer().isEmpty()),
+        10_000,
+        "no takeover");
     leader.start();
     return sim.millis() - startMs;
   }

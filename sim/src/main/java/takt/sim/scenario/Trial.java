@@ -1,15 +1,15 @@
 package takt.sim.scenario;
 
-import takt.engine.coordinator.Admin;
-import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import takt.base.Roster;
 import takt.base.World;
+import takt.engine.coordinator.Admin;
 import takt.engine.coordinator.Insight;
 import takt.sim.check.Inventory;
 import takt.sim.check.Leftovers;
@@ -120,7 +120,9 @@ public final class Trial {
     boolean[] passed = {false};
     await(
         () -> {
-          cluster.ask(Admin::insight, (insight, failure) -> passed[0] |= insight != null && test.test(insight));
+          cluster.ask(
+              Admin::insight,
+              (insight, failure) -> passed[0] |= insight != null && test.test(insight));
           return passed[0];
         },
         limitMs,

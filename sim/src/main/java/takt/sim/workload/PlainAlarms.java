@@ -30,14 +30,14 @@ final class PlainAlarms {
   private final TreeSet<Alarm> alarms = new TreeSet<>(ORDER);
 
   /** One batch's share of the work. */
-  final class Batch {
+  final class Round {
     final List<Made> made = new ArrayList<>();
     final List<Row> rejects = new ArrayList<>();
     private final long batch;
     private final long clockMs;
     private final long watermarkMs;
 
-    Batch(long batch, long clockMs, long watermarkMs) {
+    Round(long batch, long clockMs, long watermarkMs) {
       this.batch = batch;
       this.clockMs = clockMs;
       this.watermarkMs = watermarkMs;
@@ -66,14 +66,14 @@ final class PlainAlarms {
 
   /** Holds back a function's effects until it has returned. */
   private final class Call implements State<Long>, KeyContext<Long, Item> {
-    private final Batch in;
+    private final Round in;
     private final long key;
     private final long partition;
     private final long offset;
     private final List<Runnable> effects = new ArrayList<>();
     private @Nullable Long state;
 
-    Call(Batch in, long key, long partition, long offset) {
+    Call(Round in, long key, long partition, long offset) {
       this.in = in;
       this.key = key;
       this.partition = partition;

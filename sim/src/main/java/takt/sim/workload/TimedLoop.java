@@ -78,7 +78,7 @@ final class TimedLoop implements Workload.PlainLoop {
     }
 
     List<Row> run(List<Input> records) {
-      PlainAlarms.Batch ringing = alarms.new Batch(batch, clockMs, watermark.nowMs);
+      PlainAlarms.Round ringing = alarms.new Round(batch, clockMs, watermark.nowMs);
       Map<Integer, List<Long>> times = new TreeMap<>();
       for (Input record : records) {
         Item item = Timed.item(job.decode(record.bits()), clockMs);

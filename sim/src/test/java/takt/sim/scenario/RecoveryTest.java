@@ -102,10 +102,11 @@ class RecoveryTest {
     faults.forEach(
         (name, fault) -> {
           // Longer than the plans that were sent ahead.
-Traffic traffic = Traffic.steady(16, 350, 3);
-Run run = Runs.paced(Runs.cluster(1, 8), new Fraud(500), traffic, Settings.DEFAULT).until(90);
-long faultMs = run.sim().unixMs();
-long epoch = run.trial().cluster().epoch();
+          Traffic traffic = Traffic.steady(16, 350, 3);
+          Run run =
+              Runs.paced(Runs.cluster(1, 8), new Fraud(500), traffic, Settings.DEFAULT).until(90);
+          long faultMs = run.sim().unixMs();
+          long epoch = run.trial().cluster().epoch();
           fault.accept(run);
           assertThat(run.finish().catchUpMs(faultMs)).as(name).isZero();
           assertThat(run.trial().cluster().epoch()).as(name).isGreaterThan(epoch);
