@@ -43,11 +43,13 @@ final class Balancer {
   private long overloadedSinceMs;
   private long pauseMs = FIRST_PAUSE_MS;
   private long movedAtMs;
+  private long reviewedAtMs;
 
   Balancer(Term term, Crew crew) {
     this.term = term;
     this.crew = crew;
     movedAtMs = term.scope().millis();
+    reviewedAtMs = movedAtMs;
   }
 
   /** Takes in a worker that is ready and has no part yet. */
@@ -63,6 +65,11 @@ final class Balancer {
 
   @Nullable Wish review(JobRecord job, Layout layout, Moment moment) {
     Roster roster = term.roster();
+    // Loads come with heartbeats, and adding them up takes time for every key group.
+    if (moment.nowMs() - reviewedAtMs < Heartbeat.intervalMs(roster.members().size()) / 2) {
+      return null;
+    }
+    reviewedAtMs = moment.nowMs();
     LaneLoads loads = new LaneLoads(roster, layout, crew);
     boolean checkpointStarves =
         moment.sinceCheckpointMs()

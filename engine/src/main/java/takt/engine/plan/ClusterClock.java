@@ -18,7 +18,7 @@ import takt.base.World;
 public final class ClusterClock {
   private static final int SAMPLES = 6;
   private static final long QUICK_MS = 150;
-  private static final long STEADY_MS = 10_000;
+  private static final long STEADY_MS = 30_000;
   private static final long SLEW_MICROS = 1000;
 
   /**
