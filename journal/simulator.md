@@ -1,0 +1,71 @@
+# The simulator, and what it found
+
+## The problem
+
+A recovery takes milliseconds, and has to be right whatever strikes in the middle of it. A test on
+real processes meets a handful of such moments a minute and cannot repeat one. So the protocol gets
+its clock, threads, network, disk and metastore through `World`, and the simulator supplies all five
+from a seed. All figures here are from a 32-core machine that others were loading heavily.
+
+## Choices
+
+**A strand's task runs in one piece.** Giving each disk call its own moment would need real threads,
+or a log of future effects to roll back at a crash. With the second, the loop could see an index entry
+before its simulated fsync, and the checker would blame the product. Instead a task's time delays only
+what it hands back, and a power loss can be armed to fall before the nth write of any task. Neither
+alternative was built.
+
+**Checkers sit on the metastore's writes,** not only behind a reader. A wrong commit fails at the
+instant it is applied, with its fence in hand, and retention cannot hide it.
+
+**Buffers are counted, never pooled, and filled with junk.** That is a counter and a fill for each
+buffer. Stack traces are taken only when a seed is run again with a log.
+
+**Each seed takes a random subset of the faults.** With all of them always on, a job hardly commits.
+
+## A wrong guess: healing everything
+
+The first storms healed every fault and then demanded progress. They passed 2,997 of 3,000 seeds on an
+engine that had never run, with one product bug among the failures, and JaCoCo showed 95% of the lines
+of `engine` and `store` covered by 500 seeds. That looked like the end. Aiming faults at recoveries
+found nothing more in 3,000 seeds. Leaving one node faulty for good, and letting messages overtake each
+other, failed 27 of the next 600. Most real bugs were not wrong answers but waits without end, which
+healing had cut short.
+
+## Bugs
+
+| | found by | cause | fix |
+| --- | --- | --- | --- |
+| 1 | a stop that never ended | A worker that had been left out kept unfinished puts for batches that others committed. The store trimmed them silently, and every checkpoint waited for them. | Only durable puts outlive an attempt. |
+| 2 | no catch-up | The answer to an earlier process's time question reached its successor. The round trip was negative, the sample won, and the clock was minutes off. | Questions carry their asker. |
+| 3 | the same seed's log | A late heartbeat of a dead process could shut the live one out for 5 s. | A process is ignored only while its replacement is heard. |
+| 4 | a deaf worker | Routine heartbeats counted as answers to pings, so a worker that could send but not receive was never evicted. | Heartbeats echo the ping's number. |
+| 5 | a deaf or mute leader | A leader that was cut off from the workers in its first 6 s marked them all down and kept the lease. | The lease says how many it reaches; a standby that hears far more takes over. |
+| 6 | the soak | The leader's last renewal erased the standby's note that its port was closed. Takeovers took 0.3 or 2.2 s by chance. | The note holds for the epoch. |
+| 7 | a worker cut off from its peers | If it had no part in the attempt nobody missed it, and no checkpoint got all its copies. | Workers report holders that answer no put. |
+| 8 | no catch-up | Losing a worker made an upgrade or resume wait 3 s, as if the cluster were starting. One that could not fetch the jar made it wait 20 s. | Wait only while workers arrive, and start once most have loaded. |
+| 9 | a worker cut off from its peers | The wrong one was evicted: two workers accused only each other; the direct path was tried only by chance; and moves restarted the attempt before the reports were in. The right one came back after each quarantine. | Ask two witnesses, ask directly in turn, remember the last case, move nothing while stuck, and readmit by a ping through a peer. |
+| 10 | a job with a stream that skips a stage | Parcels of a half-replayed batch survived the undo and were sent again. The job failed as "not deterministic", or a worker crashed. | The undo drops all held parcels. |
+| 11 | one seed in 12,000 | **A holder served the wrong block.** A checkpoint chunk ends in its own CRC-32C, so every chunk had the same CRC-32C, and the store's check compared only sizes. A segment was cut short while open and later blocks shifted. The runtime happened to notice the keys. | The store uses the IEEE polynomial. |
+| 12 | the stalled-links test | Detours were drawn at random while pauses doubled. With two of four ways stalled, the worst latency in 6 runs on 36 workers was 498 ms. | Ways are taken in turn: 236 ms in 16 runs. |
+
+Bug 11 is the only one that could have given a wrong answer.
+
+## Tests that were wrong
+
+Each was replaced after it failed.
+
+| the test | why it was wrong | now |
+| --- | --- | --- |
+| A live job's reader had to be level with the log at one instant. | The log never stands still. | It must be within a second of the schedule, and level once the job is stopped. |
+| Groups of one at 20 ms, or at 100 ms on a slow network. | The round trip to the coordinator exceeds the interval with no fault at all. | They are drawn only with intervals that allow them. |
+| A job with timers began with a hundred overdue bursts. | That backlog is real work that no fault caused. | At most eight. |
+| A task priced during a 263-fold slowdown ran for a minute after it. | The fault outlived its end. | A step takes 2 s at most. |
+| Disks were wiped before the leader had noticed a dead worker. | That is more losses than the copies allow. | The dead must be marked down and their copies made again first. |
+| The checkpoint audit kept its first roster. | It never asked workers that came up later. | It follows the roster. |
+| Threads were counted against a guess of the store's own. | The guess was wrong. | Any thread started after a node's first task counts. |
+| A takeover was recognised by a higher fence. | A new leader now adopts the running attempt. | By the epoch and the new leader's plans, in a run that outlasts the old ones. |
+
+The first full soak passed although its heap grew from 14 to 30 MB: the simulated metastore's watches
+held every killed worker, and the test compared the last third with the middle one. The leak is fixed,
+and the last third is now held to the first half.
