@@ -17,6 +17,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import takt.base.Roster;
@@ -25,6 +26,7 @@ import takt.engine.coordinator.Insight;
 import takt.server.http.HttpApi;
 
 @ExtendWith(Shared.class)
+@EnabledIf(value = "takt.cli.Installed#chromium", disabledReason = "needs chromium on the PATH")
 @Timeout(180)
 class StatusPageTest {
   private static final String HOSTILE = "<img src=x onerror=alert(1)>";

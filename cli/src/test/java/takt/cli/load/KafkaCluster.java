@@ -109,11 +109,6 @@ final class KafkaCluster implements AutoCloseable {
     }
   }
 
-  static boolean hasKcat() {
-    return List.of(System.getenv("PATH").split(":", -1)).stream()
-        .anyMatch(folder -> Files.isExecutable(Path.of(folder, "kcat")));
-  }
-
   @Override
   public void close() {
     topics.close();

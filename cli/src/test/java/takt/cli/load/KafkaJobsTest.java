@@ -30,7 +30,7 @@ import takt.server.node.Role;
 
 /** Whole jobs between real processes and a real broker. */
 @Timeout(240)
-@EnabledIf(value = "takt.cli.load.KafkaCluster#hasKcat", disabledReason = "needs kcat on the PATH")
+@EnabledIf(value = "takt.cli.Installed#kcat", disabledReason = "needs kcat on the PATH")
 class KafkaJobsTest {
   private static final String JSON_LINES = "application/x-ndjson";
 

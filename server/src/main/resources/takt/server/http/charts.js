@@ -1,51 +1,75 @@
 // Builds elements and the timeline. Text reaches the page only as text nodes and attribute values.
 
+/** @import { Batch, Happening } from './answers' */
+/** @typedef {Record<string, string | number>} Attributes */
+/** @typedef {Node | string} Child */
+/** @typedef {(tag: string, attributes?: Attributes, ...children: Child[]) => Element} Builder */
+
 const SVG = 'http://www.w3.org/2000/svg';
 const LEFT = 96;
 const LATE_MS = 300;
 const RATE_BUCKETS = 60;
+/** @type {[name: string, kinds: string[]][]} */
 const LANES = [
   ['Groups', ['group']],
   ['Checkpoints', ['checkpoint']],
   ['Recoveries', ['recovery', 'move', 'leader']],
 ];
 
+/** @type {(node: Element, attributes: Attributes, children: Child[]) => Element} */
 function fill(node, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) {
-    node.setAttribute(name, value);
+    node.setAttribute(name, String(value));
   }
   node.append(...children);
   return node;
 }
 
-export const element = (tag, attributes = {}, ...children) =>
-  fill(document.createElement(tag), attributes, children);
+/** @type {Builder} */
+export const element = (tag, attributes = {}, ...children) => fill(document.createElement(tag), attributes, children);
 
-const shape = (tag, attributes = {}, ...children) =>
-  fill(document.createElementNS(SVG, tag), attributes, children);
+/** @type {Builder} */
+const shape = (tag, attributes = {}, ...children) => fill(document.createElementNS(SVG, tag), attributes, children);
 
 export const compact = new Intl.NumberFormat('en', { notation: 'compact', maximumSignificantDigits: 3 }).format;
 
+/** @param {number} unixMs */
 export const clock = (unixMs) => new Date(unixMs).toLocaleTimeString('en-GB');
 
+/** @param {Batch} batch */
 export const isEmpty = (batch) => batch.records === 0 && /^0+$/.test(batch.digest);
 
+/** @param {Batch} batch */
 export const delayMs = (batch) => Math.max(0, batch.committed_at_ms - batch.closed_at_ms);
 
-/** The next of 1, 2, 5, 10, 20 and so on. */
+/**
+ * The next of 1, 2, 5, 10, 20 and so on.
+ * @param {number} value
+ */
 function roundUp(value) {
   const power = 10 ** Math.floor(Math.log10(Math.max(value, 1)));
-  return [1, 2, 5, 10].map((step) => step * power).find((limit) => limit >= value);
+  return power * ([1, 2, 5].find((step) => step * power >= value) ?? 10);
 }
 
+/** @type {(kind: string, x: number, y: number, width: number, height: number, tip: string) => Element} */
 const bar = (kind, x, y, width, height, tip) =>
   shape('rect', { class: kind, x, y, width, height }, shape('title', {}, tip));
 
+/** @type {(x: number, y: number, text: string, attributes?: Attributes) => Element} */
 const label = (x, y, text, attributes = {}) => shape('text', { x, y, ...attributes }, text);
 
-/** A bar chart of items that have an x, a width, a value, a kind and a tip. */
+/**
+ * A bar chart.
+ * @param {string} title
+ * @param {string} unit
+ * @param {{x: number, width: number, value: number, kind: string, tip: string}[]} items
+ * @param {number} top
+ * @param {number} height
+ * @param {number} right
+ */
 function plot(title, unit, items, top, height, right) {
   const limit = roundUp(Math.max(...items.map((item) => item.value)));
+  /** @param {number} value */
   const y = (value) => top + height * (1 - value / limit);
   return [
     label(LEFT, top - 7, title, { class: 'title' }),
@@ -57,9 +81,15 @@ function plot(title, unit, items, top, height, right) {
   ];
 }
 
-/** Records a second, over equal numbers of batches. */
+/**
+ * Records a second, over equal numbers of batches.
+ * @param {Batch[]} batches
+ * @param {(ms: number) => number} x
+ * @param {number} startMs
+ */
 function rates(batches, x, startMs) {
   const size = Math.ceil(batches.length / RATE_BUCKETS);
+  /** @type {{x: number, width: number, value: number}[]} */
   const items = [];
   let fromMs = startMs;
   let records = 0;
@@ -76,12 +106,19 @@ function rates(batches, x, startMs) {
   return items;
 }
 
-/** The batches' delays, the input rate and the events, over one axis of time. */
+/**
+ * The batches' delays, the input rate and the events, over one axis of time.
+ * @param {Batch[]} batches at least one
+ * @param {Happening[]} events
+ * @param {number} width
+ */
 export function timeline(batches, events, width) {
   const right = width - 8;
-  const endMs = batches.at(-1).closed_at_ms;
+  const last = batches[batches.length - 1];
+  const endMs = last.closed_at_ms;
   const stepMs = Math.max(1, (endMs - batches[0].closed_at_ms) / Math.max(1, batches.length - 1));
   const startMs = batches[0].closed_at_ms - stepMs;
+  /** @param {number} ms */
   const x = (ms) => LEFT + ((right - LEFT) * (ms - startMs)) / (endMs - startMs);
   const slot = Math.max(1, x(startMs + stepMs) - LEFT);
 
@@ -90,11 +127,15 @@ export function timeline(batches, events, width) {
     width: slot > 4 ? slot - 1 : slot,
     value: isEmpty(batch) ? 0 : delayMs(batch),
     kind: delayMs(batch) > LATE_MS ? 'late' : 'batch',
-    tip: `Batch ${batch.batch}: ${batch.records} records in ${delayMs(batch)} ms. ` +
+    tip:
+      `Batch ${batch.batch}: ${batch.records} records in ${delayMs(batch)} ms. ` +
       `Longest step, ${batch.longest_step_ms} ms: ${batch.longest_step}`,
   }));
-  const input = rates(batches, x, startMs)
-    .map((item) => ({ ...item, kind: 'rate', tip: `${compact(item.value)} records a second` }));
+  const input = rates(batches, x, startMs).map((item) => ({
+    ...item,
+    kind: 'rate',
+    tip: `${compact(item.value)} records a second`,
+  }));
   const lanes = LANES.flatMap(([name, kinds], lane) => {
     const y = 226 + 18 * lane;
     return [
@@ -112,7 +153,7 @@ export function timeline(batches, events, width) {
   return shape(
     'svg',
     { viewBox: `0 0 ${width} 292`, role: 'img', 'aria-label': 'Timeline of the latest batches' },
-    ...plot(`From close to commit, batches ${batches[0].batch} to ${batches.at(-1).batch}`, ' ms', delays, 22, 100, right),
+    ...plot(`From close to commit, batches ${batches[0].batch} to ${last.batch}`, ' ms', delays, 22, 100, right),
     ...plot('Input records', '/s', input, 152, 54, right),
     ...lanes,
     ...ticks,

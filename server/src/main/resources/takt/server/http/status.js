@@ -1,5 +1,7 @@
 // Polls the HTTP API and draws the status page.
 
+/** @import { Batch, Happening, Job, JobStatus, Overview, Reject, Worker } from './answers' */
+/** @import { Child } from './charts.js' */
 import { clock, compact, delayMs, element, isEmpty, timeline } from './charts.js';
 
 const POLL_MS = 1000;
@@ -10,17 +12,32 @@ const REJECTS_MAX_CHARACTERS = 1 << 18;
 const ROWS = 8;
 const FEW_WORKERS = 32;
 
-/** What is known of the chosen job beyond the overview. */
-let seen = { id: '' };
+/**
+ * What is known of the chosen job beyond the overview.
+ * @type {{id: string, batches: Batch[], rejects: Reject[], rejectsDueMs: number, rejectsProblem?: string}}
+ */
+let seen = { id: '', batches: [], rejects: [], rejectsDueMs: 0 };
 
-const show = (id, ...children) => document.getElementById(id).replaceChildren(...children);
+/** @param {string} id one that status.html has */
+const part = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
+/** @type {(id: string, ...children: Child[]) => void} */
+const show = (id, ...children) => part(id).replaceChildren(...children);
 const whole = new Intl.NumberFormat('en').format;
+/** @param {number} share */
 const percent = (share) => `${(100 * share).toFixed(share < 0.1 ? 1 : 0)}%`;
-const bytes = (count) => (count < 1e6 ? `${whole(Math.round(count / 1e3))} kB`
-  : count < 1e9 ? `${(count / 1e6).toFixed(1)} MB` : `${(count / 1e9).toFixed(1)} GB`);
+/** @param {number} count */
+const bytes = (count) =>
+  count < 1e6
+    ? `${whole(Math.round(count / 1e3))} kB`
+    : count < 1e9
+      ? `${(count / 1e6).toFixed(1)} MB`
+      : `${(count / 1e9).toFixed(1)} GB`;
+/** @param {number} ms */
 const span = (ms) => (ms < 1000 ? `${Math.round(ms)} ms` : `${compact(ms / 1000)} s`);
+/** @param {string} text */
 const note = (text) => element('p', { class: 'faint' }, text);
 
+/** @param {string} path */
 async function get(path) {
   const response = await fetch(location.origin + path, { signal: AbortSignal.timeout(TIMEOUT_MS) });
   if (!response.ok) {
@@ -29,75 +46,130 @@ async function get(path) {
   return response;
 }
 
-const parseLines = (text) => text.split('\n').slice(0, -1).map((line) => JSON.parse(line));
+/** @param {string} text */
+const parseLines = (text) =>
+  text
+    .split('\n')
+    .slice(0, -1)
+    .map((line) => JSON.parse(line));
 
-/** Columns are [heading, cell of a row, class]. */
+/**
+ * @template Row
+ * @typedef {[heading: string, content: (row: Row) => Child, kind?: string]} Column
+ */
+
+/**
+ * @template Row
+ * @param {Column<Row>[]} columns
+ * @param {Row[]} rows
+ * @param {string} otherwise shown when there are no rows
+ * @param {(row: Row) => string} rowClass
+ */
 function table(columns, rows, otherwise, rowClass = () => '') {
   if (rows.length === 0) {
     return note(otherwise);
   }
+  /** @type {(row: Row, column: Column<Row>) => Element} */
   const cell = (row, [, content, kind = '']) =>
-    element('td', kind.startsWith('long') ? { class: kind, title: content(row) } : { class: kind }, content(row));
+    element(
+      'td',
+      kind.startsWith('long') ? { class: kind, title: String(content(row)) } : { class: kind },
+      content(row),
+    );
   return element(
-    'table', {},
+    'table',
+    {},
     element('tr', {}, ...columns.map(([heading, , kind = '']) => element('th', { class: kind }, heading))),
     ...rows.map((row) => element('tr', { class: rowClass(row) }, ...columns.map((column) => cell(row, column)))),
   );
 }
 
+/** @type {(jobs: Job[], chosen: Job | undefined) => void} */
 function drawJobs(jobs, chosen) {
-  show('jobs', table([
-    ['Name', (job) => element('a', { href: `?job=${encodeURIComponent(job.name)}` }, job.name)],
-    ['State', (job) => element('span', { class: job.state }, job.state)],
-    ['Code', (job) => job.job + (job.revision > 0 ? `, revision ${job.revision}` : '')],
-    ['Source', (job) => job.source, 'long'],
-    ['Batch', (job) => whole(job.committed_batch), 'number'],
-    ['Records', (job) => whole(job.records), 'number'],
-    ['Rejects', (job) => whole(job.rejects), 'number'],
-    ['Output', (job) => bytes(job.output_bytes), 'number'],
-  ], jobs.map((job) => job.status), "No jobs yet. Start one with 'takt submit'.",
-  (job) => (job === chosen?.status ? 'chosen' : '')));
-}
-
-function drawWorkers(workers) {
-  const few = workers.length <= FEW_WORKERS;
-  const isDown = (worker) => worker.standing === 'down';
-  document.getElementById('heat').className = few ? 'few' : '';
-  show('heat', ...workers.map((worker) => {
-    const state = isDown(worker) ? 'down' : percent(worker.load);
-    const kind = isDown(worker) ? 'down' : `load${Math.min(4, Math.floor(worker.load * 5))}`;
-    const text = few ? [worker.id, element('br'), state] : [];
-    return element('i', { class: kind, title: `${worker.id} on ${worker.host}: ${state}` }, ...text);
-  }));
-  const ifUp = (cell) => (worker) => (isDown(worker) ? '–' : cell(worker));
-  const ranked = [...workers].sort((a, b) => isDown(b) - isDown(a) || b.load - a.load);
-  show('workers', table([
-    [workers.length > ROWS ? 'Down or busiest' : 'Worker', (worker) => worker.id],
-    ['Standing', (worker) => element('span', { class: isDown(worker) ? 'bad' : '' }, worker.standing)],
-    ['Load', ifUp((worker) => percent(worker.load)), 'number'],
-    ['State', ifUp((worker) => bytes(worker.state_bytes)), 'number'],
-    ['Stored', ifUp((worker) => bytes(worker.disk.stored_bytes)), 'number'],
-    ['Disk free', ifUp((worker) => bytes(worker.disk.free_bytes)), 'number'],
-  ], ranked.slice(0, ROWS), 'No worker has joined.'));
-}
-
-function drawGraph(job) {
-  const box = (text, kind = '') => element('div', { class: `box ${kind}`, title: text }, text);
-  const arrow = (text) => element('span', { class: 'faint' }, text);
   show(
-    'graph',
-    box(job.status.source), arrow('→'),
-    ...job.stages.flatMap((stage, index) => [...(index > 0 ? [arrow('→ shuffle →')] : []), box(stage, 'stage')]),
-    ...(job.iterates ? [arrow('→'), box('iterations ↻', 'stage')] : []),
-    arrow('→'), box(job.status.outputs.join(', ')), arrow('→'), box(job.status.sink),
+    'jobs',
+    table(
+      [
+        ['Name', (job) => element('a', { href: `?job=${encodeURIComponent(job.name)}` }, job.name)],
+        ['State', (job) => element('span', { class: job.state }, job.state)],
+        ['Code', (job) => job.job + (job.revision > 0 ? `, revision ${job.revision}` : '')],
+        ['Source', (job) => job.source, 'long'],
+        ['Batch', (job) => whole(job.committed_batch), 'number'],
+        ['Records', (job) => whole(job.records), 'number'],
+        ['Rejects', (job) => whole(job.rejects), 'number'],
+        ['Output', (job) => bytes(job.output_bytes), 'number'],
+      ],
+      jobs.map((job) => job.status),
+      "No jobs yet. Start one with 'takt submit'.",
+      (job) => (job === chosen?.status ? 'chosen' : ''),
+    ),
   );
 }
 
+/** @param {Worker[]} workers */
+function drawWorkers(workers) {
+  const few = workers.length <= FEW_WORKERS;
+  /** @param {Worker} worker */
+  const isDown = (worker) => worker.standing === 'down';
+  part('heat').className = few ? 'few' : '';
+  show(
+    'heat',
+    ...workers.map((worker) => {
+      const state = isDown(worker) ? 'down' : percent(worker.load);
+      const kind = isDown(worker) ? 'down' : `load${Math.min(4, Math.floor(worker.load * 5))}`;
+      const text = few ? [worker.id, element('br'), state] : [];
+      return element('i', { class: kind, title: `${worker.id} on ${worker.host}: ${state}` }, ...text);
+    }),
+  );
+  /** @type {(cell: (worker: Worker) => string) => (worker: Worker) => string} */
+  const ifUp = (cell) => (worker) => (isDown(worker) ? '–' : cell(worker));
+  const ranked = [...workers].sort((a, b) => Number(isDown(b)) - Number(isDown(a)) || b.load - a.load);
+  show(
+    'workers',
+    table(
+      [
+        [workers.length > ROWS ? 'Down or busiest' : 'Worker', (worker) => worker.id],
+        ['Standing', (worker) => element('span', { class: isDown(worker) ? 'bad' : '' }, worker.standing)],
+        ['Load', ifUp((worker) => percent(worker.load)), 'number'],
+        ['State', ifUp((worker) => bytes(worker.state_bytes)), 'number'],
+        ['Stored', ifUp((worker) => bytes(worker.disk.stored_bytes)), 'number'],
+        ['Disk free', ifUp((worker) => bytes(worker.disk.free_bytes)), 'number'],
+      ],
+      ranked.slice(0, ROWS),
+      'No worker has joined.',
+    ),
+  );
+}
+
+/** @param {Job} job */
+function drawGraph(job) {
+  /** @param {string} text */
+  const box = (text, kind = '') => element('div', { class: `box ${kind}`, title: text }, text);
+  /** @param {string} text */
+  const arrow = (text) => element('span', { class: 'faint' }, text);
+  show(
+    'graph',
+    box(job.status.source),
+    arrow('→'),
+    ...job.stages.flatMap((stage, index) => [...(index > 0 ? [arrow('→ shuffle →')] : []), box(stage, 'stage')]),
+    ...(job.iterates ? [arrow('→'), box('iterations ↻', 'stage')] : []),
+    arrow('→'),
+    box(job.status.outputs.join(', ')),
+    arrow('→'),
+    box(job.status.sink),
+  );
+}
+
+/** @type {(job: Job, batches: Batch[], nowMs: number) => void} */
 function drawTiles(job, batches, nowMs) {
-  const delays = batches.filter((batch) => !isEmpty(batch)).map(delayMs).sort((a, b) => a - b);
+  const delays = batches
+    .filter((batch) => !isEmpty(batch))
+    .map(delayMs)
+    .sort((a, b) => a - b);
+  /** @param {number} share */
   const quantile = (share) => (delays.length > 0 ? span(delays[Math.ceil(share * delays.length) - 1]) : '–');
   const recent = batches.slice(-50);
-  const recentMs = recent.length > 1 ? recent.at(-1).closed_at_ms - recent[0].closed_at_ms : 0;
+  const recentMs = recent.length > 1 ? recent[recent.length - 1].closed_at_ms - recent[0].closed_at_ms : 0;
   const records = recent.slice(1).reduce((sum, batch) => sum + batch.records, 0);
   const running = job.status.state === 'running';
   const tiles = [
@@ -106,84 +178,139 @@ function drawTiles(job, batches, nowMs) {
     ['close to commit, p99', quantile(0.99)],
     ['backlog', job.paced ? span(job.backlog_batches * job.status.batch_ms) : '–'],
     ['batches in a group', running ? whole(job.group_size) : '–'],
-    ['since the last checkpoint', running && job.checkpoint_started_at_ms > 0 ? span(nowMs - job.checkpoint_started_at_ms) : '–'],
+    [
+      'since the last checkpoint',
+      running && job.checkpoint_started_at_ms > 0 ? span(nowMs - job.checkpoint_started_at_ms) : '–',
+    ],
     ['attempt', job.status.attempt],
   ];
-  show('tiles', ...tiles.map(([name, value]) => element('div', {}, element('b', {}, value), element('span', {}, name))));
+  show(
+    'tiles',
+    ...tiles.map(([name, value]) => element('div', {}, element('b', {}, value), element('span', {}, name))),
+  );
 }
 
+/** @type {(job: Job, overview: Overview) => void} */
 function drawJob(job, overview) {
   const { name, failure, rejects } = job.status;
   const events = overview.events.filter((event) => event.job === name || event.job === '');
-  const width = Math.max(600, document.getElementById('timeline').clientWidth);
+  const width = Math.max(600, part('timeline').clientWidth);
   show('job-name', name);
   show('job-trouble', failure || (job.waiting_for && `Waiting: ${job.waiting_for}`));
   drawTiles(job, seen.batches, overview.now_ms);
   drawGraph(job);
-  show('timeline', seen.batches.length > 0 ? timeline(seen.batches, events, width) : note('No batch is committed yet.'));
-  show('hot', table([
-    ['Key group', (group) => whole(group.group)],
-    ['Worker', (group) => group.worker],
-    ['Share of a core', (group) => percent(group.load), 'number'],
-    ['State', (group) => bytes(group.state_bytes), 'number'],
-  ], job.hot_key_groups, 'No load is measured.'));
-  show('rejects', table([
-    ['Batch', (row) => whole(row.batch), 'number'],
-    ['Partition', (row) => whole(row.partition), 'number'],
-    ['Offset', (row) => whole(row.offset), 'number'],
-    ['Reason', (row) => row.reason ?? '', 'long reason'],
-    ['Record', (row) => row.record ?? '', 'long'],
-  ], seen.rejects, seen.rejectsProblem ?? (rejects > 0 ? "None lately. 'takt read --output rejects' prints all." : 'None.')));
+  show(
+    'timeline',
+    seen.batches.length > 0 ? timeline(seen.batches, events, width) : note('No batch is committed yet.'),
+  );
+  show(
+    'hot',
+    table(
+      [
+        ['Key group', (group) => whole(group.group)],
+        ['Worker', (group) => group.worker],
+        ['Share of a core', (group) => percent(group.load), 'number'],
+        ['State', (group) => bytes(group.state_bytes), 'number'],
+      ],
+      job.hot_key_groups,
+      'No load is measured.',
+    ),
+  );
+  show(
+    'rejects',
+    table(
+      [
+        ['Batch', (row) => whole(row.batch), 'number'],
+        ['Partition', (row) => whole(row.partition), 'number'],
+        ['Offset', (row) => whole(row.offset), 'number'],
+        ['Reason', (row) => row.reason ?? '', 'long reason'],
+        ['Record', (row) => row.record ?? '', 'long'],
+      ],
+      seen.rejects,
+      seen.rejectsProblem ?? (rejects > 0 ? "None lately. 'takt read --output rejects' prints all." : 'None.'),
+    ),
+  );
 }
 
+/** @param {Happening[]} events */
 function drawEvents(events) {
-  show('events', table([
-    ['Time', (event) => clock(event.at_ms)],
-    ['Job', (event) => event.job],
-    ['What', (event) => event.text, 'prose'],
-  ], events.filter((event) => !['group', 'checkpoint'].includes(event.kind)).slice(-ROWS).reverse(), 'None.'));
+  show(
+    'events',
+    table(
+      [
+        ['Time', (event) => clock(event.at_ms)],
+        ['Job', (event) => event.job],
+        ['What', (event) => event.text, 'prose'],
+      ],
+      events
+        .filter((event) => !['group', 'checkpoint'].includes(event.kind))
+        .slice(-ROWS)
+        .reverse(),
+      'None.',
+    ),
+  );
 }
 
+/** @param {JobStatus} job */
 async function fetchBatches(job) {
   const next = (seen.batches.at(-1)?.batch ?? -1) + 1;
   const from = Math.max(next, job.first_kept_batch, job.committed_batch + 1 - KEPT_BATCHES);
   if (from <= job.committed_batch) {
-    const response = await get(`/v1/jobs/${job.name}/batches?format=json&from_batch=${from}&through_batch=${job.committed_batch}`);
+    const response = await get(
+      `/v1/jobs/${job.name}/batches?format=json&from_batch=${from}&through_batch=${job.committed_batch}`,
+    );
     const fresh = parseLines(await response.text());
     seen.batches = [...(from === next ? seen.batches : []), ...fresh].slice(-KEPT_BATCHES);
   }
 }
 
-/** Reads the start of the latest batch's rejects, of which there may be millions. */
+/**
+ * Reads the start of the latest batch's rejects, of which there may be millions.
+ * @param {JobStatus} job
+ */
 async function fetchRejects(job) {
   const batch = seen.batches.findLast((each) => each.rejects > 0)?.batch;
   if (batch === undefined || batch === seen.rejects[0]?.batch || Date.now() < seen.rejectsDueMs) {
     return;
   }
   seen.rejectsDueMs = Date.now() + REJECTS_EVERY_MS;
-  const response = await get(`/v1/jobs/${job.name}/outputs/rejects?format=json&from_batch=${batch}&through_batch=${batch}`);
-  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+  const response = await get(
+    `/v1/jobs/${job.name}/outputs/rejects?format=json&from_batch=${batch}&through_batch=${batch}`,
+  );
+  const body = /** @type {ReadableStream} */ (response.body);
+  const reader = body.pipeThrough(new TextDecoderStream()).getReader();
   let text = '';
-  for (let part = await reader.read(); !part.done && text.length < REJECTS_MAX_CHARACTERS; part = await reader.read()) {
-    text += part.value;
+  while (text.length < REJECTS_MAX_CHARACTERS) {
+    const piece = await reader.read();
+    if (piece.done) {
+      break;
+    }
+    text += piece.value;
   }
   await reader.cancel();
   seen.rejects = [...parseLines(text), ...seen.rejects].slice(0, ROWS);
 }
 
 async function refresh() {
+  /** @type {Overview} */
   const overview = await (await get('/v1/overview')).json();
   const wanted = new URLSearchParams(location.search).get('job');
-  const job = overview.jobs.find((each) => each.status.name === wanted)
-    ?? overview.jobs.find((each) => each.status.state === 'running') ?? overview.jobs[0];
+  const job =
+    overview.jobs.find((each) => each.status.name === wanted) ??
+    overview.jobs.find((each) => each.status.state === 'running') ??
+    overview.jobs[0];
   const up = overview.workers.filter((worker) => worker.standing !== 'down').length;
-  show('summary', `Epoch ${overview.epoch} · ${up} of ${overview.workers.length} workers up · ${clock(overview.now_ms)}`);
+  show(
+    'summary',
+    `Epoch ${overview.epoch} · ${up} of ${overview.workers.length} workers up · ${clock(overview.now_ms)}`,
+  );
   drawJobs(overview.jobs, job);
   drawWorkers(overview.workers);
   drawEvents(overview.events);
-  document.getElementById('job').hidden = !job;
+  part('job').hidden = !job;
   if (!job) {
-    ['hot', 'rejects'].forEach((id) => show(id, note('None.')));
+    show('hot', note('None.'));
+    show('rejects', note('None.'));
     return;
   }
   const id = `${job.status.name} ${job.status.submitted_at_ms}`;
@@ -192,7 +319,9 @@ async function refresh() {
   }
   try {
     await fetchBatches(job.status);
-    await fetchRejects(job.status).catch((error) => { seen.rejectsProblem = error.message; });
+    await fetchRejects(job.status).catch((error) => {
+      seen.rejectsProblem = error.message;
+    });
   } finally {
     drawJob(job, overview);
   }
@@ -203,7 +332,11 @@ async function poll() {
     await refresh();
     show('offline');
   } catch (error) {
-    show('offline', `Not up to date (${error.message}). If the leader has changed, reload, or ask 'takt status' for its address.`);
+    const { message } = /** @type {Error} */ (error);
+    show(
+      'offline',
+      `Not up to date (${message}). If the leader has changed, reload, or ask 'takt status' for its address.`,
+    );
   }
   setTimeout(poll, POLL_MS);
 }
