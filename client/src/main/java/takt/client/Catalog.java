@@ -29,10 +29,16 @@ import takt.engine.meta.Scope;
 public final class Catalog {
   private final World world;
   private final Duration patience;
+  private final Breakdown breakdown;
 
   public Catalog(World world, Duration patience) {
+    this(world, patience, new Breakdown());
+  }
+
+  Catalog(World world, Duration patience, Breakdown breakdown) {
     this.world = world;
     this.patience = patience;
+    this.breakdown = breakdown;
   }
 
   public Optional<Leader> leader() {
@@ -96,7 +102,7 @@ public final class Catalog {
 
   private <T> T await(BiConsumer<Meta, Consumer<T>> question) {
     Scope scope = new Scope(world);
-    CompletableFuture<T> answer = new CompletableFuture<>();
+    CompletableFuture<T> answer = breakdown.guard(new CompletableFuture<>());
     scope.execute(() -> question.accept(new Meta(scope), answer::complete));
     try {
       return Waits.atMost(patience, answer)
@@ -105,10 +111,10 @@ public final class Catalog {
                   new UnavailableException(
                       "the metastore has not answered for "
                           + patience.toSeconds()
-                          + " s; check with 'takt status' that most of its members run, and that"
-                          + " the secret is this cluster's"));
+                          + " s; check with 'takt status' that most of its members run"));
     } finally {
       scope.close();
+      answer.cancel(false);
     }
   }
 }

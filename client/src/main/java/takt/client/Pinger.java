@@ -68,13 +68,15 @@ final class Pinger {
 
   private final World world;
   private final Post post;
+  private final Breakdown breakdown;
   private final Map<Long, Round> running = new HashMap<>();
   private long rounds;
 
   /** Made on the loop. */
-  Pinger(World world, Post post) {
+  Pinger(World world, Post post, Breakdown breakdown) {
     this.world = world;
     this.post = post;
+    this.breakdown = breakdown;
     post.on(
         Echo.class,
         (route, echo) -> {
@@ -93,7 +95,7 @@ final class Pinger {
 
   /** Gives those of the addresses that answer. May be called on any thread. */
   CompletableFuture<Set<String>> ask(Collection<String> addresses) {
-    CompletableFuture<Set<String>> result = new CompletableFuture<>();
+    CompletableFuture<Set<String>> result = breakdown.guard(new CompletableFuture<>());
     world
         .loop()
         .execute(

@@ -2,6 +2,7 @@ package takt.client;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -10,7 +11,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 import takt.base.Roster;
 import takt.base.World;
 import takt.client.ClusterStatus.Node;
@@ -35,24 +35,20 @@ final class Survey {
       };
 
   private record Stored(
-      Optional<Leader> leader, List<Node> nodes, List<JobStatus> jobs, @Nullable String problem) {
-    static Stored unknown() {
-      return new Stored(
-          Optional.empty(),
-          List.of(),
-          List.of(),
-          "the metastore does not answer, so the epoch and the jobs are unknown; most of its members must run, and the secret must be this cluster's");
-    }
+      Optional<Leader> leader, List<Node> nodes, List<JobStatus> jobs, boolean known) {
+    static final Stored UNKNOWN = new Stored(Optional.empty(), List.of(), List.of(), false);
   }
 
   private Survey() {}
 
   /** See {@link TaktClient#status(List)}. */
-  static ClusterStatus take(Access access, World world, Pinger pinger, List<Node> known) {
+  static ClusterStatus take(
+      Access access, World world, Breakdown breakdown, Pinger pinger, List<Node> known) {
     CompletableFuture<List<MemberStatus>> members =
         CompletableFuture.supplyAsync(() -> MemberProbe.askAll(access), OWN_THREAD);
     CompletableFuture<Stored> reading =
-        CompletableFuture.supplyAsync(() -> read(new Catalog(world, PATIENCE)), OWN_THREAD);
+        CompletableFuture.supplyAsync(
+            () -> read(new Catalog(world, PATIENCE, breakdown)), OWN_THREAD);
     CompletableFuture<Set<String>> knownAnswers = pinger.ask(addresses(known));
     CompletableFuture<Set<String>> otherAnswers =
         reading.thenCompose(
@@ -62,13 +58,16 @@ final class Survey {
               return pinger.ask(others);
             });
 
-    long silent = members.join().stream().filter(member -> !member.alive()).count();
-    // Members that answer elect a leader in a moment, if they have none. A user's own are not
-    // asked.
-    boolean quorum = silent == 0 || 2 * silent < members.join().size();
+    List<String> silent =
+        members.join().stream().filter(member -> !member.alive()).map(MemberStatus::id).toList();
+    // A majority that answers elects a leader in a moment. A user's own members are not asked.
+    boolean quorum = silent.isEmpty() || 2 * silent.size() < members.join().size();
     Optional<Stored> read = Waits.atMost(quorum ? PATIENCE : LITTLE_PATIENCE, reading);
-    Stored stored = read.orElseGet(Stored::unknown);
-    Set<String> others = read.isPresent() ? otherAnswers.join() : Set.of();
+    Stored stored = read.orElse(Stored.UNKNOWN);
+    Set<String> answered = new HashSet<>(Waits.get(knownAnswers));
+    if (read.isPresent()) {
+      answered.addAll(Waits.get(otherAnswers));
+    }
 
     Map<String, Node> byId = new LinkedHashMap<>();
     known.forEach(node -> byId.put(node.id(), node));
@@ -76,8 +75,7 @@ final class Survey {
     List<Node> nodes = new ArrayList<>(members.join().stream().map(Survey::node).toList());
     String leaderId = stored.leader().map(leader -> leader.coordinator().id()).orElse("");
     for (Node node : byId.values()) {
-      boolean alive =
-          knownAnswers.join().contains(node.address()) || others.contains(node.address());
+      boolean alive = answered.contains(node.address());
       boolean leads = alive && node.role().equals("coordinator") && node.id().equals(leaderId);
       nodes.add(
           new Node(
@@ -89,7 +87,14 @@ final class Survey {
         stored.leader().map(leader -> leader.coordinator().http()).orElse(""),
         nodes,
         stored.jobs(),
-        stored.problem());
+        stored.known() ? null : problem(quorum, silent));
+  }
+
+  private static String problem(boolean quorum, List<String> silent) {
+    return quorum
+        ? "the metastore does not answer, so the epoch and the jobs are unknown; check that most of its members run and reach each other"
+        : "the metastore has no majority, so the epoch and the jobs are unknown and nothing is committed; bring back "
+            + String.join(" or ", silent);
   }
 
   private static Stored read(Catalog catalog) {
@@ -107,9 +112,9 @@ final class Survey {
         nodes.add(
             new Node(member.id(), "worker", member.address(), null, null, false, false, standing));
       }
-      return new Stored(catalog.leader(), nodes, jobs, null);
+      return new Stored(catalog.leader(), nodes, jobs, true);
     } catch (UnavailableException e) {
-      return Stored.unknown();
+      return Stored.UNKNOWN;
     }
   }
 

@@ -39,6 +39,7 @@ public final class TaktClient implements AutoCloseable {
 
   private final Access access;
   private final Set<JobReader> readers = ConcurrentHashMap.newKeySet();
+  private final Breakdown breakdown = new Breakdown();
   private final RealWorld world;
   private final Catalog catalog;
   private final Pinger pinger;
@@ -48,13 +49,10 @@ public final class TaktClient implements AutoCloseable {
   /** Does not wait for the cluster. */
   public TaktClient(Access access) {
     this.access = access;
-    world =
-        RealWorld.client(
-            access,
-            e -> abortReaders(new TaktException("reading has failed: " + e.getMessage(), e)));
-    catalog = new Catalog(world, PATIENCE);
+    world = RealWorld.client(access, cause -> abort(Waits.failed(cause)));
+    catalog = new Catalog(world, PATIENCE, breakdown);
     Post post = world.call(() -> new Post(world));
-    pinger = world.call(() -> new Pinger(world, post));
+    pinger = world.call(() -> new Pinger(world, post, breakdown));
     blocks = world.call(() -> watchRoster(world, new BlockClient(world, post)));
   }
 
@@ -78,7 +76,7 @@ public final class TaktClient implements AutoCloseable {
 
   /** Also asks these workers and coordinators, which the metastore may not be able to name. */
   public ClusterStatus status(List<ClusterStatus.Node> known) {
-    return Survey.take(access, world, pinger, known);
+    return Survey.take(access, world, breakdown, pinger, known);
   }
 
   /** What the leader knows of load and progress; see {@code /v1/overview} in docs/http-api.md. */
@@ -218,7 +216,7 @@ public final class TaktClient implements AutoCloseable {
 
   @Override
   public void close() {
-    abortReaders(new TaktException("the client is closed"));
+    abort(new TaktException("the client is closed"));
     world.close();
   }
 
@@ -271,7 +269,8 @@ public final class TaktClient implements AutoCloseable {
     return link;
   }
 
-  private void abortReaders(TaktException cause) {
+  private void abort(TaktException cause) {
+    breakdown.report(cause);
     readers.forEach(reader -> reader.abort(cause));
   }
 

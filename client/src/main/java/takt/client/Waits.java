@@ -6,6 +6,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import takt.platform.SetupException;
 
 /** Blocking without checked exceptions. An interrupt ends the request that waits. */
 final class Waits {
@@ -20,7 +22,18 @@ final class Waits {
     } catch (InterruptedException e) {
       throw interrupted(e);
     } catch (ExecutionException e) {
-      throw new TaktException("the client has failed: " + e.getCause(), e);
+      throw failed(e.getCause());
+    }
+  }
+
+  /** For an answer that has a time limit of its own. */
+  static <T> T get(CompletableFuture<T> answer) {
+    try {
+      return answer.get();
+    } catch (InterruptedException e) {
+      throw interrupted(e);
+    } catch (ExecutionException e) {
+      throw failed(e.getCause());
     }
   }
 
@@ -35,5 +48,11 @@ final class Waits {
   static TaktException interrupted(InterruptedException e) {
     Thread.currentThread().interrupt();
     return new TaktException("interrupted", e);
+  }
+
+  static TaktException failed(@Nullable Throwable cause) {
+    return cause instanceof TaktException || cause instanceof SetupException
+        ? new TaktException(String.valueOf(cause.getMessage()), cause)
+        : new TaktException("the client has failed: " + cause, cause);
   }
 }

@@ -36,12 +36,12 @@ public final class StatusCommand extends ClientCommand {
       print("Kafka: " + status.kafka());
     }
     print("\n" + nodes(status));
-    if (status.problem() == null) {
-      print(
-          "\n"
-              + (status.jobs().isEmpty()
-                  ? "No jobs yet; start one with 'takt submit'."
-                  : jobs(status)));
+    if (status.problem() != null) {
+      print("\nJobs cannot be listed: " + status.problem() + ".");
+    } else if (status.jobs().isEmpty()) {
+      print("\nNo jobs yet; start one with 'takt submit'.");
+    } else {
+      print("\n" + jobs(status));
     }
     for (JobStatus job : status.jobs()) {
       if (job.state() == JobState.FAILED) {

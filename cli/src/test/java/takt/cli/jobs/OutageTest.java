@@ -81,7 +81,11 @@ class OutageTest {
     cluster().pause("metastore-1");
     JsonNode status = status();
     assertThat(nodes(status, "alive", false)).containsExactly("metastore-0", "metastore-1");
-    assertThat(status.get("problem").asText()).contains("metastore");
+    assertThat(status.get("problem").asText())
+        .contains("no majority", "metastore-0 or metastore-1");
+    Shared.Result text = takt("status");
+    assertThat(text.ok()).contains("no majority").doesNotContain("No jobs yet");
+    assertThat(text.err()).contains("no majority");
     assertThat(status.get("nodes")).hasSameSizeAs(cluster().nodes());
     for (JsonNode node : status.get("nodes")) {
       String id = node.get("id").asText();

@@ -17,6 +17,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import takt.client.Json;
+import takt.platform.Access;
+import takt.platform.ClusterSettings;
+import takt.platform.Secret;
 import takt.reference.FraudLoop;
 import takt.reference.Row;
 import takt.reference.Weights;
@@ -25,6 +28,15 @@ import takt.reference.Weights;
 @Timeout(180)
 class ReadCommandTest {
   @TempDir Path folder;
+
+  @Test
+  void aWrongSecretIsNamedInsteadOfWaitedOut() throws IOException {
+    Path settings = Shared.cluster().folder().resolve(ClusterSettings.FILE);
+    Files.copy(settings, folder.resolve(ClusterSettings.FILE));
+    Files.writeString(folder.resolve(Access.SECRET_FILE), Secret.generate().token());
+    takt(folder, "read", "--name", "any", "--batches").failsWith("refuses this secret");
+    takt(folder, "status").failsWith("refuses this secret");
+  }
 
   @Test
   void theFraudJobPrintsWhatAPlainLoopGives() throws IOException {

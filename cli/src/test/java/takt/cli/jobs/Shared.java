@@ -100,9 +100,12 @@ final class Shared implements BeforeAllCallback, AfterEachCallback {
   }
 
   static Result takt(LocalCluster cluster, String command, String... arguments) {
+    return takt(cluster.folder(), command, arguments);
+  }
+
+  static Result takt(Path cluster, String command, String... arguments) {
     String[] all =
-        Stream.concat(
-                Stream.of(command, "--cluster", cluster.folder().toString()), Stream.of(arguments))
+        Stream.concat(Stream.of(command, "--cluster", cluster.toString()), Stream.of(arguments))
             .toArray(String[]::new);
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     StringWriter err = new StringWriter();
