@@ -11,10 +11,8 @@ import takt.engine.plan.Control;
  * workers never wait for a plan, even while another coordinator takes over.
  */
 final class GroupPlanner {
-  /** The share of a group's time that planning it may take. */
-  private static final double OVERHEAD = 0.002;
-
-  private static final long STEP = 10;
+  /** The time that an automatic group spans. */
+  private static final long GROUP_MS = 5000;
 
   /** Well over what a takeover lasts. */
   private static final long AHEAD_MS = 10_000;
@@ -28,8 +26,6 @@ final class GroupPlanner {
   private long measuredAtMs;
   private long groupStart;
   private long groupSize;
-  private long tunedSize = STEP;
-  private long plannedAtMicros;
   private Control.Plan plan;
 
   GroupPlanner(long epoch, JobRecord job, long committed, ClusterClock clock) {
@@ -71,21 +67,6 @@ final class GroupPlanner {
     return true;
   }
 
-  /**
-   * Hears what sending a plan took. The group grows by a step while that is too much, and else
-   * halves.
-   */
-  void planningTook(long micros) {
-    long nowMicros = clock.micros();
-    double overhead = (double) micros / (double) Math.max(1, nowMicros - plannedAtMicros);
-    plannedAtMicros = nowMicros;
-    if (overhead > OVERHEAD) {
-      tunedSize += STEP;
-    } else if (overhead < OVERHEAD / 4) {
-      tunedSize = Math.max(2, tunedSize / 2);
-    }
-  }
-
   private boolean isOnSchedule() {
     return job.traits().paced() && !job.traits().iterates();
   }
@@ -93,7 +74,7 @@ final class GroupPlanner {
   private void extend(long committed) {
     Settings settings = job.spec().settings();
     boolean fixed = settings.group() != Settings.AUTOMATIC;
-    groupSize = fixed ? settings.group() : tunedSize;
+    groupSize = fixed ? settings.group() : Math.max(2, Math.round(batchesAMs * GROUP_MS));
     groupStart = fixed || isOnSchedule() ? (committed + 1) / groupSize * groupSize : committed + 1;
     long groupEnd = groupStart + groupSize - 1;
     long through = groupEnd;

@@ -238,10 +238,7 @@ final class Supervision {
   }
 
   private void sendPlan(Running now) {
-    long fromMicros = term.office().clock().micros();
     Arrays.stream(now.layout().seats()).forEach(seat -> term.send(seat, now.planner().plan()));
-    // A turn later, when the messages have been written.
-    scope.after(0, () -> now.planner().planningTook(term.office().clock().micros() - fromMicros));
   }
 
   private boolean isLost(int seat) {
