@@ -1,0 +1,108 @@
+"""Checks Takt's five promises from outside. With no step, it runs them all on this machine."""
+
+import argparse
+import random
+import shutil
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from .cluster import Cluster, status_of
+from .faults import LocalFaults
+from .judge import judge
+from .record import Ledger
+from .recorder import Recorder, reread
+
+
+def parse() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="checker/check", description=__doc__)
+    add = parser.add_argument
+    add("step", nargs="?", choices=("record", "reread", "judge"))
+    add("--takt", default=str(Path(__file__).resolve().parents[2] / "takt"), help="the takt command")
+    add("--seed", type=int, default=random.randrange(1_000_000), help="of traffic and faults; new by default")
+    add("--kafka-rate", type=int, default=2000, help="records a second from the Kafka producer")
+    add("--store-rate", type=int, default=10_000, help="records a second from the synthetic log")
+    add("--workers", type=int, default=5, help="of the cluster that a whole run starts")
+    add("--busy-machine", action="store_true", help="report latency and catch-up, but do not fail on them")
+    add("--keep", action="store_true", help="keep the folder of a whole run even if it passes")
+    add("--record", type=Path, help="the record's folder; every step needs it")
+    add("--cluster", type=Path, help="the cluster's folder, or a copy of its keys")
+    add("--brokers", help="HOST:PORT,...")
+    add("--coordinators", help="URL,URL")
+    add("--seconds", type=int, default=300, help="how long to record, unless a file 'stop' appears in the record")
+    options = parser.parse_args()
+    needed = ["record"] if options.step == "judge" else ["record", "cluster", "brokers", "coordinators"]
+    for name in needed if options.step else []:
+        if getattr(options, name) is None:
+            parser.error(f"{options.step} needs --{name}")
+    return options
+
+
+def report(record: Path, options: argparse.Namespace) -> bool:
+    verdict = judge(record, timing_binds=not options.busy_machine)
+    print(verdict)
+    return not verdict.breaches
+
+
+def whole_run(options: argparse.Namespace) -> bool:
+    folder = Path(tempfile.mkdtemp(prefix="takt-check-"))
+    print(f"seed {options.seed}, in {folder}", file=sys.stderr)
+    faults = LocalFaults(options.takt, folder / "cluster", options.workers, options.seed)
+    try:
+        faults.up()
+        record_under_faults(faults, folder / "record", options)
+    finally:
+        faults.down()
+    passed = report(folder / "record", options)
+    if passed and not options.keep:
+        shutil.rmtree(folder)
+    return passed
+
+
+def record_under_faults(faults: LocalFaults, record: Path, options: argparse.Namespace) -> None:
+    status = status_of(options.takt, faults.folder)
+    addresses = [node["address"].split(":") for node in status["nodes"] if node["role"] == "coordinator"]
+    urls = [f"http://{host}:{int(port) + 1}" for host, port in addresses]
+    cluster = Cluster(options.takt, faults.folder, status["kafka"], urls)
+    recorder = Recorder(cluster, record, options.seed, options.kafka_rate, options.store_rate)
+    ledger = Ledger(record / "faults")
+    try:
+        recorder.start()
+        faults.storm(ledger)
+        recorder.finish()
+    finally:
+        recorder.abandon()
+    faults.restart_all(ledger, "empty-disk")
+    reread(cluster, record)
+
+
+def record_only(cluster: Cluster, options: argparse.Namespace) -> None:
+    recorder = Recorder(cluster, options.record, options.seed, options.kafka_rate, options.store_rate)
+    (options.record / "faults").touch()
+    try:
+        recorder.start()
+        deadline = time.monotonic() + options.seconds
+        while time.monotonic() < deadline and not (options.record / "stop").exists():
+            time.sleep(0.5)
+        recorder.finish()
+    finally:
+        recorder.abandon()
+
+
+def main() -> bool:
+    options = parse()
+    if options.step is None:
+        return whole_run(options)
+    if options.step == "judge":
+        return report(options.record, options)
+    cluster = Cluster(options.takt, options.cluster, options.brokers, options.coordinators.split(","))
+    if options.step == "record":
+        record_only(cluster, options)
+    else:
+        reread(cluster, options.record.resolve())
+    return True
+
+
+if __name__ == "__main__":
+    sys.exit(0 if main() else 1)

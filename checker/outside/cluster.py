@@ -1,0 +1,77 @@
+"""The cluster as its users reach it: the takt command, HTTP and kcat."""
+
+import http.client
+import json
+import ssl
+import subprocess
+from dataclasses import dataclass
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from .record import Entry
+
+
+@dataclass(frozen=True)
+class Cluster:
+    takt: str
+    folder: Path
+    brokers: str
+    coordinators: list[str]
+
+    def command(self, verb: str, *args: str) -> list[str]:
+        return [self.takt, verb, "--cluster", str(self.folder), *args]
+
+    def run(self, verb: str, *args: str) -> bytes:
+        return subprocess.run(self.command(verb, *args), stdout=subprocess.PIPE, check=True,
+                              timeout=300).stdout
+
+    def status(self) -> Entry:
+        return status_of(self.takt, self.folder)
+
+    def has_tls(self) -> bool:
+        return (self.folder / "ca.pem").exists()
+
+    def kafka_settings(self) -> dict[str, str]:
+        settings = {"bootstrap.servers": self.brokers, "reconnect.backoff.max.ms": "500"}
+        if self.has_tls() and not self.brokers.startswith("127."):
+            settings |= {"security.protocol": "ssl", "ssl.endpoint.identification.algorithm": "none",
+                         "ssl.ca.location": str(self.folder / "ca.pem"),
+                         "ssl.key.location": str(self.folder / "node.pem"),
+                         "ssl.certificate.location": str(self.folder / "node.pem")}
+        return settings
+
+    def consumer(self, topic: str, *flags: str) -> list[str]:
+        """A read_committed consumer that prints partition, offset, timestamp and value."""
+        settings = self.kafka_settings() | {
+            "isolation.level": "read_committed", "auto.offset.reset": "error", "fetch.wait.max.ms": "20",
+            "fetch.error.backoff.ms": "50", "socket.timeout.ms": "3000"}
+        options = [word for key, value in settings.items() for word in ("-X", f"{key}={value}")]
+        return ["kcat", "-C", "-E", "-q", "-t", topic, "-o", "beginning", "-f", "%p %o %T %s\n",
+                *options, *flags]
+
+    def ask(self, url: str, method: str, path: str, body: bytes | None = None) -> tuple[int, str]:
+        """Returns the status and the body; 0 and the error if there was no answer.
+
+        It waits long enough for a frozen coordinator to wake up and answer.
+        """
+        place = urlsplit(url)
+        connection = http.client.HTTPConnection(place.netloc, timeout=30)
+        if place.scheme == "https":
+            context = ssl.create_default_context(cafile=self.folder / "ca.pem")
+            context.check_hostname = False
+            connection = http.client.HTTPSConnection(place.netloc, timeout=30, context=context)
+        secret = (self.folder / "secret").read_text().strip()
+        try:
+            connection.request(method, path, body, {"Authorization": f"Bearer {secret}"})
+            answer = connection.getresponse()
+            return answer.status, answer.read().decode()
+        except (OSError, http.client.HTTPException) as error:
+            return 0, repr(error)
+        finally:
+            connection.close()
+
+
+def status_of(takt: str, folder: Path) -> Entry:
+    status: Entry = json.loads(subprocess.run([takt, "status", "--cluster", str(folder), "--json"],
+                                              stdout=subprocess.PIPE, check=True, timeout=60).stdout)
+    return status

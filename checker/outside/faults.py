@@ -1,0 +1,96 @@
+"""Kills, freezes and restarts the nodes of a cluster on this machine, and swaps their disks."""
+
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from .cluster import status_of
+from .record import Entry, Ledger, now_ms
+
+ROLES = ("worker", "coordinator", "metastore", "kafka")
+KINDS = ("kill", "freeze", "old-disk", "empty-disk")
+STEADY_SECONDS = 40
+# Longer than the promised catch-up, so that it is the others who must catch up.
+TIMED_OUTAGE_SECONDS = 14
+
+
+class LocalFaults:
+    def __init__(self, takt: str, folder: Path, workers: int, seed: int) -> None:
+        self.takt, self.folder, self.workers = takt, folder, workers
+        self.copies = folder.with_name("old-disks")
+        self.random = random.Random(seed)
+
+    def up(self) -> None:
+        subprocess.run([self.takt, "cluster", "up", "--dir", str(self.folder), "--workers", str(self.workers),
+                        "--kafka", "3", "--cores", "1"], check=True, timeout=600, stdout=subprocess.DEVNULL)
+
+    def down(self) -> None:
+        subprocess.run([self.takt, "cluster", "down", "--dir", str(self.folder)], check=True, timeout=120)
+
+    def storm(self, ledger: Ledger) -> None:
+        """Every kind of fault on every role, in a seeded order. No round takes two disks of one role."""
+        time.sleep(STEADY_SECONDS)
+        for kind in ("kill", "freeze"):
+            self._round(ledger, [(kind, self._pick("worker"))], TIMED_OUTAGE_SECONDS)
+        self._round(ledger, [("copy-disk", node) for node in self._nodes()], 1)
+        singles = [(kind, role) for kind in KINDS for role in ROLES]
+        self.random.shuffle(singles)
+        for kind, role in singles:
+            self._round(ledger, [(kind, self._pick(role))], self.random.uniform(4, 7))
+        for _ in range(3):
+            self._round(ledger, [(self.random.choice(KINDS), self._pick(role)) for role in ROLES], 5)
+        self.restart_all(ledger, "old-disk")
+        time.sleep(10)
+
+    def restart_all(self, ledger: Ledger, disk_fault: str) -> None:
+        """Kills all nodes at once. One of each role comes back with the fault."""
+        unlucky = {self._pick(role)["id"] for role in ROLES}
+        self._round(ledger, [(disk_fault if node["id"] in unlucky else "kill", node)
+                             for node in self._nodes()], 1)
+
+    def _nodes(self) -> list[Entry]:
+        nodes: list[Entry] = status_of(self.takt, self.folder)["nodes"]
+        if ended := [node["id"] for node in nodes if node["pid"] is None]:
+            raise RuntimeError(f"{', '.join(ended)} ended without a fault; see stderr.log in {self.folder}")
+        return nodes
+
+    def _pick(self, role: str) -> Entry:
+        """The role's leader, if it has one."""
+        nodes = [node for node in self._nodes() if node["role"] == role]
+        drawn = self.random.choice(nodes)
+        return next((node for node in nodes if node["leader"]), drawn)
+
+    def _round(self, ledger: Ledger, faults: list[tuple[str, Entry]], outage_s: float) -> None:
+        names = [f"{kind} {node['id']}" for kind, node in faults]
+        print(time.strftime("%T"), ", ".join(names), file=sys.stderr)
+        at_ms = now_ms()
+        for kind, node in faults:
+            os.kill(node["pid"], signal.SIGSTOP if kind == "freeze" else signal.SIGKILL)
+        time.sleep(outage_s)
+        ledger.add(at_ms=at_ms, until_ms=now_ms(), what=", ".join(names),
+                   roles=[node["role"] for _, node in faults])
+        for kind, node in faults:
+            self._prepare_return(kind, node)
+        self.up()
+        time.sleep(5)
+
+    def _prepare_return(self, kind: str, node: Entry) -> None:
+        disk, copy = Path(node["dir"]), self.copies / node["id"]
+        if kind == "freeze":
+            os.kill(node["pid"], signal.SIGCONT)
+        elif kind == "copy-disk":
+            self.copies.mkdir(exist_ok=True)
+            subprocess.run(["cp", "-a", disk, copy], check=True)
+        elif kind != "kill":
+            for log in disk.glob("*.log"):
+                shutil.copy(log, self.copies / f"{node['id']}.{now_ms()}.{log.name}")
+            shutil.rmtree(disk)
+            if kind == "old-disk":
+                subprocess.run(["cp", "-a", copy, disk], check=True)
+            else:
+                disk.mkdir()

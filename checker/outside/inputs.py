@@ -1,0 +1,105 @@
+"""Promise 3: what producers were told, against the log, and the log against the job's output."""
+
+import json
+from collections import Counter
+from pathlib import Path
+from typing import Iterable, Iterator, NamedTuple
+
+from .fraud import BATCH_MS, Transaction, decode
+from .outputs import Input
+from .record import Entry, lines
+from .verdict import Verdict
+
+Place = tuple[int, int]
+NOTHING_STORED = (307, 400, 409, 413, 415, 429)
+
+
+class Logged(NamedTuple):
+    timestamp_ms: int
+    value: bytes
+
+
+def read_log(path: Path) -> dict[Place, Logged]:
+    parts = (line.split(b" ", 3) for line in lines(path))
+    return {(int(partition), int(offset)): Logged(int(ms), value) for partition, offset, ms, value in parts}
+
+
+def read_dump(path: Path) -> Iterator[Input]:
+    rows = lines(path)
+    next(rows)
+    for row in rows:
+        cells = row.split(b",")
+        txn = Transaction(*map(int, cells[3:11])) if cells[3] else None
+        yield Input(int(cells[0]), int(cells[1]), int(cells[2]), txn, None)
+
+
+def judge_acknowledgements(verdict: Verdict, log: dict[Place, Logged], produced: Iterable[Entry],
+                           ingests: list[Entry]) -> None:
+    may_be_stored: set[bytes] = set()
+    tally: Counter[str] = Counter()
+
+    def acknowledged(client: str, place: Place, value: bytes) -> None:
+        tally[f"acknowledged by {client}"] += 1
+        if place not in log or log[place].value != value:
+            verdict.breach(3, f"{client} acknowledged {value!r} at {place}, which holds {log.get(place)}")
+
+    for sent in produced:
+        value = sent["value"].encode("latin-1")
+        may_be_stored.add(value)
+        if sent["error"]:
+            tally["not acknowledged by Kafka"] += 1
+        else:
+            acknowledged("Kafka", (sent["partition"], sent["offset"]), value)
+    for request in ingests:
+        values = request["body"].encode().split(b"\n")
+        if request["status"] not in NOTHING_STORED:
+            may_be_stored.update(values)
+        if request["status"] == 200:
+            answer = json.loads(request["answer"])
+            # Another producer's records may lie between a request's first and last.
+            places = {log[place].value: place for offset in range(answer["first_offset"], answer["last_offset"] + 1)
+                      if (place := (answer["partition"], offset)) in log}
+            for index, value in enumerate(values):
+                acknowledged("HTTP", places.get(value, (answer["partition"], answer["first_offset"] + index)), value)
+            offsets = [places[value] for value in values if value in places]
+            if offsets != sorted(offsets):
+                verdict.breach(3, f"the records of the ingest {answer} are out of order")
+        else:
+            tally[f"with HTTP {request['status'] or 'unanswered'}"] += len(values)
+    for value, copies in Counter(logged.value for logged in log.values()).items():
+        if copies > 1:
+            verdict.breach(3, f"{value!r} was sent once, and is in the log {copies} times")
+        if value not in may_be_stored:
+            verdict.breach(3, f"{value!r} is in the log, though it was refused or never sent")
+    for client in ("Kafka", "HTTP"):
+        if not tally[f"acknowledged by {client}"]:
+            verdict.breach(3, f"{client} acknowledged nothing, so nothing was tested")
+    verdict.note(3, "records " + "; ".join(f"{what}: {count:,}" for what, count in sorted(tally.items())))
+
+
+def cut_into_batches(verdict: Verdict, log: dict[Place, Logged], rows: Iterable[str], origin_ms: int,
+                     late_by_status: int) -> list[Input]:
+    """Gives each record the batch that its row names, since a late record's batch depends on timing.
+
+    All others must be in the batch of their partition's highest timestamp so far.
+    """
+    batches = {(int(cells[1]), int(cells[2])): int(cells[0]) for cells in (row.split(",", 3) for row in rows)}
+    highest_ms: Counter[int] = Counter()
+    latest_batch: Counter[int] = Counter()
+    inputs, late = [], 0
+    for (partition, offset), (timestamp_ms, value) in sorted(log.items()):
+        highest_ms[partition] = max(highest_ms[partition], timestamp_ms)
+        batch = batches.get((partition, offset))
+        if batch is None:
+            verdict.breach(3, f"partition {partition}, offset {offset} is in the log but in no output")
+            continue
+        due = (highest_ms[partition] - origin_ms) // BATCH_MS
+        if batch < max(due, latest_batch[partition]):
+            verdict.breach(2, f"partition {partition}, offset {offset} is in batch {batch}, before its turn")
+        late += batch > due
+        latest_batch[partition] = batch
+        inputs.append(Input(batch, partition, offset, decode(value), value))
+    if late != late_by_status:
+        verdict.breach(1, f"{late} records are in a later batch than their own; status says {late_by_status}")
+    verdict.note(1, f"{late:,} records reached the log after their batch had closed, and went in a later one")
+    return sorted(inputs, key=lambda record: record[:3])

@@ -1,0 +1,87 @@
+"""Holds a record against the five promises. It needs no cluster."""
+
+import json
+from itertools import chain
+from pathlib import Path
+
+from . import inputs, leaders, outputs
+from .fraud import BATCH_MS
+from .record import JOBS, KAFKA_JOB, STORE_JOB, Entry, entries, timed_lines
+from .timing import Sample, judge_timing
+from .verdict import Verdict
+
+READINGS = ("live", "final")
+
+
+def judge(folder: Path, timing_binds: bool) -> Verdict:
+    verdict = Verdict()
+    summary = json.loads((folder / "summary.json").read_text())
+    jobs = {job["name"]: job for job in json.loads((folder / "status.json").read_text())["jobs"]}
+    faults = list(entries(folder / "faults"))
+    requests = list(entries(folder / "http"))
+    ingests, changes, polls = ([request for request in requests if request["kind"] == kind]
+                               for kind in ("ingest", "weights", "leader"))
+
+    for reader, status in summary["exits"].items():
+        if status:
+            verdict.breach(2, f"the reader of {reader} ended with status {status}")
+    log = inputs.read_log(folder / f"{KAFKA_JOB}.input")
+    inputs.judge_acknowledgements(verdict, log, entries(folder / "produced"), ingests)
+    _judge_kafka_job(verdict, folder, jobs[KAFKA_JOB], log)
+    expected = outputs.plain_loop(inputs.read_dump(folder / f"{STORE_JOB}.input"), jobs[STORE_JOB])
+    _judge_reads(verdict, folder, jobs[STORE_JOB], expected)
+
+    leaders.judge_epochs(verdict, polls, faults)
+    for name in JOBS:
+        leaders.judge_weights(verdict, changes, jobs[name])
+    verdict.note(2, f"{len(faults)} rounds of faults in {(summary['ended_ms'] - summary['started_ms']) // 1000} s")
+    judge_timing(verdict, "Kafka to Kafka", _kafka_samples(folder), summary, faults, timing_binds)
+    judge_timing(verdict, "synthetic log to store, each batch's oldest record", _store_samples(folder), summary,
+                 faults, timing_binds)
+    return verdict
+
+
+def _judge_kafka_job(verdict: Verdict, folder: Path, job: Entry, log: dict[inputs.Place, inputs.Logged]) -> None:
+    origin_ms = outputs.batches_of(folder / f"{KAFKA_JOB}.batches.final")[0].closed_at_ms - BATCH_MS
+    rows = chain.from_iterable(outputs.rows_of_read(folder / f"{KAFKA_JOB}.{output}.final", output, False)
+                               for output in outputs.COLUMNS)
+    expected = outputs.plain_loop(inputs.cut_into_batches(verdict, log, rows, origin_ms, job["late"]), job)
+    _judge_reads(verdict, folder, job, expected)
+    for reading in READINGS:
+        for output in outputs.COLUMNS:
+            path = folder / f"sink.{output}.{reading}"
+            outputs.judge_rows(verdict, path.name, outputs.rows_of_topic(path, output), expected.rows[output])
+        outputs.judge_markers(verdict, folder / f"sink.batches.{reading}", job["committed_batch"], expected)
+
+
+def _judge_reads(verdict: Verdict, folder: Path, job: Entry, expected: outputs.Expected) -> None:
+    name = job["name"]
+    for reading in READINGS:
+        for output in outputs.COLUMNS:
+            path = folder / f"{name}.{output}.{reading}"
+            rows = outputs.rows_of_read(path, output, with_record=name == KAFKA_JOB)
+            outputs.judge_rows(verdict, path.name, rows, expected.rows[output])
+    live, final = (outputs.batches_of(folder / f"{name}.batches.{reading}") for reading in READINGS)
+    outputs.judge_batches(verdict, live, final, job, expected)
+    verdict.note(1, f"{name}: {expected.records.total():,} records in {len(final):,} batches")
+
+
+def _kafka_samples(folder: Path) -> list[Sample]:
+    """From a record's place in the producer's schedule until the consumer has its decision."""
+    due_ms = {(sent["partition"], sent["offset"]): sent["due_ms"]
+              for sent in entries(folder / "produced") if not sent["error"]}
+    samples = []
+    for seen_ms, line in timed_lines(folder / "sink.decisions.live"):
+        row = json.loads(line.split(b" ", 3)[3])
+        if (place := (row["partition"], row["offset"])) in due_ms:
+            samples.append(Sample(due_ms[place], seen_ms))
+    return samples
+
+
+def _store_samples(folder: Path) -> list[Sample]:
+    """From a batch's opening until the reader has its last row."""
+    origin_ms = outputs.batches_of(folder / f"{STORE_JOB}.batches.final")[0].closed_at_ms - BATCH_MS
+    rows = timed_lines(folder / f"{STORE_JOB}.decisions.live")
+    next(rows)
+    seen_ms = {int(row[:row.index(b",")]): ms for ms, row in rows}
+    return [Sample(origin_ms + batch * BATCH_MS, ms) for batch, ms in seen_ms.items()]

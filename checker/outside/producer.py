@@ -1,0 +1,62 @@
+"""A Kafka producer on librdkafka, kcat's library. kcat does not say which record an answer is for."""
+
+import ctypes
+from ctypes import c_char_p, c_int, c_int32, c_int64, c_size_t, c_void_p
+from typing import Any, Callable
+
+COPY_THE_VALUE = 2
+
+
+class Message(ctypes.Structure):
+    _fields_ = [("err", c_int), ("topic", c_void_p), ("partition", c_int32), ("value", c_void_p),
+                ("length", c_size_t), ("key", c_void_p), ("key_length", c_size_t), ("offset", c_int64),
+                ("ticket", c_size_t)]
+
+
+Report = ctypes.CFUNCTYPE(None, c_void_p, ctypes.POINTER(Message), c_void_p)
+
+
+class Producer:
+    """Idempotent, with acks=all. `answered(ticket, error, partition, offset)` runs in poll and flush."""
+
+    def __init__(self, settings: dict[str, str], topic: str,
+                 answered: Callable[[int, int, int, int], None]) -> None:
+        library = ctypes.CDLL("librdkafka.so.1")
+
+        def function(name: str, result: Any, *arguments: Any) -> Any:
+            return ctypes.CFUNCTYPE(result, *arguments)((f"rd_kafka_{name}", library))
+
+        def report(_client: int, pointer: Any, _opaque: int) -> None:
+            message = pointer.contents
+            answered(message.ticket, message.err, message.partition, message.offset)
+
+        config = function("conf_new", c_void_p)()
+        problem = ctypes.create_string_buffer(512)
+        assign = function("conf_set", c_int, c_void_p, c_char_p, c_char_p, c_char_p, c_size_t)
+        own = {"enable.idempotence": "true", "acks": "all", "socket.timeout.ms": "3000", "log_level": "2"}
+        for key, value in (settings | own).items():
+            if assign(config, key.encode(), value.encode(), problem, len(problem)):
+                raise ValueError(problem.value.decode())
+        self._report = Report(report)  # Kept, or the library would call freed memory.
+        function("conf_set_dr_msg_cb", None, c_void_p, Report)(config, self._report)
+        create = function("new", c_void_p, c_int, c_void_p, c_char_p, c_size_t)
+        self._client = create(0, config, problem, len(problem))
+        if not self._client:
+            raise ValueError(problem.value.decode())
+        open_topic = function("topic_new", c_void_p, c_void_p, c_char_p, c_void_p)
+        self._topic = open_topic(self._client, topic.encode(), None)
+        self._produce = function("produce", c_int, c_void_p, c_int32, c_int, c_char_p, c_size_t,
+                                 c_void_p, c_size_t, c_size_t)
+        self._poll = function("poll", c_int, c_void_p, c_int)
+        self._flush = function("flush", c_int, c_void_p, c_int)
+
+    def send(self, ticket: int, partition: int, value: bytes) -> bool:
+        """Returns False if the record was refused at once, as when 100,000 are waiting."""
+        result: int = self._produce(self._topic, partition, COPY_THE_VALUE, value, len(value), None, 0, ticket)
+        return result == 0
+
+    def poll(self, wait_ms: int) -> None:
+        self._poll(self._client, wait_ms)
+
+    def flush(self, wait_ms: int) -> None:
+        self._flush(self._client, wait_ms)

@@ -1,0 +1,59 @@
+"""A record is a folder of what clients sent and got back. README.md lists its files."""
+
+import json
+import threading
+import time
+from bisect import bisect_left
+from pathlib import Path
+from typing import Any, Iterator
+
+Entry = dict[str, Any]
+
+KAFKA_JOB = "check-kafka"
+STORE_JOB = "check-store"
+JOBS = (KAFKA_JOB, STORE_JOB)
+INPUT_TOPIC = "check-in"
+SINK_TOPICS = {"decisions": "check-out", "rejects": "check-out.rejects", "batches": "check-out._batches"}
+PARTITIONS = 6
+
+
+def now_ms() -> int:
+    return time.time_ns() // 1_000_000
+
+
+class Ledger:
+    """Appends JSON lines, from any thread."""
+
+    def __init__(self, path: Path) -> None:
+        self.file = path.open("a", buffering=1)
+        self.lock = threading.Lock()
+
+    def add(self, **entry: Any) -> None:
+        with self.lock:
+            self.file.write(json.dumps(entry) + "\n")
+
+
+def entries(path: Path) -> Iterator[Entry]:
+    with path.open() as file:
+        yield from map(json.loads, file)
+
+
+def lines(path: Path) -> Iterator[bytes]:
+    with path.open("rb") as file:
+        for line in file:
+            yield line.rstrip(b"\r\n")
+
+
+def timed_lines(path: Path) -> Iterator[tuple[int, bytes]]:
+    """Gives each line of a live client with the time at which its last byte came."""
+    reads = [tuple(map(int, line.split())) for line in lines(times_of(path))]
+    ends = [end for _, end in reads]
+    position = 0
+    with path.open("rb") as file:
+        for line in file:
+            position += len(line)
+            yield reads[min(bisect_left(ends, position), len(reads) - 1)][0], line.rstrip(b"\r\n")
+
+
+def times_of(path: Path) -> Path:
+    return path.with_name(path.name + ".times")

@@ -1,0 +1,184 @@
+"""Runs two fraud jobs and their clients, and writes down all that they send and get. It judges nothing."""
+
+import json
+import os
+import re
+import subprocess
+import threading
+import time
+from pathlib import Path
+from typing import Callable
+
+from .cluster import Cluster
+from .producer import Producer
+from .record import (INPUT_TOPIC, JOBS, KAFKA_JOB, PARTITIONS, SINK_TOPICS, STORE_JOB, Entry, Ledger, now_ms,
+                     times_of)
+from .traffic import Traffic, profile
+
+VIEWS = {"decisions": ("--output", "decisions"), "rejects": ("--output", "rejects"), "batches": ("--batches",)}
+# Small enough for an outage to reach it, so that backpressure is part of the run.
+BACKLOG_SECONDS = 12
+DRAIN_SECONDS = 180
+
+
+class Tap:
+    """Saves what a live client prints, and when."""
+
+    def __init__(self, command: list[str], path: Path) -> None:
+        self.path = path
+        with path.with_name(path.name + ".stderr").open("wb") as errors:
+            self.process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=errors)
+        self.thread = threading.Thread(target=self._copy, daemon=True)
+        self.thread.start()
+
+    def _copy(self) -> None:
+        assert self.process.stdout
+        with self.path.open("wb", buffering=0) as out, times_of(self.path).open("w") as times:
+            while chunk := os.read(self.process.stdout.fileno(), 1 << 20):
+                out.write(chunk)
+                times.write(f"{now_ms()} {out.tell()}\n")
+
+    def end(self, patience_s: float) -> int:
+        self.thread.join(patience_s)
+        if self.thread.is_alive():
+            self.process.terminate()
+            self.thread.join()
+        return self.process.wait()
+
+
+class Recorder:
+    def __init__(self, cluster: Cluster, folder: Path, seed: int, kafka_rate: int, store_rate: int) -> None:
+        folder.mkdir(parents=True)
+        self.cluster, self.folder, self.seed, self.kafka_rate = cluster, folder, seed, kafka_rate
+        self.stopping = threading.Event()
+        self.senders: list[threading.Thread] = []
+        self.readers: list[Tap] = []
+        self.consumers: list[Tap] = []
+        self.http = Ledger(folder / "http")
+        self.summary: Entry = {"seed": seed, "kafka_rate": kafka_rate, "store_rate": store_rate}
+        (folder / "profile.json").write_text(profile(seed, store_rate))
+
+    def start(self) -> None:
+        cluster, kafka = self.cluster, f"kafka://{self.cluster.brokers}"
+        source = f"{kafka}/{INPUT_TOPIC}?partitions={PARTITIONS}&backlog={BACKLOG_SECONDS * self.kafka_rate}"
+        cluster.run("submit", "--name", KAFKA_JOB, "fraud", "--source", source,
+                    "--sink", f"{kafka}/{SINK_TOPICS['decisions']}")
+        cluster.run("submit", "--name", STORE_JOB, "fraud",
+                    "--source", "synthetic:" + (self.folder / "profile.json").read_text())
+        self.readers = [Tap(cluster.command("read", "--name", job, *view, "--follow"),
+                            self.folder / f"{job}.{name}.live") for job in JOBS for name, view in VIEWS.items()]
+        self.consumers = [Tap(cluster.consumer(topic, "-u"), self.folder / f"sink.{name}.live")
+                          for name, topic in SINK_TOPICS.items()]
+        self.summary["started_ms"] = now_ms()
+        self._spawn(self._produce)
+        for index, url in enumerate(cluster.coordinators):
+            self._start_http_clients(url, index)
+
+    def finish(self) -> None:
+        """Stops sending, waits for the jobs to take it all in, and stops them, which ends their readers."""
+        self.summary["ended_ms"] = now_ms()
+        self.stopping.set()
+        for sender in self.senders:
+            sender.join()
+        log = subprocess.run(self.cluster.consumer(INPUT_TOPIC, "-e"), stdout=subprocess.PIPE,
+                             timeout=DRAIN_SECONDS, check=True).stdout
+        deadline = time.monotonic() + DRAIN_SECONDS
+        while self._records_taken() < log.count(b"\n") and time.monotonic() < deadline:
+            time.sleep(1)
+        for job in JOBS:
+            self.cluster.run("stop", "--name", job)
+        self.summary["exits"] = {tap.path.name: tap.end(DRAIN_SECONDS) for tap in self.readers}
+        for tap in self.consumers:
+            tap.end(5)
+        (self.folder / "summary.json").write_text(json.dumps(self.summary))
+
+    def abandon(self) -> None:
+        self.stopping.set()
+        for tap in self.readers + self.consumers:
+            tap.end(0)
+
+    def _records_taken(self) -> int:
+        return sum(job["records"] for job in self.cluster.status()["jobs"] if job["name"] == KAFKA_JOB)
+
+    def _spawn(self, work: Callable[[], None]) -> None:
+        self.senders.append(threading.Thread(target=work, daemon=True))
+        self.senders[-1].start()
+
+    def _produce(self) -> None:
+        """Sends on a fixed schedule, whatever the answers."""
+        traffic, ledger = Traffic(self.seed, 1), Ledger(self.folder / "produced")
+        waiting: dict[int, tuple[int, bytes]] = {}
+
+        def answered(ticket: int, error: int, partition: int, offset: int) -> None:
+            due_ms, value = waiting.pop(ticket)
+            ledger.add(due_ms=due_ms, answered_ms=now_ms(), value=value.decode("latin-1"), error=error,
+                       partition=partition, offset=offset)
+
+        producer = Producer(self.cluster.kafka_settings(), INPUT_TOPIC, answered)
+        start_ms, sent = now_ms(), 0
+        while not self.stopping.is_set():
+            while (due_ms := start_ms + sent * 1000 // self.kafka_rate) <= now_ms():
+                sent += 1
+                waiting[sent] = (due_ms, traffic.transaction_or_junk(due_ms))
+                partition = int(PARTITIONS * traffic.random.random() ** 1.5)
+                if not producer.send(sent, partition, waiting[sent][1]):
+                    answered(sent, -1, partition, -1)
+            producer.poll(2)
+        producer.flush(DRAIN_SECONDS * 1000)
+        for ticket in list(waiting):
+            answered(ticket, -1, -1, -1)
+
+    def _start_http_clients(self, url: str, index: int) -> None:
+        """Each coordinator is asked whether it leads or not, so that a stale one gets work too."""
+        input_traffic, steering = Traffic(self.seed, 10 + index), Traffic(self.seed, 100 + index)
+
+        def ingest() -> None:
+            values = [input_traffic.transaction(now_ms()) for _ in range(20)]
+            self._ask("ingest", url, "POST", f"/v1/ingest/{KAFKA_JOB}", b"\n".join(values))
+
+        def steer() -> None:
+            path = f"/v1/jobs/{steering.random.choice(JOBS)}/parameters/weights"
+            self._ask("weights", url, "PUT", path, json.dumps(steering.weights()).encode())
+
+        self._repeat(0.05, ingest)
+        self._repeat(7, steer)
+        self._repeat(0.2, lambda: self._ask("leader", url, "GET", "/metrics", None))
+
+    def _repeat(self, pause_s: float, work: Callable[[], None]) -> None:
+        def loop() -> None:
+            while not self.stopping.wait(pause_s):
+                work()
+        self._spawn(loop)
+
+    def _ask(self, kind: str, url: str, method: str, path: str, body: bytes | None) -> None:
+        sent_ms = now_ms()
+        status, answer = self.cluster.ask(url, method, path, body)
+        if kind == "leader" and status == 200:
+            answer = json.dumps({name: int(float(value)) for name, value
+                                 in re.findall(r"^takt_(leader|epoch) (\S+)$", answer, re.MULTILINE)})
+        self.http.add(kind=kind, url=url, path=path, sent_ms=sent_ms, answered_ms=now_ms(),
+                      body=(body or b"").decode(), status=status, answer=answer)
+
+
+def reread(cluster: Cluster, folder: Path) -> None:
+    """Reads everything once more, with new clients."""
+    commands = {f"{job}.{name}.final": cluster.command("read", "--name", job, *view)
+                for job in JOBS for name, view in VIEWS.items()}
+    commands |= {f"sink.{name}.final": cluster.consumer(topic, "-e") for name, topic in SINK_TOPICS.items()}
+    commands[f"{KAFKA_JOB}.input"] = cluster.consumer(INPUT_TOPIC, "-e")
+    commands["status.json"] = cluster.command("status", "--json")
+    for name, command in commands.items():
+        with (folder / name).open("wb") as out:
+            subprocess.run(command, stdout=out, check=True, timeout=DRAIN_SECONDS)
+    last_batch = next(job["committed_batch"] for job in json.loads((folder / "status.json").read_text())["jobs"]
+                      if job["name"] == STORE_JOB)
+    dump = [cluster.takt, "log", "dump", f"synthetic:{folder / 'profile.json'}"]
+    with subprocess.Popen(dump, stdout=subprocess.PIPE) as process, \
+            (folder / f"{STORE_JOB}.input").open("wb") as out:
+        assert process.stdout
+        out.write(process.stdout.readline())
+        for line in process.stdout:
+            if int(line[:line.index(b",")]) > last_batch:
+                break
+            out.write(line)
+        process.kill()

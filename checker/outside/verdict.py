@@ -1,0 +1,27 @@
+"""What the judges found, by promise."""
+
+from collections import Counter
+
+PROMISES = {1: "exactly once, and equal to a plain loop", 2: "in batch order, without gaps",
+            3: "acknowledged input is kept", 4: "one leader at a time, each in a higher epoch",
+            5: "latency and catch-up"}
+SHOWN_OF_EACH = 8
+
+
+class Verdict:
+    def __init__(self) -> None:
+        self.breaches: Counter[int] = Counter()
+        self.notes: dict[int, list[str]] = {promise: [] for promise in PROMISES}
+
+    def breach(self, promise: int, what: str) -> None:
+        self.breaches[promise] += 1
+        if self.breaches[promise] <= SHOWN_OF_EACH:
+            self.notes[promise].append("BREACH: " + what)
+
+    def note(self, promise: int, what: str) -> None:
+        self.notes[promise].append(what)
+
+    def __str__(self) -> str:
+        return "\n".join(
+            f"{f'BROKEN ({self.breaches[promise]})' if self.breaches[promise] else 'kept'}: {promise}. {title}"
+            + "".join(f"\n    {note}" for note in self.notes[promise]) for promise, title in PROMISES.items())
