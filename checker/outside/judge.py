@@ -43,8 +43,8 @@ def judge(folder: Path, timing_binds: bool) -> Verdict:
 
 def _judge_kafka_job(verdict: Verdict, folder: Path, job: Entry, log: dict[inputs.Place, inputs.Logged]) -> None:
     origin_ms = outputs.batches_of(folder / f"{KAFKA_JOB}.batches.final")[0].closed_at_ms - BATCH_MS
-    rows = chain.from_iterable(outputs.rows_of_read(folder / f"{KAFKA_JOB}.{output}.final", output, False)
-                               for output in outputs.COLUMNS)
+    rows = chain.from_iterable(outputs.rows_of_read(folder / f"{KAFKA_JOB}.{output}.{reading}", output, False)
+                               for output in outputs.COLUMNS for reading in READINGS)
     expected = outputs.plain_loop(inputs.cut_into_batches(verdict, log, rows, origin_ms, job["late"]), job)
     _judge_reads(verdict, folder, job, expected)
     for reading in READINGS:

@@ -1,0 +1,98 @@
+"""Writes the small record that a faultless cluster would leave."""
+
+import json
+from pathlib import Path
+from typing import Iterable
+
+from outside.fraud import BATCH_MS, Transaction, decode
+from outside.outputs import COLUMNS, Expected, Input, plain_loop
+from outside.record import KAFKA_JOB, STORE_JOB, Entry, times_of
+from outside.traffic import Traffic
+
+BATCHES = 400
+WEIGHTS = [30000, 50000, 3000, 250000, -30000, 40000, 100000, 300, 800]
+WORKER_FAULT: Entry = {"at_ms": 20_000, "until_ms": 34_000, "what": "kill worker-0", "roles": ["worker"]}
+LEADER_FAULT: Entry = {"at_ms": 35_000, "until_ms": 39_500, "what": "kill a", "roles": ["coordinator"]}
+
+
+def write(folder: Path) -> None:
+    """Batch b has one record, at offset b. Batch 7's is junk, and the last one came over HTTP."""
+    traffic = Traffic(1, 1)
+    values = [b"\xff" if batch == 7 else traffic.transaction(batch * BATCH_MS) for batch in range(BATCHES)]
+    inputs = [Input(batch, 0, batch, decode(value), value) for batch, value in enumerate(values)]
+    jobs: list[Entry] = [{"name": name, "committed_batch": BATCHES - 1, "late": 0, "parameters": []}
+                         for name in (KAFKA_JOB, STORE_JOB)]
+    jobs[1]["parameters"] = [{"from_batch": 50, "json": json.dumps(WEIGHTS)}]
+
+    (folder / f"{KAFKA_JOB}.input").write_bytes(
+        b"".join(b"0 %d %d %s\n" % (batch, batch * BATCH_MS, value) for batch, value in enumerate(values)))
+    _text(folder / f"{STORE_JOB}.input", ["header"] + [
+        ",".join(map(str, (*record[:3], *(record.txn or [""] * len(Transaction._fields)))))
+        for record in inputs])
+    for job in jobs:
+        _reads(folder, job["name"], plain_loop(inputs, job))
+    _sink(folder, plain_loop(inputs, jobs[0]))
+
+    _json(folder / "produced", ({"due_ms": batch * BATCH_MS, "value": value.decode("latin-1"), "error": 0,
+                                 "partition": 0, "offset": batch} for batch, value in enumerate(values[:-1])))
+    last = BATCHES - 1
+    _json(folder / "http", [
+        _request("ingest", "a", 100, values[-1].decode(),
+                 {"partition": 0, "first_offset": last, "last_offset": last}),
+        _request("weights", "a", 4900, json.dumps(WEIGHTS), {"from_batch": 50}),
+        _request("leader", "a", 1000, "", {"leader": 1, "epoch": 3}),
+        _request("leader", "b", 36_000, "", {"leader": 1, "epoch": 4})])
+    _json(folder / "faults", [WORKER_FAULT, LEADER_FAULT])
+    _json(folder / "status.json", [{"jobs": jobs}])
+    _json(folder / "summary.json", [{"started_ms": 0, "ended_ms": BATCHES * BATCH_MS, "exits": {"reader": 0}}])
+
+
+def _request(kind: str, url: str, at_ms: int, body: str, answer: Entry) -> Entry:
+    return {"kind": kind, "url": url, "path": f"/v1/jobs/{STORE_JOB}/", "sent_ms": at_ms,
+            "answered_ms": at_ms + 1, "body": body, "status": 200, "answer": json.dumps(answer)}
+
+
+def _cells(expected: Expected, output: str) -> list[tuple[int, list[str]]]:
+    rows = [(batch, row.split(",", 5 if output == "decisions" else 3))
+            for batch, batch_rows in expected.rows[output].items() for row in batch_rows]
+    return rows if output == "decisions" else [(batch, cells[:3] + ["bad"] + cells[3:]) for batch, cells in rows]
+
+
+def _reads(folder: Path, job: str, expected: Expected) -> None:
+    for output, columns in COLUMNS.items():
+        _both(folder / f"{job}.{output}", [(0, ",".join(columns))] + [
+            (batch, ",".join('"' + cell.replace('"', '""') + '"' if '"' in cell else cell for cell in cells))
+            for batch, cells in _cells(expected, output)])
+    _both(folder / f"{job}.batches", [(0, "header")] + [
+        (batch, f"{batch},1,{expected.digest(batch)},{(batch + 1) * BATCH_MS},{(batch + 1) * BATCH_MS + 9}")
+        for batch in range(BATCHES)])
+
+
+def _sink(folder: Path, expected: Expected) -> None:
+    for output, columns in COLUMNS.items():
+        _both(folder / f"sink.{output}", [
+            (batch, "0 0 0 " + json.dumps({column: int(cell) if cell.isdigit() else cell
+                                           for column, cell in zip(columns, cells)}))
+            for batch, cells in _cells(expected, output)])
+    _both(folder / "sink.batches", [
+        (batch, "0 0 0 " + json.dumps({"batch": batch, "last_batch": batch, "records": 1,
+                                       "digest": expected.digest(batch)})) for batch in range(BATCHES)])
+
+
+def _both(stem: Path, lines: list[tuple[int, str]]) -> None:
+    """The live reader sees each line 150 ms after its batch opened."""
+    for reading in ("live", "final"):
+        _text(Path(f"{stem}.{reading}"), [line for _, line in lines])
+    end, times = 0, []
+    for batch, line in lines:
+        end += len(line) + 1
+        times.append(f"{batch * BATCH_MS + 150} {end}")
+    _text(times_of(Path(f"{stem}.live")), times)
+
+
+def _json(path: Path, entries: Iterable[Entry]) -> None:
+    _text(path, map(json.dumps, entries))
+
+
+def _text(path: Path, lines: Iterable[str]) -> None:
+    path.write_text("".join(line + "\n" for line in lines))

@@ -1,0 +1,130 @@
+"""A check that cannot fail shows nothing: each test doctors an honest record in one way."""
+
+import re
+import tempfile
+import unittest
+from pathlib import Path
+from typing import Callable
+
+from outside.fraud import DEFAULT_WEIGHTS, Scorer, Transaction
+from outside.judge import judge
+from outside.outputs import Input, plain_loop
+
+from . import honest
+
+Edit = Callable[[list[bytes]], list[bytes]]
+
+ROW_FILES = [f"{stem}.decisions.{reading}" for stem in ("check-kafka", "check-store", "sink")
+             for reading in ("live", "final")]
+BATCH_FILES = [name.replace("decisions", "batches") for name in ROW_FILES]
+
+
+def duplicate(lines: list[bytes]) -> list[bytes]:
+    return lines[:21] + lines[20:]
+
+
+def drop(lines: list[bytes]) -> list[bytes]:
+    return lines[:20] + lines[21:]
+
+
+def swap(lines: list[bytes]) -> list[bytes]:
+    return lines[:20] + [lines[21], lines[20]] + lines[22:]
+
+
+def replace(pattern: bytes, replacement: bytes) -> Edit:
+    """Changes the first match only."""
+    return lambda lines: re.sub(pattern, replacement, b"".join(lines), count=1).splitlines(keepends=True)
+
+
+def delay(first_ms: int, last_ms: int) -> Edit:
+    def edit(lines: list[bytes]) -> list[bytes]:
+        reads = (map(int, line.split()) for line in lines)
+        return [b"%d %d\n" % (ms + 400 * (first_ms <= ms < last_ms), end) for ms, end in reads]
+    return edit
+
+
+class DoctoredRecords(unittest.TestCase):
+    def broken(self, pattern: str, edit: Edit) -> set[int]:
+        with tempfile.TemporaryDirectory() as folder:
+            honest.write(Path(folder))
+            for path in Path(folder).glob(pattern):
+                path.write_bytes(b"".join(edit(path.read_bytes().splitlines(keepends=True))))
+            return set(judge(Path(folder), timing_binds=True).breaches)
+
+    def expect(self, promise: int, names: list[str], edit: Edit) -> None:
+        for name in names:
+            with self.subTest(name):
+                self.assertIn(promise, self.broken(name, edit))
+
+    def test_an_honest_record_passes(self) -> None:
+        self.assertEqual(set(), self.broken("faults", list))
+
+    def test_a_duplicate_is_found(self) -> None:
+        self.expect(1, ROW_FILES, duplicate)
+        self.expect(2, BATCH_FILES, duplicate)
+
+    def test_a_gap_is_found(self) -> None:
+        self.expect(2, ROW_FILES + BATCH_FILES, drop)
+
+    def test_a_missing_end_is_found(self) -> None:
+        self.expect(2, ROW_FILES + BATCH_FILES, lambda lines: lines[:-1])
+
+    def test_swapped_batches_are_found(self) -> None:
+        self.expect(2, ROW_FILES + BATCH_FILES, swap)
+
+    def test_a_changed_score_is_found(self) -> None:
+        self.expect(1, ROW_FILES, replace(rb'\d(,APPROVE|, "decision": "APPROVE)', rb"999\1"))
+
+    def test_a_changed_digest_is_found(self) -> None:
+        self.expect(1, BATCH_FILES, replace(rb"\b[0-9a-f]{16}\b", b"0123456789abcdef"))
+
+    def test_a_commit_time_that_changes_after_a_restart_is_found(self) -> None:
+        self.expect(1, ["check-store.batches.final"], replace(b",2009\n", b",2010\n"))
+
+    def test_a_changed_reject_is_found(self) -> None:
+        self.expect(1, ["check-kafka.rejects.live", "sink.rejects.final"], replace(b"/w==", b"/g=="))
+
+    def test_a_lost_acknowledged_record_is_found(self) -> None:
+        self.expect(3, ["check-kafka.input"], drop)
+        self.expect(3, ["check-kafka.input"], lambda lines: lines[:-1])
+
+    def test_a_logged_record_without_output_is_found(self) -> None:
+        live_and_final = "check-kafka.decisions.*[el]"
+        self.expect(3, [live_and_final], drop)
+
+    def test_a_refused_record_in_the_log_is_found(self) -> None:
+        self.expect(3, ["http"], replace(b'"status": 200', b'"status": 429'))
+
+    def test_two_leaders_of_one_epoch_are_found(self) -> None:
+        self.expect(4, ["http"], replace(rb'(epoch\\": )4', rb"\g<1>3"))
+
+    def test_a_takeover_with_a_lower_epoch_is_found(self) -> None:
+        self.expect(4, ["http"], replace(rb'(epoch\\": )4', rb"\g<1>2"))
+
+    def test_a_missing_takeover_is_found(self) -> None:
+        self.expect(4, ["http"], lambda lines: lines[:-1])
+
+    def test_a_confirmed_change_that_is_lost_is_found(self) -> None:
+        self.expect(4, ["http"], replace(rb'(from_batch\\": )50', rb"\g<1>49"))
+
+    def test_slow_output_is_found(self) -> None:
+        times = ["sink.decisions.live.times", "check-store.decisions.live.times"]
+        self.expect(5, times, delay(16_000, 16_500))
+        self.expect(5, times, delay(20_000, 31_000))
+        self.assertEqual(set(), self.broken(times[0], delay(20_000, 29_000)))
+
+
+class PlainLoop(unittest.TestCase):
+    def test_scores_are_those_worked_out_from_the_definition(self) -> None:
+        scorer = Scorer()
+        first = Transaction(1, 1000, 5, 9, 100, 5411, 250, 0)
+        # 20000 + 3500 * 10 + 900 * 1
+        self.assertEqual((55, "APPROVE"), scorer.score(0, first, DEFAULT_WEIGHTS))
+        # 20000 + 55000 + 3500 * 100 + 280000 - 35000 + 45000 + 110000 + 400 * 45 + 900 * 2
+        second = first._replace(time_ms=2000, amount_cents=5000, mcc=7995, country=840, channel=2)
+        self.assertEqual((844, "DECLINE"), scorer.score(0, second, DEFAULT_WEIGHTS))
+
+    def test_the_digest_is_one_that_a_real_cluster_gave(self) -> None:
+        inputs = [Input(19, 0, 0, Transaction(1, 1, 1, 1, 5, 1, 1, 1), None), Input(19, 1, 0, None, b"\xff")]
+        job = {"parameters": [{"from_batch": 0, "json": "[1,2,3,4,5,6,7,8,9]"}]}
+        self.assertEqual("f596bd8a7f45ff4f", plain_loop(inputs, job).digest(19))
