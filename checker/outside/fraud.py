@@ -54,7 +54,7 @@ class Merchant:
 class Scorer:
     """Takes valid transactions in the order (batch, partition, offset).
 
-    Keys are never forgotten, since no run lasts 30 days. Floor division stands for division toward
+    Keys are never forgotten, so no run may span 30 days. Floor division stands for division toward
     zero: the only dividend that can be negative is the score's, which is then clamped to 0.
     """
 
@@ -62,12 +62,12 @@ class Scorer:
         self.cards: dict[int, Card] = {}
         self.merchants: dict[int, Merchant] = {}
 
-    def score(self, batch: int, txn: Transaction, weights: Sequence[int]) -> tuple[int, str]:
+    def score(self, clock_ms: int, txn: Transaction, weights: Sequence[int]) -> tuple[int, str]:
         velocity, spike, travel, repeat = self._card_history(txn)
         online = int(txn.channel == 2)
         risky_mcc = int(txn.mcc in (4829, 5967, 6051, 7995))
         risk = 60 * velocity + 4 * spike + 300 * travel + 50 * online + 120 * risky_mcc - 40 * repeat
-        risky_share, surge = self._merchant_history(batch, txn.merchant, risk >= 500)
+        risky_share, surge = self._merchant_history(clock_ms, txn.merchant, risk >= 500)
         features = (1, velocity, spike, travel, repeat, online, risky_mcc, risky_share, surge)
         score = max(0, min(1000, sum([w * x for w, x in zip(weights, features)]) // 1000))
         return score, "DECLINE" if score >= 800 else "REVIEW" if score >= 500 else "APPROVE"
@@ -86,9 +86,9 @@ class Scorer:
         card.recent = card.recent[-3:] + [txn.time_ms]
         return velocity, spike, int(travel), int(repeat)
 
-    def _merchant_history(self, batch: int, key: int, risky: bool) -> tuple[int, int]:
+    def _merchant_history(self, clock_ms: int, key: int, risky: bool) -> tuple[int, int]:
         shop = self.merchants.get(key) or self.merchants.setdefault(key, Merchant())
-        window = batch * BATCH_MS // 10000
+        window = clock_ms // 10000
         if window > shop.window:
             adjacent = window == shop.window + 1
             shop.prev_count, shop.prev_risky = (shop.count, shop.risky) if adjacent else (0, 0)

@@ -46,7 +46,7 @@ class Expected:
         return f"{self.digests[batch] & WORD:016x}"
 
 
-def plain_loop(inputs: Iterable[Input], job: Entry) -> Expected:
+def plain_loop(inputs: Iterable[Input], job: Entry, batch_ms: int = BATCH_MS) -> Expected:
     """Takes the input in the order (batch, partition, offset), and the job as status lists it."""
     changes = sorted(job["parameters"], key=lambda change: int(change["from_batch"]))
     starts = [change["from_batch"] for change in changes]
@@ -55,7 +55,7 @@ def plain_loop(inputs: Iterable[Input], job: Entry) -> Expected:
     for batch, partition, offset, txn, value in inputs:
         place = f"{batch},{partition},{offset}"
         if txn and txn.is_valid():
-            score, decision = scorer.score(batch, txn, weights[bisect_right(starts, batch)])
+            score, decision = scorer.score(batch * batch_ms, txn, weights[bisect_right(starts, batch)])
             output, row = "decisions", f"{place},{txn.txn_id},{score},{decision}"
             hashed = [batch, partition, offset, txn.txn_id, score, hash_text(decision)]
         else:

@@ -9,11 +9,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import takt.base.Network;
 import takt.base.Post;
 import takt.base.Post.Route;
 import takt.sim.world.SimProcess;
@@ -24,10 +24,44 @@ class PostTest {
 
   record Answer(String text) {}
 
+  /**
+   * Drops what is sent to no node, as the real network does. The simulator takes that for a bug.
+   */
+  private record Forgiving(Network network) implements Network {
+    @Override
+    public String address() {
+      return network.address();
+    }
+
+    @Override
+    public void listen(Receiver receiver) {
+      network.listen(receiver);
+    }
+
+    @Override
+    public void connect(String address) {
+      network.connect(address);
+    }
+
+    @Override
+    public void send(String address, ByteBuf message) {
+      if (NODES.contains(address)) {
+        network.send(address, message);
+      } else {
+        message.release();
+      }
+    }
+  }
+
+  private static final List<String> NODES = List.of("a", "b", "c");
+
   private final Simulation sim = new Simulation(1);
   private final List<SimProcess> worlds =
-      Stream.of("a", "b", "c").map(name -> sim.addMachine(name).start()).toList();
-  private final List<Post> posts = worlds.stream().map(Post::new).toList();
+      NODES.stream().map(name -> sim.addMachine(name).start()).toList();
+  private final List<Post> posts =
+      worlds.stream()
+          .map(world -> new Post(world.loop(), new Forgiving(world.network()), world.allocator()))
+          .toList();
   private final Post a = posts.get(0);
   private final Post b = posts.get(1);
   private final List<String> heard = new ArrayList<>();
@@ -85,11 +119,10 @@ class PostTest {
     a.send("b", new Answer("direct"));
     a.send(new Route("b", "c"), new Answer("passed on"));
     sim.runFor(100);
-    // The simulator forbids what a mangled request to pass on would do: send to no node.
-    samples.remove(1);
+    assertThat(samples).hasSize(3);
     RandomGenerator random = sim.newRandom();
     for (int i = 0; i < 3000; i++) {
-      byte[] sample = samples.get(i % 2);
+      byte[] sample = samples.get(i % 3);
       byte[] bytes = Arrays.copyOf(sample, sample.length - random.nextInt(3) * random.nextInt(5));
       bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
       worlds.get(0).network().send("b", worlds.get(0).allocator().buffer().writeBytes(bytes));

@@ -20,13 +20,23 @@ import takt.store.Blocks;
 
 class PlacementTest {
   @ParameterizedTest
-  @CsvSource({"1,256", "3,256", "7,256", "8,256", "20,512", "100,2048", "600,16384", "1000,16384"})
-  void keyGroupsHaveEvenlySpreadFirstHolders(int workers, int groups) {
+  @CsvSource({
+    "1,256,0",
+    "3,256,0",
+    "7,256,0",
+    "8,256,0",
+    "20,512,0",
+    "100,2048,1",
+    "600,16384,1",
+    "1000,16384,2"
+  })
+  void keyGroupsHaveEvenlySpreadFirstHolders(int workers, int groups, int mayLack) {
     Blocks blocks = blocks(roster(workers, 1, seat -> Standing.UP));
     int[] load = new int[workers];
     IntStream.range(0, groups).forEach(group -> load[blocks.holders(group)[0]]++);
     assertThat(Arrays.stream(load))
-        .allMatch(n -> n >= groups / workers - 2 && n <= Math.ceil((double) groups / workers));
+        .allMatch(
+            n -> n >= groups / workers - mayLack && n <= Math.ceil((double) groups / workers));
   }
 
   @Test
