@@ -9,6 +9,7 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.ClusterResource;
 import org.apache.kafka.common.ClusterResourceListener;
@@ -87,6 +88,7 @@ final class InputTopic implements Closeable {
   int verify() throws IOException {
     TopicDescription found = topics().describe(pinned.topic()).orElse(null);
     if (found == null) {
+      new SecondOpinion(topics()).confirmMissing(pinned.topic());
       throw new InputLostException("the job's input, " + pinned + ", has been deleted");
     }
     if (!found.topicId().toString().equals(pinned.topicId())) {
@@ -106,13 +108,17 @@ final class InputTopic implements Closeable {
     }
   }
 
-  /** Finds out which records are gone. */
+  /** Finds out which records are gone. Throws an ordinary error if it may be that none are. */
   InputLostException explain(OffsetOutOfRangeException gone) throws IOException {
     int partitions = verify();
     var wanted = gone.offsetOutOfRangePartitions().entrySet().iterator().next();
     int partition = wanted.getKey().partition();
     long first =
         topics().offsets(pinned.topic(), partitions, OffsetSpec.earliest()).get(partition).offset();
+    // A truncation is shown by leader epochs, which a stale leader would not know.
+    if (wanted.getValue() >= first && !(gone instanceof LogTruncationException)) {
+      new SecondOpinion(topics()).confirmEndsBefore(wanted.getKey(), wanted.getValue());
+    }
     String place = "partition " + partition + " of " + pinned;
     return new InputLostException(
         wanted.getValue() < first

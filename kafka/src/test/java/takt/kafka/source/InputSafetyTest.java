@@ -13,6 +13,7 @@ import static takt.kafka.SharedBroker.newName;
 import static takt.kafka.SharedBroker.newTopic;
 import static takt.kafka.SharedBroker.send;
 
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -59,6 +61,28 @@ class InputSafetyTest {
     }
     try (Run later = new Run(topic, "").until(2)) {
       assertThat(later.values()).containsExactly("3", "4");
+    }
+  }
+
+  @Test
+  void oneStaleBrokersWordDoesNotFailTheJob() throws Exception {
+    String topic = filled(5);
+    TopicPartition partition = new TopicPartition(topic, 0);
+    try (Run run = new Run(topic, "");
+        InputTopic input = new InputTopic(PinnedTopic.read(run.pinned))) {
+      var stale = new OffsetOutOfRangeException(Map.of(partition, 5L));
+      assertThatThrownBy(() -> input.explain(stale))
+          .isExactlyInstanceOf(IOException.class)
+          .hasMessageContaining("ends before offset 5");
+      assertThatThrownBy(() -> new SecondOpinion(TOPICS).confirmMissing(topic))
+          .isExactlyInstanceOf(IOException.class);
+
+      assertThat(input.explain(new OffsetOutOfRangeException(Map.of(partition, 6L))))
+          .hasMessageContaining("lost records");
+      ADMIN.deleteTopics(List.of(topic)).all().get();
+      assertThatThrownBy(() -> run.until(6))
+          .isInstanceOf(InputLostException.class)
+          .hasMessageContaining("has been deleted");
     }
   }
 
