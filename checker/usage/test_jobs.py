@@ -115,7 +115,7 @@ class OnFourWorkers(ClusterTest):
                 ("batch", [*submit, "x", "fraud", "--source", source, "--batch", "86400001ms"]),
                 ("group", [*submit, "x", "fraud", "--source", source, "--group", "-1"]),
                 ("slices", [*submit, "x", "refit", "--source", source, "--slices", "0"]),
-                ("a/b", [*submit, "a/b", "fraud", "--source", source]),
+                ("name", [*submit, "a/b", "fraud", "--source", source]),
                 ("nobody", [*read, "nobody", "--batches", "--follow"]),
                 ("verdicts", [*read, "taken", "--output", "verdicts"]),
                 ("-1", [*read, "taken", "--output", "decisions", "--from-batch", "-1"]),
