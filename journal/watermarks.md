@@ -1,0 +1,97 @@
+# Watermarks, timers and windows
+
+The problem: give jobs event time without giving up the rule that a batch's output follows from the log
+alone. A replay may run only some key groups, on another placement, and its digests must add up to those of
+the first run. And the fraud job, which uses none of this, must not pay for it.
+
+All figures are from one shared 32-core AMD EPYC machine on JDK 17, at load averages of 14 to 80. They are
+CPU time of the lanes' threads, good to perhaps 30%. Only the options with a figure were built; the others
+were rejected on paper.
+
+## The watermark
+
+| option | why not, or why |
+| --- | --- |
+| greatest time seen, less the lag | One wrong timestamp makes all later records late. A slow partition's records are late too. |
+| a median over partitions | It shrugs off a wrong timestamp, but in a backlog half the partitions lie behind it. |
+| the least partition, from the current batch alone | A partition that misses one batch would stop counting. |
+| the least partition, with each one's time in the carry | Every manifest and every message down the tree grows with the partitions. |
+| **the least partition, with each one's time as state of its key group** | The carry is 17 bytes and a partial 16, and undo, checkpoints and moves need nothing new. |
+
+Taking the least does not protect a job with one active partition, so a partition's time leaps only when three
+records in a row agree. Asking that of every record would leave a sparse partition two records behind for ever,
+so one record is enough for a step that the lag and the batch clock explain. Three wrong timestamps in a row in
+the only active partition still ruin the watermark. A larger number would make each job's start and each unit
+test wait longer.
+
+When all partitions are idle the watermark stays. Moving it with the clock would close the last windows, but
+would also make a producer's whole outage late.
+
+The carry holds two watermarks. With one, the result of a window that closes in a batch would be late for the
+next stage's window in that same batch. Lateness is judged by the older one, and before the shuffle, so late
+records are still whole although aggregates combine.
+
+## Timers and windows as state
+
+A list of timers in each key's value would be rewritten for every new timer, which is quadratic for a hot key.
+Instead each timer and each window is an entry of an ordinary keyed store, under its key and time. A heap for
+each key group finds the due ones. It is not state: undo and restore drop it, and it is made again by a scan.
+Sessions are the exception, one entry a key, because a session that grows would otherwise leave a cleared
+entry behind for each record.
+
+Nothing sorts the due timers across groups. What they emit has (operator, time, key) as its origin, and the next
+stage's usual sort does the rest. A million timers due in one batch on one lane took 49 MB of state, and fired
+in 0.21 s with a heap of 160 MB. On a local cluster of two workers, the batch in which a million fired and all went
+to one key took 1.2 s, and no worker was suspected.
+
+Timers that timers set after a bounded source's end could be dropped, as they may never stop. But the commonest
+use, a timeout that is set again for the time still missing, would then silently lose its result. So they fire,
+and a chain of 10,000 fails the job with advice.
+
+## Combining before the shuffle
+
+Merging all of a lane's records is right only if the merge is exactly commutative and associative. The first
+thing that people aggregate is a sum of doubles, which is not: it would differ between clusters and fail a
+replay's check. Merging each partition's records is the same on any placement for any function, so that is the
+default, and `inAnyOrder` asks for more. After a shuffle there is no such unit, since the number of key groups
+varies with the cluster, so there only `inAnyOrder` merges. Digests cover what goes into the combiner and each
+entry's last value, never what lies between.
+
+Counting on one lane, 8 partitions, 100,000 records a batch, windows of 10 s; ns a record, one run of a throwaway
+program each:
+
+| | 100 keys | 100,000 keys |
+| --- | --- | --- |
+| plain keyed state, no window, no combining | 116 | 216 |
+| tumbling, merged by lane | 74 | 446 |
+| tumbling, merged by partition | 67 | 545 |
+| sliding by 1 s, merged by lane | 92 | 5,300 (a longer run) |
+| sessions, merged by lane | 81 | 837 |
+
+So the safe default costs little. Where keys hardly repeat within a batch, combining gains nothing and windows
+cost twice what plain state does. Sliding windows then pay for each of a record's ten windows. Not tried:
+prefetching in the window stores, and keeping panes in place of windows.
+
+The ad-campaign job (`AdCampaignBenchmark`, one lane) took 137 to 248 ns an event without decoding, and 1,520 to
+1,740 ns with the decoding of its JSON.
+
+## The cost to the fraud job
+
+`LaneBenchmark 2 400`, just before and at ddb1c1a, four runs each in turn: 714, 778, 737 and 787 ns an event before;
+810, 762, 776 and 750 after. The medians differ by 2%, well within the spread.
+
+## What the simulator found
+
+A job with all these features, held to a plain loop of its own, failed 9 of the first 600 seeds.
+
+- Two were a bug that only a job whose records skip a stage can show. A replay that was broken off left parcels
+  waiting for their stage, and the next replay sent them too (92a9b54).
+- Seven missed the catch-up limit. The wrong guess was that empty batches are cheap. They are when batches
+  overlap, but with a watermark each costs a trip up and down the tree, and the committer leapt only over gaps of
+  more than 257. Since no worker starts a batch before it has the carry, the root can name the next batch along with
+  it, and leap over a gap of two (db8837c). That left one, in which the scenario gave the job a backlog of a
+  hundred bursts with timers and allowed no time for it; the scenario was changed.
+
+After that, 400 new seeds, about a fifth of whose jobs are this one, all passed. On real processes the same job gave the
+plain loop's digest in all 1,501 batches, twice, each time with one of three workers killed. Its source was
+unpaced, so those recoveries rebuilt every key group; only the simulator has rebuilt some of them.
