@@ -1,5 +1,6 @@
 package takt.client;
 
+import takt.platform.Daemons;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -28,11 +29,7 @@ final class Survey {
   private static final Duration LITTLE_PATIENCE = Duration.ofMillis(500);
 
   private static final Executor OWN_THREAD =
-      task -> {
-        Thread thread = new Thread(task, "takt-survey");
-        thread.setDaemon(true);
-        thread.start();
-      };
+      task -> Daemons.start("takt-survey", task);
 
   private record Stored(
       Optional<Leader> leader, List<Node> nodes, List<JobStatus> jobs, boolean known) {

@@ -1,5 +1,6 @@
 package takt.cli.bench;
 
+import takt.platform.Daemons;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -54,9 +55,7 @@ public final class Reread {
     try (TaktClient client = new TaktClient(rig.client().access());
         JobReader reader = client.read(job, Reading.from(0).noticing(rig::tell))) {
       Reread reread = new Reread(recording, reader);
-      Thread checker = new Thread(() -> reread.check(recording.batches()), "reread");
-      checker.setDaemon(true);
-      checker.start();
+      Thread checker = Daemons.start("reread", () -> reread.check(recording.batches()));
       // A reader waits for a missing block forever, so another thread has to give up.
       while (checker.isAlive()) {
         long before = reread.batchesRead.get();

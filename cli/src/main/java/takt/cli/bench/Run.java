@@ -1,5 +1,6 @@
 package takt.cli.bench;
 
+import takt.platform.Daemons;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -43,7 +44,7 @@ public final class Run implements Watched, AutoCloseable {
   private final List<String> problems = new CopyOnWriteArrayList<>();
 
   /** Two, so that a leader that does not answer holds up only the questions to it. */
-  private final ScheduledExecutorService timers = Executors.newScheduledThreadPool(2, Run::daemon);
+  private final ScheduledExecutorService timers = Executors.newScheduledThreadPool(2, Daemons.named("bench"));
 
   private final List<ScheduledFuture<?>> samplers = new ArrayList<>();
 
@@ -81,8 +82,7 @@ public final class Run implements Watched, AutoCloseable {
     toldAtMicros = lastSeenMicros;
     Reading reading = Reading.from(0).following(true).noticing(rig::tell);
     reader = client.read(name, rows ? reading : reading.withoutRows());
-    follower = daemon(() -> follow(rows));
-    follower.start();
+    follower = Daemons.start("bench", () -> follow(rows));
   }
 
   private static long longestSilenceMs(Workload workload) {
@@ -95,11 +95,7 @@ public final class Run implements Watched, AutoCloseable {
     return workload.paced() ? quietMs + workload.intervalMs() : 0;
   }
 
-  private static Thread daemon(Runnable work) {
-    Thread thread = new Thread(work, "bench");
-    thread.setDaemon(true);
-    return thread;
-  }
+  
 
   private void follow(boolean rows) {
     try {

@@ -1,5 +1,6 @@
 package takt.cli.load;
 
+import takt.platform.Daemons;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -56,10 +57,7 @@ public final class Feeder implements AutoCloseable {
   public void start(long startMs) {
     for (int i = 0; i < producers.size(); i++) {
       int index = i;
-      Thread thread = new Thread(() -> run(index, startMs), "load-" + index);
-      thread.setDaemon(true);
-      threads.add(thread);
-      thread.start();
+      threads.add(Daemons.start("load-" + index, () -> run(index, startMs)));
     }
   }
 

@@ -1,5 +1,6 @@
 package takt.cli.load;
 
+import takt.platform.Daemons;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
@@ -46,9 +47,9 @@ public final class Listener implements AutoCloseable {
   private final Consumer<byte[], byte[]> consumer;
 
   /** Two threads, so that checking some answers does not delay the next. */
-  private final Thread poller = new Thread(this::poll, "listen");
+  private final Thread poller = Daemons.unstarted("listen", this::poll);
 
-  private final Thread checker = new Thread(this::check, "check");
+  private final Thread checker = Daemons.unstarted("check", this::check);
   private final BlockingQueue<Poll> polls = new ArrayBlockingQueue<>(256);
   private final Answer answer = new Answer();
   private final Histogram latencyMicros = new Histogram(3);
@@ -93,10 +94,7 @@ public final class Listener implements AutoCloseable {
   public void start(long logStartMs, long warmUp) {
     startMs = logStartMs;
     warmUpMs = warmUp;
-    for (Thread thread : List.of(poller, checker)) {
-      thread.setDaemon(true);
-      thread.start();
-    }
+    poller.start(); checker.start();
   }
 
   public long answered() {

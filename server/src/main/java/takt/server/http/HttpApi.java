@@ -1,5 +1,6 @@
 package takt.server.http;
 
+import takt.platform.Daemons;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
@@ -49,11 +50,7 @@ public final class HttpApi implements AutoCloseable {
           10,
           TimeUnit.SECONDS,
           new SynchronousQueue<>(),
-          task -> {
-            Thread thread = new Thread(task, "http");
-            thread.setDaemon(true);
-            return thread;
-          });
+          Daemons.named("http"));
 
   private @Nullable Ingest ingest;
 

@@ -1,5 +1,6 @@
 package takt.server.ingest;
 
+import takt.platform.Daemons;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -46,11 +47,7 @@ final class Backpressure implements AutoCloseable {
   private final Set<String> failing = ConcurrentHashMap.newKeySet();
   private final ExecutorService threads =
       Executors.newCachedThreadPool(
-          task -> {
-            Thread thread = new Thread(task, "backpressure");
-            thread.setDaemon(true);
-            return thread;
-          });
+          Daemons.named("backpressure"));
 
   Backpressure(Admin admin) {
     this.admin = admin;

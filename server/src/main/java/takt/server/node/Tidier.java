@@ -1,5 +1,6 @@
 package takt.server.node;
 
+import takt.platform.Daemons;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.Executors;
@@ -31,11 +32,7 @@ final class Tidier {
   @SuppressWarnings("FutureReturnValueIgnored") // It ends with the process.
   static void start() {
     Executors.newSingleThreadScheduledExecutor(
-            task -> {
-              Thread thread = new Thread(task, "tidier");
-              thread.setDaemon(true);
-              return thread;
-            })
+            Daemons.named("tidier"))
         .scheduleWithFixedDelay(new Tidier()::maybeTidy, PERIOD_S, PERIOD_S, TimeUnit.SECONDS);
   }
 

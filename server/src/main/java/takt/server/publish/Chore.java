@@ -1,5 +1,6 @@
 package takt.server.publish;
 
+import takt.platform.Daemons;
 import java.io.IOException;
 import java.time.Duration;
 import org.slf4j.Logger;
@@ -28,8 +29,7 @@ final class Chore {
     this.name = name;
     this.pauseMs = pauseMs;
     this.work = work;
-    thread = new Thread(this::run, name);
-    thread.setDaemon(true);
+    thread = Daemons.unstarted(name, this::run);
   }
 
   /** The name also starts the log's message about a failure. */

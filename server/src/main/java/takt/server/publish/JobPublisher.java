@@ -1,5 +1,6 @@
 package takt.server.publish;
 
+import takt.platform.Daemons;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,11 +59,7 @@ final class JobPublisher {
     spec = log.job().spec();
     control =
         Executors.newSingleThreadExecutor(
-            task -> {
-              Thread thread = new Thread(task, "publish-" + spec.name());
-              thread.setDaemon(true);
-              return thread;
-            });
+            Daemons.named("publish-" + spec.name()));
   }
 
   boolean runs(LoadedJob loaded) {
