@@ -56,7 +56,7 @@ public final class Main {
   }
 
   /** For results. Unlike {@link System#out}, it does not hide a full disk or a closed pipe. */
-  public OutputStream stdout() {
+  OutputStream stdout() {
     return stdout;
   }
 

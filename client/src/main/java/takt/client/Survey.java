@@ -1,6 +1,5 @@
 package takt.client;
 
-import takt.platform.Daemons;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -18,6 +17,7 @@ import takt.client.ClusterStatus.Node;
 import takt.engine.meta.Coordinators;
 import takt.engine.meta.Leader;
 import takt.platform.Access;
+import takt.platform.Daemons;
 import takt.platform.metastore.MemberProbe;
 import takt.platform.metastore.MemberStatus;
 
@@ -28,8 +28,7 @@ final class Survey {
   /** For a metastore most of whose members have just failed to answer. */
   private static final Duration LITTLE_PATIENCE = Duration.ofMillis(500);
 
-  private static final Executor OWN_THREAD =
-      task -> Daemons.start("takt-survey", task);
+  private static final Executor OWN_THREAD = task -> Daemons.start("takt-survey", task);
 
   private record Stored(
       Optional<Leader> leader, List<Node> nodes, List<JobStatus> jobs, boolean known) {

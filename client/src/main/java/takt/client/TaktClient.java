@@ -21,9 +21,7 @@ import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
 import takt.engine.job.Parameter;
 import takt.engine.job.Submission;
-import takt.engine.meta.Meta;
-import takt.engine.meta.Paths;
-import takt.engine.meta.Scope;
+import takt.engine.meta.Rosters;
 import takt.platform.Access;
 import takt.platform.RealWorld;
 import takt.store.BlockClient;
@@ -275,18 +273,7 @@ public final class TaktClient implements AutoCloseable {
   }
 
   private static Blocks watchRoster(RealWorld world, Blocks blocks) {
-    Meta meta = new Meta(new Scope(world));
-    Runnable read =
-        () ->
-            meta.recent(
-                Paths.ROSTER,
-                found -> {
-                  if (found != null) {
-                    blocks.use(Paths.ROSTER_FORMAT.decode(found.data()));
-                  }
-                });
-    world.metastore().watch(Paths.ROSTER, read);
-    read.run();
+    Rosters.follow(world, blocks::use);
     return blocks;
   }
 

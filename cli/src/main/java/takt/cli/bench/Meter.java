@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** Adds up samples of a cluster's processes and of its leader's overview. Thread-safe. */
@@ -52,8 +53,7 @@ final class Meter {
     stateBytes = Math.max(stateBytes, state);
     storedBytes = Math.max(storedBytes, stored);
     long nowMs = overview.path("now_ms").asLong();
-    long count =
-        overview.path("messages_sent").asLong() + overview.path("messages_received").asLong();
+    long count = messages(overview);
     if (epoch == overview.path("epoch").asLong()) {
       messages += count - messagesAtOverview;
       messagesMs += nowMs - overviewAtMs;
@@ -77,13 +77,21 @@ final class Meter {
     return new Usage(roles, stateBytes, storedBytes, messages * 1000.0 / Math.max(1, messagesMs));
   }
 
+  /** Empty once the process has ended. */
+  static Optional<Long> cpuNanos(long pid) {
+    return ProcessHandle.of(pid)
+        .flatMap(process -> process.info().totalCpuDuration())
+        .map(Duration::toNanos);
+  }
+
+  /** All that the leader has sent and received. */
+  static long messages(JsonNode overview) {
+    return overview.path("messages_sent").asLong() + overview.path("messages_received").asLong();
+  }
+
   private long newCpuNanos(long pid) {
     long before = cpuNanosByPid.getOrDefault(pid, 0L);
-    long now =
-        ProcessHandle.of(pid)
-            .flatMap(process -> process.info().totalCpuDuration())
-            .map(Duration::toNanos)
-            .orElse(before);
+    long now = cpuNanos(pid).orElse(before);
     cpuNanosByPid.put(pid, now);
     return now - before;
   }

@@ -1,6 +1,5 @@
 package takt.cli.bench;
 
-import takt.platform.Daemons;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import takt.client.JobReader;
 import takt.client.Reading;
 import takt.client.TaktClient;
 import takt.client.TaktException;
+import takt.platform.Daemons;
 import takt.reference.FraudLoop;
 import takt.reference.Log;
 import takt.reference.Row;

@@ -74,7 +74,7 @@ public final class Rig implements AutoCloseable {
   /** Uses a running cluster. */
   public synchronized void borrow(String cluster) {
     Access access = Access.resolve(cluster);
-    local = access.folder().filter(LocalCluster::exists).map(LocalCluster::open).orElse(null);
+    local = LocalCluster.of(access).orElse(null);
     client = new TaktClient(access);
   }
 

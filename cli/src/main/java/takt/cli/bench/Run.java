@@ -1,6 +1,5 @@
 package takt.cli.bench;
 
-import takt.platform.Daemons;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -20,6 +19,7 @@ import takt.client.TaktClient;
 import takt.client.TaktException;
 import takt.connectors.synthetic.Profile;
 import takt.engine.job.Settings;
+import takt.platform.Daemons;
 
 /** One job on a rig, with a thread that follows its output and notes what it sees. */
 public final class Run implements Watched, AutoCloseable {
@@ -44,7 +44,8 @@ public final class Run implements Watched, AutoCloseable {
   private final List<String> problems = new CopyOnWriteArrayList<>();
 
   /** Two, so that a leader that does not answer holds up only the questions to it. */
-  private final ScheduledExecutorService timers = Executors.newScheduledThreadPool(2, Daemons.named("bench"));
+  private final ScheduledExecutorService timers =
+      Executors.newScheduledThreadPool(2, Daemons.named("bench"));
 
   private final List<ScheduledFuture<?>> samplers = new ArrayList<>();
 
@@ -94,8 +95,6 @@ public final class Run implements Watched, AutoCloseable {
         profile.phases().stream().mapToLong(p -> p.durationMs() / Math.max(1, p.records())).sum();
     return workload.paced() ? quietMs + workload.intervalMs() : 0;
   }
-
-  
 
   private void follow(boolean rows) {
     try {

@@ -2,7 +2,6 @@ package takt.cli.bench;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -136,11 +135,7 @@ record SchedulingBench(Rig rig, int workers, boolean standIns, int seconds) {
   /** Stand-ins commit nothing, so their batches are counted by the clock. */
   private Sample sample(String name) {
     long leader = rig.local().pid(rig.leadingCoordinator()).orElseThrow();
-    long cpuNanos =
-        ProcessHandle.of(leader)
-            .flatMap(process -> process.info().totalCpuDuration())
-            .map(Duration::toNanos)
-            .orElseThrow();
+    long cpuNanos = Meter.cpuNanos(leader).orElseThrow();
     JsonNode overview = rig.client().overview();
     JobRecord record = rig.client().catalog().latestJob(name).orElseThrow();
     Head head = rig.client().catalog().head(record);
@@ -149,8 +144,7 @@ record SchedulingBench(Rig rig, int workers, boolean standIns, int seconds) {
         (System.currentTimeMillis() - record.originMs()) / record.spec().settings().intervalMs()
             - 1;
     long batch = standIns ? closed : head.committed();
-    long messages =
-        overview.path("messages_sent").asLong() + overview.path("messages_received").asLong();
+    long messages = Meter.messages(overview);
     return new Sample(
         nanos, batch, cpuNanos, messages, head.totals().frames(), record.fence().toString());
   }

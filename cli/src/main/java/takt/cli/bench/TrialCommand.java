@@ -1,30 +1,18 @@
 package takt.cli.bench;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.security.SecureRandom;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParentCommand;
-import picocli.CommandLine.Spec;
-import takt.cli.Main;
-import takt.client.Json;
-import takt.client.TaktException;
+import takt.cli.Subcommand;
 
 /** A command that tries something on a rig, prints a report, and fails if the check does. */
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
-public abstract class TrialCommand implements Callable<Integer> {
+public abstract class TrialCommand extends Subcommand {
   @Option(names = "--json", order = 99, description = "Prints the report as JSON.")
   boolean json;
 
   @Option(names = "--seed", paramLabel = "N", order = 98, description = "Default: a new one.")
   @Nullable Long seed;
-
-  @Spec CommandSpec spec;
-  @ParentCommand Main root;
 
   /** Does the run. It may {@link Rig#stop} the rig, to free its memory for the check. */
   protected abstract Verdict run(Rig rig) throws IOException;
@@ -37,10 +25,8 @@ public abstract class TrialCommand implements Callable<Integer> {
       report = run(rig);
       rig.keepLogs(!report.problems().isEmpty());
     }
-    root.stdout().write((json ? Json.text(report) + "\n" : report.text()).getBytes(UTF_8));
-    if (!report.problems().isEmpty()) {
-      throw new TaktException("the check failed: " + report.problems().get(0));
-    }
+    write(report.shown(json));
+    report.requirePassed();
     return 0;
   }
 
@@ -56,10 +42,5 @@ public abstract class TrialCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           option + " is " + value + "; give " + least + " to " + most);
     }
-  }
-
-  private void tell(String line) {
-    spec.commandLine().getErr().println(line);
-    spec.commandLine().getErr().flush();
   }
 }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import takt.platform.Access;
 import takt.platform.ClusterSettings;
@@ -99,6 +100,11 @@ public final class LocalCluster {
 
   public static boolean exists(Path folder) {
     return Access.isCluster(folder) && Files.exists(folder.resolve(Layout.FILE));
+  }
+
+  /** Empty unless the cluster is named by a folder that {@link #up} made. */
+  public static Optional<LocalCluster> of(Access access) {
+    return access.folder().filter(LocalCluster::exists).map(LocalCluster::open);
   }
 
   public static LocalCluster open(Path folder) {

@@ -20,7 +20,7 @@ final class LocalNodes {
   private LocalNodes() {}
 
   static void requireRunning(Access access) {
-    Optional<LocalCluster> local = local(access);
+    Optional<LocalCluster> local = LocalCluster.of(access);
     if (local.isPresent()
         && local.get().nodes().stream().allMatch(node -> pid(local.get(), node.id()) == null)) {
       throw new TaktException(
@@ -30,7 +30,9 @@ final class LocalNodes {
   }
 
   static ClusterStatus status(TaktClient client) {
-    return local(client.access()).map(local -> status(client, local)).orElseGet(client::status);
+    return LocalCluster.of(client.access())
+        .map(local -> status(client, local))
+        .orElseGet(client::status);
   }
 
   private static ClusterStatus status(TaktClient client, LocalCluster local) {
@@ -82,9 +84,5 @@ final class LocalNodes {
 
   private static @Nullable Long pid(LocalCluster local, String id) {
     return local.pid(id).stream().boxed().findAny().orElse(null);
-  }
-
-  private static Optional<LocalCluster> local(Access access) {
-    return access.folder().filter(LocalCluster::exists).map(LocalCluster::open);
   }
 }

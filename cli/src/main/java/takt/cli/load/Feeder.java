@@ -1,6 +1,5 @@
 package takt.cli.load;
 
-import takt.platform.Daemons;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import takt.connectors.synthetic.SyntheticLog;
+import takt.platform.Daemons;
 
 /**
  * Produces a {@link Feed}, as an ordinary client. Each record is stamped with the time at which it

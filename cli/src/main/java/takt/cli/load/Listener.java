@@ -1,6 +1,5 @@
 package takt.cli.load;
 
-import takt.platform.Daemons;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
@@ -25,6 +24,7 @@ import takt.connectors.format.Format;
 import takt.kafka.Connection;
 import takt.kafka.KafkaAddress;
 import takt.kafka.Topics;
+import takt.platform.Daemons;
 
 /**
  * An ordinary {@code read_committed} consumer of the fraud job's sink, which times each answer from
@@ -94,7 +94,8 @@ public final class Listener implements AutoCloseable {
   public void start(long logStartMs, long warmUp) {
     startMs = logStartMs;
     warmUpMs = warmUp;
-    poller.start(); checker.start();
+    poller.start();
+    checker.start();
   }
 
   public long answered() {

@@ -1,21 +1,13 @@
 package takt.cli.load;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.ParentCommand;
-import picocli.CommandLine.Spec;
-import takt.cli.Main;
+import takt.cli.Subcommand;
 import takt.cli.jobs.Milliseconds;
-import takt.client.Json;
-import takt.client.TaktException;
 import takt.connectors.synthetic.Profile;
 import takt.engine.job.Settings;
 
@@ -25,7 +17,7 @@ import takt.engine.job.Settings;
     sortOptions = false,
     description = "Produces a profile's transactions to a Kafka topic, each when it is due.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
-public final class LoadCommand implements Callable<Integer> {
+public final class LoadCommand extends Subcommand {
   @Parameters(index = "0", paramLabel = "PROFILE.json", description = "As for a synthetic log.")
   Path profileFile;
 
@@ -59,9 +51,6 @@ public final class LoadCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Prints the report of --listen as JSON.")
   boolean json;
 
-  @Spec CommandSpec spec;
-  @ParentCommand Main root;
-
   @Override
   public Integer call() throws IOException {
     Profile profile = Profile.read(profileFile);
@@ -71,24 +60,13 @@ public final class LoadCommand implements Callable<Integer> {
             new Load(feed, listener, warmUpMs != null ? warmUpMs : profile.durationMs() / 10)) {
       load.await(this::tell);
       if (listener == null) {
-        print(load.acknowledged() + " records acknowledged\n");
+        print(load.acknowledged() + " records acknowledged");
         return 0;
       }
       LoadReport report = listener.finish(load.acknowledged(), intervalMs);
-      print(json ? Json.text(report) + "\n" : report.text());
-      if (!report.problems().isEmpty()) {
-        throw new TaktException("the check failed: " + report.problems().get(0));
-      }
+      write(report.shown(json));
+      report.requirePassed();
       return 0;
     }
-  }
-
-  private void print(String text) throws IOException {
-    root.stdout().write(text.getBytes(UTF_8));
-  }
-
-  private void tell(String line) {
-    spec.commandLine().getErr().println(line);
-    spec.commandLine().getErr().flush();
   }
 }

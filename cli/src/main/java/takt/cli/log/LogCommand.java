@@ -2,16 +2,13 @@ package takt.cli.log;
 
 import java.io.IOException;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 import takt.api.connector.Source;
 import takt.api.connector.SourceContext;
 import takt.api.connector.SourceProvider;
-import takt.cli.Main;
+import takt.cli.Subcommand;
 import takt.cli.jobs.Milliseconds;
 import takt.connectors.Sources;
 import takt.engine.job.Settings;
@@ -27,7 +24,7 @@ public final class LogCommand {
       name = "dump",
       description = "Prints a bounded source of transactions as CSV, in the order a job takes it.")
   @SuppressWarnings("NullAway.Init") // picocli sets the fields.
-  public static final class Dump implements Callable<Integer> {
+  public static final class Dump extends Subcommand {
     @Parameters(paramLabel = "SRC", description = "synthetic:PROFILE.json or files:DIR.")
     String address;
 
@@ -37,8 +34,6 @@ public final class LogCommand {
         converter = Milliseconds.class,
         description = "The batch interval, 1ms to 1d. Default: 100ms.")
     long intervalMs = Settings.DEFAULT.intervalMs();
-
-    @Spec CommandSpec spec;
 
     @Override
     public Integer call() throws IOException {
@@ -53,8 +48,7 @@ public final class LogCommand {
           throw new IllegalArgumentException(
               "a " + provider.scheme() + " source has no end, so it cannot be dumped");
         }
-        Dumper.dump(source, ((Main) spec.root().userObject()).stdout())
-            .ifPresent(warning -> spec.commandLine().getErr().println("takt: " + warning));
+        Dumper.dump(source, stdout()).ifPresent(warning -> tell("takt: " + warning));
       }
       return 0;
     }

@@ -8,9 +8,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -21,6 +19,7 @@ import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import takt.cli.Main;
+import takt.cli.bench.Folders;
 import takt.cli.cluster.LocalCluster;
 import takt.client.TaktClient;
 
@@ -67,10 +66,8 @@ final class Shared implements BeforeAllCallback, AfterEachCallback {
   /** The folder stays under {@code target} until the next run, for its logs. */
   private static AutoCloseable start() {
     Path folder = Path.of("target", "commands-cluster").toAbsolutePath();
-    try (Stream<Path> old = Files.exists(folder) ? Files.walk(folder) : Stream.empty()) {
-      for (Path path : old.sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(path);
-      }
+    try {
+      Folders.delete(folder);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

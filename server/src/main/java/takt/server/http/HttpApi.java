@@ -1,6 +1,5 @@
 package takt.server.http;
 
-import takt.platform.Daemons;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
@@ -15,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import takt.client.TaktClient;
 import takt.engine.coordinator.Admin;
 import takt.platform.Access;
+import takt.platform.Daemons;
 import takt.platform.Endpoint;
 import takt.platform.SetupException;
 import takt.server.ingest.Ingest;
@@ -45,12 +45,7 @@ public final class HttpApi implements AutoCloseable {
   private final Routes routes = new Routes();
   private final ExecutorService threads =
       new ThreadPoolExecutor(
-          0,
-          MAX_THREADS,
-          10,
-          TimeUnit.SECONDS,
-          new SynchronousQueue<>(),
-          Daemons.named("http"));
+          0, MAX_THREADS, 10, TimeUnit.SECONDS, new SynchronousQueue<>(), Daemons.named("http"));
 
   private @Nullable Ingest ingest;
 

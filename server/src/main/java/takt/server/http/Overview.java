@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import takt.base.Roster;
 import takt.client.Catalog;
 import takt.client.JobStatus;
@@ -84,7 +85,7 @@ record Overview(
   }
 
   private static Worker worker(Roster.Member member, Insight insight) {
-    Heartbeat beat = member.standing().answers() ? insight.heartbeats().get(member.id()) : null;
+    Heartbeat beat = heartbeat(member, insight);
     long micros = 0;
     long stateBytes = 0;
     for (Heartbeat.Job job : beat == null ? List.<Heartbeat.Job>of() : beat.jobs()) {
@@ -100,6 +101,11 @@ record Overview(
         stateBytes,
         beat == null ? NO_DISK : beat.disk(),
         beat == null ? 0 : beat.missingBlocks().size());
+  }
+
+  /** That of a worker which is down is out of date. */
+  private static @Nullable Heartbeat heartbeat(Roster.Member member, Insight insight) {
+    return member.standing().answers() ? insight.heartbeats().get(member.id()) : null;
   }
 
   private static Job job(Insight.Job job, Head head, Insight insight) {
@@ -131,7 +137,7 @@ record Overview(
   private static List<KeyGroup> hotKeyGroups(long job, Insight insight) {
     List<KeyGroup> groups = new ArrayList<>();
     for (Roster.Member member : insight.roster().members()) {
-      Heartbeat beat = member.standing().answers() ? insight.heartbeats().get(member.id()) : null;
+      Heartbeat beat = heartbeat(member, insight);
       Heartbeat.Job share = beat == null ? null : beat.job(job);
       Heartbeat.Load load = share == null ? Heartbeat.Load.NONE : share.load();
       for (int i = 0; i < load.groups().length; i++) {

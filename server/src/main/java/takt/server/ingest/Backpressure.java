@@ -1,6 +1,5 @@
 package takt.server.ingest;
 
-import takt.platform.Daemons;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,6 +18,7 @@ import takt.engine.coordinator.Insight;
 import takt.engine.coordinator.NotLeaderException;
 import takt.engine.job.JobRecord;
 import takt.kafka.KafkaAddress;
+import takt.platform.Daemons;
 import takt.server.http.Answers;
 import takt.server.http.HttpError;
 
@@ -46,8 +46,7 @@ final class Backpressure implements AutoCloseable {
 
   private final Set<String> failing = ConcurrentHashMap.newKeySet();
   private final ExecutorService threads =
-      Executors.newCachedThreadPool(
-          Daemons.named("backpressure"));
+      Executors.newCachedThreadPool(Daemons.named("backpressure"));
 
   Backpressure(Admin admin) {
     this.admin = admin;

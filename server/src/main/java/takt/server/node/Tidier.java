@@ -1,6 +1,5 @@
 package takt.server.node;
 
-import takt.platform.Daemons;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.Executors;
@@ -9,6 +8,7 @@ import javax.management.JMException;
 import javax.management.ObjectName;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import takt.platform.Daemons;
 
 /**
  * Gives a worker's unused memory back to the system once the worker has fallen idle. While it
@@ -31,8 +31,7 @@ final class Tidier {
 
   @SuppressWarnings("FutureReturnValueIgnored") // It ends with the process.
   static void start() {
-    Executors.newSingleThreadScheduledExecutor(
-            Daemons.named("tidier"))
+    Executors.newSingleThreadScheduledExecutor(Daemons.named("tidier"))
         .scheduleWithFixedDelay(new Tidier()::maybeTidy, PERIOD_S, PERIOD_S, TimeUnit.SECONDS);
   }
 

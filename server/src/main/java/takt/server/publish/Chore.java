@@ -1,10 +1,10 @@
 package takt.server.publish;
 
-import takt.platform.Daemons;
 import java.io.IOException;
 import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import takt.platform.Daemons;
 
 /**
  * A thread that does one piece of work again and again, whether it fails or not, until it is

@@ -1,6 +1,5 @@
 package takt.server.publish;
 
-import takt.platform.Daemons;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +16,7 @@ import takt.api.connector.SinkProvider;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
 import takt.engine.job.LoadedJob;
+import takt.platform.Daemons;
 import takt.server.job.OpenJob;
 
 /**
@@ -57,9 +57,7 @@ final class JobPublisher {
     this.log = log;
     this.code = code;
     spec = log.job().spec();
-    control =
-        Executors.newSingleThreadExecutor(
-            Daemons.named("publish-" + spec.name()));
+    control = Executors.newSingleThreadExecutor(Daemons.named("publish-" + spec.name()));
   }
 
   boolean runs(LoadedJob loaded) {

@@ -2,9 +2,7 @@ package takt.sim.check;
 
 import takt.base.Post;
 import takt.base.World;
-import takt.engine.meta.Meta;
-import takt.engine.meta.Paths;
-import takt.engine.meta.Scope;
+import takt.engine.meta.Rosters;
 import takt.store.BlockClient;
 import takt.store.Blocks;
 
@@ -15,18 +13,7 @@ final class RosterFollower {
   /** Makes a block client that is told of every new roster. */
   static Blocks blocks(World world) {
     Blocks blocks = new BlockClient(world, new Post(world));
-    Meta meta = new Meta(new Scope(world));
-    Runnable read =
-        () ->
-            meta.recent(
-                Paths.ROSTER,
-                found -> {
-                  if (found != null) {
-                    blocks.use(Paths.ROSTER_FORMAT.decode(found.data()));
-                  }
-                });
-    world.metastore().watch(Paths.ROSTER, read);
-    read.run();
+    Rosters.follow(world, blocks::use);
     return blocks;
   }
 }

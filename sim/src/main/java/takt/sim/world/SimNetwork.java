@@ -11,6 +11,9 @@ import java.util.random.RandomGenerator;
  * messages back while it is cut, and breaks, losing them, if the cut lasts for seconds.
  */
 public final class SimNetwork {
+/** A machine sends 1 GB a second. */
+private static final long NANOS_PER_BYTE = 1;
+
   /** Sees every message as it is sent. */
   public interface Tap {
     void sent(SimMachine from, String to, byte[] message);
@@ -49,7 +52,7 @@ public final class SimNetwork {
   private final List<Tap> taps = new ArrayList<>();
   private long leastLatencyNanos = 100_000;
   private long mostLatencyNanos = 600_000;
-  private double nanosPerByte = 1;
+  
   private double lossShare;
   private double stragglingShare;
 
@@ -66,10 +69,7 @@ public final class SimNetwork {
     mostLatencyNanos = mostMicros * 1000;
   }
 
-  /** Sets what one machine can send; 1 GB a second at first. */
-  public void setBandwidth(long bytesPerSecond) {
-    nanosPerByte = 1e9 / bytesPerSecond;
-  }
+  
 
   /** Drops this share of all messages without notice, as a full link may. */
   public void setLoss(double share) {
@@ -154,7 +154,7 @@ public final class SimNetwork {
   /** When a message that is given to a machine's network card now reaches the other end. */
   long arrivalNanos(SimMachine from, int sizeBytes) {
     from.sendsUntilNanos =
-        Math.max(from.sendsUntilNanos, sim.nanos()) + (long) (sizeBytes * nanosPerByte);
+        Math.max(from.sendsUntilNanos, sim.nanos()) + sizeBytes * NANOS_PER_BYTE;
     return from.sendsUntilNanos + latencyNanos();
   }
 

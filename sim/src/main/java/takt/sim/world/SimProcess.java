@@ -67,10 +67,6 @@ public final class SimProcess implements World {
     return alive;
   }
 
-  public boolean isFrozen() {
-    return frozen;
-  }
-
   /** The strands that were started after the first task, and not closed. */
   public int openStrands() {
     return openStrands;
