@@ -11,8 +11,8 @@ import java.util.random.RandomGenerator;
  * messages back while it is cut, and breaks, losing them, if the cut lasts for seconds.
  */
 public final class SimNetwork {
-/** A machine sends 1 GB a second. */
-private static final long NANOS_PER_BYTE = 1;
+  /** A machine sends 1 GB a second. */
+  private static final long NANOS_PER_BYTE = 1;
 
   /** Sees every message as it is sent. */
   public interface Tap {
@@ -52,7 +52,7 @@ private static final long NANOS_PER_BYTE = 1;
   private final List<Tap> taps = new ArrayList<>();
   private long leastLatencyNanos = 100_000;
   private long mostLatencyNanos = 600_000;
-  
+
   private double lossShare;
   private double stragglingShare;
 
@@ -68,8 +68,6 @@ private static final long NANOS_PER_BYTE = 1;
     leastLatencyNanos = leastMicros * 1000;
     mostLatencyNanos = mostMicros * 1000;
   }
-
-  
 
   /** Drops this share of all messages without notice, as a full link may. */
   public void setLoss(double share) {
@@ -153,8 +151,7 @@ private static final long NANOS_PER_BYTE = 1;
 
   /** When a message that is given to a machine's network card now reaches the other end. */
   long arrivalNanos(SimMachine from, int sizeBytes) {
-    from.sendsUntilNanos =
-        Math.max(from.sendsUntilNanos, sim.nanos()) + sizeBytes * NANOS_PER_BYTE;
+    from.sendsUntilNanos = Math.max(from.sendsUntilNanos, sim.nanos()) + sizeBytes * NANOS_PER_BYTE;
     return from.sendsUntilNanos + latencyNanos();
   }
 
