@@ -23,7 +23,12 @@ final class Balancer {
   /** Above this, a paced job is about to fall behind. */
   private static final long URGENT_MICROS_A_SECOND = 850_000;
 
+  /** The share of the busiest lane's load that may be left after a move that is worth its pause. */
   private static final double WORTHWHILE = 0.88;
+
+  /** A pause makes no unpaced batch late, and the busiest lane sets the whole job's speed. */
+  private static final double WORTHWHILE_UNPACED = 0.92;
+
   private static final double WORTHWHILE_AT_ONCE = 0.6;
   private static final long LASTING_MS = 3000;
   private static final long FIRST_PAUSE_MS = 6000;
@@ -102,7 +107,7 @@ final class Balancer {
     }
     Map<Integer, Integer> moves = loads.even();
     double left = (double) loads.busiestMicrosASecond() / busiest;
-    if (!stillOverloaded || left > WORTHWHILE) {
+    if (!stillOverloaded || left > (job.traits().paced() ? WORTHWHILE : WORTHWHILE_UNPACED)) {
       overloadedSinceMs = moment.nowMs();
     }
     overloadedLane = lane;

@@ -27,6 +27,8 @@ final class CheckpointTaker {
   private static final long OPEN_BYTES = 2 << 20;
 
   private static final long MIN_BYTES_A_MS = 2000;
+  private static final long LAG_MS_A_STEP = 500;
+  private static final long MAX_STEPS = 3;
   private static final long OUTPUT_POLL_MS = 50;
 
   private record Slice(List<Parcel> chunks, boolean last) {}
@@ -90,21 +92,26 @@ final class CheckpointTaker {
           });
       return;
     }
+    // A slice queues behind a busy lane's batches, so a checkpoint that lags takes larger ones.
+    long steps = Math.min(MAX_STEPS, 1 - aheadMs / LAG_MS_A_STEP);
     while (!idleLanes.isEmpty()) {
       int index = idleLanes.remove();
       site.lanes.run(
           index,
           site.scope,
           List.of(),
-          CheckpointTaker::slice,
+          lane -> slice(lane, steps),
           slice -> store(index, slice),
           slice -> Parcels.release(slice.chunks()));
     }
   }
 
-  private static Slice slice(Lane lane) {
+  private static Slice slice(Lane lane, long steps) {
     List<Parcel> chunks = new ArrayList<>();
-    boolean last = lane.continueCheckpoint((group, chunk) -> chunks.add(new Parcel(group, chunk)));
+    boolean last = false;
+    for (int step = 0; step < steps && !last; step++) {
+      last = lane.continueCheckpoint((group, chunk) -> chunks.add(new Parcel(group, chunk)));
+    }
     return new Slice(chunks, last);
   }
 
