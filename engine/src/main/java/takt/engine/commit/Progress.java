@@ -23,7 +23,7 @@ public record Progress(
     long checkpointed,
     Floors floors) {
   /** The fewest batches that may be under way. */
-  public static final int MIN_WINDOW = 8;
+  public static final int MIN_WINDOW = 12;
 
   public static final int MAX_WINDOW = 256;
 

@@ -28,7 +28,7 @@ final class Schedule implements BatchRun.Listener {
    * Batches that the lanes may have begun and not finished. More would only push records out of the
    * cache.
    */
-  private static final int LIVE_OVERLAP = 3;
+  private static final int LIVE_OVERLAP = 6;
 
   private static final int REPLAY_OVERLAP = 32;
 
