@@ -244,7 +244,7 @@ public final class KeyedStore implements Store {
             old,
             array,
             values.start(slab, entry),
-            values.words(slab, entry));
+            old == Table.FREE ? 0 : values.words(slab, entry));
       }
     }
     slab[entry] = stamp;

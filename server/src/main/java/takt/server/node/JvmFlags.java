@@ -93,6 +93,11 @@ public final class JvmFlags {
             "-Xmx" + heapMb + "m",
             // Left alone, G1 spreads garbage over gigabytes, and pays to touch each page.
             "-Xmn" + Math.min(heapMb / 8, 16 + YOUNG_MB_A_CORE * cores) + "m",
+            // To collect less often it would also double the heap, which then fills with garbage.
+            "-XX:+UnlockExperimentalVMOptions",
+            "-XX:G1ExpandByPercentOfAvailable=0",
+            // What outlives two collections is state, and copying it more only lengthens pauses.
+            "-XX:MaxTenuringThreshold=2",
             "-XX:G1HeapRegionSize=4m",
             "-XX:MaxDirectMemorySize=" + ownMb * 3 / 4 + "m",
             "-Dio.netty.allocator.numDirectArenas=" + (cores + 1));
