@@ -4,12 +4,16 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
 
 /**
  * The binary form of the engine's own records: their components in order, with nothing between.
@@ -87,8 +91,8 @@ public final class Wire<M extends Record> {
 
   /** Encodes and deflates a large, regular record that goes to many nodes. */
   public static byte[] pack(Record value) {
-    var packed = new java.io.ByteArrayOutputStream();
-    try (var out = new java.util.zip.DeflaterOutputStream(packed)) {
+    var packed = new ByteArrayOutputStream();
+    try (var out = new DeflaterOutputStream(packed)) {
       out.write(encode(value));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -98,7 +102,7 @@ public final class Wire<M extends Record> {
 
   /** Reads what {@link #pack} wrote, or throws {@link DamagedException}. */
   public static <M extends Record> M unpack(Class<M> type, byte[] packed) {
-    try (var in = new java.util.zip.InflaterInputStream(new java.io.ByteArrayInputStream(packed))) {
+    try (var in = new InflaterInputStream(new ByteArrayInputStream(packed))) {
       return decode(type, in.readNBytes(MAX_UNPACKED_BYTES));
     } catch (IOException e) {
       throw new DamagedException(type.getSimpleName() + " cannot be unpacked", e);

@@ -3,6 +3,7 @@ package takt.engine.shuffle;
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import takt.engine.plan.Layout;
 
 /**
@@ -69,7 +70,7 @@ public final class Routes {
 
   /** Every worker that this one exchanges frames with in each batch. */
   public int[] peers() {
-    return java.util.stream.Stream.of(rowPeers, columnTargets, columnSources)
+    return Stream.of(rowPeers, columnTargets, columnSources)
         .flatMapToInt(Arrays::stream)
         .distinct()
         .toArray();
