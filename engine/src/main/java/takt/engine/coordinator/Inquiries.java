@@ -38,6 +38,7 @@ final class Inquiries {
   private static final long ACCUSED_MS = 1200;
   private static final long ACCUSATION_LAPSES_MS = 700;
   private static final long QUARANTINE_MS = 4000;
+  private static final long PEER_CHECK_MS = 3000;
 
   /** Peers cannot reach a worker that the coordinator can. */
   private static final class Accusation {
@@ -60,6 +61,8 @@ final class Inquiries {
   /** The number of the first ping that each worker has not answered. */
   private final Map<Integer, Long> owed = new HashMap<>();
 
+  private final Set<Integer> throughPeers = new TreeSet<>();
+  private final Map<Integer, Long> nextPeerCheckMs = new HashMap<>();
   private final Map<Integer, Accusation> accusations = new TreeMap<>();
   private final Map<Integer, Long> evictedAtMs = new HashMap<>();
   private final Map<Integer, Quarantine> quarantines = new HashMap<>();
@@ -80,9 +83,19 @@ final class Inquiries {
 
   void open(int seat) {
     if (!rounds.containsKey(seat)) {
-      ping(seat);
+      ping(seat, false);
     }
     doubt(seat);
+  }
+
+  /** Opens an inquiry, now and then, into whether a worker's peers can reach it. */
+  void doubtPeers(int seat) {
+    if (!rounds.containsKey(seat)
+        && scope.millis() >= nextPeerCheckMs.getOrDefault(seat, Long.MIN_VALUE)) {
+      nextPeerCheckMs.put(seat, scope.millis() + PEER_CHECK_MS);
+      throughPeers.add(seat);
+      doubt(seat);
+    }
   }
 
   /** Opens an inquiry whose first ping waits for the next round. */
@@ -109,6 +122,7 @@ final class Inquiries {
   /** The worker has answered, or another process has taken its place. */
   void close(int seat) {
     owed.remove(seat);
+    throughPeers.remove(seat);
     rounds.remove(seat);
     Long evictedMs = evictedAtMs.remove(seat);
     if (evictedMs != null && scope.millis() - evictedMs < WRONG_IF_BACK_MS) {
@@ -164,27 +178,33 @@ final class Inquiries {
    */
   boolean mayReturn(int seat) {
     if (owed.containsKey(seat)) {
-      Roster roster = term.roster();
-      int[] up = roster.seats(s -> s == Roster.Standing.UP);
-      // A worker that is up alone may be the one that is cut off.
-      String via =
-          up.length < 2
-              ? null
-              : roster.member(up[scope.world().random().nextInt(up.length)]).address();
-      term.office()
-          .post()
-          .send(
-              new Post.Route(roster.member(seat).address(), via),
-              new Control.Ping(term.epoch(), ++pings));
+      ping(seat, true);
       return false;
     }
     Quarantine last = quarantines.get(seat);
     return last == null || scope.millis() >= last.untilMs();
   }
 
-  private void ping(int seat) {
+  private void ping(int seat, boolean throughPeer) {
+    Roster roster = term.roster();
+    int[] peers = throughPeer ? peersOf(seat) : new int[0];
+    // A peer that is up alone may be the one that is cut off.
+    String via =
+        peers.length < 2
+            ? null
+            : roster.member(peers[scope.world().random().nextInt(peers.length)]).address();
     owed.putIfAbsent(seat, ++pings);
-    term.send(seat, new Control.Ping(term.epoch(), pings));
+    term.office()
+        .post()
+        .send(
+            new Post.Route(roster.member(seat).address(), via),
+            new Control.Ping(term.epoch(), pings));
+  }
+
+  private int[] peersOf(int seat) {
+    return Arrays.stream(term.roster().seats(s -> s == Roster.Standing.UP))
+        .filter(other -> other != seat)
+        .toArray();
   }
 
   /** How many workers this coordinator can talk with. */
@@ -220,7 +240,7 @@ final class Inquiries {
       evictedAtMs.put(seat, scope.millis());
       markDown.accept(seat, "it does not answer");
     }
-    rounds.keySet().forEach(this::ping);
+    rounds.keySet().forEach(seat -> ping(seat, throughPeers.contains(seat)));
     ticking = !rounds.isEmpty();
     if (ticking) {
       scope.after(ROUND_MS, this::tick);

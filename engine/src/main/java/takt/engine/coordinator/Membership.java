@@ -132,6 +132,10 @@ final class Membership {
         doubt(seat);
       }
     }
+    if (!heartbeat.missingBlocks().isEmpty() && isSettled(seat) && known.standing().answers()) {
+      // It may be the worker that is out of reach, and not the blocks.
+      inquiries.doubtPeers(seat);
+    }
     Member stored = seat < roster.members().size() ? roster.member(seat) : null;
     if (stored != null && stored.standing() == Standing.GONE) {
       heartbeat
