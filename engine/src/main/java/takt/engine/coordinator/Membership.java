@@ -25,7 +25,7 @@ final class Membership {
   /** By this time a heartbeat should show what its worker was told. */
   static final long HEARD_WITHIN_MS = 500;
 
-  private static final long DISK_STALL_MS = 5000;
+  private static final long DISK_STALL_MS = 2500;
   private static final long DISK_WELL_MS = 1000;
   private static final long WATCH_MS = 250;
 
