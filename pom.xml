@@ -33,6 +33,7 @@
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <kafka.version>4.4.0</kafka.version>
+    <formatter.version>1.28.0</formatter.version>
     <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:MissingSummary:OFF</errorprone>
   </properties>
 
@@ -96,7 +97,7 @@
           <version>3.11.0</version>
           <configuration>
             <java>
-              <googleJavaFormat><version>1.28.0</version></googleJavaFormat>
+              <googleJavaFormat><version>${formatter.version}</version></googleJavaFormat>
             </java>
           </configuration>
         </plugin>
@@ -105,6 +106,12 @@
   </build>
 
   <profiles>
+    <!-- The formatter uses the compiler's insides, and no release of it runs on both 17 and 25. -->
+    <profile>
+      <id>newer-jdk</id>
+      <activation><jdk>[21,)</jdk></activation>
+      <properties><formatter.version>1.30.0</formatter.version></properties>
+    </profile>
     <!-- On unless -Dquick is given: the formatter, Error Prone on all code, NullAway on the source. -->
     <profile>
       <id>lint</id>

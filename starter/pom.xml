@@ -46,7 +46,7 @@
         <artifactId>spotless-maven-plugin</artifactId>
         <version>3.11.0</version>
         <configuration>
-          <java><googleJavaFormat><version>1.28.0</version></googleJavaFormat></java>
+          <java><googleJavaFormat/></java>
         </configuration>
       </plugin>
     </plugins>
