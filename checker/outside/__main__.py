@@ -1,6 +1,7 @@
 """Checks Takt's five promises from outside. With no step, it runs them all on this machine."""
 
 import argparse
+import gc
 import random
 import shutil
 import sys
@@ -40,6 +41,7 @@ def parse() -> argparse.Namespace:
 
 
 def report(record: Path, options: argparse.Namespace) -> bool:
+    gc.disable()  # Millions of rows stay in memory, and none is in a cycle.
     verdict = judge(record, timing_binds=not options.busy_machine)
     print(verdict)
     return not verdict.breaches

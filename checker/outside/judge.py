@@ -1,6 +1,7 @@
 """Holds a record against the five promises. It needs no cluster."""
 
 import json
+from concurrent.futures import ProcessPoolExecutor
 from itertools import chain
 from pathlib import Path
 
@@ -15,25 +16,36 @@ READINGS = ("live", "final")
 
 def judge(folder: Path, timing_binds: bool) -> Verdict:
     verdict = Verdict()
-    summary = json.loads((folder / "summary.json").read_text())
-    jobs = {job["name"]: job for job in json.loads((folder / "status.json").read_text())["jobs"]}
-    faults = list(entries(folder / "faults"))
-    requests = list(entries(folder / "http"))
-    ingests, changes, polls = ([request for request in requests if request["kind"] == kind]
-                               for kind in ("ingest", "weights", "leader"))
+    with ProcessPoolExecutor(4) as pool:
+        for part in (pool.submit(_judge_kafka_job, folder), pool.submit(_judge_store_job, folder),
+                     pool.submit(_judge_leaders, folder), pool.submit(_judge_run, folder, timing_binds)):
+            verdict.include(part.result())
+    return verdict
 
+
+def _job(folder: Path, name: str) -> Entry:
+    jobs: list[Entry] = json.loads((folder / "status.json").read_text())["jobs"]
+    return next(job for job in jobs if job["name"] == name)
+
+
+def _requests(folder: Path, kind: str) -> list[Entry]:
+    return [request for request in entries(folder / "http") if request["kind"] == kind]
+
+
+def _judge_leaders(folder: Path) -> Verdict:
+    verdict = Verdict()
+    leaders.judge_epochs(verdict, _requests(folder, "leader"), list(entries(folder / "faults")))
+    for name in JOBS:
+        leaders.judge_weights(verdict, _requests(folder, "weights"), _job(folder, name))
+    return verdict
+
+
+def _judge_run(folder: Path, timing_binds: bool) -> Verdict:
+    verdict = Verdict()
+    summary, faults = json.loads((folder / "summary.json").read_text()), list(entries(folder / "faults"))
     for reader, status in summary["exits"].items():
         if status:
             verdict.breach(2, f"the reader of {reader} ended with status {status}")
-    log = inputs.read_log(folder / f"{KAFKA_JOB}.input")
-    inputs.judge_acknowledgements(verdict, log, entries(folder / "produced"), ingests)
-    _judge_kafka_job(verdict, folder, jobs[KAFKA_JOB], log)
-    expected = outputs.plain_loop(inputs.read_dump(folder / f"{STORE_JOB}.input"), jobs[STORE_JOB])
-    _judge_reads(verdict, folder, jobs[STORE_JOB], expected)
-
-    leaders.judge_epochs(verdict, polls, faults)
-    for name in JOBS:
-        leaders.judge_weights(verdict, changes, jobs[name])
     verdict.note(2, f"{len(faults)} rounds of faults in {(summary['ended_ms'] - summary['started_ms']) // 1000} s")
     judge_timing(verdict, "Kafka to Kafka", _kafka_samples(folder), summary, faults, timing_binds)
     judge_timing(verdict, "synthetic log to store, each batch's oldest record", _store_samples(folder), summary,
@@ -41,7 +53,16 @@ def judge(folder: Path, timing_binds: bool) -> Verdict:
     return verdict
 
 
-def _judge_kafka_job(verdict: Verdict, folder: Path, job: Entry, log: dict[inputs.Place, inputs.Logged]) -> None:
+def _judge_store_job(folder: Path) -> Verdict:
+    verdict, job = Verdict(), _job(folder, STORE_JOB)
+    _judge_reads(verdict, folder, job, outputs.plain_loop(inputs.read_dump(folder / f"{STORE_JOB}.input"), job))
+    return verdict
+
+
+def _judge_kafka_job(folder: Path) -> Verdict:
+    verdict, job = Verdict(), _job(folder, KAFKA_JOB)
+    log = inputs.read_log(folder / f"{KAFKA_JOB}.input")
+    inputs.judge_acknowledgements(verdict, log, entries(folder / "produced"), _requests(folder, "ingest"))
     origin_ms = outputs.batches_of(folder / f"{KAFKA_JOB}.batches.final")[0].closed_at_ms - BATCH_MS
     rows = chain.from_iterable(outputs.rows_of_read(folder / f"{KAFKA_JOB}.{output}.{reading}", output, False)
                                for output in outputs.COLUMNS for reading in READINGS)
@@ -52,6 +73,7 @@ def _judge_kafka_job(verdict: Verdict, folder: Path, job: Entry, log: dict[input
             path = folder / f"sink.{output}.{reading}"
             outputs.judge_rows(verdict, path.name, outputs.rows_of_topic(path, output), expected.rows[output])
         outputs.judge_markers(verdict, folder / f"sink.batches.{reading}", job["committed_batch"], expected)
+    return verdict
 
 
 def _judge_reads(verdict: Verdict, folder: Path, job: Entry, expected: outputs.Expected) -> None:

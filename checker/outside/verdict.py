@@ -21,6 +21,11 @@ class Verdict:
     def note(self, promise: int, what: str) -> None:
         self.notes[promise].append(what)
 
+    def include(self, other: "Verdict") -> None:
+        self.breaches += other.breaches
+        for promise, notes in other.notes.items():
+            self.notes[promise] += notes
+
     def __str__(self) -> str:
         return "\n".join(
             f"{f'BROKEN ({self.breaches[promise]})' if self.breaches[promise] else 'kept'}: {promise}. {title}"
