@@ -48,12 +48,14 @@ healing had cut short.
 | 10 | a job with a stream that skips a stage | Parcels of a half-replayed batch survived the undo and were sent again. The job failed as "not deterministic", or a worker crashed. | The undo drops all held parcels. |
 | 11 | one seed in 12,000 | **A holder served the wrong block.** A checkpoint chunk ends in its own CRC-32C, so every chunk had the same CRC-32C, and the store's check compared only sizes. A segment was cut short while open and later blocks shifted. The runtime happened to notice the keys. | The store uses the IEEE polynomial. |
 | 12 | the stalled-links test | Detours were drawn at random while pauses doubled. With two of four ways stalled, the worst latency in 6 runs on 36 workers was 498 ms. | Ways are taken in turn: 236 ms in 16 runs. |
+| 13 | seed 12,284 at f003c1a | A hung disk was given 5 s while an upgrade waited for its copies, which left too little of the 10 s. | 2.5 s. |
+| 14 | a seed that a later change had reshuffled | A worker that was cut off from its peers as a job started was found only after three timeouts, 6.8 s in all. | A worker that finds no copy of a block is pinged through its peers. |
 
 Bug 11 is the only one that could have given a wrong answer.
 
 ## Tests that were wrong
 
-Each was replaced after it failed.
+Each was replaced after it failed. Only the third replacement has had an independent review.
 
 | the test | why it was wrong | now |
 | --- | --- | --- |
@@ -66,6 +68,14 @@ Each was replaced after it failed.
 | Threads were counted against a guess of the store's own. | The guess was wrong. | Any thread started after a node's first task counts. |
 | A takeover was recognised by a higher fence. | A new leader now adopts the running attempt. | By the epoch and the new leader's plans, in a run that outlasts the old ones. |
 
+The commit with the third, 6233662, did more than it said. It reshuffled every seed, gave the job with
+timers 500 ms batches on slow machines, drew groups of one there only from 500 ms, halved the longest
+refit and made clusters of 7 to 20 rarer. The reshuffle hid bug 14, which the review found by running
+the old generator. Before changing what seeds mean, explain every seed that fails.
+
 The first full soak passed although its heap grew from 14 to 30 MB: the simulated metastore's watches
 held every killed worker, and the test compared the last third with the middle one. The leak is fixed,
 and the last third is now held to the first half.
+
+The aim of 100,000 seeds at one commit has not been met. The largest clean run is 10,000, and seed
+12,284 then failed; after its fix, 6,000 pass.
