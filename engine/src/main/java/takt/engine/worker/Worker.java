@@ -57,6 +57,11 @@ public final class Worker {
     return node.coordinators().incarnation();
   }
 
+  /** Whether any job is loaded here. */
+  public boolean hasJobs() {
+    return !jobs.isEmpty();
+  }
+
   private void load(Control.Load message) {
     JobSpec spec = message.spec();
     JobHost old = jobs.get(spec.id());

@@ -85,14 +85,14 @@ public final class JvmFlags {
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
     long ownMb = Math.max(LEAST_SHARE_MB, (long) (machineMb * 0.8 * share));
     long heapMb = Math.min(MOST_HEAP_MB, ownMb * 3 / 4);
+    long youngMb = Math.min(heapMb / 8, 16 + YOUNG_MB_A_CORE * cores);
     List<String> flags =
         shortPauses(
             Math.min(cores, 8),
-            // Untouched heap is free, and each growth of a small one sets off a marking cycle.
-            "-Xms" + Math.min(heapMb, Math.min(4096, 512L * cores)) + "m",
+            "-Xms" + 3 * youngMb + "m",
             "-Xmx" + heapMb + "m",
             // Left alone, G1 spreads garbage over gigabytes, and pays to touch each page.
-            "-Xmn" + Math.min(heapMb / 8, 16 + YOUNG_MB_A_CORE * cores) + "m",
+            "-Xmn" + youngMb + "m",
             // To collect less often it would also double the heap, which then fills with garbage.
             "-XX:+UnlockExperimentalVMOptions",
             "-XX:G1ExpandByPercentOfAvailable=0",

@@ -50,7 +50,7 @@ public final class Nodes {
     WorkerConfig config = new WorkerConfig(place.id, host, lanes, keptBytes);
     Loader loader = place.loader();
     Worker worker = world.call(() -> new Worker(world, config, loader, new Publishers(world)));
-    Tidier.start();
+    Tidier.start(() -> world.call(worker::hasJobs));
     LOG.info("{} listens on {}, with {} lanes", place.id, world.network().address(), lanes);
     try {
       Files.writeString(incarnationFile(place.dir), Long.toString(worker.incarnation()));

@@ -1,9 +1,9 @@
 package takt.server.node;
 
-import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import javax.management.JMException;
 import javax.management.ObjectName;
 import org.slf4j.Logger;
@@ -11,37 +11,35 @@ import org.slf4j.LoggerFactory;
 import takt.platform.Daemons;
 
 /**
- * Gives a worker's unused memory back to the system once the worker has fallen idle. While it
- * works, it keeps all that it has touched: giving back would pause it, and so would taking again.
+ * Gives a worker's unused memory back to the system once its last job has gone. While it works, it
+ * keeps all that it has touched: giving back would pause it, and so would taking again.
  */
 final class Tidier {
   private static final Logger LOG = LoggerFactory.getLogger(Tidier.class);
-  private static final long PERIOD_S = 15;
+  private static final long PERIOD_S = 5;
 
-  /** A worker that runs even an empty job takes more than this in a period: 1% of a core. */
-  private static final long IDLE_NANOS = PERIOD_S * 10_000_000;
+  /** Looks that must find no job, since the next one often follows at once. */
+  private static final int IDLE_LOOKS = 3;
 
-  /** The work after which there may be something to give back. */
-  private static final long WORK_NANOS = 20_000_000_000L;
+  private final BooleanSupplier hasJobs;
+  private long idleLooks = IDLE_LOOKS;
 
-  private long cpuNanos;
-  private long tidiedAtCpuNanos;
-
-  private Tidier() {}
+  private Tidier(BooleanSupplier hasJobs) {
+    this.hasJobs = hasJobs;
+  }
 
   @SuppressWarnings("FutureReturnValueIgnored") // It ends with the process.
-  static void start() {
+  static void start(BooleanSupplier hasJobs) {
     Executors.newSingleThreadScheduledExecutor(Daemons.named("tidier"))
-        .scheduleWithFixedDelay(new Tidier()::maybeTidy, PERIOD_S, PERIOD_S, TimeUnit.SECONDS);
+        .scheduleWithFixedDelay(
+            new Tidier(hasJobs)::maybeTidy, PERIOD_S, PERIOD_S, TimeUnit.SECONDS);
   }
 
   private void maybeTidy() {
-    long before = cpuNanos;
-    cpuNanos = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
-    if (cpuNanos - before > IDLE_NANOS || cpuNanos - tidiedAtCpuNanos < WORK_NANOS) {
+    idleLooks = hasJobs.getAsBoolean() ? 0 : idleLooks + 1;
+    if (idleLooks != IDLE_LOOKS) {
       return;
     }
-    tidiedAtCpuNanos = cpuNanos;
     System.gc();
     try {
       ManagementFactory.getPlatformMBeanServer()
