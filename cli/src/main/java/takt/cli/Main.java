@@ -22,7 +22,9 @@ import takt.cli.chaos.ChaosCommand;
 import takt.cli.cluster.ClusterCommand;
 import takt.cli.cluster.NodeCommand;
 import takt.cli.jobs.ExplainCommand;
+import takt.cli.jobs.ExportCommand;
 import takt.cli.jobs.ReadCommand;
+import takt.cli.jobs.ReplayCommand;
 import takt.cli.jobs.RetireCommand;
 import takt.cli.jobs.SetCommand;
 import takt.cli.jobs.StatusCommand;
@@ -76,6 +78,8 @@ public final class Main {
     all.add(Steering.Delete.class);
     all.add(SetCommand.class);
     all.add(WeightsCommand.class);
+    all.add(ExportCommand.class);
+    all.add(ReplayCommand.class);
     all.add(ExplainCommand.class);
     all.add(RetireCommand.class);
     all.add(LogCommand.class);

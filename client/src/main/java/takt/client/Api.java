@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import takt.base.DamagedException;
+import takt.engine.job.Export;
 import takt.engine.job.Settings;
 import takt.engine.job.Submission;
 
@@ -16,6 +18,7 @@ public final class Api {
    *
    * @param job a built-in job's name, or the jar's file name
    * @param token makes the request safe to repeat
+   * @param from an {@link Export} in its stored form
    */
   public record Submit(
       @Nullable String name,
@@ -31,7 +34,8 @@ public final class Api {
       Settings.@Nullable Shuffling shuffle,
       @Nullable Boolean fullRecovery,
       @Nullable String token,
-      byte @Nullable [] jar) {
+      byte @Nullable [] jar,
+      byte @Nullable [] from) {
 
     static Submit of(Submission submission, String token) {
       Settings settings = submission.settings();
@@ -49,7 +53,8 @@ public final class Api {
           settings.shuffling(),
           !settings.partialRecovery(),
           token,
-          submission.jar());
+          submission.jar(),
+          submission.from() == null ? null : Export.FORMAT.encode(submission.from()));
     }
 
     public Submission toSubmission() {
@@ -69,7 +74,16 @@ public final class Api {
               requireNonNullElse(retainMs, usual.retainMs()),
               requireNonNullElse(shuffle, usual.shuffling()),
               !requireNonNullElse(fullRecovery, false)),
-          requireNonNullElse(token, ""));
+          requireNonNullElse(token, ""),
+          from == null ? null : export(from));
+    }
+
+    private static Export export(byte[] bytes) {
+      try {
+        return Export.FORMAT.decode(bytes);
+      } catch (DamagedException e) {
+        throw new IllegalArgumentException("'from': " + e.getMessage(), e);
+      }
     }
 
     /** Leaves out the addresses, which may hold passwords. */

@@ -65,14 +65,20 @@ public final class JobReader implements AutoCloseable {
 
   /** The columns of an output whose rows are kept. */
   public OutputSchema output(String name) {
-    List<OutputSchema> outputs = job.traits().outputs();
-    String jobName = job.spec().name();
+
     if (job.spec().sink().equals(Endpoint.DISCARD)) {
       throw new NotFoundException(
           "job '"
-              + jobName
+              + job.spec().name()
               + "' keeps no rows, as its sink is 'discard'; only its batches can be read");
     }
+    return outputOf(job, name);
+  }
+
+  /** The columns of one of a job's outputs, or a {@link NotFoundException} that lists them. */
+  public static OutputSchema outputOf(JobRecord job, String name) {
+    List<OutputSchema> outputs = job.traits().outputs();
+    String jobName = job.spec().name();
     return outputs.stream()
         .filter(output -> output.name().equals(name))
         .findFirst()

@@ -16,6 +16,7 @@ import takt.runtime.OutputSchema;
  * @param job a built-in job's name, or the jar's file name
  * @param revision 0 at submit, and one more with each upgrade
  * @param attempt the epoch and a count, which every recovery raises
+ * @param firstBatch 0, unless the job started from an export
  * @param firstKeptBatch the oldest that retention has left
  * @param checkpointBatch the last batch that the latest checkpoint covers, or -1
  * @param late records that surfaced after their own batch had closed
@@ -35,6 +36,7 @@ public record JobStatus(
     int partitions,
     int keyGroups,
     String attempt,
+    long firstBatch,
     long firstKeptBatch,
     long checkpointBatch,
     long records,
@@ -62,7 +64,10 @@ public record JobStatus(
         job.partitions(),
         job.spec().settings().keyGroups(),
         job.fence().toString(),
-        head.firstKept() == 0 ? 0 : Math.max(1, head.firstKept() - zero),
+        job.spec().firstBatch(),
+        Math.max(
+            job.spec().firstBatch(),
+            head.firstKept() == 0 ? 0 : Math.max(1, head.firstKept() - zero)),
         Math.max(-1, head.checkpoint().batch() - zero),
         head.totals().records(),
         head.totals().rejects(),

@@ -1,11 +1,20 @@
 package takt.client;
 
+import takt.engine.job.JobSpec;
+
 /** The job, output or batch that a request names does not exist, or no longer does. */
 public final class NotFoundException extends TaktException {
   private static final long serialVersionUID = 1;
 
   public NotFoundException(String message) {
     super(message);
+  }
+
+  /** For a batch that lies before a job that started from an export. */
+  public static NotFoundException beforeFirst(JobSpec job, long batch) {
+    return new NotFoundException(
+        "job '%s' started from an export, and its first batch is %d; batch %d belongs to the job that was exported"
+            .formatted(job.name(), job.firstBatch(), batch));
   }
 
   static NotFoundException deleted(String job) {

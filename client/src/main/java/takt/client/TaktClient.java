@@ -3,6 +3,7 @@ package takt.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.List;
@@ -89,10 +90,23 @@ public final class TaktClient implements AutoCloseable {
   }
 
   public JobReader read(String name, Reading reading) {
-    JobReader reader = new JobReader(world, blocks, catalog.jobOrThrow(name), reading);
+    JobRecord job = catalog.jobOrThrow(name);
+    if (reading.fromBatch() < job.spec().firstBatch()) {
+      throw NotFoundException.beforeFirst(job.spec(), reading.fromBatch());
+    }
+    JobReader reader = new JobReader(world, blocks, job, reading);
     readers.removeIf(other -> !other.isOpen());
     readers.add(reader);
     return reader;
+  }
+
+  /**
+   * A job's checkpoints, lineage and code as they stand now.
+   *
+   * @param notices hears what a call has long been waiting for
+   */
+  public History history(String name, Consumer<String> notices) {
+    return new History(world, blocks, catalog, name, notices);
   }
 
   /** Finds what held up those of a job's last batches that took more than {@code lateMs}. */
@@ -114,6 +128,19 @@ public final class TaktClient implements AutoCloseable {
     Api.Submit body = Api.Submit.of(submission, token);
     // The token lets the leader tell a repeat from another job of the same name.
     link().send("POST", "/v1/jobs", Json.text(body), Optional::empty);
+  }
+
+  /**
+   * Starts a job from an export, and returns once the cluster has all its state. If this fails
+   * midway, the job stays {@link JobState#IMPORTING} until it is deleted.
+   */
+  public void submit(Submission submission, ExportFolder from, Consumer<String> notices)
+      throws IOException {
+    submit(submission.startingFrom(from.export()));
+    try (History history = history(submission.name(), notices)) {
+      history.storeCheckpoint(from);
+    }
+    act(submission.name(), "imported", "", job -> job.state() != JobState.IMPORTING);
   }
 
   /**

@@ -17,7 +17,8 @@ class ApiTest {
     jar[jar.length - 1] = 7;
     Settings settings = new Settings(5, 6, 8, 9, 10, Settings.Shuffling.GRID, false);
     Submission sent =
-        new Submission("a", "a.jar", jar, Map.of("k", "v"), "files:/in", "discard", settings, "t");
+        new Submission(
+            "a", "a.jar", jar, Map.of("k", "v"), "files:/in", "discard", settings, "t", null);
     File json = new File(folder, "body.json");
     Json.MAPPER.writeValue(json, Api.Submit.of(sent, "t"));
     Submission got = Json.MAPPER.readValue(json, Api.Submit.class).toSubmission();

@@ -30,6 +30,7 @@ import takt.engine.log.Segment;
 import takt.engine.log.Totals;
 import takt.engine.meta.Meta;
 import takt.engine.meta.Paths;
+import takt.server.http.Request;
 import takt.sim.world.Simulation;
 import takt.store.BlockId;
 import takt.store.BlockRef;
@@ -59,8 +60,10 @@ final class FakeLog implements Blocks {
     this.reader = reader;
     writer = sim.addMachine("writer").start();
     Code code = new Code("test", null, Map.of(), 0, "", List.of());
-    JobSpec spec = new JobSpec(ID, "j", code, Endpoint.STORE, Endpoint.STORE, Settings.DEFAULT);
-    JobRecord.Traits traits = new JobRecord.Traits(List.of(), iterates, !iterates, true, 0, "");
+    JobSpec spec =
+        new JobSpec(ID, "j", code, Endpoint.STORE, Endpoint.STORE, Settings.DEFAULT, null);
+    JobRecord.Traits traits =
+        new JobRecord.Traits(List.of(), iterates, !iterates, true, 0, "", Map.of());
     job =
         new JobRecord(
             spec,
@@ -71,6 +74,7 @@ final class FakeLog implements Blocks {
             null,
             JobRecord.NO_ORIGIN,
             1,
+            List.of(),
             List.of());
     put(Paths.JOBS, new byte[0]);
     put(Paths.LOGS, new byte[0]);
@@ -105,7 +109,9 @@ final class FakeLog implements Blocks {
             List.of(),
             new byte[0],
             Digests.NONE,
-            Holdup.NONE));
+            Holdup.NONE,
+            0,
+            false));
   }
 
   Manifest append(Manifest manifest) {

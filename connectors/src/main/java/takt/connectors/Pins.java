@@ -1,10 +1,14 @@
 package takt.connectors;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.util.HexFormat;
+import java.util.zip.CRC32C;
 
 /** The stored form of a source: a record as a JSON object, with a {@code version} key first. */
 public final class Pins {
@@ -29,5 +33,12 @@ public final class Pins {
               .formatted(found, version));
     }
     return JSON.treeToValue(object, type);
+  }
+
+  /** Stands for a long text in {@link takt.api.connector.Source#identity}. */
+  public static String fingerprint(String text) {
+    CRC32C crc = new CRC32C();
+    crc.update(text.getBytes(UTF_8));
+    return "checksum " + HexFormat.of().toHexDigits((int) crc.getValue());
   }
 }

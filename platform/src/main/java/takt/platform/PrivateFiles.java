@@ -35,7 +35,8 @@ public final class PrivateFiles {
     sync(folder);
   }
 
-  static void sync(Path fileOrFolder) throws IOException {
+  /** Makes a file's bytes, or a folder's names, durable. */
+  public static void sync(Path fileOrFolder) throws IOException {
     try (FileChannel channel = FileChannel.open(fileOrFolder, StandardOpenOption.READ)) {
       channel.force(true);
     }

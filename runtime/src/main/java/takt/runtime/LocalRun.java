@@ -123,6 +123,11 @@ public final class LocalRun implements AutoCloseable {
    * @param inputEnded whether no record follows this batch's
    */
   public Batch run(Input input, boolean inputEnded) throws IOException {
+    return run(source.partitions(), input, inputEnded);
+  }
+
+  /** Runs the next batch on the partitions that the source had at the time. */
+  public Batch run(int partitions, Input input, boolean inputEnded) throws IOException {
     Step step = new Step(nextBatch, intervalMs, carry, parameters);
     Sum sum = new Sum();
     try {
@@ -131,7 +136,7 @@ public final class LocalRun implements AutoCloseable {
         for (int i = 0; i < lanes.size(); i++) {
           sum.add(
               stage == 0
-                  ? lanes.get(i).runFirst(step, share(input, i))
+                  ? lanes.get(i).runFirst(step, share(partitions, input, i))
                   : lanes.get(i).run(step, stage, parcels.getOrDefault(i, List.of())));
         }
       }
@@ -145,9 +150,8 @@ public final class LocalRun implements AutoCloseable {
     return sum.finish(step.batch(), advance);
   }
 
-  private Lane.Input share(Input input, int lane) {
+  private Lane.Input share(int partitions, Input input, int lane) {
     return sinks -> {
-      int partitions = source.partitions();
       for (int partition = 0; partition < partitions; partition++) {
         int group = Routing.groupOfPartition(partition, routing.laneOfGroup().length);
         if (routing.laneOfGroup()[group] == lane) {
@@ -184,14 +188,17 @@ public final class LocalRun implements AutoCloseable {
 
   /** Goes on from a checkpoint with as many key groups. Call it before anything else. */
   public void restore(Checkpoint checkpoint) {
-    for (Chunk chunk : checkpoint.chunks()) {
-      Lane owner = lanes.get(routing.laneOfGroup()[chunk.group()]);
-      owner.restore(chunk.group(), Unpooled.wrappedBuffer(chunk.bytes()));
-    }
+    checkpoint.chunks().forEach(this::restore);
     carry = checkpoint.carry();
     parameters = checkpoint.parameters();
     nextBatch = checkpoint.batch() + 1;
     lastCheckpoint = checkpoint;
+  }
+
+  /** Loads one chunk, for a checkpoint that is too large to be held whole. */
+  public void restore(Chunk chunk) {
+    Lane owner = lanes.get(routing.laneOfGroup()[chunk.group()]);
+    owner.restore(chunk.group(), Unpooled.wrappedBuffer(chunk.bytes()));
   }
 
   /** The memory that all state takes. */

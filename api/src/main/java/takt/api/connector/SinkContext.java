@@ -5,7 +5,8 @@ import java.util.List;
 /**
  * What a sink knows of the job that fills it.
  *
- * @param jobId unique to one submission, unlike the name
+ * @param jobId unique to one submission, unlike the name. A job that starts from an export has the
+ *     id of the exported job, and so finds that job's progress if it fills the same sink.
  * @param outputs in the order of their definition, then {@code rejects}
  */
 public record SinkContext(String jobName, long jobId, List<Output> outputs) {

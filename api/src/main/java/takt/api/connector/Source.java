@@ -3,6 +3,7 @@ package takt.api.connector;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 
 /**
@@ -26,6 +27,15 @@ public interface Source extends Closeable {
 
   /** Whether every partition ends. Does not block. */
   boolean bounded();
+
+  /**
+   * Names what decides the log's records, positions and cuts, wherever the log is kept. A job goes
+   * on from an export only if these are the same as the exported job's. They are shown to users, so
+   * they must be short and hold no password. Does not block.
+   */
+  default Map<String, String> identity() {
+    return Map.of();
+  }
 
   /** Where a partition starts. Always gives the same answer, and does not block. */
   default Position start(int partition) {

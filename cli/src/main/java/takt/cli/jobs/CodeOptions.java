@@ -6,8 +6,11 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 import takt.client.TaktException;
 import takt.engine.job.Submission;
 
@@ -16,8 +19,9 @@ import takt.engine.job.Submission;
 final class CodeOptions {
   @Parameters(
       paramLabel = "JOB",
+      arity = "0..1",
       description = "A built-in job, such as fraud or refit, or the path of a jar.")
-  String job;
+  @Nullable String job;
 
   @Option(
       names = "--option",
@@ -34,8 +38,15 @@ final class CodeOptions {
   @Option(names = "--slices", paramLabel = "N", description = "Short for --option slices=N.")
   @Nullable String slices;
 
+  @Spec(Spec.Target.MIXEE)
+  CommandSpec spec;
+
+  boolean isGiven() {
+    return job != null;
+  }
+
   String name() {
-    return isJar() ? String.valueOf(Path.of(job).getFileName()) : job;
+    return isJar() ? String.valueOf(Path.of(job()).getFileName()) : job();
   }
 
   /** Empty for a built-in job. */
@@ -43,7 +54,7 @@ final class CodeOptions {
     if (!isJar()) {
       return new byte[0];
     }
-    Path file = Path.of(job);
+    Path file = Path.of(job());
     if (!Files.isRegularFile(file) || Files.size(file) == 0) {
       throw new TaktException(
           "there is no jar at " + file.toAbsolutePath() + "; build it, or correct the path");
@@ -60,7 +71,16 @@ final class CodeOptions {
   }
 
   private boolean isJar() {
-    return job.endsWith(".jar") || job.contains("/");
+    return job().endsWith(".jar") || job().contains("/");
+  }
+
+  private String job() {
+    if (job == null) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "give JOB: a built-in job, such as fraud or refit, or the path of a jar");
+    }
+    return job;
   }
 
   private static void putOnce(Map<String, String> all, String name, @Nullable String value) {

@@ -1,6 +1,7 @@
 package takt.cli.jobs;
 
 import java.util.Locale;
+import java.util.function.Supplier;
 import picocli.CommandLine.Option;
 import takt.client.JobStatus;
 import takt.client.TaktClient;
@@ -18,20 +19,25 @@ abstract class JobCommand extends ClientCommand {
       description = "The job's name.")
   String name;
 
-  private long toldAtNanos;
+  private long toldAtNanos = System.nanoTime();
 
   /** Waits until the job is no longer at work, and tells of its progress meanwhile. */
   final JobStatus awaitEnd(TaktClient client) {
     toldAtNanos = System.nanoTime();
-    JobStatus last = client.awaitEnd(name, this::maybeTell);
+    JobStatus last = client.awaitEnd(name, job -> tellNowAndThen(() -> progress(job)));
     tell(progress(last));
     return last;
   }
 
-  private void maybeTell(JobStatus job) {
+  /** Says what the command has long been waiting for. */
+  final void notice(String text) {
+    tell("takt: " + text);
+  }
+
+  final void tellNowAndThen(Supplier<String> progress) {
     if (System.nanoTime() - toldAtNanos >= PROGRESS_NANOS) {
       toldAtNanos = System.nanoTime();
-      tell(progress(job));
+      tell(progress.get());
     }
   }
 

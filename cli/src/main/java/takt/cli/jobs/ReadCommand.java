@@ -37,8 +37,8 @@ public final class ReadCommand extends JobCommand {
       names = "--from-batch",
       paramLabel = "B",
       order = 4,
-      description = "The first batch to print. Default: 0.")
-  long fromBatch;
+      description = "The first batch to print. Default: the job's first.")
+  @Nullable Long fromBatch;
 
   @Option(
       names = "--follow",
@@ -52,7 +52,9 @@ public final class ReadCommand extends JobCommand {
       throw misuse("give either --output OUT or --batches");
     }
     Reading reading =
-        Reading.from(fromBatch).following(follow).noticing(text -> tell("takt: " + text));
+        Reading.from(fromBatch != null ? fromBatch : firstBatch(client))
+            .following(follow)
+            .noticing(this::notice);
     try (JobReader reader = client.read(name, batches ? reading.withoutRows() : reading)) {
       if (output == null) {
         BatchExport.run(reader, stdout());
@@ -63,5 +65,13 @@ public final class ReadCommand extends JobCommand {
         new RowExport(reader, schema, out -> new CsvRows(schema, out), stdout()).run(threads);
       }
     }
+  }
+
+  private long firstBatch(TaktClient client) {
+    long first = client.catalog().jobOrThrow(name).spec().firstBatch();
+    if (first > 0) {
+      notice("job '" + name + "' started from an export, so its first batch is " + first);
+    }
+    return first;
   }
 }

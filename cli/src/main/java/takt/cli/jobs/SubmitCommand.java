@@ -1,14 +1,20 @@
 package takt.cli.jobs;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import takt.client.ExportFolder;
 import takt.client.JobStatus;
 import takt.client.TaktClient;
 import takt.client.TaktException;
+import takt.engine.job.Export;
 import takt.engine.job.JobState;
 import takt.engine.job.Settings;
 import takt.engine.job.Submission;
@@ -33,7 +39,15 @@ public final class SubmitCommand extends JobCommand {
       paramLabel = "SINK",
       order = 3,
       description = "store (the default), discard or kafka://HOST:PORT/TOPIC?format=json.")
-  String sink = "store";
+  @Nullable String sink;
+
+  @Option(
+      names = "--from",
+      paramLabel = "FOLDER",
+      order = 4,
+      description =
+          "Goes on from what 'takt export' wrote, with the same source. JOB may then be left out.")
+  @Nullable Path from;
 
   @Option(
       names = "--wait",
@@ -46,7 +60,7 @@ public final class SubmitCommand extends JobCommand {
       paramLabel = "TIME",
       converter = Milliseconds.class,
       description = "The batch interval, 1ms to 1d. Default: 100ms.")
-  long intervalMs = Settings.DEFAULT.intervalMs();
+  @Nullable Long intervalMs;
 
   @Option(
       names = "--group",
@@ -90,9 +104,12 @@ public final class SubmitCommand extends JobCommand {
 
   @Override
   void run(TaktClient client) throws IOException {
+    ExportFolder folder = from == null ? null : ExportFolder.open(from);
+    Export export = folder == null ? null : folder.export();
     Settings settings =
         new Settings(
-            intervalMs,
+            requireNonNullElse(
+                intervalMs, export == null ? Settings.DEFAULT.intervalMs() : export.intervalMs()),
             (int) orAutomatic("--group", group),
             (int) orAutomatic("--key-groups", keyGroups),
             orAutomatic("--checkpoint", checkpointMs),
@@ -100,16 +117,24 @@ public final class SubmitCommand extends JobCommand {
             shuffling,
             !fullRecovery);
     Path here = Path.of("").toAbsolutePath();
-    client.submit(
+    ExportFolder codeFrom = code.isGiven() ? null : folder;
+    Submission submission =
         new Submission(
             name,
-            code.name(),
-            code.jar(),
+            codeFrom == null ? code.name() : codeFrom.export().code().name(),
+            codeFrom == null ? code.jar() : codeFrom.jar(),
             code.options(),
             Addresses.absolute(source, here),
-            Addresses.absolute(sink, here),
-            settings));
-    tell(name + ": submitted");
+            Addresses.absolute(requireNonNullElse(sink, "store"), here),
+            settings);
+    if (folder == null) {
+      client.submit(submission);
+      tell(name + ": submitted");
+    } else {
+      requireWhatExportsLack(folder.export());
+      client.submit(submission, folder, this::notice);
+      tell(name + ": submitted; it goes on at batch " + folder.export().descent().firstBatch());
+    }
     if (wait) {
       JobStatus job = awaitEnd(client);
       if (job.state() != JobState.FINISHED) {
@@ -120,6 +145,24 @@ public final class SubmitCommand extends JobCommand {
                 + job.stateName()
                 + " before its end; 'takt resume' goes on with it");
       }
+    }
+  }
+
+  /** A default in the place of what the exported job was given would change the output unseen. */
+  private void requireWhatExportsLack(Export export) {
+    List<String> missing = new ArrayList<>(export.code().options());
+    missing.removeAll(code.options().keySet());
+    if (!missing.isEmpty() && !code.isGiven()) {
+      throw misuse(
+          "the exported job had the options "
+              + missing
+              + ", whose values an export does not hold; give each again with --option");
+    }
+    if (sink == null && !export.sink().equals("store")) {
+      throw misuse(
+          "the exported job's sink was "
+              + export.sink()
+              + "; say with --sink where this one's output goes");
     }
   }
 

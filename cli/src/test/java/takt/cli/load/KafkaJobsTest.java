@@ -2,11 +2,13 @@ package takt.cli.load;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static takt.cli.load.KafkaCluster.takt;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -25,7 +27,10 @@ import org.junit.jupiter.api.io.TempDir;
 import takt.cli.bench.Rig;
 import takt.cli.bench.Traffic;
 import takt.cli.cluster.LocalNode;
+import takt.client.ExportFolder;
 import takt.engine.job.JobState;
+import takt.engine.job.Settings;
+import takt.engine.job.Submission;
 import takt.server.node.Role;
 
 /** Whole jobs between real processes and a real broker. */
@@ -86,6 +91,66 @@ class KafkaJobsTest {
     cluster.topics.admin().deleteTopics(List.of("k-in")).all().get();
     Rig.await("the failure", () -> cluster.client.job("k").state() == JobState.FAILED);
     assertThat(cluster.client.job("k").failure()).contains("k-in", "deleted");
+  }
+
+  @Test
+  void aJobThatStartsFromAnExportFillsTheSameTopicExactlyOnce() {
+    String source = cluster.address("m-in?partitions=2");
+    String sink = cluster.address("m-out?format=csv&shards=2");
+    cluster.submitFraud("m", source, sink);
+    String early = feedStopAndExport(0, 30);
+    cluster.client.resume("m");
+    String late = feedStopAndExport(30, 60);
+    cluster.kcat(lines(60, 90), "-P", "-t", "m-in", "-p", "1");
+    Submission heir =
+        new Submission("m2", "fraud", new byte[0], Map.of(), source, sink, Settings.DEFAULT);
+
+    assertThatThrownBy(
+            () -> cluster.client.submit(heir, ExportFolder.open(Path.of(early)), notice -> {}))
+        .hasMessageContaining("rows could be repeated or lost");
+    String folder = cluster.local.folder().toString();
+    KafkaCluster.takt(
+        "submit",
+        "--cluster",
+        folder,
+        "--name",
+        "m2",
+        "--from",
+        late,
+        "--source",
+        source,
+        "--sink",
+        sink);
+    KafkaCluster.takt(
+        "submit",
+        "--cluster",
+        folder,
+        "--name",
+        "fork",
+        "--from",
+        early,
+        "--source",
+        source,
+        "--sink",
+        cluster.address("m-fork?format=csv&shards=2"));
+
+    List<String> published = cluster.consume("m-out", 90);
+    List<String> stored = new ArrayList<>(cluster.stored("m", "decisions"));
+    stored.addAll(cluster.stored("m2", "decisions"));
+    assertThat(published).hasSize(90).containsExactlyInAnyOrderElementsOf(stored);
+    assertThat(cluster.consume("m-fork", 60))
+        .hasSize(60)
+        .containsExactlyInAnyOrderElementsOf(cluster.stored("fork", "decisions"));
+  }
+
+  private static String feedStopAndExport(int from, int to) {
+    cluster.kcat(lines(from, to), "-P", "-t", "m-in", "-p", "0");
+    cluster.consume("m-out", to);
+    String export = dir.resolve("export-" + to).toString();
+    String folder = cluster.local.folder().toString();
+    KafkaCluster.takt("stop", "--cluster", folder, "--name", "m");
+    KafkaCluster.takt("export", "--cluster", folder, "--name", "m", "--to", export);
+    return export;
   }
 
   @Test

@@ -6,7 +6,9 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import takt.api.connector.Source;
 import takt.api.connector.SourceContext;
@@ -68,7 +70,19 @@ public final class FilesProvider implements SourceProvider {
     Path folder = Path.of(pin.folder());
     List<InputFile> files =
         pin.files().stream().map(file -> new InputFile(folder, file, pin.delimiter())).toList();
-    return new FilesSource(files, pin.records(), context.optionalFields());
+    return new FilesSource(files, pin.records(), context.optionalFields(), identity(pin));
+  }
+
+  /** Leaves out the folder and the files' times, so that a copy elsewhere is the same input. */
+  private static Map<String, String> identity(Pin pin) {
+    String listing =
+        pin.files().stream()
+            .map(file -> file.name() + "/" + file.sizeBytes() + "/" + file.checksum())
+            .collect(Collectors.joining("/"));
+    return Map.of(
+        "option 'records'", Integer.toString(pin.records()),
+        "delimiter", "'" + pin.delimiter() + "'",
+        "content", pin.files().size() + " files with " + Pins.fingerprint(listing));
   }
 
   private static List<String> names(Path path) throws IOException {

@@ -2,6 +2,7 @@ package takt.connectors.files;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import takt.api.connector.Cut;
 import takt.api.connector.Decoder;
@@ -16,8 +17,14 @@ final class FilesSource implements Source {
   private final List<InputFile> files;
   private final int recordsPerBatch;
   private final Set<String> optionalFields;
+  private final Map<String, String> identity;
 
-  FilesSource(List<InputFile> files, int recordsPerBatch, Set<String> optionalFields) {
+  FilesSource(
+      List<InputFile> files,
+      int recordsPerBatch,
+      Set<String> optionalFields,
+      Map<String, String> identity) {
+    this.identity = identity;
     this.files = files;
     this.recordsPerBatch = recordsPerBatch;
     this.optionalFields = optionalFields;
@@ -26,6 +33,11 @@ final class FilesSource implements Source {
   @Override
   public int partitions() {
     return files.size();
+  }
+
+  @Override
+  public Map<String, String> identity() {
+    return identity;
   }
 
   @Override

@@ -3,6 +3,7 @@ package takt.connectors.synthetic;
 import static takt.connectors.synthetic.SyntheticLog.BLOCK_RECORDS;
 
 import java.util.List;
+import java.util.Map;
 import takt.api.connector.Cut;
 import takt.api.connector.Decoder;
 import takt.api.connector.Position;
@@ -11,6 +12,7 @@ import takt.api.connector.RecordSink;
 import takt.api.connector.Source;
 import takt.api.connector.SourceContext;
 import takt.api.connector.SourceReader;
+import takt.connectors.Pins;
 import takt.connectors.format.Format;
 
 /** A synthetic log as a job's source. It ends with the batch in which the last phase ends. */
@@ -28,6 +30,11 @@ public final class SyntheticSource implements Source {
   @Override
   public int partitions() {
     return log.partitions();
+  }
+
+  @Override
+  public Map<String, String> identity() {
+    return Map.of("profile", "one with " + Pins.fingerprint(log.profile().json()));
   }
 
   @Override

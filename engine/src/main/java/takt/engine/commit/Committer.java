@@ -245,7 +245,9 @@ public final class Committer {
             receipt.cuts(),
             advance.carry(),
             receipt.replay(),
-            receipt.holdup());
+            receipt.holdup(),
+            job.spec().code().revision(),
+            receipt.inputEnded());
     log.append(new LogWriter.Entry(manifest, iteration, advance.last(), clock.millis()));
     policy.ran(receipt);
     sawLast = advance.last();

@@ -12,6 +12,9 @@ import takt.engine.job.Submission;
 public interface Admin {
   CompletableFuture<Void> submit(Submission submission);
 
+  /** Starts a job that was submitted from an export, now that all its chunks are stored. */
+  CompletableFuture<Void> imported(String job);
+
   /** Ends a job at once. Its committed output stays. */
   CompletableFuture<Void> cancel(String job);
 

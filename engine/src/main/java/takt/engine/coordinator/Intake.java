@@ -2,6 +2,7 @@ package takt.engine.coordinator;
 
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -9,12 +10,14 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import takt.api.connector.Source;
 import takt.base.Fence;
 import takt.base.Metastore;
 import takt.base.Roster;
 import takt.base.Strand;
 import takt.engine.job.Code;
+import takt.engine.job.Descent;
 import takt.engine.job.JobLoader;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
@@ -49,25 +52,31 @@ record Intake(Term term) {
       }
     }
     long id = JobSpec.newId(term.epoch(), term.scope().world().random());
-    Settings settings =
-        submission.settings().keyGroups() == Settings.AUTOMATIC
-            ? submission.settings().withKeyGroups(keyGroups())
-            : submission.settings();
+    Heir heir = submission.from() == null ? null : new Heir(submission.from());
+    Descent descent = heir == null ? null : heir.from().descent();
+    int keyGroups = keyGroups();
     Code code = new Code(submission.code(), null, submission.options(), 0, "", List.of());
     term.reserved().put(id, name);
     Callable<Tried> trial =
         () -> {
+          Settings asked = heir == null ? submission.settings() : heir.fit(submission.settings());
+          Settings settings =
+              asked.keyGroups() == Settings.AUTOMATIC ? asked.withKeyGroups(keyGroups) : asked;
           JobLoader.Pinned pinned = term.office().loader().pin(id, submission);
           return tryOut(
-              new JobSpec(id, name, code, pinned.source(), pinned.sink(), settings),
+              new JobSpec(id, name, code, pinned.source(), pinned.sink(), settings, descent),
               submission.jar(),
               submission.token(),
-              program -> {});
+              job -> {
+                if (heir != null) {
+                  heir.check(job, pinned.source());
+                }
+              });
         };
     prepare(
         trial,
         submission.jar(),
-        tried -> create(tried, done),
+        tried -> create(tried, heir, done),
         failure -> {
           term.reserved().remove(id);
           done.completeExceptionally(failure);
@@ -90,7 +99,8 @@ record Intake(Term term) {
                 next,
                 jar,
                 old.traits().token(),
-                program -> {
+                loaded -> {
+                  Program program = loaded.program();
                   program.checkUpgrade(from.shape());
                   if (!program.outputs().equals(old.traits().outputs())
                       || program.iterates() != old.traits().iterates()) {
@@ -145,11 +155,11 @@ record Intake(Term term) {
   }
 
   /** Blocks. */
-  private Tried tryOut(JobSpec spec, byte[] jar, String token, Consumer<Program> check)
+  private Tried tryOut(JobSpec spec, byte[] jar, String token, Consumer<LoadedJob> check)
       throws IOException {
     try (LoadedJob job = term.office().loader().load(spec, jar)) {
       Program program = job.program();
-      check.accept(program);
+      check.accept(job);
       Source source = job.source();
       if (program.iterates() && !source.bounded()) {
         throw new IllegalArgumentException(
@@ -173,7 +183,8 @@ record Intake(Term term) {
               source.paced(),
               source.bounded(),
               term.office().clock().millis(),
-              token));
+              token,
+              source.identity()));
     }
   }
 
@@ -236,35 +247,50 @@ record Intake(Term term) {
             () -> {});
   }
 
-  private void create(Tried tried, CompletableFuture<Void> done) {
+  private void create(Tried tried, @Nullable Heir heir, CompletableFuture<Void> done) {
     JobSpec spec = tried.spec();
     JobRecord record =
         new JobRecord(
             spec,
             tried.traits(),
             new Fence(term.epoch(), 0),
-            JobState.RUNNING,
+            heir == null ? JobState.RUNNING : JobState.IMPORTING,
             "",
             null,
             JobRecord.NO_ORIGIN,
             0,
+            heir == null ? List.of() : heir.from().parameters(),
             List.of());
     byte[] bytes = JobRecord.FORMAT.encode(record);
-    if (bytes.length > JobDriver.MAX_RECORD_BYTES / 2) {
+    int sizeBytes = bytes.length + (heir == null ? 0 : heir.lineage(0).length);
+    if (sizeBytes > JobDriver.MAX_RECORD_BYTES / 2) {
       term.reserved().remove(spec.id());
       done.completeExceptionally(
           new IllegalArgumentException(
               "the job's options and its source's description take "
-                  + bytes.length
+                  + sizeBytes
                   + " bytes; the limit is "
                   + JobDriver.MAX_RECORD_BYTES / 2));
       return;
     }
+    if (heir == null) {
+      store(
+          record,
+          List.of(new Metastore.Create(Paths.head(spec.id()), Head.FORMAT.encode(Head.EMPTY))),
+          done);
+    } else {
+      heir.found(term, record, log -> store(record, log, done));
+    }
+  }
+
+  private void store(JobRecord record, List<Metastore.Change> log, CompletableFuture<Void> done) {
+    JobSpec spec = record.spec();
     String path = Paths.job(spec.name());
+    byte[] bytes = JobRecord.FORMAT.encode(record);
+    List<Metastore.Change> changes = new ArrayList<>(log);
+    changes.add(new Metastore.Create(path, bytes));
     term.write(
-        List.of(
-            new Metastore.Create(path, bytes),
-            new Metastore.Create(Paths.head(spec.id()), Head.FORMAT.encode(Head.EMPTY))),
+        changes,
         path,
         bytes,
         () -> {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import takt.base.Fence;
 import takt.base.Metastore;
 import takt.base.Roster;
+import takt.engine.job.Descent;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
 import takt.engine.job.Parameter;
@@ -191,7 +192,9 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
   }
 
   @Override
-  public void inputIs(long originMs, int partitions) {
+  public void inputIs(long sourceOriginMs, int partitions) {
+    Descent descent = record.spec().descent();
+    long originMs = descent == null ? sourceOriginMs : descent.originMs();
     if (record.originMs() == JobRecord.NO_ORIGIN || partitions > record.partitions()) {
       change(
           now ->
@@ -325,6 +328,9 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
     long from = head.committed() + 1;
     List<Parameter> history =
         new ArrayList<>(Parameter.neededFrom(record.parameters(), head.firstKept()));
+    // An export may have brought values for later batches, which a new setting overrides.
+    taken.forEach(
+        setting -> history.removeIf(p -> p.name().equals(setting.name()) && p.fromBatch() > from));
     taken.forEach(setting -> history.add(new Parameter(setting.name(), setting.json(), from)));
     JobRecord next = record.withParameters(history);
     if (taken.isEmpty()) {

@@ -31,6 +31,11 @@ final class Requests implements Admin {
   }
 
   @Override
+  public CompletableFuture<Void> imported(String job) {
+    return move(job, JobState.RUNNING, JobState.IMPORTING);
+  }
+
+  @Override
   public CompletableFuture<Void> cancel(String job) {
     return move(
         job,

@@ -1,9 +1,12 @@
 package takt.engine.job;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import takt.base.Fence;
 import takt.base.StoredFormat;
+import takt.base.Wire;
 import takt.runtime.OutputSchema;
 
 /**
@@ -14,6 +17,7 @@ import takt.runtime.OutputSchema;
  * @param upgrade the code to go on with once the job has stopped
  * @param originMs the Unix time at which batch 0 opens, or {@link #NO_ORIGIN}
  * @param parameters oldest first
+ * @param earlierCode the revisions that upgrades replaced, oldest first, for replays
  */
 public record JobRecord(
     JobSpec spec,
@@ -24,15 +28,20 @@ public record JobRecord(
     @Nullable Code upgrade,
     long originMs,
     int partitions,
-    List<Parameter> parameters) {
+    List<Parameter> parameters,
+    List<Code> earlierCode) {
   public static final StoredFormat<JobRecord> FORMAT =
       new StoredFormat<>("job record", 1, JobRecord.class);
   public static final long NO_ORIGIN = Long.MIN_VALUE;
+
+  /** Every start of an attempt carries the record, so the oldest revisions go beyond this. */
+  private static final int MAX_EARLIER_CODE_BYTES = 16 << 10;
 
   /**
    * What a reader must know of the program and the source, without loading them.
    *
    * @param token the {@link Submission}'s
+   * @param input see {@link takt.api.connector.Source#identity}
    */
   public record Traits(
       List<OutputSchema> outputs,
@@ -40,7 +49,8 @@ public record JobRecord(
       boolean paced,
       boolean bounded,
       long submittedAtMs,
-      String token) {}
+      String token,
+      Map<String, String> input) {}
 
   public long id() {
     return spec.id();
@@ -53,23 +63,44 @@ public record JobRecord(
 
   public JobRecord withFence(Fence next) {
     return new JobRecord(
-        spec, traits, next, state, failure, upgrade, originMs, partitions, parameters);
+        spec, traits, next, state, failure, upgrade, originMs, partitions, parameters, earlierCode);
   }
 
   public JobRecord withState(JobState next, String why) {
-    return new JobRecord(spec, traits, fence, next, why, upgrade, originMs, partitions, parameters);
+    return new JobRecord(
+        spec, traits, fence, next, why, upgrade, originMs, partitions, parameters, earlierCode);
   }
 
   public JobRecord withCode(Code current, @Nullable Code next) {
+    List<Code> earlier = new ArrayList<>(earlierCode);
+    Code old = spec.code();
+    if (current.revision() != old.revision()) {
+      earlier.add(new Code(old.name(), old.jar(), old.options(), old.revision(), "", List.of()));
+      while (earlier.stream().mapToInt(code -> Wire.encode(code).length).sum()
+          > MAX_EARLIER_CODE_BYTES) {
+        earlier.remove(0);
+      }
+    }
     return new JobRecord(
-        spec.with(current), traits, fence, state, failure, next, originMs, partitions, parameters);
+        spec.with(current),
+        traits,
+        fence,
+        state,
+        failure,
+        next,
+        originMs,
+        partitions,
+        parameters,
+        List.copyOf(earlier));
   }
 
   public JobRecord withInput(long origin, int count) {
-    return new JobRecord(spec, traits, fence, state, failure, upgrade, origin, count, parameters);
+    return new JobRecord(
+        spec, traits, fence, state, failure, upgrade, origin, count, parameters, earlierCode);
   }
 
   public JobRecord withParameters(List<Parameter> next) {
-    return new JobRecord(spec, traits, fence, state, failure, upgrade, originMs, partitions, next);
+    return new JobRecord(
+        spec, traits, fence, state, failure, upgrade, originMs, partitions, next, earlierCode);
   }
 }

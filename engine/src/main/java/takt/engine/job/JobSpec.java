@@ -1,14 +1,22 @@
 package takt.engine.job;
 
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that a worker needs to load a job.
  *
  * @param id unique to one submission; its high bits are the epoch in which it was made
+ * @param descent present if the job started from an export
  */
 public record JobSpec(
-    long id, String name, Code code, Endpoint source, Endpoint sink, Settings settings) {
+    long id,
+    String name,
+    Code code,
+    Endpoint source,
+    Endpoint sink,
+    Settings settings,
+    @Nullable Descent descent) {
   private static final int RANDOM_BITS = 40;
 
   public static long newId(long epoch, RandomGenerator random) {
@@ -20,6 +28,16 @@ public record JobSpec(
   }
 
   public JobSpec with(Code next) {
-    return new JobSpec(id, name, next, source, sink, settings);
+    return new JobSpec(id, name, next, source, sink, settings, descent);
+  }
+
+  /** The id by which an outside sink knows the job. */
+  public long firstId() {
+    return descent == null ? id : descent.firstId();
+  }
+
+  /** The first batch whose output is this job's own, as users count them. */
+  public long firstBatch() {
+    return descent == null ? 0 : descent.firstBatch();
   }
 }

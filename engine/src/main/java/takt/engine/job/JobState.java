@@ -8,7 +8,9 @@ public enum JobState {
   STOPPED,
   FINISHED,
   FAILED,
-  CANCELLED;
+  CANCELLED,
+  /** Waits for the client that submitted it to store the state of an {@link Export}. */
+  IMPORTING;
 
   /** Whether workers hold the job. */
   public boolean isActive() {

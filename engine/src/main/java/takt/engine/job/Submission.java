@@ -1,6 +1,7 @@
 package takt.engine.job;
 
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a user asks to run.
@@ -8,6 +9,7 @@ import java.util.Map;
  * @param code a built-in job's name, or the jar's file name
  * @param jar empty for a built-in job
  * @param token tells a repeat of this request from another with the same name; may be empty
+ * @param from the export to go on from, if any
  */
 public record Submission(
     String name,
@@ -17,7 +19,8 @@ public record Submission(
     String source,
     String sink,
     Settings settings,
-    String token) {
+    String token,
+    @Nullable Export from) {
   public static final int MAX_JAR_BYTES = 128 << 20;
 
   public Submission {
@@ -36,7 +39,11 @@ public record Submission(
       String source,
       String sink,
       Settings settings) {
-    this(name, code, jar, options, source, sink, settings, "");
+    this(name, code, jar, options, source, sink, settings, "", null);
+  }
+
+  public Submission startingFrom(Export export) {
+    return new Submission(name, code, jar, options, source, sink, settings, token, export);
   }
 
   public static void checkName(String name) {

@@ -15,6 +15,8 @@ import takt.store.BlockRef;
  * @param rows the root's own rows
  * @param cuts where each partition stood after the batch; none for an iteration
  * @param carry what the next batch gets
+ * @param revision of the code that ran it
+ * @param inputEnded whether the source had no record after it
  */
 public record Manifest(
     long batch,
@@ -28,7 +30,9 @@ public record Manifest(
     List<Position> cuts,
     byte[] carry,
     Digests replay,
-    Holdup holdup) {
+    Holdup holdup,
+    int revision,
+    boolean inputEnded) {
   /** Whether this stands for batches that were never run, because they would have done nothing. */
   public boolean isRun() {
     return lastBatch > batch;
@@ -47,7 +51,9 @@ public record Manifest(
         cuts,
         carry,
         replay,
-        holdup.max(wait));
+        holdup.max(wait),
+        revision,
+        inputEnded);
   }
 
   /** The run of empty batches from the one after this to {@code last}. */
@@ -64,6 +70,8 @@ public record Manifest(
         cuts,
         carry,
         Digests.NONE,
-        Holdup.NONE);
+        Holdup.NONE,
+        revision,
+        inputEnded);
   }
 }

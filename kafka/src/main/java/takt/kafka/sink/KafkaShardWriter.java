@@ -77,7 +77,7 @@ final class KafkaShardWriter implements ShardWriter {
                       "batch.size", Math.min(256 << 10, limits.getMin() / 2)),
                   Map.of(
                       "transactional.id",
-                      "takt-" + job.jobName() + "-" + job.jobId() + "-" + shard,
+                      "takt-" + pinned.topics().get(0) + "-" + job.jobId() + "-" + shard,
                       "max.request.size",
                       Math.max(1 << 20, limits.getMax())));
     } catch (IOException e) {

@@ -104,7 +104,11 @@ final class ProgressLog implements AutoCloseable {
     for (ConsumerRecord<byte[], byte[]> record : consumer.poll(limit)) {
       String key = record.key() == null ? "" : new String(record.key(), UTF_8);
       if (key.startsWith(keyPrefix)) {
-        shards[Integer.parseInt(key.substring(keyPrefix.length()))] = decode(record.value());
+        int shard = Integer.parseInt(key.substring(keyPrefix.length()));
+        // The job that this one goes on from may have had more shards.
+        if (shard < shards.length) {
+          shards[shard] = decode(record.value());
+        }
       }
     }
   }

@@ -48,6 +48,11 @@ final class KafkaSource implements Source {
   }
 
   @Override
+  public Map<String, String> identity() {
+    return Map.of("topic id", pinned.topicId(), "format", pinned.format());
+  }
+
+  @Override
   public boolean paced() {
     return true;
   }

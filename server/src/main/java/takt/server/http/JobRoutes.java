@@ -31,6 +31,7 @@ final class JobRoutes {
 
   void addTo(Routes routes) {
     routes.add("POST", "/v1/jobs", this::submit);
+    routes.add("POST", "/v1/jobs/{name}/imported", request -> act(request, admin::imported));
     routes.add("POST", "/v1/jobs/{name}/cancel", request -> act(request, admin::cancel));
     routes.add("POST", "/v1/jobs/{name}/stop", request -> act(request, admin::stop));
     routes.add("POST", "/v1/jobs/{name}/resume", request -> act(request, admin::resume));

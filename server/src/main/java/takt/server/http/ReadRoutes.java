@@ -18,10 +18,12 @@ import takt.client.JobReader;
 import takt.client.JobStatus;
 import takt.client.Json;
 import takt.client.JsonRows;
+import takt.client.NotFoundException;
 import takt.client.Reading;
 import takt.client.RowExport;
 import takt.client.TaktClient;
 import takt.engine.job.JobRecord;
+import takt.engine.job.JobSpec;
 import takt.runtime.OutputSchema;
 
 /**
@@ -137,10 +139,14 @@ final class ReadRoutes {
 
   /** Settles which batches the answer holds, and says so in its headers. */
   private Reading range(Request request) {
-    long from = request.number("from_batch", 0, Long.MAX_VALUE);
+    JobSpec spec = client.catalog().jobOrThrow(request.path("name")).spec();
+    long from = request.number("from_batch", spec.firstBatch(), Long.MAX_VALUE);
     long through = request.number("through_batch", Long.MAX_VALUE, Long.MAX_VALUE);
     JobStatus job =
         awaitBatch(request.path("name"), from, request.number("wait_ms", 0, MAX_WAIT_MS));
+    if (from < spec.firstBatch()) {
+      throw new HttpError(410, NotFoundException.beforeFirst(spec, from).getMessage());
+    }
     if (from < job.firstKeptBatch()) {
       throw new HttpError(
           410,

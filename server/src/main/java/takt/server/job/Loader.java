@@ -4,10 +4,15 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
+import takt.api.connector.ShardProgress;
+import takt.api.connector.ShardWriter;
+import takt.api.connector.Sink;
+import takt.api.connector.SinkContext;
 import takt.api.connector.SinkProvider;
 import takt.api.connector.SourceContext;
 import takt.api.connector.SourceProvider;
 import takt.engine.job.Endpoint;
+import takt.engine.job.Export;
 import takt.engine.job.JobLoader;
 import takt.engine.job.JobSpec;
 import takt.engine.job.Submission;
@@ -61,7 +66,37 @@ public final class Loader implements JobLoader {
             SinkProvider::scheme,
             Addresses.scheme(address),
             "a sink is store or discard, or its address starts with");
-    return endpoint(address, provider.pin(address, code.sinkContext(submission.name(), jobId)));
+    Export from = submission.from();
+    SinkContext context =
+        code.sinkContext(submission.name(), from == null ? jobId : from.descent().firstId());
+    Endpoint endpoint = endpoint(address, provider.pin(address, context));
+    if (from != null) {
+      try (Sink sink = provider.open(endpoint.pinned(), context);
+          ShardWriter first = sink.claim(0)) {
+        requireSeam(from, endpoint, first.claimedAt());
+      }
+    }
+    return endpoint;
+  }
+
+  /**
+   * A sink that the exported job filled must end exactly at the export. Batches that are run again
+   * may be cut elsewhere, so passing over those that it has could lose or repeat records.
+   */
+  private static void requireSeam(Export from, Endpoint sink, ShardProgress found) {
+    long first = from.descent().firstBatch();
+    if (!found.equals(ShardProgress.START)
+        && !(from.settled() && found.equals(new ShardProgress(first, first)))) {
+      throw new IllegalArgumentException(
+          ("%s has the output of job '%s' through batch %d, and the export %s batch %d, so rows could be repeated or lost;"
+                  + " stop the job that fills it with 'takt stop' and export that, or give another sink")
+              .formatted(
+                  sink.label(),
+                  from.job(),
+                  found.nextBatch() - 1,
+                  from.settled() ? "ends with" : "was taken as the job ran, after",
+                  first - 1));
+    }
   }
 
   private static SourceProvider sourceProvider(JobCode code, String scheme) {

@@ -35,7 +35,7 @@ public final class OpenJob implements LoadedJob {
 
   /** What a sink is to know of this job. */
   public SinkContext sinkContext(JobSpec spec) {
-    return code.sinkContext(spec.name(), spec.id());
+    return code.sinkContext(spec.name(), spec.firstId());
   }
 
   @Override

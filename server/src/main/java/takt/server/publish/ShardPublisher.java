@@ -39,7 +39,7 @@ final class ShardPublisher implements Chore.Work {
         Thread.sleep(ASK_AGAIN_MS);
         return;
       }
-      try (ShardWriter writer = sink.claim(shard);
+      try (ShardWriter writer = new LaterWriter(sink.claim(shard), log.job().spec().firstBatch());
           JobReader reader = log.read(from(writer.claimedAt().nextWhole()))) {
         LOG.info(
             "Publishing shard {} of job '{}' from batch {}",

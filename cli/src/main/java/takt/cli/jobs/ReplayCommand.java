@@ -1,0 +1,110 @@
+package takt.cli.jobs;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import takt.client.CsvRows;
+import takt.client.ExportFolder;
+import takt.client.History;
+import takt.client.JobReader;
+import takt.client.TaktClient;
+import takt.client.TaktException;
+import takt.runtime.OutputSchema;
+import takt.runtime.RowReader;
+import takt.server.replay.Replay;
+
+/** {@code takt replay}. */
+@Command(
+    name = "replay",
+    sortOptions = false,
+    description = "Makes past batches again from their lineage, and confirms their digests.",
+    footer =
+        "%nIt runs the job's code in this process, which must reach the job's source and hold its state. It changes nothing.")
+public final class ReplayCommand extends JobCommand {
+  @Option(
+      names = "--from-batch",
+      required = true,
+      paramLabel = "A",
+      order = 2,
+      description = "The first batch to print.")
+  long fromBatch;
+
+  @Option(
+      names = "--to-batch",
+      paramLabel = "B",
+      order = 3,
+      description = "The last batch to print. Default: A.")
+  @Nullable Long toBatch;
+
+  @Option(
+      names = "--output",
+      paramLabel = "OUT",
+      order = 4,
+      description = "Prints this output's rows, instead of each batch's digest.")
+  @Nullable String output;
+
+  @Option(
+      names = "--from",
+      paramLabel = "FOLDER",
+      order = 5,
+      description = "An export of the job, to start from if the cluster has no nearer checkpoint.")
+  @Nullable Path from;
+
+  @Override
+  void run(TaktClient client) throws IOException {
+    long last = requireNonNullElse(toBatch, fromBatch);
+    if (fromBatch < 0 || last < fromBatch) {
+      throw misuse("there are no batches " + fromBatch + " to " + last + "; they count up from 0");
+    }
+    ExportFolder export = from == null ? null : ExportFolder.open(from);
+    Path scratch = Files.createTempDirectory("takt-replay-");
+    OutputStream out = new BufferedOutputStream(stdout());
+    try (History history = client.history(name, this::notice)) {
+      Replay replay = new Replay(history, export, fromBatch, last);
+      Replay.Listener printer =
+          output == null ? digests(out) : rows(JobReader.outputOf(history.job(), output), out);
+      tell(name + ": replaying from " + replay.start());
+      replay.run(
+          scratch, printer, batch -> tellNowAndThen(() -> name + ": confirmed batch " + batch));
+    } catch (OutOfMemoryError e) {
+      throw new TaktException(
+          "the job's state does not fit in this process; give it more memory, as in TAKT_JAVA_OPTS=-Xmx40g",
+          e);
+    } finally {
+      out.flush();
+      Files.deleteIfExists(scratch);
+    }
+    tell(name + ": batches " + fromBatch + " to " + last + " came out as they were committed");
+  }
+
+  private static Replay.Listener digests(OutputStream out) throws IOException {
+    out.write("batch,records,digest,revision\n".getBytes(UTF_8));
+    return (batch, records, digest, revision, rows) ->
+        out.write(
+            String.format(Locale.ROOT, "%d,%d,%016x,%d\n", batch, records, digest, revision)
+                .getBytes(UTF_8));
+  }
+
+  private static Replay.Listener rows(OutputSchema schema, OutputStream out) throws IOException {
+    CsvRows csv = new CsvRows(schema, out);
+    csv.header().flush();
+    RowReader row = new RowReader(schema);
+    return (batch, records, digest, revision, rows) -> {
+      for (byte[] bytes : rows) {
+        for (row.open(bytes); row.next(); ) {
+          csv.write(row);
+        }
+      }
+      csv.flush();
+    };
+  }
+}

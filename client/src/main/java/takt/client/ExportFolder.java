@@ -1,0 +1,102 @@
+package takt.client;
+
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+import takt.base.DamagedException;
+import takt.engine.job.Export;
+import takt.engine.job.Submission;
+
+/** An export on disk, as docs/formats/export.md describes it. */
+public record ExportFolder(Path folder, Export export) {
+  static final String DESCRIPTION = "checkpoint";
+  static final String STATE = "state";
+  static final String JAR = "job.jar";
+
+  /** Room for millions of chunks. */
+  private static final int MAX_DESCRIPTION_BYTES = 64 << 20;
+
+  /** Reads and checks every byte. Throws {@link TaktException}, naming the file, at any damage. */
+  public static ExportFolder open(Path folder) throws IOException {
+    Path file = folder.resolve(DESCRIPTION);
+    if (!Files.isRegularFile(file)) {
+      throw new TaktException(
+          folder
+              + " is not an export, as it has no file '"
+              + DESCRIPTION
+              + "'; give a folder that 'takt export' made");
+    }
+    if (Files.size(file) > MAX_DESCRIPTION_BYTES) {
+      throw damaged(file, "it is far too large");
+    }
+    ExportFolder opened;
+    try {
+      opened = new ExportFolder(folder, Export.FORMAT.decode(Files.readAllBytes(file)));
+    } catch (DamagedException e) {
+      throw new TaktException(file + " cannot be read: " + e.getMessage(), e);
+    }
+    opened.jar();
+    opened.readState((group, bytes) -> {});
+    return opened;
+  }
+
+  /** Empty for a built-in job. */
+  public byte[] jar() throws IOException {
+    Export.CodeNote code = export.code();
+    if (code.jarBytes() == 0) {
+      return new byte[0];
+    }
+    Submission.checkJarSize(code.jarBytes());
+    Path file = sized(JAR, code.jarBytes());
+    byte[] jar = Files.readAllBytes(file);
+    if (checksum(jar) != code.jarChecksum()) {
+      throw damaged(file, "its checksum is wrong");
+    }
+    return jar;
+  }
+
+  public void readState(History.ChunkSink into) throws IOException {
+    Path file = sized(STATE, export.stateBytes());
+    try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
+      long position = 0;
+      for (Export.Chunk chunk : export.chunks()) {
+        byte[] bytes = new byte[chunk.sizeBytes()];
+        if (in.readNBytes(bytes, 0, bytes.length) < bytes.length
+            || checksum(bytes) != chunk.checksum()) {
+          throw damaged(file, "the checksum of the chunk at byte " + position + " is wrong");
+        }
+        position += bytes.length;
+        into.accept(chunk.group(), bytes);
+      }
+    }
+  }
+
+  static int checksum(byte[] bytes) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes);
+    return (int) crc.getValue();
+  }
+
+  private Path sized(String name, long sizeBytes) throws IOException {
+    Path file = folder.resolve(name);
+    if (!Files.isRegularFile(file)) {
+      throw damaged(file, "it is missing");
+    }
+    if (Files.size(file) != sizeBytes) {
+      throw damaged(file, "it has " + Files.size(file) + " bytes, not " + sizeBytes);
+    }
+    return file;
+  }
+
+  private static TaktException damaged(Path file, String how) {
+    return new TaktException(
+        "the export's file "
+            + file
+            + " is damaged: "
+            + how
+            + "; copy the folder again, or export anew");
+  }
+}

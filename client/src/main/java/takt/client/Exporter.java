@@ -1,0 +1,166 @@
+package takt.client;
+
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import takt.engine.job.Code;
+import takt.engine.job.Descent;
+import takt.engine.job.Export;
+import takt.engine.job.JobRecord;
+import takt.engine.job.JobSpec;
+import takt.engine.job.JobState;
+import takt.engine.job.Parameter;
+import takt.engine.log.Head;
+import takt.engine.log.Manifest;
+import takt.platform.PrivateFiles;
+
+/** Writes a job's latest checkpoint to a folder. */
+public final class Exporter {
+  /**
+   * A running job keeps a checkpoint until two later ones count, so a slow copy may be overtaken.
+   */
+  private static final int TRIES = 3;
+
+  private Exporter() {}
+
+  /**
+   * The folder must be missing or empty. It appears whole and durable, or not at all, and only its
+   * owner can read it.
+   */
+  public static Export export(TaktClient client, String job, Path folder, Consumer<String> notices)
+      throws IOException {
+    Path target = folder.toAbsolutePath().normalize();
+    requireFree(target);
+    Path parent = PrivateFiles.createFolder(target.resolveSibling(""));
+    Path draft = Files.createTempDirectory(parent, ".takt-export-");
+    List<Path> files =
+        Stream.of(ExportFolder.DESCRIPTION, ExportFolder.STATE, ExportFolder.JAR)
+            .map(draft::resolve)
+            .toList();
+    try {
+      Export export = writeLatest(client, job, draft, notices);
+      for (Path file : files) {
+        if (Files.exists(file)) {
+          PrivateFiles.sync(file);
+        }
+      }
+      PrivateFiles.sync(draft);
+      Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
+      PrivateFiles.sync(parent);
+      return export;
+    } finally {
+      for (Path file : files) {
+        Files.deleteIfExists(file);
+      }
+      Files.deleteIfExists(draft);
+    }
+  }
+
+  private static void requireFree(Path target) throws IOException {
+    if (Files.exists(target)) {
+      try (Stream<Path> entries =
+          Files.isDirectory(target) ? Files.list(target) : Stream.of(target)) {
+        if (entries.findAny().isPresent()) {
+          throw new TaktException(
+              target
+                  + " exists and is not an empty folder; an export never replaces anything, so name a new one");
+        }
+      }
+    }
+  }
+
+  private static Export writeLatest(
+      TaktClient client, String job, Path draft, Consumer<String> notices) throws IOException {
+    for (int tries = 1; ; tries++) {
+      try (History history = client.history(job, notices)) {
+        return write(history, draft);
+      } catch (OvertakenException e) {
+        if (tries == TRIES) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private static Export write(History history, Path draft) throws IOException {
+    JobRecord job = history.job();
+    JobSpec spec = job.spec();
+    Head head = history.head();
+    long batch = head.checkpoint().batch();
+    requireCheckpoint(job, head);
+    Manifest last = history.lineage(batch).get(0);
+    List<Export.Chunk> chunks = new ArrayList<>();
+    try (OutputStream out =
+        new BufferedOutputStream(Files.newOutputStream(draft.resolve(ExportFolder.STATE)))) {
+      history.readCheckpoint(
+          head.checkpoint().layers(),
+          (group, bytes) -> {
+            out.write(bytes);
+            chunks.add(new Export.Chunk(group, bytes.length, ExportFolder.checksum(bytes)));
+          });
+    }
+    Code code = spec.code();
+    byte[] jar = history.jar(code);
+    if (jar.length > 0) {
+      Files.write(draft.resolve(ExportFolder.JAR), jar);
+    }
+    long zero = job.traits().iterates() ? head.firstIteration() : 0;
+    long originMs = spec.descent() == null ? job.originMs() : spec.descent().originMs();
+    Export export =
+        new Export(
+            spec.name(),
+            spec.id(),
+            System.currentTimeMillis(),
+            history.isSettled(),
+            new Descent(spec.firstId(), batch, batch + 1 - zero, originMs),
+            new Export.CodeNote(
+                code.name(),
+                jar.length,
+                ExportFolder.checksum(jar),
+                List.copyOf(code.options().keySet()),
+                code.shape()),
+            new Export.SourceNote(
+                spec.source().scheme(), spec.source().label(), job.traits().input()),
+            spec.sink().label(),
+            spec.settings().intervalMs(),
+            spec.settings().keyGroups(),
+            head.firstIteration(),
+            last.cuts(),
+            last.carry(),
+            Parameter.neededFrom(job.parameters(), batch + 1),
+            chunks);
+    Files.write(draft.resolve(ExportFolder.DESCRIPTION), Export.FORMAT.encode(export));
+    return export;
+  }
+
+  private static void requireCheckpoint(JobRecord job, Head head) {
+    long batch = head.checkpoint().batch();
+    String name = "job '" + job.spec().name() + "'";
+    if (job.state() == JobState.IMPORTING) {
+      throw new TaktException(
+          name + " has not got all its state yet; wait for its 'takt submit --from'");
+    }
+    boolean loading =
+        job.traits().iterates() && (head.firstIteration() < 0 || batch < head.firstIteration());
+    if (batch < 0 || loading) {
+      throw new TaktException(
+          name
+              + " has no checkpoint"
+              + (loading ? " of an iteration" : "")
+              + (head.ended()
+                  ? ", and has ended; 'takt replay' can make its batches again from the start"
+                  : " yet; wait for one, or have it take one with 'takt stop'"));
+    }
+    if (head.ended() && batch == head.committed()) {
+      throw new TaktException(
+          name + " has ended with its checkpoint, so nothing could go on from that");
+    }
+  }
+}

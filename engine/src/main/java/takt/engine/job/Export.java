@@ -1,0 +1,81 @@
+package takt.engine.job;
+
+import java.util.List;
+import java.util.Map;
+import takt.api.connector.Position;
+import takt.base.StoredFormat;
+
+/**
+ * All that is needed to go on from a job's checkpoint elsewhere, but for the bytes of its state and
+ * its jar. It holds no pinned address and no option's value, since those may be secrets.
+ *
+ * @param settled whether the job had stopped at the checkpoint, with all its output in its sink
+ * @param firstIteration see {@link takt.engine.log.Head#firstIteration}
+ * @param cuts where each partition stood after the checkpoint's batch
+ * @param carry what the next batch gets
+ * @param parameters oldest first; some may begin after the next batch
+ * @param chunks in the order to restore them in
+ */
+public record Export(
+    String job,
+    long jobId,
+    long exportedAtMs,
+    boolean settled,
+    Descent descent,
+    CodeNote code,
+    SourceNote source,
+    String sink,
+    long intervalMs,
+    int keyGroups,
+    long firstIteration,
+    List<Position> cuts,
+    byte[] carry,
+    List<Parameter> parameters,
+    List<Chunk> chunks) {
+  public static final StoredFormat<Export> FORMAT = new StoredFormat<>("export", 1, Export.class);
+
+  /** Far more than a chunk ever has. */
+  private static final int MAX_CHUNK_BYTES = 256 << 20;
+
+  /**
+   * The job's code when it was exported.
+   *
+   * @param jarBytes 0 for a built-in job
+   * @param jarChecksum a CRC-32C
+   * @param options the names of those that were given
+   */
+  public record CodeNote(
+      String name, int jarBytes, int jarChecksum, List<String> options, String shape) {}
+
+  /**
+   * The job's source.
+   *
+   * @param identity see {@link takt.api.connector.Source#identity}
+   */
+  public record SourceNote(String scheme, String label, Map<String, String> identity) {}
+
+  /**
+   * A piece of one key group's state.
+   *
+   * @param checksum a CRC-32C
+   */
+  public record Chunk(int group, int sizeBytes, int checksum) {}
+
+  public Export {
+    for (Chunk chunk : chunks) {
+      if (chunk.group() < 0
+          || chunk.group() >= keyGroups
+          || chunk.sizeBytes() < 0
+          || chunk.sizeBytes() > MAX_CHUNK_BYTES) {
+        throw new IllegalArgumentException("an export cannot have " + chunk);
+      }
+    }
+    if (descent.checkpointBatch() < 0 || descent.firstBatch() < 1) {
+      throw new IllegalArgumentException("an export cannot have " + descent);
+    }
+  }
+
+  public long stateBytes() {
+    return chunks.stream().mapToLong(Chunk::sizeBytes).sum();
+  }
+}

@@ -1,0 +1,189 @@
+package takt.server.replay;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import takt.api.connector.Position;
+import takt.api.connector.ReaderContext;
+import takt.api.connector.SourceReader;
+import takt.client.History;
+import takt.client.NotFoundException;
+import takt.client.TaktException;
+import takt.engine.job.Code;
+import takt.engine.job.JobRecord;
+import takt.engine.job.Parameter;
+import takt.engine.job.Settings;
+import takt.engine.log.Manifest;
+import takt.runtime.LocalRun;
+import takt.server.job.Loader;
+import takt.server.job.OpenJob;
+
+/**
+ * Runs committed batches again in their order, each with the code, parameters and cuts that it had.
+ * At an upgrade the state passes to the next code as it did in the cluster, by a checkpoint.
+ */
+final class Rerun implements Closeable {
+  /** A checkpoint, wherever it is. */
+  interface Stored {
+    void read(History.ChunkSink into) throws IOException;
+  }
+
+  private final History history;
+  private final JobRecord job;
+  private final Loader loader;
+  private final Map<Integer, Position> positions = new TreeMap<>();
+  private @Nullable Revision current;
+
+  Rerun(History history, Loader loader) {
+    this.history = history;
+    this.loader = loader;
+    job = history.job();
+  }
+
+  /** Loads the state after a batch that is not the last committed one. */
+  void startAfter(long batch, Stored checkpoint) throws IOException {
+    Manifest last = history.lineage(batch).get(0);
+    last.cuts().forEach(cut -> positions.put(cut.partition(), cut));
+    LocalRun run = use(history.lineage(batch + 1).get(0).revision()).run;
+    checkpoint.read((group, bytes) -> run.restore(new LocalRun.Chunk(group, bytes)));
+    run.restore(new LocalRun.Checkpoint(batch, last.carry(), Map.of(), List.of()));
+  }
+
+  /**
+   * Runs the next batch that is not part of a run of empty ones, and gives its rows.
+   *
+   * @param name the batch, for people
+   */
+  byte[] confirm(Manifest manifest, String name) throws IOException {
+    Revision revision = use(manifest.revision());
+    LocalRun run = revision.run;
+    run.skipTo(manifest.batch());
+    Parameter.valuesAt(job.parameters(), manifest.batch())
+        .forEach(
+            (parameter, json) -> {
+              if (!json.equals(run.parameters().get(parameter))) {
+                run.setParameter(parameter, json);
+              }
+            });
+    List<String> stages = revision.code.program().stages(run.carry());
+    LocalRun.Batch made = revision.run(manifest);
+    if (made.inputDigest() != manifest.replay().input()) {
+      throw new TaktException(
+          "the input of "
+              + name
+              + " has changed since it was committed; restore "
+              + job.spec().source().label()
+              + " as it was");
+    }
+    long[] work = made.workDigests().stream().mapToLong(Long::longValue).toArray();
+    int stage = Arrays.mismatch(work, manifest.replay().work());
+    if (stage >= 0
+        || made.outputDigest() != manifest.digest()
+        || !Arrays.equals(run.carry(), manifest.carry())) {
+      String where =
+          stage >= 0 && stage < stages.size()
+              ? "stage " + stage + " (" + stages.get(stage) + ")"
+              : "the job";
+      throw new TaktException(
+          "%s came out differently from the same input, so %s is not deterministic: the output's digest is %016x, and %016x was committed; user code must not read the clock, random numbers or anything else outside its input and state"
+              .formatted(name, where, made.outputDigest(), manifest.digest()));
+    }
+    return made.rows();
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (current != null) {
+      current.close();
+    }
+  }
+
+  private Revision use(int number) throws IOException {
+    Revision before = current;
+    if (before != null && before.number == number) {
+      return before;
+    }
+    LocalRun.Checkpoint state = before == null ? null : before.run.fullCheckpoint();
+    close();
+    current = null;
+    Revision next = new Revision(codeOf(number));
+    current = next;
+    if (state != null) {
+      next.run.restore(state);
+    }
+    return next;
+  }
+
+  private Code codeOf(int revision) {
+    return Stream.concat(job.earlierCode().stream(), Stream.of(job.spec().code()))
+        .filter(code -> code.revision() == revision)
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new NotFoundException(
+                    "revision "
+                        + revision
+                        + " of the job's code is no longer kept, after many upgrades; replay batches of a later one"));
+  }
+
+  /** One revision of the code, with the state and the source. */
+  private final class Revision implements Closeable {
+    final int number;
+    final OpenJob code;
+    final LocalRun run;
+    private final SourceReader reader;
+
+    Revision(Code its) throws IOException {
+      number = its.revision();
+      code = loader.load(job.spec().with(its), history.jar(its));
+      Settings settings = job.spec().settings();
+      run =
+          new LocalRun(
+              code.program(), code.source(), settings.intervalMs(), settings.keyGroups(), 1);
+      reader =
+          code.source()
+              .open(
+                  IntStream.range(0, job.partitions()).mapToObj(this::position).toList(),
+                  new ReaderContext(job.originMs(), System::currentTimeMillis, () -> {}));
+    }
+
+    LocalRun.Batch run(Manifest manifest) throws IOException {
+      Map<Integer, Position> ends = new HashMap<>();
+      manifest.cuts().forEach(cut -> ends.put(cut.partition(), cut));
+      LocalRun.Batch made =
+          run.run(
+              ends.size(),
+              (partition, into) -> {
+                Position from = position(partition);
+                Position to = requireNonNull(ends.get(partition));
+                if (to.offset() > from.offset()) {
+                  reader.reread(from, to, into);
+                }
+              },
+              manifest.inputEnded());
+      positions.putAll(ends);
+      return made;
+    }
+
+    private Position position(int partition) {
+      return positions.getOrDefault(partition, code.source().start(partition));
+    }
+
+    @Override
+    public void close() throws IOException {
+      try (code;
+          run) {
+        reader.close();
+      }
+    }
+  }
+}
