@@ -30,7 +30,6 @@ import takt.engine.log.Segment;
 import takt.engine.log.Totals;
 import takt.engine.meta.Meta;
 import takt.engine.meta.Paths;
-import takt.server.http.Request;
 import takt.sim.world.Simulation;
 import takt.store.BlockId;
 import takt.store.BlockRef;
