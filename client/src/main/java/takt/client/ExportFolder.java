@@ -5,7 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.zip.CRC32C;
+import java.util.zip.CRC32;
 import takt.base.DamagedException;
 import takt.engine.job.Export;
 import takt.engine.job.Submission;
@@ -74,8 +74,9 @@ public record ExportFolder(Path folder, Export export) {
     }
   }
 
+  /** Not CRC-32C: chunks end in theirs, and so would all look alike. */
   static int checksum(byte[] bytes) {
-    CRC32C crc = new CRC32C();
+    CRC32 crc = new CRC32();
     crc.update(bytes);
     return (int) crc.getValue();
   }

@@ -137,7 +137,7 @@ public final class History implements AutoCloseable {
     Deque<Transfer<Boolean>> open = new ArrayDeque<>();
     from.readState(
         (group, bytes) -> {
-          open.add(put(names.next().id(), bytes));
+          open.add(put(names.next(), bytes));
           if (open.size() >= WINDOW) {
             await(open.remove());
           }
@@ -164,13 +164,20 @@ public final class History implements AutoCloseable {
     return new Transfer<>(block.id(), done);
   }
 
-  private Transfer<Boolean> put(BlockId block, byte[] bytes) {
+  private Transfer<Boolean> put(BlockRef block, byte[] bytes) {
     CompletableFuture<Boolean> done = new CompletableFuture<>();
+    Consumer<BlockRef> durable =
+        stored -> {
+          if (!stored.equals(block)) {
+            done.completeExceptionally(
+                new IllegalStateException("the checkpoint names " + block + ", not " + stored));
+          }
+        };
     scope.execute(
         () ->
             blocks.put(
-                block, Unpooled.wrappedBuffer(bytes), durable -> {}, () -> done.complete(true)));
-    return new Transfer<>(block, done);
+                block.id(), Unpooled.wrappedBuffer(bytes), durable, () -> done.complete(true)));
+    return new Transfer<>(block.id(), done);
   }
 
   private <T> T await(Transfer<T> transfer) {

@@ -41,7 +41,7 @@ public record Export(
    * The job's code when it was exported.
    *
    * @param jarBytes 0 for a built-in job
-   * @param jarChecksum a CRC-32C
+   * @param jarChecksum a CRC-32
    * @param options the names of those that were given
    */
   public record CodeNote(
@@ -57,7 +57,7 @@ public record Export(
   /**
    * A piece of one key group's state.
    *
-   * @param checksum a CRC-32C
+   * @param checksum a CRC-32, as in its {@link takt.store.BlockRef}
    */
   public record Chunk(int group, int sizeBytes, int checksum) {}
 

@@ -1,0 +1,76 @@
+package takt.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import takt.base.DamagedException;
+import takt.base.StoredFormat;
+
+/**
+ * A golden file has a record's bytes in hex, then what each of its fields must read as. Once a
+ * release has written a version, its file never changes.
+ */
+class StoredFormatsTest {
+  private static final Path GOLDEN = Path.of("src", "test", "resources", "golden");
+
+  static List<StoredFormat<?>> formats() {
+    return Samples.FORMATS;
+  }
+
+  @ParameterizedTest
+  @MethodSource("formats")
+  <M extends Record> void goldenBytesAreReadAndWrittenAsTheyWere(StoredFormat<M> format)
+      throws IOException {
+    Path file = GOLDEN.resolve(format.name().replace(' ', '-') + "-v" + format.version() + ".txt");
+    if (!Files.exists(file)) {
+      Files.createDirectories(GOLDEN);
+      Files.write(file, lines(format, Samples.of(format.type(), new SplittableRandom(1))));
+      throw new AssertionError("there was no " + file + "; it is written now, so commit it");
+    }
+    List<String> golden = Files.readAllLines(file);
+
+    assertThat(lines(format, format.decode(HexFormat.of().parseHex(golden.get(0)))))
+        .isEqualTo(golden);
+  }
+
+  @ParameterizedTest
+  @MethodSource("formats")
+  <M extends Record> void aLaterVersionIsRefusedByName(StoredFormat<M> format) {
+    StoredFormat<M> later = new StoredFormat<>(format.name(), format.version() + 1, format.type());
+    byte[] bytes = later.encode(Samples.of(format.type(), new SplittableRandom(2)));
+
+    assertThatThrownBy(() -> format.decode(bytes))
+        .isInstanceOf(DamagedException.class)
+        .hasMessageContainingAll(format.name(), "version " + later.version());
+  }
+
+  @Test
+  void everyFormatOfTheEngineIsListedHereAndInTheManual() throws IOException {
+    int declared = 0;
+    try (Stream<Path> files = Files.walk(Path.of("src", "main", "java"))) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        declared += Files.readString(file).split("new StoredFormat<", -1).length - 1;
+      }
+    }
+    assertThat(formats()).hasSize(declared);
+    assertThat(Files.readString(Path.of("..", "docs", "formats", "README.md")))
+        .contains(formats().stream().map(StoredFormat::name).toList());
+  }
+
+  private static <M extends Record> List<String> lines(StoredFormat<M> format, M value) {
+    List<String> lines = new ArrayList<>(List.of(HexFormat.of().formatHex(format.encode(value))));
+    Samples.spell("", value, lines);
+    return lines;
+  }
+}
