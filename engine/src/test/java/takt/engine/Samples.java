@@ -59,7 +59,7 @@ final class Samples {
         try {
           spell(path + "." + field.getName(), field.getAccessor().invoke(value), lines);
         } catch (ReflectiveOperationException e) {
-          throw new AssertionError(e);
+          throw new LinkageError(e.getMessage(), e);
         }
       }
     } else if (value instanceof List<?> list) {
@@ -128,7 +128,7 @@ final class Samples {
       } catch (InvocationTargetException e) {
         assertThat(e.getCause()).isInstanceOf(IllegalArgumentException.class);
       } catch (ReflectiveOperationException e) {
-        throw new AssertionError(e);
+        throw new LinkageError(e.getMessage(), e);
       }
     }
   }
