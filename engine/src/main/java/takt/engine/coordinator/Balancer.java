@@ -32,6 +32,13 @@ final class Balancer {
   private static final double WORTHWHILE_AT_ONCE = 0.6;
   private static final long LASTING_MS = 3000;
   private static final long FIRST_PAUSE_MS = 6000;
+
+  /**
+   * A paced job gains little from a move that is not urgent, and its first half minute is all
+   * noise.
+   */
+  private static final long PACED_PAUSE_MS = 30_000;
+
   private static final long LONGEST_PAUSE_MS = 120_000;
   private static final long STARVED_CHECKPOINT_MS = 45_000;
 
@@ -117,7 +124,8 @@ final class Balancer {
     boolean urgent =
         job.traits().paced() && busiest >= URGENT_MICROS_A_SECOND && left <= WORTHWHILE_AT_ONCE;
     long restedMs = moment.nowMs() - movedAtMs;
-    if (!lasting || (!urgent && (moment.checkpointing() || restedMs < pauseMs))) {
+    long dueMs = job.traits().paced() ? Math.max(pauseMs, PACED_PAUSE_MS) : pauseMs;
+    if (!lasting || (!urgent && (moment.checkpointing() || restedMs < dueMs))) {
       return null;
     }
     pauseMs =
