@@ -145,7 +145,8 @@ final class ReadRoutes {
     JobStatus job =
         awaitBatch(request.path("name"), from, request.number("wait_ms", 0, MAX_WAIT_MS));
     if (from < spec.firstBatch()) {
-      throw new HttpError(410, NotFoundException.beforeFirst(spec, from).getMessage());
+      throw new HttpError(
+          410, String.valueOf(NotFoundException.beforeFirst(spec, from).getMessage()));
     }
     if (from < job.firstKeptBatch()) {
       throw new HttpError(
