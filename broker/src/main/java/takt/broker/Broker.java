@@ -61,17 +61,17 @@ public final class Broker implements Closeable {
     FileChannel lock = lock(options.dir());
     LogFolder folder = new LogFolder(options.dir());
     folder.formatIfEmpty(options.ensemble().clusterId(), options.index());
+    folder.cutAtDamage();
     CatchUpServer catchUp = new CatchUpServer(options, folder);
     try {
       new CatchUp(options, folder).await();
       var settings = BrokerSettings.of(options, folder.root());
       settings.putAll(overrides);
-      var kafka = new KafkaRaftServer(KafkaConfig.fromProps(settings, false), Time.SYSTEM);
-      kafka.startup();
+      KafkaRaftServer kafka = startKafka(KafkaConfig.fromProps(settings, false), options.dir());
       catchUp.announceServing();
       LOG.info("Broker {} serves clients on {}", options.index(), options.self().clientAddress());
       return new Broker(lock, catchUp, kafka);
-    } catch (RuntimeException | InterruptedException e) {
+    } catch (IOException | RuntimeException | InterruptedException e) {
       catchUp.close();
       lock.close();
       throw e;
@@ -84,6 +84,21 @@ public final class Broker implements Closeable {
         catchUp) {
       kafka.shutdown();
       kafka.awaitShutdown();
+    }
+  }
+
+  private static KafkaRaftServer startKafka(KafkaConfig config, Path dir) throws IOException {
+    try {
+      var kafka = new KafkaRaftServer(config, Time.SYSTEM);
+      kafka.startup();
+      return kafka;
+    } catch (RuntimeException e) {
+      LOG.error("Kafka did not start", e);
+      throw new IOException(
+          ("Kafka did not start on %s: %s. If that folder is damaged and other brokers have its"
+                  + " data, move it away and start the broker again")
+              .formatted(dir, e.getMessage()),
+          e);
     }
   }
 

@@ -38,18 +38,11 @@ record LogEnd(int epoch, long offset) {
 
   /** Reads the end of the log in a partition's folder, passing over a torn last write. */
   static LogEnd of(Path log) throws IOException {
-    List<Path> newestFirst;
-    try (Stream<Path> files = Files.list(log)) {
-      newestFirst =
-          files
-              .filter(file -> file.toString().endsWith(SEGMENT))
-              .sorted(Comparator.reverseOrder())
-              .toList();
-    }
+    List<Path> newestFirst = segmentsNewestFirst(log);
     if (newestFirst.isEmpty()) {
       return NONE;
     }
-    long base = Long.parseLong(newestFirst.get(0).getFileName().toString().replace(SEGMENT, ""));
+    long base = baseOffset(newestFirst.get(0));
     for (Path segment : newestFirst) {
       Optional<LogEnd> end = ofSegment(segment);
       if (end.isPresent()) {
@@ -80,6 +73,31 @@ record LogEnd(int epoch, long offset) {
     }
   }
 
+  /** How many bytes of a segment lie before its first torn or damaged batch. */
+  static int intactBytes(Path segment) throws IOException {
+    try (FileChannel file = FileChannel.open(segment)) {
+      ByteBuffer bytes = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size());
+      int at = 0;
+      while (fits(bytes, at) && isIntact(bytes, at)) {
+        at += size(bytes, at);
+      }
+      return at;
+    }
+  }
+
+  static long baseOffset(Path segment) {
+    return Long.parseLong(segment.getFileName().toString().replace(SEGMENT, ""));
+  }
+
+  static List<Path> segmentsNewestFirst(Path log) throws IOException {
+    try (Stream<Path> files = Files.list(log)) {
+      return files
+          .filter(file -> file.toString().endsWith(SEGMENT))
+          .sorted(Comparator.reverseOrder())
+          .toList();
+    }
+  }
+
   private static boolean fits(ByteBuffer bytes, int at) {
     int left = bytes.limit() - at;
     return left >= HEAD_BYTES && size(bytes, at) >= HEAD_BYTES && size(bytes, at) <= left;
@@ -90,10 +108,8 @@ record LogEnd(int epoch, long offset) {
   }
 
   private static boolean isIntact(ByteBuffer bytes, int at) {
-    byte[] checked = new byte[size(bytes, at) - CHECKED_FROM];
-    bytes.get(at + CHECKED_FROM, checked);
     CRC32C crc = new CRC32C();
-    crc.update(checked);
+    crc.update(bytes.slice(at + CHECKED_FROM, size(bytes, at) - CHECKED_FROM));
     return (int) crc.getValue() == bytes.getInt(at + CRC_AT);
   }
 }

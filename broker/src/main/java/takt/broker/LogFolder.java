@@ -31,6 +31,10 @@ import org.apache.kafka.server.common.KRaftVersion;
 /** A broker's partitions on disk: one folder, a log, for each. */
 final class LogFolder {
   static final String METADATA_LOG = "__cluster_metadata-0";
+
+  /** Without this file Kafka checks its logs, and the controller doubts this broker's copies. */
+  static final String CLEAN_SHUTDOWN = ".kafka_cleanshutdown";
+
   private static final String IDENTITY = "meta.properties";
   private static final String TOPIC_ID = "partition.metadata";
   private static final String VOTE = "quorum-state";
@@ -91,6 +95,14 @@ final class LogFolder {
     publish(root);
   }
 
+  /** Turns damaged logs into old ones, before any broker is told how far they go. */
+  void cutAtDamage() throws IOException {
+    Scrub scrub = new Scrub(root);
+    for (String log : names(root, LOG)) {
+      scrub.cutAtDamage(log);
+    }
+  }
+
   /** The logs here, by name; only the metadata log unless {@code all}. */
   Map<String, Copy> copies(boolean all) throws IOException {
     Map<String, Copy> copies = new TreeMap<>();
@@ -136,8 +148,7 @@ final class LogFolder {
     if (Files.exists(target.resolve(VOTE))) {
       Files.copy(target.resolve(VOTE), staging.resolve(VOTE));
     }
-    // Without this file Kafka checks its logs, and the controller doubts this broker's copies.
-    Files.deleteIfExists(root.resolve(".kafka_cleanshutdown"));
+    Files.deleteIfExists(root.resolve(CLEAN_SHUTDOWN));
     publish(target);
   }
 

@@ -1,5 +1,6 @@
 package takt.broker;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -39,13 +40,7 @@ class DurabilityTest {
   void nothingAcknowledgedIsLostWhenAllCrashAndDisksComeBackOldOrEmpty(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path root) throws Exception {
     try (BrokerProcesses brokers = new BrokerProcesses(root, 3)) {
-      client = Map.of("bootstrap.servers", brokers.ensemble.bootstrap());
-      brokers.start(0, 1, 2);
-      brokers.awaitReady();
-      try (Admin admin = Admin.create(client)) {
-        var topic = new NewTopic(TOPIC, Optional.of(PARTITIONS), Optional.empty());
-        admin.createTopics(List.of(topic)).all().get();
-      }
+      startWithTopic(brokers);
       produce(600);
 
       brokers.kill(2);
@@ -70,6 +65,43 @@ class DurabilityTest {
       produce(600);
 
       assertThat(consume()).hasSize(2_400).isEqualTo(acknowledged);
+    }
+  }
+
+  /** Kafka cuts a log at its first bad checksum, and followers cut theirs to match the leader's. */
+  @Test
+  void nothingAcknowledgedIsLostWhenAllCrashAndLogsComeBackDamaged(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path root) throws Exception {
+    try (BrokerProcesses brokers = new BrokerProcesses(root, 3)) {
+      startWithTopic(brokers);
+      for (int round = 0; round < 4; round++) {
+        produce(600);
+      }
+      brokers.kill(0, 1, 2);
+      for (int partition = 0; partition < PARTITIONS; partition++) {
+        for (int broker : new int[] {partition % 3, (partition + 1 + partition / 3) % 3}) {
+          Path log = brokers.dir(broker).resolve("topics").resolve(TOPIC + "-" + partition);
+          Path segment = log.resolve("0".repeat(20) + LogEnd.SEGMENT);
+          byte[] bytes = Files.readAllBytes(segment);
+          bytes[new String(bytes, ISO_8859_1).indexOf("record ", bytes.length / 3)] ^= 1;
+          Files.write(segment, bytes);
+        }
+      }
+      brokers.start(0, 1, 2);
+      brokers.awaitReady();
+      produce(600);
+
+      assertThat(consume()).hasSize(3_000).isEqualTo(acknowledged);
+    }
+  }
+
+  private void startWithTopic(BrokerProcesses brokers) throws Exception {
+    client = Map.of("bootstrap.servers", brokers.ensemble.bootstrap());
+    brokers.start(0, 1, 2);
+    brokers.awaitReady();
+    try (Admin admin = Admin.create(client)) {
+      var topic = new NewTopic(TOPIC, Optional.of(PARTITIONS), Optional.empty());
+      admin.createTopics(List.of(topic)).all().get();
     }
   }
 
