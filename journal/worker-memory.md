@@ -1,0 +1,54 @@
+# A worker's memory and JVM flags
+
+**Problem.** The first working version barely held 4 million events a second on 16 cores. Four workers with 1.8 GB of
+state had 40 GB resident after a minute flat out, and a profile showed allocation and copying wherever memory was new.
+On our virtual machines the first touch of memory costs 0.75 s a GB, and 3 s with huge pages.
+
+Three things kept taking new memory: a young generation that G1 spread over gigabytes, buffers that glibc gave back and
+took again, and kept parcels of 120 bytes an event.
+
+## What we chose
+
+| Change | Why |
+| --- | --- |
+| A fixed young generation, 24 MB a core (4e82211) | It is touched once. A pause takes 2 to 5 ms, about twice a second. |
+| glibc keeps freed buffers (4e82211) | Netty frees a chunk when it is empty, which happens to all kept parcels at each checkpoint. |
+| Parcels packed by column (e01ec7d) | 50 bytes an event in place of 120, on sockets and in memory. It costs 9% of a lane's time. |
+| A checkpoint's early copies are packed at once (a16a029) | They waited unpacked for up to the whole checkpoint. |
+| Only paced batches keep parcels (6116a88) | Flat out they fill any cap in seconds. Such a job has no deadline; a loss rebuilds it from its checkpoint. |
+| Memory goes back when the last job has gone | One worker went from 1.7 to 0.7 GB, in a pause of 33 ms. |
+
+The first five were measured together, not one by one: the same kind of run then had 7.7 GB resident.
+
+Packing leaves out the bytes that are the same in all of a parcel's records, and a word that repeats the key. The
+bit packer of rows and checkpoints was not tried there: it needs more passes over each value, and random 63-bit ids,
+which are half of what is left, do not shrink.
+
+## Flags that made no difference
+
+`LaneBenchmark` with two lanes, all variants at once on an otherwise idle 32-vCPU VM, at e17c738. Each cell is the last
+report of three runs, in nanoseconds an event.
+
+| Flags | Java 25 | Java 17 |
+| --- | --- | --- |
+| G1, huge pages | 884, 904, 833 | 1011, 1005, 983 |
+| the parallel collector | 918, 908, 829 | 884, 934, 968 |
+| no huge pages | 905, 868, 866 | 942, 900, 983 |
+| no safepoints in counted loops | 828, 884, 843 | 932, 906, 954 |
+| that, and no unrolling | 845, 857, 875 | 894, 881, 947 |
+| that, and no range check elimination | 794, 804, 799 | 809, 908, 936 |
+| `InlineSmallCode=6000`, `FreqInlineSize=500` | 920, 849, 828 | 800, 961, 1027 |
+
+Reports within one run differ by 10%, and the best row's earlier reports were no better than the first row's. So the
+launcher passes no compiler flag, which would also slow users' numeric loops. It stays with G1, whose pauses do not grow
+with the state: the parallel collector would copy the state's slabs. ZGC and Shenandoah were not measured. Huge pages
+stay because a chain of dependent reads over 256 MB took 241 ns a step with them and 466 ns without, though lanes, which
+overlap their misses, showed no gain.
+
+## Wrong guesses
+
+- **That escape analysis was the bottleneck.** The larger inlining limits bring allocation on Java 25 from 224 bytes an
+  event to none, and the time does not move.
+- **That a fixed young generation bounds the heap.** G1 then meets its goal for time spent collecting by doubling the
+  heap, which reached 25 GB around 1.6 GB of data. `G1ExpandByPercentOfAvailable=0` stops that (66697c5).
+- **That an idle worker can be told by its CPU time.** Heartbeats alone take 1.3% of a core, so memory never went back.
