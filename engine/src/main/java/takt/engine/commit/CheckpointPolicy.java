@@ -8,8 +8,14 @@ import takt.engine.log.Head;
 
 /** Decides when to take a checkpoint, and whether a delta will do. */
 final class CheckpointPolicy {
-  /** A new attempt has a backlog to clear first. */
-  private static final long SETTLE_MS = 3000;
+  /** Moves come in a quick series of attempts, and each would abandon a checkpoint. */
+  private static final long SETTLE_MS = 2000;
+
+  /**
+   * The most time that an attempt's first checkpoint is spread over. Until it counts, a loss
+   * replays all that earlier attempts ran, and their kept parcels may be of no use.
+   */
+  private static final long FIRST_SPREAD_MS = 3000;
 
   private static final long MIN_AGE_MS = 5000;
   private static final long MAX_AGE_MS = 30_000;
@@ -33,7 +39,10 @@ final class CheckpointPolicy {
   private final long batchMicros;
   private final long notBeforeMs;
   private long lastAtMs;
+  private long countedAtMs;
+  private boolean inherits;
   private long replayMicros;
+  private long recentBatchMicros;
   private boolean keptHalfFull;
 
   CheckpointPolicy(JobRecord job, Head head, boolean routed, long nowMs) {
@@ -43,19 +52,40 @@ final class CheckpointPolicy {
     notBeforeMs =
         nowMs + (fixedMs == Settings.AUTOMATIC ? SETTLE_MS : Math.min(SETTLE_MS, fixedMs));
     lastAtMs = head.checkpoint().batch() < 0 ? nowMs : head.checkpoint().startedAtMs();
-    // What earlier attempts ran since the checkpoint is unknown, and their kept parcels may be
-    // gone.
-    replayMicros = head.committed() > head.checkpoint().batch() ? REPLAY_BUDGET_MICROS : 0;
+    countedAtMs = lastAtMs;
+    inherits = head.committed() > head.checkpoint().batch();
   }
 
   void ran(Receipt receipt) {
-    replayMicros += Math.max(batchMicros, receipt.busyMicros());
+    long micros = Math.max(batchMicros, receipt.busyMicros());
+    replayMicros += micros;
+    recentBatchMicros = recentBatchMicros == 0 ? micros : (7 * recentBatchMicros + micros) / 8;
     keptHalfFull = receipt.keptHalfFull();
   }
 
-  boolean isDue(long nowMs) {
+  void counted() {
+    countedAtMs = lastAtMs;
+  }
+
+  /**
+   * Whether the checkpoint that counts is so old that the next must not be put off or abandoned.
+   *
+   * @param batches committed since it
+   */
+  boolean isOverdue(long batches, long nowMs) {
+    long fixedMs = job.spec().settings().checkpointMs();
+    if (fixedMs == Settings.AUTOMATIC && job.traits().paced()) {
+      return batches * recentBatchMicros >= REPLAY_BUDGET_MICROS;
+    }
+    return nowMs - countedAtMs >= 2 * Math.max(fixedMs, UNPACED_AGE_MS);
+  }
+
+  boolean isDue(long batches, long nowMs) {
     long ageMs = nowMs - lastAtMs;
     long fixedMs = job.spec().settings().checkpointMs();
+    if (inherits && isOverdue(batches, nowMs)) {
+      return true;
+    }
     if (nowMs < notBeforeMs) {
       return false;
     }
@@ -66,12 +96,17 @@ final class CheckpointPolicy {
       return ageMs >= (job.traits().iterates() ? MIN_AGE_MS : UNPACED_AGE_MS);
     }
     return ageMs >= MAX_AGE_MS
-        || (ageMs >= MIN_AGE_MS && (replayMicros >= REPLAY_BUDGET_MICROS || keptHalfFull));
+        || (ageMs >= MIN_AGE_MS
+            && (inherits || replayMicros >= REPLAY_BUDGET_MICROS || keptHalfFull));
   }
 
   /** Orders a checkpoint after a batch. One that the job waits for is written flat out. */
   Progress.Order order(long batch, Checkpoint last, long nowMs, boolean awaited) {
     long spreadMs = awaited ? 0 : Math.min(nowMs - lastAtMs, MAX_AGE_MS) * 3 / 4;
+    if (inherits && job.traits().paced()) {
+      spreadMs = Math.min(spreadMs, FIRST_SPREAD_MS);
+    }
+    inherits = false;
     lastAtMs = nowMs;
     replayMicros = 0;
     return new Progress.Order(batch, canBuildOn(last) ? last.batch() : -1, spreadMs);

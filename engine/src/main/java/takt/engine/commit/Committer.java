@@ -131,6 +131,7 @@ public final class Committer {
         head.ended(),
         head.checkpoint().batch(),
         order != null,
+        policy.isOverdue(sinceCheckpoint(), clock.millis()),
         log.stalledMs());
   }
 
@@ -185,9 +186,14 @@ public final class Committer {
                   List.of(),
                   () -> {
                     order = null;
+                    policy.counted();
                     host.report();
                   }));
         });
+  }
+
+  private long sinceCheckpoint() {
+    return log.head().committed() - log.head().checkpoint().batch();
   }
 
   private void confirmReplays() {
@@ -281,7 +287,7 @@ public final class Committer {
     if (!manifests.isEmpty()) {
       Manifest last = manifests.get(manifests.size() - 1);
       leapCarry = last.isRun() ? last.carry() : null;
-      if (order == null && !head.ended() && policy.isDue(clock.millis())) {
+      if (order == null && !head.ended() && policy.isDue(sinceCheckpoint(), clock.millis())) {
         order =
             policy.order(
                 Math.max(limit, head.committed()), head.checkpoint(), clock.millis(), false);

@@ -40,10 +40,9 @@ final class Balancer {
   private static final long PACED_PAUSE_MS = 30_000;
 
   private static final long LONGEST_PAUSE_MS = 120_000;
-  private static final long STARVED_CHECKPOINT_MS = 45_000;
 
   /** When the review is made. */
-  record Moment(long nowMs, long attemptAgeMs, boolean checkpointing, long sinceCheckpointMs) {}
+  record Moment(long nowMs, long attemptAgeMs, boolean checkpointing) {}
 
   private final Term term;
   private final Crew crew;
@@ -83,12 +82,7 @@ final class Balancer {
     }
     reviewedAtMs = moment.nowMs();
     LaneLoads loads = new LaneLoads(roster, layout, crew);
-    boolean checkpointStarves =
-        moment.sinceCheckpointMs()
-            > STARVED_CHECKPOINT_MS + 3 * job.spec().settings().checkpointMs();
-    // The next checkpoint is ordered a few seconds into an attempt.
-    boolean checkpointComes = moment.checkpointing() || moment.attemptAgeMs() < 2 * LASTING_MS;
-    if (loads.takers() == 0 || (checkpointStarves && checkpointComes)) {
+    if (loads.takers() == 0) {
       return null;
     }
     for (int seat : layout.seats()) {

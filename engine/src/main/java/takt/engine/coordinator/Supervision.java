@@ -26,6 +26,11 @@ import takt.engine.plan.Start;
 final class Supervision {
   private static final long REVIEW_MS = 250;
   private static final long CALM_MS = 1000;
+  private static final long JUST_CHECKPOINTED_MS = 1000;
+
+  /** Past this, the job may be short of the very worker that waits to take part. */
+  private static final long CHECKPOINT_PATIENCE_MS = 60_000;
+
   private static final long METASTORE_STALL_MS = 2000;
   private static final long RETRY_SOURCE_MS = 1000;
   private static final long ADOPT_MS = 1000;
@@ -354,14 +359,22 @@ final class Supervision {
         || nowMs - now.sinceMs() < CALM_MS) {
       return;
     }
+    // A new attempt abandons the checkpoint under way, so a series of them could put it off for
+    // ever.
+    boolean checkpointFirst =
+        latest.checkpointOverdue()
+            && nowMs - checkpointedAtMs > JUST_CHECKPOINTED_MS
+            && nowMs - Math.max(now.sinceMs(), checkpointedAtMs) < CHECKPOINT_PATIENCE_MS;
+    if (checkpointFirst && !isStuck(latest)) {
+      return;
+    }
     Wish wish = balancer.admit(now.layout());
     if (wish == null && !isStuck(latest)) {
       wish =
           balancer.review(
               job,
               now.layout(),
-              new Balancer.Moment(
-                  nowMs, nowMs - now.sinceMs(), latest.checkpointing(), nowMs - checkpointedAtMs));
+              new Balancer.Moment(nowMs, nowMs - now.sinceMs(), latest.checkpointing()));
     }
     if (wish != null) {
       driver.restart(wish);

@@ -72,6 +72,7 @@ public record Heartbeat(
    *
    * @param rebuilding whether the attempt still replays
    * @param checkpointed the batch of the checkpoint that counts
+   * @param checkpointOverdue whether a rebuild from the one that counts would take too long
    * @param metastoreStalledMs how long its current write has gone unanswered
    */
   public record Commits(
@@ -80,6 +81,7 @@ public record Heartbeat(
       boolean ended,
       long checkpointed,
       boolean checkpointing,
+      boolean checkpointOverdue,
       long metastoreStalledMs) {}
 
   /**
