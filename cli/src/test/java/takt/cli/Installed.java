@@ -1,6 +1,11 @@
 package takt.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.File;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
@@ -22,8 +27,9 @@ public final class Installed {
         Stream.of(System.getenv("PATH").split(File.pathSeparator))
             .anyMatch(folder -> Files.isExecutable(Path.of(folder, program)));
     if (!found) {
-      // Maven's console shows only a count of skipped tests, so the reason is printed here.
-      System.err.println("Skipping the tests that need " + program + ": it is not on the PATH.");
+      // Maven shows only a count of skipped tests, and sends System.err to a file.
+      new PrintStream(new FileOutputStream(FileDescriptor.err), true, UTF_8)
+          .println("Skipping the tests that need " + program + ": it is not on the PATH.");
     }
     return found;
   }
