@@ -94,8 +94,9 @@ class LeakTest {
     }
   }
 
-  /** Nodes let go of a job a moment after its end. */
+  /** Nodes let go of a job a moment after its end, and of its segment files once those are due. */
   private static Use settledUse(String node) throws Exception {
+    Shared.await(node + " to close its segments", () -> !holdsSegment(node));
     Use use = use(node);
     for (int tries = 0; tries < 5 && use.jobLoaders() > 0; tries++) {
       Thread.sleep(1000);
@@ -111,12 +112,28 @@ class LeakTest {
         new ProcessBuilder(jcmd, pid, "GC.class_histogram").redirectErrorStream(true).start();
     String histogram = new String(process.getInputStream().readAllBytes(), UTF_8);
     assertThat(process.waitFor()).as(histogram).isZero();
+    // The socket that jcmd had the node make would outlast it.
+    Files.deleteIfExists(Path.of("/tmp", ".java_pid" + pid));
     assertThat(instances(histogram, "java.lang.Class")).isPositive();
     return new Use(
         instances(histogram, "takt.server.job.JarClassLoader"),
         instances(histogram, "java.lang.Class"),
         entries(Path.of("/proc", pid, "task")),
         entries(Path.of("/proc", pid, "fd")));
+  }
+
+  private static boolean holdsSegment(String node) {
+    Path descriptors = Path.of("/proc", "" + cluster().pid(node).orElseThrow(), "fd");
+    try (Stream<Path> links = Files.list(descriptors)) {
+      for (Path link : links.toList()) {
+        if (Files.readSymbolicLink(link).toString().contains(".seg")) {
+          return true;
+        }
+      }
+      return false;
+    } catch (IOException closedMeanwhile) {
+      return true;
+    }
   }
 
   private static long instances(String histogram, String type) {
