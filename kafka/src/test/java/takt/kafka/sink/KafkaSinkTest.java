@@ -189,8 +189,8 @@ class KafkaSinkTest {
     return provider.open(provider.pin(SharedBroker.address(topic, options), job), job);
   }
 
-  private static TransactionDescription transaction(long jobId) throws Exception {
-    String id = "takt-job-" + jobId + "-0";
+  private TransactionDescription transaction(long jobId) throws Exception {
+    String id = "takt-" + topic + "-" + jobId + "-0";
     return ADMIN.describeTransactions(List.of(id)).description(id).get();
   }
 
