@@ -56,6 +56,7 @@ public final class BlockServer {
   private final String workerId;
   private final Ledger ledger;
   private final Storage storage;
+  private final Pace pace;
   private final Repair repair;
   private final Intake intake;
   private final Scrub scrub;
@@ -73,8 +74,9 @@ public final class BlockServer {
     this.workerId = workerId;
     ledger = new Ledger(loop, workerId);
     storage = new Storage(world, ledger);
-    repair = new Repair(world, post, workerId, storage, ledger);
-    intake = new Intake(loop, workerId, storage);
+    pace = new Pace(loop);
+    repair = new Repair(world, post, workerId, storage, ledger, pace);
+    intake = new Intake(loop, workerId, storage, pace);
     scrub = new Scrub(loop, storage);
     on(Put.class, this::put);
     on(Ask.class, this::ask);
@@ -98,6 +100,11 @@ public final class BlockServer {
       repair.use(new Placement(roster));
       repair.hurry();
     }
+  }
+
+  /** Slows repair down for a moment, because a job is behind its schedule. */
+  public void giveWay() {
+    pace.giveWay();
   }
 
   /** Lets blocks go. Floors are not stored, so they must be told again after a restart. */

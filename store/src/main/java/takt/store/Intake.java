@@ -28,13 +28,15 @@ final class Intake {
   private final Loop loop;
   private final String workerId;
   private final Storage storage;
+  private final Pace pace;
 
   /** Blocks that a peer was asked for and that are not stored yet, and when to ask another. */
   private final Map<BlockRef, Long> expected = new LinkedHashMap<>();
 
   private long pacedUntilMs = Long.MIN_VALUE;
 
-  Intake(Loop loop, String workerId, Storage storage) {
+  Intake(Loop loop, String workerId, Storage storage, Pace pace) {
+    this.pace = pace;
     this.loop = loop;
     this.workerId = workerId;
     this.storage = storage;
@@ -57,14 +59,14 @@ final class Intake {
         boolean fits = askedBytes == 0 || askedBytes + ref.sizeBytes() <= REPLY_BYTES;
         if (hasRoom && fits && !expected.containsKey(ref)) {
           askedBytes += ref.sizeBytes();
-          expected.put(ref, nowMs + PROMISE_MS + 4L * ref.sizeBytes() / Repair.BYTES_PER_MS);
+          expected.put(ref, nowMs + PROMISE_MS + pace.msFor(4L * ref.sizeBytes()));
         } else {
           status = Status.REFUSED;
         }
       }
       statuses.add(status);
     }
-    pacedUntilMs = Math.max(pacedUntilMs, nowMs) + askedBytes / Repair.BYTES_PER_MS;
+    pacedUntilMs = Math.max(pacedUntilMs, nowMs) + pace.msFor(askedBytes);
     List<Floors> floors = trimmedJobs.stream().map(storage.wanted::floors).toList();
     return new Reply(
         workerId, offer.ticket(), storage.generation(), rosterVersion, statuses, floors);

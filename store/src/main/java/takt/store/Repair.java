@@ -24,8 +24,6 @@ import takt.store.Run.Place;
  * is well that is one offer a second, to each peer in turn. After a change it is up to fifty.
  */
 final class Repair {
-  /** The most that a worker sends for repair, and the most that it takes in. */
-  static final long BYTES_PER_MS = 40_000;
 
   private static final int MOST_OFFERED = 1024;
   private static final long HURRY_GAP_MS = 20;
@@ -44,6 +42,7 @@ final class Repair {
 
   private final Loop loop;
   private final Post post;
+  private final Pace pace;
   private final String workerId;
   private final Storage storage;
   private final Ledger ledger;
@@ -54,7 +53,8 @@ final class Repair {
   private boolean isHurrying;
   private boolean isReading;
 
-  Repair(World world, Post post, String workerId, Storage storage, Ledger ledger) {
+  Repair(World world, Post post, String workerId, Storage storage, Ledger ledger, Pace pace) {
+    this.pace = pace;
     this.loop = world.loop();
     this.post = post;
     this.workerId = workerId;
@@ -228,7 +228,7 @@ final class Repair {
 
   private void send(Route to, List<Place> places) {
     long sizeBytes = places.stream().mapToLong(place -> place.ref().sizeBytes()).sum();
-    pacedUntilMs = Math.max(pacedUntilMs, loop.millis()) + sizeBytes / BYTES_PER_MS;
+    pacedUntilMs = Math.max(pacedUntilMs, loop.millis()) + pace.msFor(sizeBytes);
     isReading = true;
     storage.read(
         places,

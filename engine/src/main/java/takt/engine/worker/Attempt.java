@@ -32,6 +32,9 @@ import takt.store.Floors;
 final class Attempt implements Committer.Host {
   private static final long HOLDERS_MS = 250;
 
+  /** How long the next batch may have been due when a commit is heard. */
+  private static final long BEHIND_MS = 40;
+
   private final Site site;
   private final Preparation preparation;
   private final @Nullable Committer committer;
@@ -203,6 +206,9 @@ final class Attempt implements Committer.Host {
       maybeTakeCheckpoint(news);
     }
     schedule.progress(news);
+    if (isBehind()) {
+      site.node.store().giveWay();
+    }
     if (!news.floors().equals(floors)) {
       floors = news.floors();
       site.node.store().trim(news.floors());
@@ -236,6 +242,12 @@ final class Attempt implements Committer.Host {
     if (done >= order.batch()) {
       checkpoint.write();
     }
+  }
+
+  private boolean isBehind() {
+    return site.job.traits().paced()
+        && !site.job.traits().iterates()
+        && site.node.clock().millis() - site.job.closesAtMs(done + 1) > BEHIND_MS;
   }
 
   private void suspect(int seat, boolean silent) {

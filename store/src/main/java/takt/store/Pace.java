@@ -1,0 +1,29 @@
+package takt.store;
+
+import takt.base.Loop;
+
+/** How fast a worker sends for repair, and how fast it takes in. */
+final class Pace {
+  private static final long BYTES_PER_MS = 40_000;
+
+  /** What a one-core worker can encrypt and send while it clears a backlog. */
+  private static final long GIVING_WAY_BYTES_PER_MS = 2000;
+
+  private static final long GIVE_WAY_MS = 2000;
+
+  private final Loop loop;
+  private long giveWayUntilMs = Long.MIN_VALUE;
+
+  Pace(Loop loop) {
+    this.loop = loop;
+  }
+
+  void giveWay() {
+    giveWayUntilMs = loop.millis() + GIVE_WAY_MS;
+  }
+
+  /** The time that these bytes are due to take. */
+  long msFor(long sizeBytes) {
+    return sizeBytes / (loop.millis() < giveWayUntilMs ? GIVING_WAY_BYTES_PER_MS : BYTES_PER_MS);
+  }
+}
