@@ -1,10 +1,12 @@
 package takt.platform;
 
 import io.netty.channel.IoEventLoop;
+import io.netty.channel.SelectStrategy;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.IntSupplier;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
@@ -20,9 +22,11 @@ final class NettyLoop implements Loop {
   /** How long tasks may keep the loop from its sockets and timers. Netty's default is a second. */
   private static final long TASK_QUANTUM_MS = 1;
 
-  private final IoEventLoop events;
+  private final Spinner spinner = new Spinner();
+  private final SingleThreadIoEventLoop events;
   private final Consumer<Throwable> onFailure;
   private volatile boolean stopped;
+  private boolean slept;
 
   NettyLoop(Consumer<Throwable> onFailure) {
     this.onFailure = onFailure;
@@ -30,7 +34,9 @@ final class NettyLoop implements Loop {
         new SingleThreadIoEventLoop(
             null,
             threads("loop"),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
+            Epoll.isAvailable()
+                ? EpollIoHandler.newFactory(0, () -> this::select)
+                : NioIoHandler.newFactory(),
             Integer.MAX_VALUE,
             RejectedExecutionHandlers.reject(),
             TASK_QUANTUM_MS);
@@ -43,6 +49,30 @@ final class NettyLoop implements Loop {
       thread.setDaemon(true);
       return thread;
     };
+  }
+
+  /**
+   * Netty asks before each look at the sockets. The answer is how many are ready, or to sleep. A
+   * timer may be late by one spin.
+   */
+  private int select(IntSupplier pollSockets, boolean hasTasks) throws Exception {
+    if (slept) {
+      slept = false;
+      spinner.woken();
+    }
+    if (hasTasks) {
+      return pollSockets.get();
+    }
+    spinner.idle();
+    while (spinner.spin()) {
+      int ready = pollSockets.get();
+      if (ready > 0 || events.pendingTasks() > 0) {
+        spinner.woken();
+        return ready;
+      }
+    }
+    slept = true;
+    return SelectStrategy.SELECT;
   }
 
   IoEventLoop events() {

@@ -14,9 +14,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -52,7 +49,7 @@ public final class RealWorld implements World, AutoCloseable {
       Executors.newCachedThreadPool(NettyLoop.threads("blocking"));
 
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
-  private final Set<ExecutorService> strands = ConcurrentHashMap.newKeySet();
+  private final Set<Strand> strands = ConcurrentHashMap.newKeySet();
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final NettyLoop loop;
   private final NettyNetwork network;
@@ -196,28 +193,10 @@ public final class RealWorld implements World, AutoCloseable {
 
   @Override
   public Strand strand(String name) {
-    ExecutorService thread =
-        new ThreadPoolExecutor(
-            1,
-            1,
-            0,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            NettyLoop.threads(name),
-            new ThreadPoolExecutor.DiscardPolicy());
-    strands.add(thread);
-    return new Strand() {
-      @Override
-      public void execute(Runnable task) {
-        thread.execute(() -> loop.guarded(task));
-      }
-
-      @Override
-      public void close() {
-        thread.shutdown();
-        strands.remove(thread);
-      }
-    };
+    ThreadStrand strand = new ThreadStrand(name, loop, strands::remove);
+    strands.add(strand);
+    strand.start();
+    return strand;
   }
 
   /** Stops as a crash would, but frees the threads, sockets and folder. */
@@ -228,7 +207,7 @@ public final class RealWorld implements World, AutoCloseable {
           network.close();
           metastore.close();
         });
-    strands.forEach(ExecutorService::shutdown);
+    strands.forEach(Strand::close);
     if (lock != null) {
       lock.close();
     }
