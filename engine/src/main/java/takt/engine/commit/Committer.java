@@ -297,7 +297,8 @@ public final class Committer {
               limit,
               head.committed()
                   + Math.max(
-                      Progress.MIN_WINDOW, Math.min(Progress.MAX_WINDOW, 4 * manifests.size())));
+                      Progress.MIN_WINDOW,
+                      Math.min(Progress.MAX_WINDOW, writesAhead() * manifests.size())));
     }
     announce();
     if (head.ended()
@@ -306,6 +307,14 @@ public final class Committer {
       reportedThrough = host.groupEnd();
       host.report();
     }
+  }
+
+  /**
+   * How many writes' worth of batches may run ahead. Iterations cannot overlap, so the time that
+   * they wait for a slow write is never made up.
+   */
+  private int writesAhead() {
+    return job.traits().iterates() ? 8 : 4;
   }
 
   private void announce() {

@@ -12,6 +12,7 @@ import org.slf4j.LoggerFactory;
 import takt.base.Metastore;
 import takt.base.Metastore.Change;
 import takt.engine.job.JobRecord;
+import takt.engine.job.Settings;
 import takt.engine.log.Head;
 import takt.engine.log.Holdup;
 import takt.engine.log.Manifest;
@@ -74,8 +75,18 @@ final class LogWriter {
     recordVersion = root.recordVersion();
     head = root.head();
     headVersion = root.headVersion();
-    // Nobody waits on a clock for an unpaced batch, so fewer and larger writes serve it better.
-    pauseMs = job.traits().paced() && !job.traits().iterates() ? 0 : 10;
+    pauseMs = pauseMs(job);
+  }
+
+  /**
+   * Nobody waits on a clock for an unpaced batch, so fewer and larger writes serve it better. Each
+   * write also delays an iteration. But a fixed group may wait for its last commit.
+   */
+  private static long pauseMs(JobRecord job) {
+    if (job.traits().iterates()) {
+      return job.spec().settings().group() == Settings.AUTOMATIC ? 40 : 10;
+    }
+    return job.traits().paced() ? 0 : 10;
   }
 
   Head head() {
