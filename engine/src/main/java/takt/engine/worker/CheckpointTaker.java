@@ -30,7 +30,6 @@ final class CheckpointTaker {
   private static final long LAG_MS_A_STEP = 500;
   private static final long MAX_STEPS = 3;
   private static final long OUTPUT_POLL_MS = 50;
-  private static final long BURST_EVERY_MS = 500;
 
   private record Slice(List<Parcel> chunks, boolean last) {}
 
@@ -86,7 +85,7 @@ final class CheckpointTaker {
     if (aheadMs > 0) {
       resting = true;
       site.scope.after(
-          restMs(aheadMs),
+          aheadMs,
           () -> {
             resting = false;
             proceed();
@@ -105,16 +104,6 @@ final class CheckpointTaker {
           slice -> store(index, slice),
           slice -> Parcels.release(slice.chunks()));
     }
-  }
-
-  /**
-   * An iteration waits for its slowest lane, so slices at odd times would each stop the whole
-   * cluster. There, all workers go on at the same tick of the cluster's clock, and catch up.
-   */
-  private long restMs(long aheadMs) {
-    return site.job.traits().iterates()
-        ? aheadMs + Math.floorMod(-site.node.clock().millis() - aheadMs, BURST_EVERY_MS)
-        : aheadMs;
   }
 
   private static Slice slice(Lane lane, long steps) {
