@@ -7,7 +7,6 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -44,6 +43,31 @@ public final class Main {
   /** What a shell reports of a program that wrote to a closed pipe. */
   private static final int BROKEN_PIPE = 141;
 
+  /** In the order in which the help lists them. */
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          DemoCommand.class,
+          ClusterCommand.class,
+          NodeCommand.class,
+          StatusCommand.class,
+          SubmitCommand.class,
+          ReadCommand.class,
+          Steering.Cancel.class,
+          Steering.Stop.class,
+          Steering.Resume.class,
+          Steering.Upgrade.class,
+          Steering.Delete.class,
+          SetCommand.class,
+          WeightsCommand.class,
+          ExportCommand.class,
+          ReplayCommand.class,
+          ExplainCommand.class,
+          RetireCommand.class,
+          LogCommand.class,
+          LoadCommand.class,
+          BenchCommand.class,
+          ChaosCommand.class);
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -62,33 +86,6 @@ public final class Main {
     return stdout;
   }
 
-  /** In the order in which the help lists them. */
-  private static List<Class<?>> commands() {
-    List<Class<?>> all = new ArrayList<>();
-    all.add(DemoCommand.class);
-    all.add(ClusterCommand.class);
-    all.add(NodeCommand.class);
-    all.add(StatusCommand.class);
-    all.add(SubmitCommand.class);
-    all.add(ReadCommand.class);
-    all.add(Steering.Cancel.class);
-    all.add(Steering.Stop.class);
-    all.add(Steering.Resume.class);
-    all.add(Steering.Upgrade.class);
-    all.add(Steering.Delete.class);
-    all.add(SetCommand.class);
-    all.add(WeightsCommand.class);
-    all.add(ExportCommand.class);
-    all.add(ReplayCommand.class);
-    all.add(ExplainCommand.class);
-    all.add(RetireCommand.class);
-    all.add(LogCommand.class);
-    all.add(LoadCommand.class);
-    all.add(BenchCommand.class);
-    all.add(ChaosCommand.class);
-    return all;
-  }
-
   public static void main(String[] args) {
     System.exit(commandLine(new FileOutputStream(FileDescriptor.out), args).execute(args));
   }
@@ -98,12 +95,12 @@ public final class Main {
    */
   public static CommandLine commandLine(OutputStream stdout, String... args) {
     List<Class<?>> named =
-        commands().stream()
+        COMMANDS.stream()
             .filter(type -> args.length > 0)
             .filter(type -> type.getAnnotation(Command.class).name().equals(args[0]))
             .toList();
     CommandLine root = new CommandLine(new Main(stdout));
-    (named.isEmpty() ? commands() : named).forEach(root::addSubcommand);
+    (named.isEmpty() ? COMMANDS : named).forEach(root::addSubcommand);
     return root.setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setParameterExceptionHandler((e, unused) -> misused(e))

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import takt.cli.cluster.LocalCluster;
-import takt.cli.jobs.Table;
+import takt.cli.text.Table;
 import takt.engine.job.JobRecord;
 import takt.engine.job.Settings;
 import takt.engine.job.Submission;

@@ -8,7 +8,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
-import takt.cli.jobs.Milliseconds;
+import takt.cli.text.Milliseconds;
 import takt.connectors.synthetic.Profile;
 import takt.engine.job.Settings;
 

@@ -3,6 +3,8 @@ package takt.cli.jobs;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import takt.cli.text.Milliseconds;
+import takt.cli.text.Table;
 import takt.client.Explanation;
 import takt.client.Json;
 import takt.client.TaktClient;

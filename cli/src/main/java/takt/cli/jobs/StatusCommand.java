@@ -3,6 +3,7 @@ package takt.cli.jobs;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import takt.cli.text.Table;
 import takt.client.ClusterStatus;
 import takt.client.JobStatus;
 import takt.client.Json;

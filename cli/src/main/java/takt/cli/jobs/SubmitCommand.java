@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import takt.cli.text.Milliseconds;
 import takt.client.ExportFolder;
 import takt.client.JobStatus;
 import takt.client.TaktClient;

@@ -7,7 +7,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import takt.cli.Subcommand;
-import takt.cli.jobs.Milliseconds;
+import takt.cli.text.Milliseconds;
 import takt.connectors.synthetic.Profile;
 import takt.engine.job.Settings;
 

@@ -9,7 +9,7 @@ import takt.api.connector.Source;
 import takt.api.connector.SourceContext;
 import takt.api.connector.SourceProvider;
 import takt.cli.Subcommand;
-import takt.cli.jobs.Milliseconds;
+import takt.cli.text.Milliseconds;
 import takt.connectors.Sources;
 import takt.engine.job.Settings;
 

@@ -1,4 +1,4 @@
-package takt.cli.jobs;
+package takt.cli.text;
 
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,4 +1,4 @@
-package takt.cli.jobs;
+package takt.cli.text;
 
 import java.util.Map;
 import java.util.Objects;
