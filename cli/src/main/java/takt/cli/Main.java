@@ -1,5 +1,7 @@
 package takt.cli;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -38,6 +40,7 @@ import takt.client.TaktException;
 @Command(
     name = "takt",
     description = "Runs streaming and iterative jobs as small, deterministic batches.",
+    versionProvider = Main.Version.class,
     footer = "%nNew here? Try 'takt demo'. For a command's options: 'takt COMMAND --help'.")
 public final class Main {
   /** What a shell reports of a program that wrote to a closed pipe. */
@@ -74,6 +77,18 @@ public final class Main {
       scope = ScopeType.INHERIT,
       description = "Shows this help.")
   boolean help;
+
+  @Option(names = "--version", versionHelp = true, description = "Shows the release.")
+  boolean version;
+
+  /** The release, as the jar's manifest names it. */
+  static final class Version implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      String release = Main.class.getPackage().getImplementationVersion();
+      return new String[] {"takt " + requireNonNullElse(release, "(not packaged)")};
+    }
+  }
 
   private final OutputStream stdout;
 

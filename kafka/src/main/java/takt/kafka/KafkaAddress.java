@@ -2,6 +2,7 @@ package takt.kafka;
 
 import java.io.IOException;
 import java.io.Reader;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -27,6 +28,8 @@ public record KafkaAddress(String bootstrap, String topic, Map<String, String> o
   private static final Pattern FORM =
       Pattern.compile("kafka://(" + BROKER + "(?:," + BROKER + ")*+)/([^?]*)(?:\\?(.*))?");
   private static final Pattern TOPIC = Pattern.compile("[a-zA-Z0-9._-]{1,249}");
+
+  private static final Pattern SETTING = Pattern.compile("[\\w.-]+");
 
   /** Parses an address, refusing options that are not among those known. */
   public static KafkaAddress parse(String address, List<String> known) {
@@ -96,11 +99,21 @@ public record KafkaAddress(String bootstrap, String topic, Map<String, String> o
       Properties loaded = new Properties();
       try (Reader in = Files.newBufferedReader(Path.of(file))) {
         loaded.load(in);
+      } catch (CharacterCodingException e) {
+        throw new IllegalArgumentException("config=" + file + " is not UTF-8; save it as that", e);
       } catch (IOException e) {
         throw new IllegalArgumentException(
             "cannot read config=%s (%s); for a job, give a path on the coordinators' machines"
                 .formatted(file, e.getClass().getSimpleName()),
             e);
+      }
+      // Kafka passes over a name that it does not know, and would then connect without TLS or a
+      // login.
+      if (!loaded.stringPropertyNames().stream().allMatch(SETTING.asMatchPredicate())) {
+        throw new IllegalArgumentException(
+            "config="
+                + file
+                + " has a setting whose name is not plain ASCII letters, digits, dots, dashes and underscores; save it as UTF-8 without a byte order mark, with one NAME=VALUE a line");
       }
       loaded.stringPropertyNames().forEach(name -> settings.put(name, loaded.getProperty(name)));
     }

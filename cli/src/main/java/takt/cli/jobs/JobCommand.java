@@ -26,6 +26,15 @@ abstract class JobCommand extends ClientCommand {
     toldAtNanos = System.nanoTime();
     JobStatus last = client.awaitEnd(name, job -> tellNowAndThen(() -> progress(job)));
     tell(progress(last));
+    if (last.rejects() > 0) {
+      tell(
+          name
+              + ": 'takt read --cluster "
+              + cluster
+              + " --name "
+              + name
+              + " --output rejects' says why records were rejected");
+    }
     return last;
   }
 

@@ -1,7 +1,6 @@
 package takt.cli.jobs;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -9,6 +8,7 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import takt.client.Json;
 import takt.client.TaktClient;
 import takt.client.TaktException;
 import takt.jobs.FraudJob;
@@ -58,7 +58,13 @@ public final class WeightsCommand extends JobCommand {
                 + MAX_FILE_BYTES
                 + " bytes; it should hold a JSON array of 9 integers");
       }
-      return new String(bytes, UTF_8).strip();
+      return Json.text(Json.MAPPER.readTree(bytes));
+    } catch (JsonProcessingException e) {
+      throw new TaktException(
+          file
+              + " should hold a JSON array of 9 integers, and is not JSON: "
+              + e.getOriginalMessage(),
+          e);
     }
   }
 }

@@ -97,6 +97,28 @@ class SteeringTest {
   }
 
   @Test
+  void anUpgradeMayAddAnOutput() throws IOException {
+    String records =
+        "public record Txn(long txnId, long timeMs, long card, long merchant, long amountCents, int mcc, short country, byte channel, byte label) {}";
+    String body =
+        "Stream<Long> cards = pipeline.source(Txn.class).map(Long.class, Txn::card); %s cards.output(\"cards\");";
+    Path before = Jars.build(folder, "narrow", records, body.formatted(""));
+    Path after = Jars.build(folder, "wide", records, body.formatted("cards.output(\"added\");"));
+    takt("submit", "--name", "wider", before.toString(), "--source", new Traffic(8, 600).paced())
+        .ok();
+    Shared.awaitBatches("wider", 2);
+    takt("upgrade", "--name", "wider", after.toString()).ok();
+    Shared.awaitBatches("wider", 2);
+    takt("cancel", "--name", "wider").ok();
+
+    List<String> added = takt("read", "--name", "wider", "--output", "added").rows();
+    List<String> cards = takt("read", "--name", "wider", "--output", "cards").rows();
+    assertThat(added).isNotEmpty().hasSizeLessThan(cards.size());
+    assertThat(cards.subList(cards.size() - added.size(), cards.size()))
+        .containsExactlyInAnyOrderElementsOf(added);
+  }
+
+  @Test
   void newWeightsApplyFromOneBatchOnEvenAfterARecoveryAcrossIt() throws IOException {
     Traffic history = new Traffic(5, 5);
     Traffic live = new Traffic(6, 600);

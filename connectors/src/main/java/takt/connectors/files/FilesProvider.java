@@ -102,7 +102,10 @@ public final class FilesProvider implements SourceProvider {
               .toList();
     }
     if (names.isEmpty()) {
-      throw new IllegalArgumentException("there is no .csv or .jsonl file at " + path);
+      throw new IllegalArgumentException(
+          "there is no .csv or .jsonl file at "
+              + path
+              + "; JSON must have one object a line, in a file whose name ends in .jsonl");
     }
     if (names.size() > MAX_FILES) {
       throw new IllegalArgumentException(

@@ -102,10 +102,12 @@ record Intake(Term term) {
                 loaded -> {
                   Program program = loaded.program();
                   program.checkUpgrade(from.shape());
-                  if (!program.outputs().equals(old.traits().outputs())
-                      || program.iterates() != old.traits().iterates()) {
+                  if (old.spec().sink().isOutside()
+                      && !program.outputs().equals(old.traits().outputs())) {
                     throw new IllegalArgumentException(
-                        "the new code has other outputs or columns than the running job; submit it as a new job");
+                        "the new code adds or reorders outputs, and those of "
+                            + old.spec().sink().label()
+                            + " were fixed at submit; stop and export the job, and submit the new code with --from");
                   }
                   Parameter.valuesAt(old.parameters(), Long.MAX_VALUE)
                       .forEach(program::checkParameter);
@@ -122,9 +124,10 @@ record Intake(Term term) {
                     throw new IllegalArgumentException("the job was upgraded meanwhile; try again");
                   }
                   Code code = tried.spec().code();
+                  JobRecord wider = record.withOutputs(tried.traits().outputs());
                   return record.state() == JobState.RUNNING
-                      ? record.withCode(from, code).withState(JobState.STOPPING, "")
-                      : record.withCode(code, null);
+                      ? wider.withCode(from, code).withState(JobState.STOPPING, "")
+                      : wider.withCode(code, null);
                 },
                 done),
         done::completeExceptionally);

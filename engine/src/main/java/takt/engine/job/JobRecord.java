@@ -94,6 +94,20 @@ public record JobRecord(
         List.copyOf(earlier));
   }
 
+  public JobRecord withOutputs(List<OutputSchema> outputs) {
+    Traits next =
+        new Traits(
+            outputs,
+            traits.iterates,
+            traits.paced,
+            traits.bounded,
+            traits.submittedAtMs,
+            traits.token,
+            traits.input);
+    return new JobRecord(
+        spec, next, fence, state, failure, upgrade, originMs, partitions, parameters, earlierCode);
+  }
+
   public JobRecord withInput(long origin, int count) {
     return new JobRecord(
         spec, traits, fence, state, failure, upgrade, origin, count, parameters, earlierCode);

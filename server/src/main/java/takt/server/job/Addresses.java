@@ -2,17 +2,27 @@ package takt.server.job;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** What can be said of a source's or a sink's address without asking its connector. */
 public final class Addresses {
   /** The schemes whose addresses are {@code scheme:PATH?options}. */
   private static final List<String> PATH_SCHEMES = List.of("files", "synthetic");
 
+  private static final Pattern CONFIG_FILE = Pattern.compile("(?<=[?&]config=)[^&]+");
+
   private Addresses() {}
 
   /** Resolves a relative path in the address, since the cluster has another working directory. */
   public static String absolute(String address, Path workingDirectory) {
     String scheme = scheme(address);
+    if (scheme.equals("kafka")) {
+      return CONFIG_FILE
+          .matcher(address)
+          .replaceFirst(
+              file -> Matcher.quoteReplacement(workingDirectory.resolve(file.group()).toString()));
+    }
     int start = scheme.length() + 1;
     int question = address.lastIndexOf('?');
     int end = question < 0 ? address.length() : question;

@@ -15,6 +15,7 @@ class AddressesTest {
     "synthetic:../p.json, /home/me, synthetic:/home/me/../p.json",
     "synthetic:{}?paced=false, /home, synthetic:{}?paced=false",
     "kafka://host:9092/topic, /home, kafka://host:9092/topic",
+    "kafka://h:1/t?config=k.properties&format=csv, /$1, kafka://h:1/t?config=/$1/k.properties&format=csv",
     "files:, /home, files:",
     "store, /home, store"
   })
