@@ -1,6 +1,7 @@
 package takt.engine.coordinator;
 
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import takt.base.Roster;
@@ -50,6 +51,9 @@ final class Balancer {
   /** Whether some lanes had far too few groups, and do not have their share yet. */
   private boolean filling;
 
+  /** The workers that have filled each other's lanes since the checkpoint, by seat. */
+  private final Map<Integer, Integer> partners = new HashMap<>();
+
   private int overloadedLane = -1;
   private long overloadedSinceMs;
   private long pauseMs = FIRST_PAUSE_MS;
@@ -90,11 +94,17 @@ final class Balancer {
         return new Wish(roster.member(seat).id() + " is leaving", loads.emptyLeavers(), -1);
       }
     }
-    Map<Integer, Integer> moves = loads.fillLanesBelow(filling ? 0.8 : 0.4, term.office().blocks());
-    filling = !moves.isEmpty();
-    return filling
-        ? new Wish("some lanes have too little work", moves, -1)
-        : relieveBusiestLane(job, loads, moment);
+    double part = filling ? 0.8 : 0.4;
+    filling = loads.hasLaneBelow(part);
+    Map<Integer, Integer> moves = loads.fillLanesBelow(part, partners, term.office().blocks());
+    return moves.isEmpty()
+        ? relieveBusiestLane(job, loads, moment)
+        : new Wish("some lanes have too little work", moves, -1);
+  }
+
+  /** Says that a checkpoint counts which is later than every move. */
+  void checkpointed() {
+    partners.clear();
   }
 
   private @Nullable Wish relieveBusiestLane(JobRecord job, LaneLoads loads, Moment moment) {

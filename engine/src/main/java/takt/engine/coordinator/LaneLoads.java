@@ -96,36 +96,78 @@ final class LaneLoads {
     return share == null ? 0 : share.micros;
   }
 
+  /** Whether any lane has less than this part of the mean, both in groups and in weight. */
+  boolean hasLaneBelow(double part) {
+    return !lanesBelow(part).isEmpty();
+  }
+
   /**
-   * Gives groups to each lane that has less than this part of the mean, both in groups and in
-   * weight. It gets those whose checkpoints its worker holds first. Its code may be cold, so its
-   * load at most doubles.
+   * Evens each such lane out with the lanes of one other worker, its partner. Until the next
+   * checkpoint, losing a giver or a taker rebuilds both, so a taker with many givers would have
+   * everything rebuilt. Its code may be cold, so its load at most doubles.
+   *
+   * @param partners by seat, both ways; new pairs are added
    */
-  Map<Integer, Integer> fillLanesBelow(double part, Blocks blocks) {
-    double meanGroups = (double) micros.length / takers.size();
-    double meanWeight = takers.stream().mapToLong(this::weight).average().orElse(0);
-    for (Share to : takers) {
-      if (to.groups.size() + 1 > part * meanGroups || weight(to) >= part * meanWeight) {
-        continue;
-      }
+  Map<Integer, Integer> fillLanesBelow(double part, Map<Integer, Integer> partners, Blocks blocks) {
+    for (Share to : lanesBelow(part)) {
       int seat = layout.seatOfLane(to.lane);
-      long mostMicros = Math.max(COLD_MICROS_A_SECOND, 2 * to.micros);
       IntPredicate near =
           group -> Arrays.stream(blocks.holders(group)).anyMatch(holder -> holder == seat);
-      for (int group :
-          IntStream.concat(groups().filter(near), groups().filter(near.negate())).toArray()) {
-        Share from = requireNonNull(shares.get(layout.laneOfGroup()[group]));
-        boolean wanted =
-            to.groups.size() + 1 <= meanGroups && to.micros < mostMicros && hasRoom(to);
-        if (wanted
-            && from.groups.size() > meanGroups
-            && hasRoom(from)
-            && !moves.containsKey(group)) {
-          move(group, from, to);
-        }
+      if (!partners.containsKey(seat)) {
+        takers.stream()
+            .filter(
+                from ->
+                    from.groups.size() > to.groups.size() + 1
+                        && !partners.containsKey(layout.seatOfLane(from.lane)))
+            .max(
+                Comparator.<Share>comparingInt(from -> from.groups.size())
+                    .thenComparingLong(from -> from.groups.stream().filter(near::test).count()))
+            .ifPresent(
+                from -> {
+                  partners.put(seat, layout.seatOfLane(from.lane));
+                  partners.put(layout.seatOfLane(from.lane), seat);
+                });
       }
+      int partner = partners.getOrDefault(seat, -1);
+      fill(
+          to,
+          takers.stream().filter(from -> layout.seatOfLane(from.lane) == partner).toList(),
+          near);
     }
     return moves;
+  }
+
+  /** Takes half the gap to the fullest giver, and first the groups whose checkpoints are near. */
+  private void fill(Share to, List<Share> givers, IntPredicate near) {
+    long mostMicros = Math.max(COLD_MICROS_A_SECOND, 2 * to.micros);
+    Optional<Share> fullest =
+        givers.stream().max(Comparator.comparingInt(from -> from.groups.size()));
+    fullest.ifPresent(
+        from -> {
+          List<Integer> offered =
+              from.groups.stream()
+                  .filter(group -> !moves.containsKey(group))
+                  .sorted(Comparator.comparing(group -> !near.test(group)))
+                  .toList();
+          for (int group : offered) {
+            if (from.groups.size() > to.groups.size() + 1
+                && to.micros < mostMicros
+                && hasRoom(to)
+                && hasRoom(from)) {
+              move(group, from, to);
+            }
+          }
+        });
+  }
+
+  private List<Share> lanesBelow(double part) {
+    double meanGroups = (double) micros.length / takers.size();
+    double meanWeight = takers.stream().mapToLong(this::weight).average().orElse(0);
+    return takers.stream()
+        .filter(
+            share ->
+                share.groups.size() + 1 <= part * meanGroups && weight(share) < part * meanWeight)
+        .toList();
   }
 
   Map<Integer, Integer> emptyLeavers() {
@@ -166,10 +208,6 @@ final class LaneLoads {
       }
     }
     return moves;
-  }
-
-  private IntStream groups() {
-    return IntStream.range(0, micros.length);
   }
 
   private boolean hasRoom(Share share) {

@@ -281,6 +281,7 @@ final class Supervision {
     if (latest.checkpointed() > checkpointed) {
       checkpointed = latest.checkpointed();
       checkpointedAtMs = scope.millis();
+      balancer.checkpointed();
       event(Insight.Kind.CHECKPOINT, "the checkpoint after batch " + checkpointed + " counts");
     }
     if (latest.metastoreStalledMs() >= METASTORE_STALL_MS) {
