@@ -31,6 +31,11 @@ final class CheckpointPolicy {
    */
   private static final long REPLAY_BUDGET_MICROS = 3_000_000;
 
+  /** A job that is this far behind needs its cores to catch up, and checkpoints far less often. */
+  private static final long BACKLOG_MS = 200;
+
+  private static final long BACKLOG_AGE_MS = 20_000;
+
   private static final long DIRECT_BATCH_MICROS = 1000;
   private static final long ROUTED_BATCH_MICROS = 15_000;
   private static final int MAX_LAYERS = 8;
@@ -80,9 +85,18 @@ final class CheckpointPolicy {
     return nowMs - countedAtMs >= 2 * Math.max(fixedMs, UNPACED_AGE_MS);
   }
 
-  boolean isDue(long batches, long nowMs) {
+  /**
+   * Whether to order a checkpoint now.
+   *
+   * @param head as it has just been written
+   */
+  boolean isDue(Head head, long nowMs) {
+    long batches = head.committed() - head.checkpoint().batch();
     long ageMs = nowMs - lastAtMs;
     long fixedMs = job.spec().settings().checkpointMs();
+    if (fixedMs == Settings.AUTOMATIC && job.isBehind(head.committed(), nowMs - BACKLOG_MS)) {
+      return ageMs >= BACKLOG_AGE_MS && isOverdue(batches / 2, nowMs);
+    }
     if (inherits && isOverdue(batches, nowMs)) {
       return true;
     }

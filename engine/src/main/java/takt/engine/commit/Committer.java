@@ -131,7 +131,7 @@ public final class Committer {
         head.ended(),
         head.checkpoint().batch(),
         order != null,
-        policy.isOverdue(sinceCheckpoint(), clock.millis()),
+        policy.isOverdue(head.committed() - head.checkpoint().batch(), clock.millis()),
         log.stalledMs());
   }
 
@@ -190,10 +190,6 @@ public final class Committer {
                     host.report();
                   }));
         });
-  }
-
-  private long sinceCheckpoint() {
-    return log.head().committed() - log.head().checkpoint().batch();
   }
 
   private void confirmReplays() {
@@ -287,7 +283,7 @@ public final class Committer {
     if (!manifests.isEmpty()) {
       Manifest last = manifests.get(manifests.size() - 1);
       leapCarry = last.isRun() ? last.carry() : null;
-      if (order == null && !head.ended() && policy.isDue(sinceCheckpoint(), clock.millis())) {
+      if (order == null && !head.ended() && policy.isDue(head, clock.millis())) {
         order =
             policy.order(
                 Math.max(limit, head.committed()), head.checkpoint(), clock.millis(), false);

@@ -61,6 +61,11 @@ public record JobRecord(
     return originMs + (batch + 1) * spec.settings().intervalMs();
   }
 
+  /** Whether the job runs by the clock, and the batch after this one was due before that time. */
+  public boolean isBehind(long committed, long timeMs) {
+    return traits.paced() && !traits.iterates() && closesAtMs(committed + 1) < timeMs;
+  }
+
   public JobRecord withFence(Fence next) {
     return new JobRecord(
         spec, traits, next, state, failure, upgrade, originMs, partitions, parameters, earlierCode);

@@ -206,7 +206,7 @@ final class Attempt implements Committer.Host {
       maybeTakeCheckpoint(news);
     }
     schedule.progress(news);
-    if (isBehind()) {
+    if (site.job.isBehind(done, site.node.clock().millis() - BEHIND_MS)) {
       site.node.store().giveWay();
     }
     if (!news.floors().equals(floors)) {
@@ -242,12 +242,6 @@ final class Attempt implements Committer.Host {
     if (done >= order.batch()) {
       checkpoint.write();
     }
-  }
-
-  private boolean isBehind() {
-    return site.job.traits().paced()
-        && !site.job.traits().iterates()
-        && site.node.clock().millis() - site.job.closesAtMs(done + 1) > BEHIND_MS;
   }
 
   private void suspect(int seat, boolean silent) {
