@@ -120,6 +120,8 @@ final class BrokerSettings {
     // Small segments are trimmed sooner, and checked faster after a crash.
     set("log.segment.bytes", 128 << 20);
     set("log.index.size.max.bytes", 512 << 10);
+    // Each append also syncs both indexes, which costs less while they are unchanged.
+    set("log.index.interval.bytes", 128 << 10);
     set("log.cleaner.dedupe.buffer.size", 16 << 20);
     // A producer is slowed in proportion to what it sent in this many seconds.
     set("quota.window.num", 2);

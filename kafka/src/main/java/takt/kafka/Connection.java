@@ -79,8 +79,11 @@ public record Connection(String bootstrap, Map<String, String> settings) {
   public Producer<byte[], byte[]> producer(Map<String, Object> defaults, Map<String, Object> fixed)
       throws IOException {
     Map<String, Object> tuned = new HashMap<>(defaults);
-    tuned.putIfAbsent("compression.type", "lz4");
-    tuned.putIfAbsent("batch.size", 256 << 10);
+    // Each byte goes to three disks, and a broker fsyncs a connection's requests one by one.
+    tuned.putIfAbsent("compression.type", "zstd");
+    tuned.putIfAbsent("compression.zstd.level", 1);
+    tuned.putIfAbsent("max.in.flight.requests.per.connection", 1);
+    tuned.putIfAbsent("batch.size", 512 << 10);
     Map<String, Object> merged = merge(tuned, Map.of("acks", "all", "enable.idempotence", true));
     merged.remove("transactional.id");
     merged.putAll(fixed);

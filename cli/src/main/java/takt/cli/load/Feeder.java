@@ -44,6 +44,7 @@ public final class Feeder implements AutoCloseable {
     Map<String, Object> patient =
         Map.of(
             "client.id", "takt-load",
+            "linger.ms", 15,
             "max.block.ms", 600_000,
             "delivery.timeout.ms", 600_000);
     while (producers.size() < Math.min(count, Math.min(MAX_THREADS, feed.log().partitions()))) {

@@ -74,7 +74,7 @@ final class KafkaShardWriter implements ShardWriter {
                       "max.block.ms", 15_000,
                       "delivery.timeout.ms", 15_000,
                       "transaction.timeout.ms", (int) TRANSACTION_TIMEOUT.toMillis(),
-                      "batch.size", Math.min(256 << 10, limits.getMin() / 2)),
+                      "batch.size", Math.min(1 << 20, limits.getMin() / 4 * 3)),
                   Map.of(
                       "transactional.id",
                       "takt-" + pinned.topics().get(0) + "-" + job.jobId() + "-" + shard,
