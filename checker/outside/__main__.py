@@ -23,7 +23,7 @@ def parse() -> argparse.Namespace:
     add("--takt", default=str(Path(__file__).resolve().parents[2] / "takt"), help="the takt command")
     add("--seed", type=int, default=random.randrange(1_000_000), help="of traffic and faults; new by default")
     add("--kafka-rate", type=int, default=2000, help="records a second from the Kafka producer")
-    add("--store-rate", type=int, default=10_000, help="records a second from the synthetic log")
+    add("--store-rate", type=int, default=4000, help="records a second from the synthetic log")
     add("--workers", type=int, default=5, help="of the cluster that a whole run starts")
     add("--busy-machine", action="store_true", help="report latency and catch-up, but do not fail on them")
     add("--keep", action="store_true", help="keep the folder of a whole run even if it passes")

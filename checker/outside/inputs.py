@@ -71,9 +71,8 @@ def judge_acknowledgements(verdict: Verdict, log: dict[Place, Logged], produced:
             verdict.breach(3, f"{value!r} was sent once, and is in the log {copies} times")
         if value not in may_be_stored:
             verdict.breach(3, f"{value!r} is in the log, though it was refused or never sent")
-    for client in ("Kafka", "HTTP"):
-        if not tally[f"acknowledged by {client}"]:
-            verdict.breach(3, f"{client} acknowledged nothing, so nothing was tested")
+    if not tally["acknowledged by HTTP"] or tally["acknowledged by Kafka"] <= tally["not acknowledged by Kafka"]:
+        verdict.breach(3, "so little was acknowledged that the run does not test this promise")
     verdict.note(3, "records " + "; ".join(f"{what}: {count:,}" for what, count in sorted(tally.items())))
 
 

@@ -49,11 +49,16 @@ class Producer:
                                  c_void_p, c_size_t, c_size_t)
         self._poll = function("poll", c_int, c_void_p, c_int)
         self._flush = function("flush", c_int, c_void_p, c_int)
+        self._fatal_error = function("fatal_error", c_int, c_void_p, c_char_p, c_size_t)
 
     def send(self, ticket: int, partition: int, value: bytes) -> bool:
         """Returns False if the record was refused at once, as when 100,000 are waiting."""
         result: int = self._produce(self._topic, partition, COPY_THE_VALUE, value, len(value), None, 0, ticket)
         return result == 0
+
+    def has_given_up(self) -> bool:
+        """Before 2.3, librdkafka may end for good when a broker dies with a request that it never stored."""
+        return bool(self._fatal_error(self._client, None, 0))
 
     def poll(self, wait_ms: int) -> None:
         self._poll(self._client, wait_ms)

@@ -124,6 +124,9 @@ class Recorder:
                 if not producer.send(sent, partition, waiting[sent][1]):
                     answered(sent, -1, partition, -1)
             producer.poll(2)
+            if producer.has_given_up():
+                producer.flush(5000)
+                producer = Producer(self.cluster.kafka_settings(), INPUT_TOPIC, answered)
         producer.flush(DRAIN_SECONDS * 1000)
         for ticket in list(waiting):
             answered(ticket, -1, -1, -1)

@@ -95,6 +95,10 @@ class DoctoredRecords(unittest.TestCase):
     def test_a_refused_record_in_the_log_is_found(self) -> None:
         self.expect(3, ["http"], replace(b'"status": 200', b'"status": 429'))
 
+    def test_a_run_whose_producer_gave_up_does_not_pass(self) -> None:
+        self.expect(3, ["produced"], lambda lines: lines[:99] + [
+            line.replace(b'"error": 0', b'"error": 45') for line in lines[99:]])
+
     def test_two_leaders_of_one_epoch_are_found(self) -> None:
         self.expect(4, ["http"], replace(rb'(epoch\\": )4', rb"\g<1>3"))
 
