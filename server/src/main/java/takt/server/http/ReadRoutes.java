@@ -139,11 +139,12 @@ final class ReadRoutes {
 
   /** Settles which batches the answer holds, and says so in its headers. */
   private Reading range(Request request) {
-    JobSpec spec = client.catalog().jobOrThrow(request.path("name")).spec();
-    long from = request.number("from_batch", spec.firstBatch(), Long.MAX_VALUE);
+    long asked = request.number("from_batch", -1, Long.MAX_VALUE);
     long through = request.number("through_batch", Long.MAX_VALUE, Long.MAX_VALUE);
-    JobStatus job =
-        awaitBatch(request.path("name"), from, request.number("wait_ms", 0, MAX_WAIT_MS));
+    long waitMs = request.number("wait_ms", 0, MAX_WAIT_MS);
+    JobSpec spec = client.catalog().jobOrThrow(request.path("name")).spec();
+    long from = asked < 0 ? spec.firstBatch() : asked;
+    JobStatus job = awaitBatch(request.path("name"), from, waitMs);
     if (from < spec.firstBatch()) {
       throw new HttpError(
           410, String.valueOf(NotFoundException.beforeFirst(spec, from).getMessage()));
