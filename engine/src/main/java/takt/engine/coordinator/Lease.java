@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import takt.base.Loop;
 import takt.base.Metastore;
 import takt.base.Metastore.Change;
 import takt.base.Metastore.Found;
@@ -49,7 +50,9 @@ final class Lease {
   private int quietLooks;
   private int strandedLooks;
   private long seenEpoch;
+  private long resetEpoch;
   private long refusedEpoch;
+  private Loop.@Nullable Timer nextLook;
 
   Lease(
       Scope scope,
@@ -81,11 +84,17 @@ final class Lease {
 
   /** A leader whose port is closed need not be waited for. */
   void linkBroke(String address, boolean refused) {
-    if (address.equals(leaderAddress)) {
-      if (refused) {
-        refusedEpoch = seenEpoch;
-      } else {
-        scope.after(TICK_MS / 5, () -> scope.world().network().connect(address));
+    if (!address.equals(leaderAddress)) {
+      return;
+    }
+    if (!refused) {
+      resetEpoch = seenEpoch;
+      scope.after(TICK_MS / 5, () -> scope.world().network().connect(address));
+    } else if (refusedEpoch != seenEpoch) {
+      refusedEpoch = seenEpoch;
+      if (nextLook != null) {
+        nextLook.cancel();
+        look();
       }
     }
   }
@@ -112,6 +121,7 @@ final class Lease {
   }
 
   private void look() {
+    nextLook = null;
     meta.recent(
         Paths.LEASE,
         found -> {
@@ -162,9 +172,8 @@ final class Lease {
     seenVersion = lease.version();
     seenEpoch = holder.epoch();
     strandedLooks = sightings.heard() > 2L * tenure.reach() ? strandedLooks + 1 : 0;
-    boolean dead = ownEarlierProcess || refusedEpoch == holder.epoch();
-    if (quietLooks < (dead ? 1 : QUIET_LOOKS) && strandedLooks < STRANDED_LOOKS) {
-      scope.after(TICK_MS, this::look);
+    if (quietLooks < quietLooksNeeded(ownEarlierProcess) && strandedLooks < STRANDED_LOOKS) {
+      nextLook = scope.after(TICK_MS, this::look);
       return;
     }
     Leader next = new Leader(holder.epoch() + 1, self, token);
@@ -174,6 +183,17 @@ final class Lease {
             new Metastore.Update(
                 Paths.LEADER, Term.leaderVersion(holder.epoch()), Leader.FORMAT.encode(next)),
             Meta.put(Paths.LEASE, lease, tenure(next))));
+  }
+
+  /**
+   * A link that broke and is then refused shows that the leader has died. A refusal alone may be a
+   * firewall's, and coordinators behind one would depose each other without end.
+   */
+  private int quietLooksNeeded(boolean ownEarlierProcess) {
+    if (refusedEpoch == seenEpoch) {
+      return resetEpoch == seenEpoch ? 0 : 1;
+    }
+    return ownEarlierProcess ? 1 : QUIET_LOOKS;
   }
 
   private byte[] tenure(Leader leader) {
