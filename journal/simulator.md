@@ -50,6 +50,8 @@ healing had cut short.
 | 12 | the stalled-links test | Detours were drawn at random while pauses doubled. With two of four ways stalled, the worst latency in 6 runs on 36 workers was 498 ms. | Ways are taken in turn: 236 ms in 16 runs. |
 | 13 | seed 12,284 at f003c1a | A hung disk was given 5 s while an upgrade waited for its copies, which left too little of the 10 s. | 2.5 s. |
 | 14 | a seed that a later change had reshuffled | A worker that was cut off from its peers as a job started was found only after three timeouts, 6.8 s in all. | A worker that finds no copy of a block is pinged through its peers. |
+| 15 | the soak | A standby that had found the leader's port closed still waited for up to two ticks of the lease, so a takeover took 200 to 550 ms by chance. | It bids at once if the link broke and was then refused: 150 ms in 11 rounds of 12. |
+| 16 | seed 16,716 at 76ac61d | Eight workers came back just after one partition had evicted them, which made the coordinator eight times as patient. A worker that was cut off from its peers was then given 9.6 s. | Patience adds to that wait and no longer multiplies it: 4 s at most. |
 
 Bug 11 is the only one that could have given a wrong answer.
 

@@ -142,7 +142,7 @@ final class Inquiries {
     accusation.reporters.add(reporter);
     accusation.lastMs = nowMs;
     boolean anyUnanswered = rounds.values().stream().anyMatch(count -> count > 1);
-    if (nowMs - accusation.firstMs >= ACCUSED_MS * patience && !anyUnanswered) {
+    if (nowMs - accusation.firstMs >= accusedMs() && !anyUnanswered) {
       List<Integer> suspects = new ArrayList<>(accusations.keySet());
       accusations.values().forEach(each -> suspects.addAll(each.reporters));
       int worst =
@@ -152,6 +152,14 @@ final class Inquiries {
       accusations.clear();
       quarantine(worst, "its peers cannot reach it");
     }
+  }
+
+  /**
+   * Patience adds as much here as it does for an accused worker that is silent. Multiplied by it,
+   * this wait alone would use up the 10 s that a job has to catch up.
+   */
+  private long accusedMs() {
+    return ACCUSED_MS + ROUND_MS * ACCUSED_ROUNDS * (patience - 1);
   }
 
   /** Marks a worker down that still answers, and keeps it out for longer each time. */
