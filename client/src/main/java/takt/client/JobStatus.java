@@ -12,6 +12,7 @@ import takt.runtime.OutputSchema;
  * A job at one moment. Batches are as users count them.
  *
  * @param committedBatch -1 before the first
+ * @param iterates whether the batches are iterations, which follow a load
  * @param failure empty unless the job has failed
  * @param job a built-in job's name, or the jar's file name
  * @param revision 0 at submit, and one more with each upgrade
@@ -26,6 +27,7 @@ public record JobStatus(
     String name,
     JobState state,
     long committedBatch,
+    boolean iterates,
     String failure,
     String job,
     int revision,
@@ -54,6 +56,7 @@ public record JobStatus(
         job.spec().name(),
         job.state(),
         head.shownCommitted(iterates),
+        iterates,
         job.failure(),
         job.spec().code().name(),
         job.spec().code().revision(),

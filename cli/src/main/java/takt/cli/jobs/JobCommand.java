@@ -51,8 +51,9 @@ abstract class JobCommand extends ClientCommand {
   }
 
   private static String progress(JobStatus job) {
-    String batch =
-        job.committedBatch() < 0 ? "no batch committed" : "committed batch " + job.committedBatch();
+    String none = job.iterates() ? "no iteration yet" : "no batch committed";
+    String some = job.iterates() ? "committed iteration " : "committed batch ";
+    String batch = job.committedBatch() < 0 ? none : some + job.committedBatch();
     return String.format(
         Locale.ROOT,
         "%s: %s, %s, %,d records, %,d rejects",
