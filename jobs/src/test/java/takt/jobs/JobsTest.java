@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -136,6 +138,30 @@ class JobsTest {
       rejectsDigest = 0;
       run = expected.iteration() % 15 == 3 ? restart(traffic, program, run, lanes) : run;
     }
+  }
+
+  @Test
+  void refitCheckpointsNoStateOfItsLoadOnceAnIterationIsCommitted() throws IOException {
+    Traffic traffic = new Traffic(folder, 2000, UNEVEN);
+    Program program = Programs.compile(new RefitJob(), Map.of());
+    try (LocalRun run = traffic.start(program, 2)) {
+      while (program.readsSource(run.carry())) {
+        traffic.runNext(run);
+      }
+      traffic.runNext(run);
+      assertThat(text(run.fullCheckpoint())).contains(FraudJob.CARDS.name(), "samples");
+      traffic.runNext(run);
+      assertThat(text(run.fullCheckpoint()))
+          .doesNotContain(FraudJob.CARDS.name())
+          .contains("samples", "card_bias");
+    }
+  }
+
+  /** Each chunk names its store. */
+  private static String text(LocalRun.Checkpoint checkpoint) {
+    return checkpoint.chunks().stream()
+        .map(chunk -> new String(chunk.bytes(), StandardCharsets.ISO_8859_1))
+        .collect(Collectors.joining());
   }
 
   private List<LocalRun.Batch> iterate(Program program, int lanes) throws IOException {

@@ -58,6 +58,9 @@ public final class JobLane implements Lane {
       for (List<Operator> operators : phase) {
         stages.add(new Stage(this, plan, stages.size(), operators));
       }
+      if (phases.size() == Feedback.SOURCE_PHASE) {
+        state.markLoadStores();
+      }
       phases.add(stages);
     }
     Stage first = phases.get(Feedback.SOURCE_PHASE).get(0);
@@ -82,6 +85,9 @@ public final class JobLane implements Lane {
       throw new IllegalStateException("The lane is closed");
     }
     boolean reads = plan.feedback().phase(step.carry()) == Feedback.SOURCE_PHASE;
+    if (!reads) {
+      state.maybeDropLoadStores(step.batch() - Carries.iteration(step.carry()), step.batch());
+    }
     return runStage(step, 0, reads ? () -> feed.read(input) : () -> {}, List.of());
   }
 

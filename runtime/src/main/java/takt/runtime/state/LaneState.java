@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import takt.runtime.JobFailedException;
 import takt.runtime.Lane;
@@ -22,6 +23,8 @@ public final class LaneState {
   private final Map<String, Store> stores = new LinkedHashMap<>();
   private final ArrayDeque<Saving> checkpoint = new ArrayDeque<>();
   private final Chunks checkpointChunks;
+  private List<Store> loadStores = List.of();
+  private boolean loadDropped;
   private BitSet groups = new BitSet();
   private boolean replaying;
   private long checkpointBatch;
@@ -91,6 +94,23 @@ public final class LaneState {
   public void assign(BitSet assigned, boolean replay) {
     groups = (BitSet) assigned.clone();
     replaying = replay;
+    loadDropped = false;
+  }
+
+  /** Notes that the keyed stores added so far serve only the batches that read the source. */
+  public void markLoadStores() {
+    loadStores = stores.values().stream().filter(KeyedStore.class::isInstance).toList();
+  }
+
+  /**
+   * Frees the load's keyed state, once no undo and no checkpoint can go back into the load. No
+   * iteration reads it, and it is often larger than the cache.
+   */
+  public void maybeDropLoadStores(long firstIterationBatch, long runningBatch) {
+    if (!loadDropped && !isCheckpointing() && settledBatch(runningBatch) >= firstIterationBatch) {
+      loadDropped = true;
+      groups.stream().forEach(group -> loadStores.forEach(store -> store.drop(group)));
+    }
   }
 
   public void committed(long batch) {
