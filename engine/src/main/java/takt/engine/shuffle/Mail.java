@@ -117,7 +117,7 @@ public final class Mail {
     }
     sent.computeIfAbsent(key, k -> new HashMap<>()).put(rank, new Sent(frame, scope.millis()));
     post.send(peers[rank].address, frame);
-    Post.Route detour = peers[rank].detour(scope.millis());
+    Post.Route detour = peers[rank].detour(key, scope.millis());
     if (detour != null && sizeBytes <= BOTH_WAYS_BYTES) {
       post.send(detour, frame);
     }
@@ -171,9 +171,7 @@ public final class Mail {
           old.patienceMs = Math.min(2 * old.patienceMs, Math.max(old.patienceMs, 2000));
         }
         post.send(from, old.frame);
-        if (key != Keys.NEWS) {
-          peer.missedFrame(from, nowMs);
-        }
+        peer.missed(key, from, nowMs);
       }
     }
   }

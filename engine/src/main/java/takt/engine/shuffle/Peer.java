@@ -9,9 +9,14 @@ final class Peer {
   private static final int SILENT_ASKS = 4;
   private static final long BOTH_WAYS_MS = 1000;
 
+  /** News is small, and its loss is noticed late. */
+  private static final long NEWS_BOTH_WAYS_MS = 10_000;
+
+  private record Detour(Post.@Nullable Route way, long untilMs) {}
+
   final String address;
-  private Post.@Nullable Route detour;
-  private long detourUntilMs;
+  private Detour forFrames = new Detour(null, 0);
+  private Detour forNews = forFrames;
   private int unanswered;
   private long firstAskMs;
   private long lastAskMs;
@@ -44,15 +49,23 @@ final class Peer {
     return unanswered % 3 == 1;
   }
 
-  /** The peer has missed a frame, so the next ones go this way too. */
-  void missedFrame(Post.Route way, long nowMs) {
-    if (way.via() != null) {
-      detour = way;
-      detourUntilMs = nowMs + BOTH_WAYS_MS;
+  /**
+   * The peer has missed a frame, so the next ones go this way too. An ask for news may only mean
+   * that there is none, so it doubles nothing but news.
+   */
+  void missed(long key, Post.Route way, long nowMs) {
+    if (way.via() == null) {
+      return;
+    }
+    if (key == Keys.NEWS) {
+      forNews = new Detour(way, nowMs + NEWS_BOTH_WAYS_MS);
+    } else {
+      forFrames = new Detour(way, nowMs + BOTH_WAYS_MS);
     }
   }
 
-  Post.@Nullable Route detour(long nowMs) {
-    return nowMs < detourUntilMs ? detour : null;
+  Post.@Nullable Route detour(long key, long nowMs) {
+    Detour detour = key == Keys.NEWS && nowMs >= forFrames.untilMs() ? forNews : forFrames;
+    return nowMs < detour.untilMs() ? detour.way() : null;
   }
 }
