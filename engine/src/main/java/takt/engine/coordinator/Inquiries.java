@@ -190,7 +190,9 @@ final class Inquiries {
       return false;
     }
     Quarantine last = quarantines.get(seat);
-    return last == null || scope.millis() >= last.untilMs();
+    // With too few workers to store a block, no job can commit without this one anyway.
+    boolean needed = peersOf(seat).length < Math.min(2, term.roster().copies());
+    return last == null || scope.millis() >= last.untilMs() || needed;
   }
 
   private void ping(int seat, boolean throughPeer) {

@@ -155,20 +155,21 @@ final class Membership {
 
   void reported(Control.Suspect report) {
     inquire(report.seat());
-    if (report.silent()) {
+    // Reports go on until a loss is stored, and must not be tried as a new case.
+    if (report.silent() && answers(report.seat()) && answers(report.reporterSeat())) {
       inquiries.accused(report.seat(), report.reporterSeat());
     }
   }
 
   void inquire(int seat) {
-    if (isSettled(seat) && wanted.get(seat).standing().answers()) {
+    if (answers(seat)) {
       inquiries.open(seat);
     }
   }
 
   /** The worker sends heartbeats, but has not acted on what it was told a while ago. */
   void doubt(int seat) {
-    if (isSettled(seat) && wanted.get(seat).standing().answers()) {
+    if (answers(seat)) {
       inquiries.doubt(seat);
     }
   }
@@ -217,6 +218,10 @@ final class Membership {
     } else {
       scope.after(20, () -> whenSettled(seat, done));
     }
+  }
+
+  private boolean answers(int seat) {
+    return isSettled(seat) && wanted.get(seat).standing().answers();
   }
 
   private boolean isSettled(int seat) {
