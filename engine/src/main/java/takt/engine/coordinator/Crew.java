@@ -67,12 +67,12 @@ record Crew(Term term, Supplier<JobSpec> spec) {
       return true;
     }
     boolean allLoaded = ready.size() == roster.seats(Roster.Standing::answers).length;
-    boolean noneDown = roster.seats(s -> s == Roster.Standing.DOWN).length == 0;
+    boolean allHere = !term.membership().expectsArrival(GATHER_MS);
     boolean mostLoaded = 2 * ready.size() > roster.seats(Roster.Standing::answers).length;
     boolean gathered = term.membership().sinceArrivalMs() >= GATHER_MS;
     return waitedMs >= LOAD_MS
         || (mostLoaded && gathered && waitedMs >= GATHER_MS)
-        || (allLoaded && (noneDown || gathered));
+        || (allLoaded && (allHere || gathered));
   }
 
   /** A reason that some worker gives for not going on, or empty. */

@@ -36,6 +36,7 @@ final class Membership {
   private final Inquiries inquiries;
   private final List<Member> wanted;
   private final Map<String, Integer> seats = new HashMap<>();
+  private final Map<Integer, Long> arrivalsMs = new HashMap<>();
   private Roster roster;
   private Control.RosterIs announcement;
   private int storedVersion;
@@ -88,6 +89,12 @@ final class Membership {
   /** The time since a worker last came up, or since the term began. */
   long sinceArrivalMs() {
     return scope.millis() - arrivedAtMs;
+  }
+
+  /** Whether a worker that is down may be about to start. One that has just come and gone is not. */
+  boolean expectsArrival(long withinMs) {
+    return IntStream.of(roster.seats(s -> s == Standing.DOWN))
+        .anyMatch(seat -> arrivalsMs.getOrDefault(seat, Long.MIN_VALUE) < scope.millis() - withinMs);
   }
 
   /** How long the roster has stood as it is. */
@@ -282,7 +289,10 @@ final class Membership {
 
   private void set(int seat, Member member, String what) {
     wanted.set(seat, member);
-    arrivedAtMs = member.standing() == Standing.UP ? scope.millis() : arrivedAtMs;
+    if (member.standing() == Standing.UP) {
+      arrivedAtMs = scope.millis();
+      arrivalsMs.put(seat, arrivedAtMs);
+    }
     term.office().events().add(Insight.Kind.WORKER, "", member.id() + " " + what);
     if (!writing) {
       writing = true;
