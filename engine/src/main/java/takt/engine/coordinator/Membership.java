@@ -91,10 +91,13 @@ final class Membership {
     return scope.millis() - arrivedAtMs;
   }
 
-  /** Whether a worker that is down may be about to start. One that has just come and gone is not. */
+  /**
+   * Whether a worker that is down may be about to start. One that has just come and gone is not.
+   */
   boolean expectsArrival(long withinMs) {
     return IntStream.of(roster.seats(s -> s == Standing.DOWN))
-        .anyMatch(seat -> arrivalsMs.getOrDefault(seat, Long.MIN_VALUE) < scope.millis() - withinMs);
+        .anyMatch(
+            seat -> arrivalsMs.getOrDefault(seat, Long.MIN_VALUE) < scope.millis() - withinMs);
   }
 
   /** How long the roster has stood as it is. */
