@@ -67,6 +67,7 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
     scope = term.scope().child();
     crew = new Crew(term, () -> this.record.spec());
     afterlife = new Afterlife(term, scope, record.id());
+    fitToState();
     scope.execute(this::takeOn);
   }
 
@@ -226,7 +227,6 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
   }
 
   private void takeOn() {
-    fitToState();
     Wish anew = new Wish("epoch " + term.epoch() + " takes the job on");
     if (record.state().isActive() && !writing && attempt == null) {
       attempt = new Supervision(term, scope.child(), this, crew, record, null);
@@ -295,7 +295,13 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
           stored.run();
           new Meta(scope)
               .latest(
-                  Paths.head(record.id()), found -> fenced(before.fence(), requireNonNull(found)));
+                  Paths.head(record.id()),
+                  found -> {
+                    // A missing head was deleted by a later leader, and this term is about to end.
+                    if (found != null) {
+                      fenced(before.fence(), found);
+                    }
+                  });
         });
   }
 

@@ -32,8 +32,10 @@ import takt.store.Floors;
 final class Attempt implements Committer.Host {
   private static final long HOLDERS_MS = 250;
 
-  /** How long the next batch may have been due when a commit is heard. */
-  private static final long BEHIND_MS = 40;
+  /** How long the oldest uncommitted batch may have been due before other work gives way. */
+  private static final long REPAIR_BEHIND_MS = 40;
+
+  private static final long CHECKPOINT_BEHIND_MS = 160;
 
   private final Site site;
   private final Preparation preparation;
@@ -206,7 +208,7 @@ final class Attempt implements Committer.Host {
       maybeTakeCheckpoint(news);
     }
     schedule.progress(news);
-    if (site.job.isBehind(done, site.node.clock().millis() - BEHIND_MS)) {
+    if (isBehind(REPAIR_BEHIND_MS)) {
       site.node.store().giveWay();
     }
     if (!news.floors().equals(floors)) {
@@ -237,11 +239,18 @@ final class Attempt implements Committer.Host {
     if (checkpoint == null || checkpoint.batch() != order.batch()) {
       checkpoint =
           new CheckpointTaker(
-              site, order, index -> requireNonNull(committer).checkpointStored(index));
+              site,
+              order,
+              () -> isBehind(CHECKPOINT_BEHIND_MS),
+              index -> requireNonNull(committer).checkpointStored(index));
     }
     if (done >= order.batch()) {
       checkpoint.write();
     }
+  }
+
+  private boolean isBehind(long byMs) {
+    return site.job.isBehind(done, site.node.clock().millis() - byMs);
   }
 
   private void suspect(int seat, boolean silent) {

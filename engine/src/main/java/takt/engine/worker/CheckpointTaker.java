@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import takt.engine.commit.Progress;
@@ -29,12 +30,18 @@ final class CheckpointTaker {
   private static final long MIN_BYTES_A_MS = 2000;
   private static final long LAG_MS_A_STEP = 500;
   private static final long MAX_STEPS = 3;
+
+  /** Writing pauses while the job is behind its schedule, but not for ever. */
+  private static final long GIVE_WAY_MS = 100;
+
+  private static final long MAX_GIVE_WAY_MS = 10_000;
   private static final long OUTPUT_POLL_MS = 50;
 
   private record Slice(List<Parcel> chunks, boolean last) {}
 
   private final Site site;
   private final Progress.Order order;
+  private final BooleanSupplier behind;
   private final Consumer<Checkpoint.Index> atRoot;
   private final Deque<Integer> idleLanes = new ArrayDeque<>();
   private final NavigableMap<Integer, BlockRef> stored = new TreeMap<>();
@@ -44,10 +51,13 @@ final class CheckpointTaker {
   private long writtenBytes;
   private long bytesAMs;
   private long startedMs;
+  private long gaveWayMs;
   private boolean started;
   private boolean resting;
 
-  CheckpointTaker(Site site, Progress.Order order, Consumer<Checkpoint.Index> atRoot) {
+  CheckpointTaker(
+      Site site, Progress.Order order, BooleanSupplier behind, Consumer<Checkpoint.Index> atRoot) {
+    this.behind = behind;
     this.site = site;
     this.order = order;
     this.atRoot = atRoot;
@@ -80,6 +90,10 @@ final class CheckpointTaker {
   private void proceed() {
     if (resting || idleLanes.isEmpty() || openBytes >= OPEN_BYTES * site.lanes.count()) {
       return;
+    }
+    if (order.spreadMs() > 0 && gaveWayMs < MAX_GIVE_WAY_MS && behind.getAsBoolean()) {
+      gaveWayMs += GIVE_WAY_MS;
+      startedMs = Math.max(startedMs, site.scope.millis() - writtenBytes / bytesAMs) + GIVE_WAY_MS;
     }
     long aheadMs = startedMs + writtenBytes / bytesAMs - site.scope.millis();
     if (aheadMs > 0) {
