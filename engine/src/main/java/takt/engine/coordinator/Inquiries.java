@@ -185,13 +185,18 @@ final class Inquiries {
    * through a peer, since one that only the coordinator reaches would stall the jobs again.
    */
   boolean mayReturn(int seat) {
+    // With too few workers to store a block, no job can commit without this one anyway.
+    int[] peers = peersOf(seat);
+    boolean needed = peers.length < Math.min(2, term.roster().copies());
     if (owed.containsKey(seat)) {
       ping(seat, true);
+      if (needed) {
+        // Stalled jobs get no plans, so nothing else would show that this coordinator is mute.
+        Arrays.stream(peers).forEach(this::doubt);
+      }
       return false;
     }
     Quarantine last = quarantines.get(seat);
-    // With too few workers to store a block, no job can commit without this one anyway.
-    boolean needed = peersOf(seat).length < Math.min(2, term.roster().copies());
     return last == null || scope.millis() >= last.untilMs() || needed;
   }
 
