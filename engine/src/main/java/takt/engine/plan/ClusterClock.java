@@ -1,9 +1,11 @@
 package takt.engine.plan;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import takt.base.Loop;
 import takt.base.Post;
@@ -35,6 +37,8 @@ public final class ClusterClock {
   private final Post post;
   private final long asker;
   private final Deque<Sample> samples = new ArrayDeque<>();
+  private final List<Runnable> waiting = new ArrayList<>();
+  private boolean isSet;
   private volatile long offsetMicros;
   private @Nullable String leader;
   private Loop.Timer next = Loop.Timer.NONE;
@@ -59,6 +63,15 @@ public final class ClusterClock {
     return localMicros() + offsetMicros;
   }
 
+  /** Runs a task once a leader has answered. Until then this clock is only the machine's own. */
+  public void whenSet(Runnable task) {
+    if (isSet) {
+      task.run();
+    } else {
+      waiting.add(task);
+    }
+  }
+
   /** Takes the time from this address, which may be the node's own. */
   public void follow(String address) {
     if (!address.equals(leader)) {
@@ -77,7 +90,9 @@ public final class ClusterClock {
     } else {
       post.send(address, new TimeAsked(asker, localMicros()));
     }
-    boolean settling = samples.size() < SAMPLES && count < 4 * SAMPLES;
+    // Until the first answer this is the machine's own time, which may be anything.
+    boolean unanswered = samples.isEmpty() && !address.equals(post.address());
+    boolean settling = unanswered || (samples.size() < SAMPLES && count < 4 * SAMPLES);
     next = loop.schedule(settling ? QUICK_MS : STEADY_MS, () -> tick(address, count + 1));
   }
 
@@ -97,6 +112,9 @@ public final class ClusterClock {
     if (Math.abs(best.offsetMicros() - offsetMicros) > best.roundTripMicros() / 2) {
       offsetMicros = best.offsetMicros();
     }
+    isSet = true;
+    waiting.forEach(Runnable::run);
+    waiting.clear();
   }
 
   private long localMicros() {

@@ -186,8 +186,12 @@ final class JobHost {
 
   private void loaded(LoadedJob job) {
     holdings = new Holdings(node, scope, spec, job, this::fail);
-    session = node.world().random().nextLong() | 1;
     trouble = null;
+    node.clock().whenSet(scope.guard(this::offerToTakePart));
+  }
+
+  private void offerToTakePart() {
+    session = node.world().random().nextLong() | 1;
     node.coordinators().report();
   }
 
