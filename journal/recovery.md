@@ -23,14 +23,55 @@ the layout and goes on sending plans. The job's fence stays, which is safe becau
 
 ## Partial against full
 
-PARTIALFULL
+8 workers on an 8-core VM, 2 million events a second, 10 million cards; ten kills each, at f7fb87f.
+
+| | catch-up, median and worst | a rebuild | steady p99 |
+| --- | --- | --- | --- |
+| kept parcels, partial rebuild (two runs) | 1.7 s, 6.0 s | about 35 of 256 key groups, 0.5 to 2.3 s | 306 and 322 ms |
+| `--full-recovery` | 2.7 s, 6.4 s | all 256, 1.2 to 5.3 s | 311 ms |
+
+The rebuild times are from runs on the two commits before. "Steady" includes the moves back to a cold worker. Partial
+rebuild costs no latency that we could see, and about 50 bytes of memory for each event since the checkpoint. It gains
+less than the eightfold that its share of the work suggests: sifting unpacks and packs every kept parcel of the lost
+lanes, and the code is cold. We kept it as the default, since on 96 workers a loss rebuilt 22 key groups in about 1 s,
+and one that grew to 935 took 16 s.
+
+## Repeated faults starved the checkpoint
+
+Every single fault looked fine. With one every 20 s, catch-up grew from 2 s to over 30. A checkpoint was spread over up to
+22 s, each loss, join and move abandoned it, and none ever counted. The simulator's state is too small to show this.
+
+| change | kill: worst of 10 | freeze: worst of 10 |
+| --- | --- | --- |
+| before | over 33 s, and growing | the same |
+| 299a78c: an overdue checkpoint goes before joins and moves, and an attempt's first is quick | 4.8 s | 6.8 s |
+| c237364: a returning worker takes groups from one partner at a time | 2.7 s | 5.1 s |
+| f7fb87f: no checkpoint is ordered during a backlog, unless long overdue | 4.4 and 6.0 s | 6.2 s |
+
+The last step was for one-core machines, and may have cost the worst case here. These are single runs on different VMs.
+
+## One-core machines have little room
+
+96 workers at 4 million events a second, one fault of each kind in a run. Catch-up in seconds:
+
+| commit | kill | freeze | cut off | ten at once | what we saw |
+| --- | --- | --- | --- | --- | --- |
+| 34a161b | 7.3 | 4.7 | 8.6 | 30.9 | Late again 5 s after a fault, when repair began at 40 MB/s. |
+| fdd3627: repair gives way | 3.5 | 13.0 | 5.9 | 12.0 | Slow batches made checkpoints due, which made batches slow. |
+| f7fb87f: checkpoints wait | 12.9 | 8.0 | 5.3 | 16.8 | The quick checkpoint after catching up made the job late again. |
+| c40c95d: their writes give way | | | | 17.4 | The job was still 4 s behind from its cold start at the kill. A move 17 s earlier made that a rebuild of 935 groups, from a checkpoint 48 s old, and the job was late for another 53 s, through the next two faults. |
+
+None of these steps is shown to help beyond the noise, but the first. Lanes were under 10% busy in steady state. The core
+goes to the event loop, the tunnel, the compiler and the page cache, whose first touch of memory is slow on these VMs.
+Next we would profile the slowest worker during a catch-up, replay many batches in one frame, write blocks past the page
+cache, and keep a checkpoint going across attempts.
 
 ## The gap that is left
 
 Kept parcels do not say which key group made them, so a lane's output can be reused only as a whole. After a move, the
 giver's kept run overlaps the taker's groups. If either is lost before the next checkpoint counts, the set to rebuild
-grows, often to everything. The checkpoint policy keeps even that inside 10 s, but not inside 2 s. Two ways out were
-designed and not built:
+grows to all who traded groups with it. Refilling in pairs keeps that to two workers, but a move off a busy lane has
+many parties. Two ways out were designed and not built:
 
 - Tag each shuffled record with the group that made it, and keep digests by group. That costs a byte a record, and does
   not work for aggregates that combine across groups.
