@@ -73,6 +73,7 @@ Each was replaced after it failed. Only the third replacement has had an indepen
 | Disks were wiped before the leader had noticed a dead worker. | That is more losses than the copies allow. | The dead must be marked down and their copies made again first. |
 | The checkpoint audit kept its first roster. | It never asked workers that came up later. | It follows the roster. |
 | Threads were counted against a guess of the store's own. | The guess was wrong. | Any thread started after a node's first task counts. |
+| Threads were counted from a process's first task. | A message can arrive before the node is built, and the store's own four then counted: 3 seeds in 100,800. | They count from the end of the task that builds the node. |
 | A takeover was recognised by a higher fence. | A new leader now adopts the running attempt. | By the epoch and the new leader's plans, in a run that outlasts the old ones. |
 
 The commit with the third, 6233662, did more than it said. It reshuffled every seed, gave the job with

@@ -20,7 +20,7 @@ public record Node(SimMachine machine, String host, Consumer<World> main) {
   public void start() {
     if (!machine.isRunning()) {
       SimProcess process = machine.start();
-      process.loop().execute(() -> main.accept(process));
+      process.build(() -> main.accept(process));
     }
   }
 

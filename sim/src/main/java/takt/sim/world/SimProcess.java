@@ -41,7 +41,7 @@ public final class SimProcess implements World {
   private final List<Task> heldBack = new ArrayList<>();
   private boolean alive = true;
   private boolean frozen;
-  private boolean hasRun;
+  private boolean isBuilt;
   private int openStrands;
 
   final SimPort port;
@@ -67,7 +67,16 @@ public final class SimProcess implements World {
     return alive;
   }
 
-  /** The strands that were started after the first task, and not closed. */
+  /** Runs the task that makes the node. The strands that it starts last as long as the process. */
+  public void build(Runnable main) {
+    loop.execute(
+        () -> {
+          main.run();
+          isBuilt = true;
+        });
+  }
+
+  /** The strands that were started after the node was built, and not closed. */
   public int openStrands() {
     return openStrands;
   }
@@ -105,7 +114,7 @@ public final class SimProcess implements World {
 
   @Override
   public Strand strand(String name) {
-    int counts = hasRun ? 1 : 0;
+    int counts = isBuilt ? 1 : 0;
     openStrands += counts;
     return new SimStrand(sim, this, scheduling, name, () -> openStrands -= counts);
   }
@@ -194,7 +203,6 @@ public final class SimProcess implements World {
               machine + " crashed at " + sim.millis() + " ms of seed " + sim.seed() + ": " + e, e);
         }
       } finally {
-        hasRun = true;
         sim.current = null;
         sim.currentStrand = null;
       }
