@@ -28,12 +28,12 @@ class Cluster:
     def status(self) -> Entry:
         return status_of(self.takt, self.folder)
 
-    def has_tls(self) -> bool:
-        return (self.folder / "ca.pem").exists()
+    def brokers_need_tls(self) -> bool:
+        return not self.brokers.startswith("127.")
 
     def kafka_settings(self) -> dict[str, str]:
         settings = {"bootstrap.servers": self.brokers, "reconnect.backoff.max.ms": "500"}
-        if self.has_tls() and not self.brokers.startswith("127."):
+        if self.brokers_need_tls():
             settings |= {"security.protocol": "ssl", "ssl.endpoint.identification.algorithm": "none",
                          "ssl.ca.location": str(self.folder / "ca.pem"),
                          "ssl.key.location": str(self.folder / "node.pem"),

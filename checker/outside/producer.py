@@ -33,7 +33,10 @@ class Producer:
         config = function("conf_new", c_void_p)()
         problem = ctypes.create_string_buffer(512)
         assign = function("conf_set", c_int, c_void_p, c_char_p, c_char_p, c_char_p, c_size_t)
-        own = {"enable.idempotence": "true", "acks": "all", "socket.timeout.ms": "3000", "log_level": "2"}
+        # With more in flight, one request that overtakes another makes librdkafka send all that is
+        # unanswered again under a new epoch, in which no broker can tell it from new records.
+        own = {"enable.idempotence": "true", "acks": "all", "max.in.flight.requests.per.connection": "1",
+               "socket.timeout.ms": "3000", "log_level": "2"}
         for key, value in (settings | own).items():
             if assign(config, key.encode(), value.encode(), problem, len(problem)):
                 raise ValueError(problem.value.decode())

@@ -61,8 +61,11 @@ class Recorder:
     def start(self) -> None:
         cluster, kafka = self.cluster, f"kafka://{self.cluster.brokers}"
         source = f"{kafka}/{INPUT_TOPIC}?partitions={PARTITIONS}&backlog={BACKLOG_SECONDS * self.kafka_rate}"
-        cluster.run("submit", "--name", KAFKA_JOB, "fraud", "--source", source,
-                    "--sink", f"{kafka}/{SINK_TOPICS['decisions']}")
+        sink = f"{kafka}/{SINK_TOPICS['decisions']}"
+        if cluster.brokers_need_tls():
+            config = f"config={cluster.folder / 'kafka.properties'}"
+            source, sink = f"{source}&{config}", f"{sink}?{config}"
+        cluster.run("submit", "--name", KAFKA_JOB, "fraud", "--source", source, "--sink", sink)
         cluster.run("submit", "--name", STORE_JOB, "fraud",
                     "--source", "synthetic:" + (self.folder / "profile.json").read_text())
         self.readers = [Tap(cluster.command("read", "--name", job, *view, "--follow"),
