@@ -29,7 +29,7 @@ The busiest worker was killed just before a checkpoint counted.
 Frequent checkpoints fill the disk that output is fsynced on. Rare ones break the promised 10 s, since a checkpoint's
 writes are spread over three quarters of the interval and the replay covers both. The 5 s run was also the shorter, so
 more of it ran on a cold JVM. No fixed interval suits every rate, so the default follows the time that a replay would
-take. At 4 million events a second on 16 cores it chose 5 to 10 s.
+take. At 4 million events a second on 16 cores it chose 5 to 10 s, at 9b4da10.
 
 ## Sending while the batch is open
 
