@@ -51,10 +51,10 @@ healing had cut short.
 | 13 | seed 12,284 at f003c1a | A hung disk was given 5 s while an upgrade waited for its copies, which left too little of the 10 s. | 2.5 s. |
 | 14 | a seed that a later change had reshuffled | A worker that was cut off from its peers as a job started was found only after three timeouts, 6.8 s in all. | A worker that finds no copy of a block is pinged through its peers. |
 | 15 | the soak | A standby that had found the leader's port closed still waited for up to two ticks of the lease, so a takeover took 200 to 550 ms by chance. | It bids at once if the link broke and was then refused: 150 ms in 11 rounds of 12. |
-| 16 | seed 16,716 at 76ac61d | Eight workers came back just after one partition had evicted them, which made the coordinator eight times as patient. A worker that was cut off from its peers was then given 9.6 s. | Patience adds to that wait and no longer multiplies it: 4 s at most. |
-| 17 | seed 8,435 at 76ac61d | News never took a detour. Behind a dead link it came only when asked for, every 200 ms, so a job of 50 batches a second could run at 60. | After an ask, news goes both ways for 10 s. |
-| 18 | seed 27,961 at 76ac61d | While the metastore was down, a loss could not be stored and the accusations went on. Each round doubled the quarantine, of one of only two workers, and nothing could be committed. | Accusations by or of a lost worker are ignored. No quarantine holds while too few are up to store a block. |
-| 19 | seed 26,382 at 76ac61d | After a power loss, jobs waited 3 s for a worker that had started and been lost again. One then had 55 overdue bursts between long pauses, and each leap waits for a commit, about 90 ms on those slow machines. | Such a worker is not waited for, which saves 0.8 s. Leaps still do not overlap, so a longer backlog of this kind can take over 10 s. |
+| 16 | seed 16,716 at c237364, before it was rebased | Eight workers came back just after one partition had evicted them, which made the coordinator eight times as patient. A worker that was cut off from its peers was then given 9.6 s. | Patience adds to that wait and no longer multiplies it: 4 s at most. |
+| 17 | seed 8,435 at c237364, before it was rebased | News never took a detour. Behind a dead link it came only when asked for, every 200 ms, so a job of 50 batches a second could run at 60. | After an ask, news goes both ways for 10 s. |
+| 18 | seed 27,961 at c237364, before it was rebased | While the metastore was down, a loss could not be stored and the accusations went on. Each round doubled the quarantine, of one of only two workers, and nothing could be committed. | Accusations by or of a lost worker are ignored. No quarantine holds while too few are up to store a block. |
+| 19 | seed 26,382 at c237364, before it was rebased | After a power loss, jobs waited 3 s for a worker that had started and been lost again. One then had 55 overdue bursts between long pauses, and each leap waits for a commit, about 90 ms on those slow machines. | Such a worker is not waited for, which saves 0.8 s. Leaps still do not overlap, so a longer backlog of this kind can take over 10 s. |
 | 20 | seed 94,932 at f7fb87f | A leader went mute while one of two workers was down. Nothing was committed, so it sent no plan that could go unanswered, and kept the lease. | While a needed worker does not echo, the leader pings the other too. |
 | 21 | seed 77,489 at f7fb87f | A worker's first 24 questions for the time were lost, and the next was 30 s away. It stamped a batch by its machine's clock, two hours ahead. | It asks until it is answered, and takes no part in a job before. |
 
