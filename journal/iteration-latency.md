@@ -39,7 +39,9 @@ iterations and their load took 22 s at a load average of 76.
 
 The first guard was probably always on, since any pause of the collector looks like a lost core. A thread spins only
 after 32 short waits, so an idle node or a job with 100 ms batches does not, nor any on fewer than 4 cores. The price is CPU:
-about a quarter more over a refit and an empty job. We did not try it under a container's CPU quota, which spinning uses up.
+with all changes here, the refit is 14% faster (3.4, 3.4, 3.7 ms against 4.2, 3.6, 4.0, in turn on an idle machine) and
+keeps 12 cores busy, not 8. On the busy machine it showed no gain: 5.9, 3.7, 8.8 against 3.8, 4.9, 6.6.
+We did not try it under a container's CPU quota, which spinning uses up.
 
 We did not build running empty stages on the loop, or skipping them. That helps only jobs with no records.
 
@@ -53,10 +55,11 @@ reverted. We kept the 5 s between checkpoints, because it bounds what a lost wor
 A refit of 1M records once stored 539 MiB. A full checkpoint and its deltas take three copies, the one before is kept,
 and by our reckoning that slow run lasted long enough to have both. Part of each was the card histories, which only the load
 reads. A lane now frees the load's keyed state once an iteration is committed (0dd7450): state fell from 202 to 109 MiB,
-and stored bytes from 233-282 to 156-218 MiB.
+and stored bytes from 185-233 to 78-123 MiB.
 
 ## What is left
 
+- The refit of 100M records gained nothing: 101 ms an iteration before and 110 after, in one run each.
 - The first 400 iterations take two to three times as long as the last. Lower priority or fewer threads for the compiler
   showed nothing above the shared machine's noise.
 - With 30M records the lanes were busy only 40 to 45% of the time. A shuffle starts only when all of a worker's lanes have
