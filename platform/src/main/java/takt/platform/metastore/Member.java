@@ -1,6 +1,9 @@
 package takt.platform.metastore;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -104,7 +107,9 @@ public final class Member {
       if (!isReadable()) {
         discardOnceOthersServe();
         config = ServerSettings.apply(access, index, listen, data);
+        load();
       }
+      syncSnapshots();
       LOG.info(
           "{} listens on {}, and asks the others how far they are", MemberStatus.id(index), listen);
       repeat(world.strand("purge"), PURGE_GAP_MS, this::purge);
@@ -125,13 +130,40 @@ public final class Member {
 
   private boolean isReadable() {
     try {
-      ZKDatabase database = new ZKDatabase(new FileTxnSnapLog(data.toFile(), data.toFile()));
-      database.loadDataBase();
-      database.close();
+      load();
       return true;
     } catch (IOException | RuntimeException e) {
       LOG.error("Cannot read {} ({}); waiting for a quorum to copy it from", data, e.toString());
       return false;
+    }
+  }
+
+  /** In an empty folder, this writes the first snapshot. */
+  private void load() throws IOException {
+    ZKDatabase database = new ZKDatabase(new FileTxnSnapLog(data.toFile(), data.toFile()));
+    database.loadDataBase();
+    database.close();
+  }
+
+  /**
+   * ZooKeeper syncs its log, but not the snapshots that it takes, and cannot read a log without the
+   * snapshot before it. So they are synced before the first write, and before any log is removed.
+   */
+  private void syncSnapshots() throws IOException {
+    Path folder = data.resolve("version-" + FileTxnSnapLog.VERSION);
+    try (DirectoryStream<Path> snapshots = Files.newDirectoryStream(folder, "snapshot.*")) {
+      for (Path snapshot : snapshots) {
+        sync(snapshot);
+      }
+    }
+    for (Path parent : List.of(folder, data, dir)) {
+      sync(parent);
+    }
+  }
+
+  private static void sync(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
     }
   }
 
@@ -184,6 +216,7 @@ public final class Member {
   private void purge(GuardedPeer running) {
     try {
       if (running.report(false).phase().isServing()) {
+        syncSnapshots();
         PurgeTxnLog.purge(data.toFile(), data.toFile(), SNAPSHOTS_KEPT);
       }
     } catch (IOException e) {
