@@ -85,5 +85,7 @@ The first full soak passed although its heap grew from 14 to 30 MB: the simulate
 held every killed worker, and the test compared the last third with the middle one. The leak is fixed,
 and the last third is now held to the first half.
 
-The aim of 100,000 seeds at one commit has not been met. The largest clean run is 10,000, and seed
-12,284 then failed; after its fix, 6,000 pass.
+At f7fb87f, 14 of 100,800 seeds failed: eight did not catch up in time, two crashed a coordinator, one stamped a
+batch with a worker's own clock, and three were the harness counting threads. At 86feca2 three fail, all by not catching up
+in time. 26382 is known: leaps over pauses do not overlap, so a backlog of many bursts drains slowly. 20203 and 61310 have
+not been looked into.
