@@ -45,3 +45,7 @@ The same run then stored 4,470 MiB instead of 7,288. **Its effect on latency is 
 afterwards was at load average 55, where p99 was 1,874 ms. Measure it on an idle machine first.
 
 Not tried: fewer replica fetchers, fewer input partitions, and encoding ahead of the send on other threads.
+
+On a quiet machine afterwards, four shards at 500,000 a second had a p99 of 264 ms, against 449 before (one run each, on
+different machines of the same kind). The batch was committed 48 ms after its close at the median; about 80 ms more went
+to publishing and the consumer.
