@@ -2,10 +2,8 @@ package takt.engine.commit;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +14,6 @@ import takt.engine.job.Endpoint;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
 import takt.engine.log.Checkpoint;
-import takt.engine.log.Digests;
 import takt.engine.log.Head;
 import takt.engine.log.LogReader;
 import takt.engine.log.Manifest;
@@ -72,12 +69,9 @@ public final class Committer {
   private final RootBlocks blocks;
   private final Sealer sealer;
   private final CheckpointPolicy policy;
-  private final Deque<Long> replays = new ArrayDeque<>();
-  private final Deque<Digests> expected;
   private final NavigableMap<Long, Finished> finished = new TreeMap<>();
   private final Map<Long, Ending> advances = new HashMap<>();
   private long next;
-  private long confirmed;
   private long limit;
   private long sequence;
   private long reportedThrough = Long.MIN_VALUE;
@@ -100,17 +94,12 @@ public final class Committer {
     this.host = host;
     job = start.job();
     Start.Root root = requireNonNull(start.root());
-    check = new ReplayCheck(layout, job, program);
+    check = new ReplayCheck(start, layout, program);
     log = new LogWriter(scope, clock, job, root, this::written);
     blocks = new RootBlocks(scope, puts, job, routes.seat(routes.self()));
     sealer =
         new Sealer(scope, clock, job, log, blocks, new LogReader(scope, puts.blocks(), job.id()));
     policy = new CheckpointPolicy(job, root.head(), routes.isRouted(), clock.millis());
-    expected = new ArrayDeque<>(root.expected());
-    if (start.rebuild() != null) {
-      start.rebuild().batches().forEach(replay -> replays.add(replay.after().batch()));
-    }
-    confirmed = start.firstDone();
     next = start.committed().batch() + 1;
     limit = start.committed().batch() + Progress.MIN_WINDOW;
     scope.execute(this::announce);
@@ -127,7 +116,7 @@ public final class Committer {
     Head head = log.head();
     return new Heartbeat.Commits(
         head.committed(),
-        !replays.isEmpty(),
+        !check.isComplete(),
         head.ended(),
         head.checkpoint().batch(),
         order != null,
@@ -154,11 +143,20 @@ public final class Committer {
     return leapEnd + 1;
   }
 
+  /** Takes the whole cluster's digests of a stretch of the replay. */
+  public void replayed(Replayed stretch) {
+    check.replayed(stretch);
+    announce();
+    if (check.isComplete()) {
+      host.report();
+      commitWhatIsReady();
+    }
+  }
+
   /** Takes a whole batch's receipt. They may come in any order. */
   public void finished(long batch, byte[] carry, Receipt receipt) {
-    if (batch >= next || batch <= start.committed().batch()) {
+    if (batch >= next) {
       finished.put(batch, new Finished(receipt, carry));
-      confirmReplays();
       commitWhatIsReady();
     }
   }
@@ -192,24 +190,8 @@ public final class Committer {
         });
   }
 
-  private void confirmReplays() {
-    long before = confirmed;
-    while (!replays.isEmpty() && finished.containsKey(replays.element())) {
-      long batch = replays.remove();
-      Finished replayed = requireNonNull(finished.remove(batch));
-      check.confirm(batch, replayed.carry(), expected.remove(), replayed.receipt().replay());
-      confirmed = batch;
-    }
-    if (confirmed != before) {
-      announce();
-      if (replays.isEmpty()) {
-        host.report();
-      }
-    }
-  }
-
   private void commitWhatIsReady() {
-    while (replays.isEmpty()
+    while (check.isComplete()
         && !sawLast
         && finished.containsKey(next)
         && (!program.feedsBack() || advances.containsKey(next))) {
@@ -316,13 +298,13 @@ public final class Committer {
   private void announce() {
     Head head = log.head();
     if (job.state() == JobState.STOPPING
-        && replays.isEmpty()
+        && check.isComplete()
         && order == null
         && !head.ended()
         && head.checkpoint().batch() < head.committed()) {
       order = policy.order(head.committed(), head.checkpoint(), clock.millis(), true);
     }
-    long done = replays.isEmpty() ? head.committed() : confirmed;
+    long done = check.isComplete() ? head.committed() : check.confirmed();
     host.announce(
         new Progress(
             ++sequence,

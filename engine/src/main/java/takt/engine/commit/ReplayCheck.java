@@ -1,21 +1,75 @@
 package takt.engine.commit;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import takt.engine.job.JobRecord;
 import takt.engine.log.Digests;
 import takt.engine.plan.Layout;
+import takt.engine.plan.Start;
 import takt.runtime.JobFailedException;
 import takt.runtime.Program;
 import takt.runtime.Routing;
 
 /** Compares each replayed batch with what was committed. */
-record ReplayCheck(Layout layout, JobRecord job, Program program) {
+final class ReplayCheck {
+  private final Layout layout;
+  private final JobRecord job;
+  private final Program program;
+  private final Deque<Start.Stretch> stretches = new ArrayDeque<>();
+  private final Deque<Digests> committed;
+  private final Map<Long, Replayed> arrived = new HashMap<>();
+
+  /** After the last batch that is confirmed. */
+  private Start.Point point;
+
+  ReplayCheck(Start start, Layout layout, Program program) {
+    this.layout = layout;
+    this.program = program;
+    job = start.job();
+    committed = new ArrayDeque<>(requireNonNull(start.root()).expected());
+    point = start.committed();
+    if (start.rebuild() != null) {
+      stretches.addAll(start.rebuild().stretches());
+      point = start.rebuild().checkpoint();
+    }
+  }
+
+  boolean isComplete() {
+    return stretches.isEmpty();
+  }
+
+  long confirmed() {
+    return point.batch();
+  }
+
   /**
-   * Throws {@link JobFailedException}, naming the cause, unless the batch came out as it did
-   * before.
+   * Takes a stretch's digests, in any order. Throws {@link JobFailedException}, naming the cause,
+   * unless its batches came out as they did before.
    */
-  void confirm(long batch, byte[] carry, Digests expected, Digests replayed) {
+  void replayed(Replayed stretch) {
+    arrived.put(stretch.lastBatch(), stretch);
+    while (!isComplete() && arrived.containsKey(stretches.element().lastBatch())) {
+      Start.Stretch next = stretches.element();
+      Map<Long, Digests> sums =
+          Replayed.sums(List.of(requireNonNull(arrived.remove(next.lastBatch()))));
+      for (Start.Point after : next.batches()) {
+        byte[] carry = point.carry() != null ? point.carry() : program.firstCarry();
+        long batch = after.batch();
+        compare(batch, carry, committed.remove(), sums.getOrDefault(batch, Digests.NONE));
+        point = after;
+      }
+      stretches.remove();
+    }
+  }
+
+  private void compare(long batch, byte[] carry, Digests expected, Digests replayed) {
     if (expected.input() != replayed.input()) {
       int keyGroups = layout.laneOfGroup().length;
       int[] reread =

@@ -2,6 +2,7 @@ package takt.engine.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +24,11 @@ import takt.store.BlockRef;
 
 /** Writes each worker's {@link Start}, with only that worker's share of the lineage. */
 final class StartWriter {
+  /** Tens of milliseconds of a lane's work, beside which a stretch's shuffles cost little. */
+  private static final long STRETCH_RECORDS_A_LANE = 32_000;
+
+  private static final int MAX_STRETCH_BATCHES = 64;
+
   /** A manifest's lineage, with its cuts sorted by the seat that reads them. */
   private record Lineage(
       long batch, byte @Nullable [] carry, Map<Integer, List<Position>> cuts, Digests digests) {
@@ -33,7 +39,7 @@ final class StartWriter {
 
   private record Rebuilding(
       Lineage checkpoint,
-      List<Lineage> batches,
+      List<List<Lineage>> stretches,
       Map<Integer, List<BlockRef>> chunks,
       Survivors survivors) {}
 
@@ -79,14 +85,28 @@ final class StartWriter {
             .flatMap(index -> index.chunks().stream())
             .filter(chunk -> rebuilt.test(chunk.id().shelf()))
             .collect(Collectors.groupingBy(chunk -> layout.seatOfGroup(chunk.id().shelf())));
-    List<Lineage> batches =
-        manifests.stream()
-            .filter(m -> m.batch() > from && !m.isRun())
-            .map(m -> lineage(m.batch(), m, rebuilt))
-            .toList();
+    long lanes = layout.rebuilt().stream().map(g -> layout.laneOfGroup()[g]).distinct().count();
+    double lanesShare =
+        (double) layout.rebuilt().cardinality() / layout.laneOfGroup().length / lanes;
+    int mostBatches = footing.job().traits().iterates() ? 1 : MAX_STRETCH_BATCHES;
+    List<List<Lineage>> stretches = new ArrayList<>();
+    List<Lineage> open = new ArrayList<>();
+    double records = 0;
+    for (Manifest m : manifests.stream().filter(m -> m.batch() > from && !m.isRun()).toList()) {
+      if (stretches.isEmpty() || open.size() == mostBatches || records >= STRETCH_RECORDS_A_LANE) {
+        open = new ArrayList<>();
+        stretches.add(open);
+        records = 0;
+      }
+      open.add(lineage(m.batch(), m, rebuilt));
+      records += lanesShare * m.totals().records();
+    }
     rebuilding =
         new Rebuilding(
-            lineage(from, from < 0 ? null : manifests.get(0), rebuilt), batches, chunks, survivors);
+            lineage(from, from < 0 ? null : manifests.get(0), rebuilt),
+            stretches,
+            chunks,
+            survivors);
   }
 
   Start startOf(Control.Stopped worker) {
@@ -104,7 +124,7 @@ final class StartWriter {
                         : layout.differenceFrom(requireNonNull(earlier).layout())));
     List<Digests> expected =
         root && rebuilding != null
-            ? rebuilding.batches().stream().map(Lineage::digests).toList()
+            ? rebuilding.stretches().stream().flatMap(List::stream).map(Lineage::digests).toList()
             : List.of();
     return new Start(
         footing.job(),
@@ -124,17 +144,20 @@ final class StartWriter {
             : null);
   }
 
-  private static Start.Rebuild rebuildOf(Rebuilding all, int seat, boolean withCarry) {
-    List<Start.Replay> batches =
-        all.batches().stream()
-            .map(
-                batch ->
-                    new Start.Replay(batch.digests().work().length, batch.point(seat, withCarry)))
-            .toList();
+  private static Start.Rebuild rebuildOf(Rebuilding all, int seat, boolean withLineage) {
+    List<Start.Stretch> stretches = new ArrayList<>();
+    for (List<Lineage> batches : all.stretches()) {
+      stretches.add(
+          new Start.Stretch(
+              batches.get(0).batch(),
+              batches.get(batches.size() - 1).batch(),
+              batches.get(0).digests().work().length,
+              withLineage ? batches.stream().map(b -> b.point(seat, true)).toList() : List.of()));
+    }
     return new Start.Rebuild(
-        all.checkpoint().point(seat, withCarry),
+        all.checkpoint().point(seat, withLineage),
         all.chunks().getOrDefault(seat, List.of()),
-        batches,
+        stretches,
         all.survivors().keptRunsOf(seat));
   }
 

@@ -37,11 +37,18 @@ public record Layout(
     return new Routing(laneOfGroup, (Arrays.stream(seats).max().orElseThrow() + 1) * laneStride);
   }
 
-  /** The routing of a replay, in which only the rebuilt groups take records. */
-  public Routing replayRouting() {
+  /**
+   * The routing of a replay. A rebuilt group's lane is raised by the number of lanes, so that its
+   * records never share a parcel with those that are only kept.
+   *
+   * @param withOthers whether to route the other groups' records, or to drop them
+   */
+  public Routing replayRouting(boolean withOthers) {
+    int count = routing().lanes();
     int[] lanes = new int[laneOfGroup.length];
-    Arrays.setAll(lanes, group -> rebuilt.get(group) ? laneOfGroup[group] : Routing.NOWHERE);
-    return new Routing(lanes, routing().lanes());
+    Arrays.setAll(lanes, group -> withOthers ? laneOfGroup[group] : Routing.NOWHERE);
+    rebuilt.stream().forEach(group -> lanes[group] = laneOfGroup[group] + count);
+    return new Routing(lanes, 2 * count);
   }
 
   /**

@@ -52,10 +52,15 @@ public record Start(
    * @param keptRuns the ids of the runs that it sends again; it drops its others
    */
   public record Rebuild(
-      Point checkpoint, List<BlockRef> chunks, List<Replay> batches, long[] keptRuns) {}
+      Point checkpoint, List<BlockRef> chunks, List<Stretch> stretches, long[] keptRuns) {}
 
-  /** A batch to run again. */
-  public record Replay(int stages, Point after) {}
+  /**
+   * Batches that are run again together, with one shuffle for each stage.
+   *
+   * @param batches the lineage after each that is not empty; none for a worker that neither
+   *     rebuilds nor commits
+   */
+  public record Stretch(long firstBatch, long lastBatch, int stages, List<Point> batches) {}
 
   /**
    * What the committer goes on from.

@@ -47,6 +47,7 @@ final class Attempt implements Committer.Host {
   private long done;
   private long checkpointed = Long.MIN_VALUE;
   private @Nullable Floors floors;
+  private @Nullable Replay replay;
   private @Nullable CheckpointTaker checkpoint;
   private @Nullable Progress newsBeforeReady;
   private boolean ready;
@@ -122,6 +123,9 @@ final class Attempt implements Committer.Host {
   void close() {
     halt();
     schedule.close();
+    if (replay != null) {
+      replay.close();
+    }
     site.mail.close();
     preparation.release();
     for (int index = 0; index < site.feeds.length; index++) {
@@ -170,7 +174,7 @@ final class Attempt implements Committer.Host {
             site.feeds.length + 1,
             () -> {
               ready = true;
-              schedule.begin();
+              begin();
               if (newsBeforeReady != null) {
                 actOn(newsBeforeReady);
               } else {
@@ -190,11 +194,26 @@ final class Attempt implements Committer.Host {
     }
   }
 
+  private void begin() {
+    Start.Rebuild rebuild = site.start.rebuild();
+    if (rebuild == null) {
+      schedule.begin();
+    } else {
+      replay =
+          new Replay(
+              site, rebuild, whole -> requireNonNull(committer).replayed(whole), schedule::begin);
+      replay.proceed();
+    }
+  }
+
   private void actOn(Progress news) {
     long base = site.start.committed().batch();
     if (news.done() > done) {
       done = news.done();
       site.mail.forgetThrough(Keys.receipt(done));
+      if (replay != null) {
+        replay.confirmed(done);
+      }
       if (done > base) {
         preparation.release();
         long committed = done;
@@ -215,7 +234,9 @@ final class Attempt implements Committer.Host {
       floors = news.floors();
       site.node.store().trim(news.floors());
     }
-    if (schedule.awaitsNews() || site.job.state() == JobState.STOPPING) {
+    if (schedule.awaitsNews()
+        || (replay != null && replay.awaitsNews())
+        || site.job.state() == JobState.STOPPING) {
       site.tree.expectNews();
     }
   }

@@ -1,21 +1,16 @@
 package takt.engine.worker;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import takt.api.connector.Position;
 import takt.base.Loop;
 import takt.engine.commit.Receipt;
 import takt.engine.job.Endpoint;
-import takt.engine.log.Digests;
 import takt.engine.log.Holdup;
 import takt.engine.meta.Countdown;
 import takt.engine.meta.Scope;
 import takt.engine.shuffle.Keys;
-import takt.engine.shuffle.Parcels;
 import takt.engine.shuffle.Shuffle;
 import takt.runtime.Lane;
 import takt.runtime.Parcel;
@@ -47,28 +42,18 @@ final class BatchRun {
   private final Phase phase;
   private final Step step;
   private final int stages;
-  private final List<Position> replayCuts;
   private final Listener listener;
   private final BatchSums sums;
   private final long cutAtMs;
-  private final List<Parcel> sifted = new ArrayList<>();
   private @Nullable List<Parcel> input = List.of();
   private int stagesStarted;
   private int stagesDone;
 
-  BatchRun(
-      Site site,
-      Phase phase,
-      Step step,
-      int stages,
-      List<Position> replayCuts,
-      long lateMs,
-      Listener listener) {
+  BatchRun(Site site, Phase phase, Step step, int stages, long lateMs, Listener listener) {
     this.site = site;
     this.phase = phase;
     this.step = step;
     this.stages = stages;
-    this.replayCuts = replayCuts;
     this.listener = listener;
     scope = site.scope.child();
     sums = new BatchSums(stages, site.lanes.count());
@@ -135,7 +120,6 @@ final class BatchRun {
   void release() {
     scope.close();
     sums.release();
-    Parcels.release(sifted);
   }
 
   /** Runs on the lane's thread. */
@@ -147,62 +131,19 @@ final class BatchRun {
     StageResult result =
         stage > 0
             ? lane.run(step, stage, parcels)
-            : lane.runFirst(
-                step,
-                sinks -> {
-                  if (phase.replay() == null) {
-                    cuts[0] = site.feeds[index].read(step.batch(), sinks);
-                  } else {
-                    site.feeds[index].reread(replayCuts, sinks);
-                  }
-                });
+            : lane.runFirst(step, sinks -> cuts[0] = site.feeds[index].read(step.batch(), sinks));
     return new BatchSums.Part(result, cuts[0], loop.nanos() - startedNanos);
   }
 
   private void stageDone(int stage, long startedMs) {
     stagesDone++;
     sums.took(site.holdup(Holdup.Kind.STAGE, scope.millis() - startedMs, stage));
-    Phase.Replay replay = phase.replay();
     if (isComputed()) {
       finish();
-    } else if (replay == null || replay.everything()) {
-      shuffle(stage, sums.parcels.get(stage));
     } else {
-      sift(stage, replay);
+      shuffle(stage, sums.parcels.get(stage));
     }
     listener.advanced();
-  }
-
-  /**
-   * Picks, from new and kept parcels, the records of the groups that are being rebuilt. All lanes
-   * share that work.
-   */
-  private void sift(int stage, Phase.Replay replay) {
-    List<Parcel> all = new ArrayList<>(Resend.only(replay.takers(), sums.parcels.get(stage)));
-    all.addAll(replay.resend().parcels(step.batch(), stage));
-    int tasks = Math.min(site.lanes.count(), all.size());
-    List<Parcel> picked = new ArrayList<>();
-    Runnable one = Countdown.of(tasks, () -> shuffle(stage, picked));
-    ByteBufAllocator allocator = scope.world().allocator();
-    for (int index = 0; index < tasks; index++) {
-      List<Parcel> share =
-          all.subList(index * all.size() / tasks, (index + 1) * all.size() / tasks);
-      site.lanes.run(
-          index,
-          scope,
-          share,
-          lane ->
-              share.stream()
-                  .flatMap(
-                      parcel -> site.program.reroute(parcel, replay.routing(), allocator).stream())
-                  .toList(),
-          made -> {
-            sifted.addAll(made);
-            picked.addAll(made);
-            one.run();
-          },
-          Parcels::release);
-    }
   }
 
   private void shuffle(int stage, List<Parcel> parcels) {
@@ -219,17 +160,9 @@ final class BatchRun {
   }
 
   private void finish() {
-    Kept kept = site.holdings.kept();
-    // A job that runs flat out has no deadline to recover by, and would keep gigabytes a second.
-    if (site.job.traits().paced() && site.program.readsSource(step.carry())) {
-      kept.add(phase.kept(), step.batch(), new Kept.Batch(sums.parcels, sums.digests()));
-    } else {
-      kept.skip(phase.kept(), step.batch());
-    }
-    if (phase.replay() == null) {
-      listener.computed(this, sums.partials(inputEnded()));
-    }
-    boolean stores = phase.replay() == null && !site.job.spec().sink().equals(Endpoint.DISCARD);
+    site.keep(phase.kept(), step, new Kept.Batch(sums.parcels, sums.digests()));
+    listener.computed(this, sums.partials(inputEnded()));
+    boolean stores = !site.job.spec().sink().equals(Endpoint.DISCARD);
     ByteBuf rows = stores ? sums.takeRows(scope.world().allocator()) : null;
     if (rows == null) {
       sums.releaseRows();
@@ -259,10 +192,7 @@ final class BatchRun {
   }
 
   private void report(List<BlockRef> blocks) {
-    Digests resent =
-        phase.replay() == null ? Digests.NONE : phase.replay().resend().digests(step.batch());
-    Receipt own =
-        sums.receipt(resent, blocks, inputEnded(), cutAtMs, site.holdings.kept().isHalfFull());
+    Receipt own = sums.receipt(blocks, inputEnded(), cutAtMs, site.holdings.kept().isHalfFull());
     site.tree.gather(
         Keys.receipt(step.batch()),
         Receipt.class,

@@ -124,17 +124,12 @@ final class BatchSums {
     rows.clear();
   }
 
-  Receipt receipt(
-      Digests resent,
-      List<BlockRef> blocks,
-      boolean inputEnded,
-      long cutAtMs,
-      boolean keptHalfFull) {
+  Receipt receipt(List<BlockRef> blocks, boolean inputEnded, long cutAtMs, boolean keptHalfFull) {
     long busyMicros = Arrays.stream(busyNanos).max().orElse(0) / 1000;
     return new Receipt(
         totals,
         outputDigest,
-        digests().plus(resent),
+        digests(),
         blocks,
         cuts,
         Math.min(nextInput, nextWork),

@@ -6,7 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import takt.engine.log.Digests;
+import java.util.function.BiConsumer;
+import takt.engine.commit.Replayed;
 import takt.engine.shuffle.Parcels;
 import takt.runtime.Parcel;
 import takt.runtime.Routing;
@@ -16,6 +17,9 @@ import takt.runtime.Routing;
  * now rebuilt. It holds its own references, so that the cap cannot take them away midway.
  */
 final class Resend {
+  /** A kept parcel, and its batch. */
+  record Item(long batch, Parcel parcel) {}
+
   private final NavigableMap<Long, List<Kept.Batch>> batches = new TreeMap<>();
 
   Resend(List<Kept.Run> runs, BitSet rebuilt, long checkpoint) {
@@ -36,23 +40,34 @@ final class Resend {
   }
 
   /** The lanes that any of these groups are routed to. */
-  static BitSet lanesOf(Routing routing, BitSet groups) {
+  private static BitSet lanesOf(Routing routing, BitSet groups) {
     BitSet lanes = new BitSet();
     groups.stream().forEach(group -> lanes.set(routing.laneOfGroup()[group]));
     return lanes;
   }
 
-  static List<Parcel> only(BitSet lanes, List<Parcel> parcels) {
+  private static List<Parcel> only(BitSet lanes, List<Parcel> parcels) {
     return parcels.stream().filter(parcel -> lanes.get(parcel.lane())).toList();
   }
 
-  List<Parcel> parcels(long batch, int madeInStage) {
-    return of(batch).stream().flatMap(kept -> kept.parcels().get(madeInStage).stream()).toList();
+  List<Item> parcels(long firstBatch, long lastBatch, int madeInStage) {
+    List<Item> items = new ArrayList<>();
+    forEach(
+        firstBatch,
+        lastBatch,
+        (batch, kept) ->
+            kept.parcels().get(madeInStage).forEach(p -> items.add(new Item(batch, p))));
+    return items;
   }
 
-  /** The share of the batch's digests that is not made again. */
-  Digests digests(long batch) {
-    return of(batch).stream().map(Kept.Batch::digests).reduce(Digests.NONE, Digests::plus);
+  /** The share of the batches' digests that is not made again. */
+  List<Replayed.Batch> digests(long firstBatch, long lastBatch) {
+    List<Replayed.Batch> shares = new ArrayList<>();
+    forEach(
+        firstBatch,
+        lastBatch,
+        (batch, kept) -> shares.add(new Replayed.Batch(batch, kept.digests())));
+    return shares;
   }
 
   void releaseThrough(long batch) {
@@ -61,7 +76,9 @@ final class Resend {
     used.clear();
   }
 
-  private List<Kept.Batch> of(long batch) {
-    return batches.getOrDefault(batch, List.of());
+  private void forEach(long firstBatch, long lastBatch, BiConsumer<Long, Kept.Batch> action) {
+    batches
+        .subMap(firstBatch, true, lastBatch, true)
+        .forEach((batch, all) -> all.forEach(kept -> action.accept(batch, kept)));
   }
 }

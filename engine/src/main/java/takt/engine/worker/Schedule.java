@@ -2,26 +2,20 @@ package takt.engine.worker;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import takt.api.connector.Position;
 import takt.engine.commit.Committer;
 import takt.engine.commit.Progress;
 import takt.engine.commit.Receipt;
-import takt.engine.job.Parameter;
-import takt.engine.plan.Start;
-import takt.runtime.Step;
 
 /**
- * Expands group plans into batches, and starts each one when it may: first the replay, then live
- * batches as they close. This is all the scheduling that a batch gets.
+ * Expands group plans into batches, and starts each one when it may, as it closes. This is all the
+ * scheduling that a batch gets.
  */
 final class Schedule implements BatchRun.Listener {
   /**
@@ -30,24 +24,17 @@ final class Schedule implements BatchRun.Listener {
    */
   private static final int LIVE_OVERLAP = 6;
 
-  private static final int REPLAY_OVERLAP = 32;
-
-  /** Past this much in batches that are not yet committed, the source is held back. */
-  private static final long UNCOMMITTED_BYTES_A_LANE = 64 << 20;
-
   private final Site site;
   private final @Nullable Committer committer;
   private final Feedback feedback;
   private final NavigableMap<Long, BatchRun> uncommitted = new TreeMap<>();
   private final List<BatchRun> computing = new ArrayList<>();
-  private final Deque<Start.Replay> replays = new ArrayDeque<>();
   private @Nullable Phase phase;
   private long next;
   private byte @Nullable [] carry;
   private long limit;
   private long plannedThrough;
   private boolean ended;
-  private Map<String, String> parameters = Map.of();
   private long timerFor = -1;
   private boolean proceeding;
   private boolean again;
@@ -63,14 +50,8 @@ final class Schedule implements BatchRun.Listener {
 
   /** Starts the first batch, now that the lanes have their state. */
   void begin() {
-    Start.Rebuild rebuild = site.start.rebuild();
-    if (rebuild != null) {
-      phase = Phase.replay(site, rebuild);
-      replays.addAll(rebuild.batches());
-      carry = site.carryAfter(rebuild.checkpoint());
-    } else {
-      goLive();
-    }
+    phase = Phase.live(site);
+    carry = site.carryAfter(site.start.committed());
     advanced();
   }
 
@@ -106,7 +87,6 @@ final class Schedule implements BatchRun.Listener {
     uncommitted.values().forEach(BatchRun::release);
     uncommitted.clear();
     computing.clear();
-    releaseResent();
   }
 
   @Override
@@ -152,28 +132,13 @@ final class Schedule implements BatchRun.Listener {
   }
 
   private void maybeStartBatch() {
-    Phase now = phase;
-    if (now == null || ended) {
-      return;
-    }
-    if (now.replay() == null) {
-      maybeStartLive(now);
-    } else if (!replays.isEmpty() && computing.size() < REPLAY_OVERLAP && !isFull()) {
-      Start.Replay replay = replays.remove();
-      start(now, replay.after().batch(), replay.stages(), replay.after().cuts(), 0);
-      carry = site.carryAfter(replay.after());
-    } else if (replays.isEmpty() && computing.isEmpty()) {
-      releaseResent();
-      goLive();
-      again = true;
-    }
-  }
-
-  private void maybeStartLive(Phase live) {
+    Phase live = phase;
     byte[] its = carry;
     boolean lastHasRead =
         computing.isEmpty() || computing.get(computing.size() - 1).hasReadSource();
-    if (its == null
+    if (live == null
+        || ended
+        || its == null
         || next > Math.min(limit, plannedThrough)
         || computing.size() >= LIVE_OVERLAP
         || !lastHasRead
@@ -194,24 +159,20 @@ final class Schedule implements BatchRun.Listener {
         return;
       }
     }
-    start(live, next++, site.program.stages(its).size(), List.of(), lateMicros / 1000);
+    BatchRun batch =
+        new BatchRun(
+            site,
+            live,
+            site.step(next, its),
+            site.program.stages(its).size(),
+            lateMicros / 1000,
+            this);
+    uncommitted.put(next++, batch);
+    computing.add(batch);
+    again = true;
     if (site.program.feedsBack()) {
       carry = null;
     }
-  }
-
-  private void start(Phase in, long number, int stages, List<Position> replayCuts, long lateMs) {
-    if (!site.job.parameters().isEmpty()) {
-      Map<String, String> values = Parameter.valuesAt(site.job.parameters(), number);
-      parameters = values.equals(parameters) ? parameters : values;
-    }
-    Step step =
-        new Step(
-            number, site.job.spec().settings().intervalMs(), requireNonNull(carry), parameters);
-    BatchRun batch = new BatchRun(site, in, step, stages, replayCuts, lateMs, this);
-    uncommitted.put(number, batch);
-    computing.add(batch);
-    again = true;
   }
 
   /** The oldest batch may always run, or nothing would ever be committed. */
@@ -220,18 +181,7 @@ final class Schedule implements BatchRun.Listener {
     for (BatchRun batch : uncommitted.values()) {
       sizeBytes += batch.sizeBytes();
     }
-    return sizeBytes > UNCOMMITTED_BYTES_A_LANE * site.lanes.count();
-  }
-
-  private void goLive() {
-    phase = Phase.live(site);
-    carry = site.carryAfter(site.start.committed());
-  }
-
-  private void releaseResent() {
-    if (phase != null && phase.replay() != null) {
-      phase.replay().resend().releaseThrough(Long.MAX_VALUE);
-    }
+    return site.isTooMuch(sizeBytes);
   }
 
   /** Looks again at least every second, since the cluster's clock may be corrected meanwhile. */

@@ -2,10 +2,12 @@ package takt.engine.worker;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import takt.engine.commit.Puts;
 import takt.engine.job.JobRecord;
+import takt.engine.job.Parameter;
 import takt.engine.log.Holdup;
 import takt.engine.meta.Scope;
 import takt.engine.plan.Layout;
@@ -15,10 +17,14 @@ import takt.engine.shuffle.Routes;
 import takt.engine.shuffle.Tree;
 import takt.runtime.Program;
 import takt.runtime.Routing;
+import takt.runtime.Step;
 import takt.store.BlockId;
 
 /** All that the parts of one attempt on one worker share. */
 final class Site {
+  /** Past this much in batches that are not yet committed or confirmed, no more are started. */
+  private static final long OPEN_BYTES_A_LANE = 64 << 20;
+
   final Node node;
   final Scope scope;
   final Holdings holdings;
@@ -37,6 +43,7 @@ final class Site {
   final BitSet[] groups;
 
   final Feed[] feeds;
+  private Map<String, String> parameters = Map.of();
 
   Site(
       Node node,
@@ -94,6 +101,50 @@ final class Site {
 
   int laneOfGroup(int group) {
     return local(layout.laneOfGroup()[group]);
+  }
+
+  /** By lane, those of this worker's groups that are rebuilt. */
+  BitSet[] rebuiltGroups() {
+    BitSet[] rebuilt = new BitSet[groups.length];
+    for (int lane = 0; lane < groups.length; lane++) {
+      rebuilt[lane] = (BitSet) groups[lane].clone();
+      rebuilt[lane].and(layout.rebuilt());
+    }
+    return rebuilt;
+  }
+
+  static int[] numbers(BitSet[] groupsByLane) {
+    return Arrays.stream(groupsByLane).flatMapToInt(BitSet::stream).toArray();
+  }
+
+  /** See {@link takt.runtime.Lane#assign}. */
+  void assign(BitSet[] groupsByLane, Routing by, boolean replaying) {
+    for (int index = 0; index < groupsByLane.length; index++) {
+      BitSet its = groupsByLane[index];
+      lanes.change(index, lane -> lane.assign(its, by, replaying));
+    }
+  }
+
+  /** Steps share their parameters while those are equal, so that lanes do not parse them again. */
+  Step step(long batch, byte[] carry) {
+    if (!job.parameters().isEmpty()) {
+      Map<String, String> values = Parameter.valuesAt(job.parameters(), batch);
+      parameters = values.equals(parameters) ? parameters : values;
+    }
+    return new Step(batch, job.spec().settings().intervalMs(), carry, parameters);
+  }
+
+  boolean isTooMuch(long openBytes) {
+    return openBytes > OPEN_BYTES_A_LANE * lanes.count();
+  }
+
+  /** A job that runs flat out has no deadline to recover by, and would keep gigabytes a second. */
+  void keep(Kept.Run run, Step step, Kept.Batch made) {
+    if (job.traits().paced() && program.readsSource(step.carry())) {
+      holdings.kept().add(run, step.batch(), made);
+    } else {
+      holdings.kept().skip(run, step.batch());
+    }
   }
 
   byte[] carryAfter(Start.Point point) {

@@ -1,0 +1,26 @@
+package takt.engine.commit;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import takt.engine.log.Digests;
+
+/** Some workers' share in the digests of a stretch of a replay. */
+public record Replayed(long lastBatch, List<Batch> batches) {
+  /** One batch may have several. */
+  public record Batch(long batch, Digests digests) {}
+
+  public static Replayed merge(List<Replayed> parts) {
+    return new Replayed(
+        parts.get(0).lastBatch(),
+        sums(parts).entrySet().stream().map(e -> new Batch(e.getKey(), e.getValue())).toList());
+  }
+
+  static Map<Long, Digests> sums(List<Replayed> parts) {
+    Map<Long, Digests> sums = new TreeMap<>();
+    for (Replayed part : parts) {
+      part.batches().forEach(share -> sums.merge(share.batch(), share.digests(), Digests::plus));
+    }
+    return sums;
+  }
+}
