@@ -1,11 +1,19 @@
 package takt.connectors.files;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
 /**
  * Where the record that starts at a byte ends. Each method looks at the bytes before {@code limit};
  * {@code last} says that it will get to see no more.
  */
 final class RecordEnds {
   static final int NEED_MORE = -1;
+
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long EACH_BYTE = 0x0101010101010101L;
 
   private RecordEnds() {}
 
@@ -14,8 +22,8 @@ final class RecordEnds {
   }
 
   static int ofLine(byte[] bytes, int start, int limit, boolean last) {
-    for (int at = start; at < limit; at++) {
-      if (bytes[at] <= '\r' && isLineEnd(bytes[at])) {
+    for (int at = start; (at = firstUpTo('\r', bytes, at, limit)) < limit; at++) {
+      if (isLineEnd(bytes[at])) {
         return at;
       }
     }
@@ -27,10 +35,7 @@ final class RecordEnds {
    * spoils only its own line, instead of swallowing the good records after it.
    */
   static int ofCsv(byte[] bytes, int start, int limit, boolean last, char delimiter) {
-    for (int at = start; at < limit; at++) {
-      if (bytes[at] > '"') {
-        continue;
-      }
+    for (int at = start; (at = firstUpTo('"', bytes, at, limit)) < limit; at++) {
       if (isLineEnd(bytes[at])) {
         return at;
       }
@@ -49,6 +54,23 @@ final class RecordEnds {
       }
     }
     return last ? limit : NEED_MORE;
+  }
+
+  /** The place of the first ASCII byte that is at most {@code highest}, or else the limit. */
+  private static int firstUpTo(char highest, byte[] bytes, int start, int limit) {
+    int at = start;
+    for (; at + Long.BYTES <= limit; at += Long.BYTES) {
+      long word = (long) WORDS.get(bytes, at);
+      // A borrow can only mark bytes after the first that is low.
+      long low = (word - EACH_BYTE * (highest + 1)) & ~word & (EACH_BYTE << 7);
+      if (low != 0) {
+        return at + Long.numberOfTrailingZeros(low) / Byte.SIZE;
+      }
+    }
+    while (at < limit && (bytes[at] < 0 || bytes[at] > highest)) {
+      at++;
+    }
+    return at;
   }
 
   private static boolean startsField(byte[] bytes, int start, int quote, char delimiter) {

@@ -17,24 +17,37 @@ public final class CsvDecoder<T> implements Decoder<T> {
   private final Class<T> type;
   private final RecordShape shape;
   private final CsvSplitter cells;
+  private final PlainText plain = new PlainText();
+  private final char delimiter;
   private final int columns;
 
   /** The column of each field, or -1. */
   private final int[] columnOf;
 
+  /** The field of each column, or -1. */
+  private final int[] fieldOf;
+
   private CsvDecoder(
-      Class<T> type, RecordShape shape, CsvSplitter cells, int columns, int[] columnOf) {
+      Class<T> type, RecordShape shape, char delimiter, int columns, int[] columnOf) {
     this.type = type;
     this.shape = shape;
-    this.cells = cells;
+    this.delimiter = delimiter;
     this.columns = columns;
     this.columnOf = columnOf;
+    cells = new CsvSplitter(delimiter);
+    fieldOf = new int[columns];
+    Arrays.fill(fieldOf, -1);
+    for (int field = 0; field < columnOf.length; field++) {
+      if (columnOf[field] >= 0) {
+        fieldOf[columnOf[field]] = field;
+      }
+    }
   }
 
   static <T> CsvDecoder<T> inComponentOrder(Class<T> type, Set<String> optionalFields) {
     RecordShape shape = new RecordShape(type, optionalFields);
     int[] columnOf = IntStream.range(0, shape.size()).toArray();
-    return new CsvDecoder<>(type, shape, new CsvSplitter(','), shape.size(), columnOf);
+    return new CsvDecoder<>(type, shape, ',', shape.size(), columnOf);
   }
 
   /**
@@ -71,7 +84,7 @@ public final class CsvDecoder<T> implements Decoder<T> {
       throw new DecodeException(
           "no column named " + String.join(", ", missing) + " among " + shown(names));
     }
-    return new CsvDecoder<>(type, shape, cells, columns, columnOf);
+    return new CsvDecoder<>(type, shape, delimiter, columns, columnOf);
   }
 
   private static String shown(List<String> names) {
@@ -82,6 +95,47 @@ public final class CsvDecoder<T> implements Decoder<T> {
 
   @Override
   public T decode(byte[] bytes, int start, int length) throws IOException {
+    plain.open(bytes, start, length);
+    @Nullable Object[] values = new Object[columnOf.length];
+    return readPlain(values) ? type.cast(shape.make(values)) : parse(bytes, start, length);
+  }
+
+  /** Says whether the record has every column, and each holds {@link PlainText}. */
+  private boolean readPlain(@Nullable Object[] values) {
+    for (int column = 0; column < columns; column++) {
+      if (column > 0 && !plain.skip(delimiter)) {
+        return false;
+      }
+      int field = fieldOf[column];
+      if (field < 0 ? !skipCell() : !readCell(field, values)) {
+        return false;
+      }
+    }
+    return plain.isAtEnd();
+  }
+
+  private boolean skipCell() {
+    if (plain.isAt('"')) {
+      return plain.skipQuoted();
+    }
+    plain.skipBare(delimiter);
+    return true;
+  }
+
+  private boolean readCell(int index, @Nullable Object[] values) {
+    RecordShape.Field field = shape.field(index);
+    if (plain.isAtEnd() || plain.isAt(delimiter)) {
+      return !field.required();
+    }
+    if (field.type() instanceof Scalar scalar) {
+      values[index] =
+          scalar.isWhole() || plain.isAt('"') ? plain.value(scalar) : plain.bare(scalar, delimiter);
+    }
+    return values[index] != null;
+  }
+
+  /** Decodes any record, plain or not. */
+  T parse(byte[] bytes, int start, int length) throws IOException {
     int count = cells.split(bytes, start, length);
     for (int surplus = columns; surplus < count; surplus++) {
       // A stray delimiter, as in 1,234, has moved the values after it to the wrong columns.

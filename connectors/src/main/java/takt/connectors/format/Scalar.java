@@ -57,6 +57,21 @@ record Scalar(Kind kind, Class<?> javaClass, Map<String, Object> constants) impl
     };
   }
 
+  /** A whole number as this type, or null if it does not fit. */
+  @Nullable Object whole(long value) {
+    return switch (kind) {
+      case BYTE -> value == (byte) value ? Byte.valueOf((byte) value) : null;
+      case SHORT -> value == (short) value ? Short.valueOf((short) value) : null;
+      case INT -> value == (int) value ? Integer.valueOf((int) value) : null;
+      case LONG -> Long.valueOf(value);
+      default -> null;
+    };
+  }
+
+  boolean isWhole() {
+    return kind.compareTo(Kind.LONG) <= 0;
+  }
+
   private static long integer(char[] text, int start, int end, long max) throws DecodeException {
     boolean negative = start < end && text[start] == '-';
     int first = negative || (start < end && text[start] == '+') ? start + 1 : start;
