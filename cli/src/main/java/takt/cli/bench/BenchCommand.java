@@ -12,6 +12,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import takt.cli.bench.Recording.Event;
 import takt.cli.cluster.LocalCluster;
+import takt.cli.jobs.SettingsOptions;
 import takt.client.TaktException;
 import takt.engine.job.Settings;
 
@@ -27,6 +28,7 @@ public final class BenchCommand extends TrialCommand {
   private static final int MAX_STAND_INS = 2000;
 
   @Mixin WorkloadOptions options;
+  @Mixin SettingsOptions settingsOptions;
 
   @Option(
       names = "--cluster",
@@ -127,8 +129,8 @@ public final class BenchCommand extends TrialCommand {
 
   private Recording record(Rig rig) throws IOException {
     boolean openEnd = !faults.isEmpty() && options.isOpenEnded();
-    Settings settings = options.settings();
-    Workload workload = options.workload(seed(), openEnd);
+    Settings settings = settingsOptions.settings();
+    Workload workload = options.workload(seed(), settings.intervalMs(), openEnd);
     refuseContradictions(workload, settings);
     if (recordTo != null) {
       // A file that cannot be written should fail now, not after the run.

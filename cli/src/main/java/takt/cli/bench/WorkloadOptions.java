@@ -82,51 +82,13 @@ final class WorkloadOptions {
   @Option(names = "--sink", paramLabel = "SINK", description = "store (the default) or discard.")
   String sink = "store";
 
-  @Option(
-      names = "--batch",
-      paramLabel = "TIME",
-      converter = Milliseconds.class,
-      description = "The batch interval. Default: 100ms.")
-  long intervalMs = Settings.DEFAULT.intervalMs();
-
-  @Option(names = "--group", paramLabel = "N", description = "As for 'takt submit'.")
-  int group = Settings.AUTOMATIC;
-
-  @Option(names = "--key-groups", paramLabel = "N", description = "As for 'takt submit'.")
-  int keyGroups = Settings.AUTOMATIC;
-
-  @Option(
-      names = "--checkpoint",
-      paramLabel = "TIME",
-      converter = Milliseconds.class,
-      description = "As for 'takt submit'.")
-  long checkpointMs = Settings.AUTOMATIC;
-
-  @Option(
-      names = "--retain",
-      paramLabel = "TIME",
-      converter = Milliseconds.class,
-      description = "As for 'takt submit'.")
-  long retainMs = Settings.DEFAULT.retainMs();
-
-  @Option(names = "--shuffle", paramLabel = "WAY", description = "As for 'takt submit'.")
-  Settings.Shuffling shuffling = Settings.DEFAULT.shuffling();
-
-  @Option(names = "--full-recovery", description = "As for 'takt submit'.")
-  boolean fullRecovery;
-
-  Settings settings() {
-    return new Settings(
-        intervalMs, group, keyGroups, checkpointMs, retainMs, shuffling, !fullRecovery);
-  }
-
   /** Whether the user has left the length of the run open. */
   boolean isOpenEnded() {
     return seconds == null && profileFile == null;
   }
 
   /** With {@code openEnd}, the log is longer than any run. */
-  Workload workload(long seed, boolean openEnd) throws IOException {
+  Workload workload(long seed, long intervalMs, boolean openEnd) throws IOException {
     if (profileFile != null
         && Stream.of(rate, seconds, cards, partitions, records).anyMatch(Objects::nonNull)) {
       throw new IllegalArgumentException(
@@ -136,14 +98,14 @@ final class WorkloadOptions {
       throw new IllegalArgumentException(
           "the refit's input is sized by --records, and the fraud job's by --rate and --seconds");
     }
-    Workload workload = job == Job.REFIT ? refit(seed) : fraud(seed, openEnd);
+    Workload workload = job == Job.REFIT ? refit(seed, intervalMs) : fraud(seed, intervalMs, openEnd);
     if (workload.warmUpBatches() >= workload.batches()) {
       throw new IllegalArgumentException("nothing is left after the warm-up; lower --warm-up");
     }
     return workload;
   }
 
-  private Workload fraud(long seed, boolean openEnd) throws IOException {
+  private Workload fraud(long seed, long intervalMs, boolean openEnd) throws IOException {
     long warmUpSeconds = warmUp(10);
     Profile profile;
     if (profileFile != null) {
@@ -167,7 +129,7 @@ final class WorkloadOptions {
     return Workload.fraud(profile, paced, intervalMs, preloadMs + warmUpSeconds * 1000);
   }
 
-  private Workload refit(long seed) throws IOException {
+  private Workload refit(long seed, long intervalMs) throws IOException {
     require("--iterations", iterations, 1, 10_000_000);
     require("--slices", slices, 1, 1_000_000);
     long count = or(records, 1_000_000);

@@ -56,67 +56,13 @@ public final class SubmitCommand extends JobCommand {
       description = "Returns when the job has ended, and fails unless it has finished.")
   boolean wait;
 
-  @Option(
-      names = "--batch",
-      paramLabel = "TIME",
-      converter = Milliseconds.class,
-      description = "The batch interval, 1ms to 1d. Default: 100ms.")
-  @Nullable Long intervalMs;
-
-  @Option(
-      names = "--group",
-      paramLabel = "N",
-      description =
-          "Batches that are planned at once; 1 sends no plan ahead. Default: tunes itself.")
-  @Nullable Integer group;
-
-  @Option(
-      names = "--checkpoint",
-      paramLabel = "TIME",
-      converter = Milliseconds.class,
-      description = "The time between checkpoints. Default: by how long a replay would take.")
-  @Nullable Long checkpointMs;
-
-  @Option(
-      names = "--retain",
-      paramLabel = "TIME",
-      converter = Milliseconds.class,
-      description = "How long output is kept at least. Default: 1d.")
-  long retainMs = Settings.DEFAULT.retainMs();
-
-  @Option(
-      names = "--key-groups",
-      paramLabel = "N",
-      description =
-          "A power of two that bounds how far the job can spread. Default: by the cluster's size.")
-  @Nullable Integer keyGroups;
-
-  @Option(
-      names = "--shuffle",
-      paramLabel = "WAY",
-      description = "direct, grid or automatic (the default).")
-  Settings.Shuffling shuffling = Settings.DEFAULT.shuffling();
-
-  @Option(
-      names = "--full-recovery",
-      description =
-          "Keeps no shuffled data, so a lost worker rebuilds all state and not only its own.")
-  boolean fullRecovery;
+  @Mixin SettingsOptions settings;
 
   @Override
   void run(TaktClient client) throws IOException {
     ExportFolder folder = from == null ? null : ExportFolder.open(from);
-    Export export = folder == null ? null : folder.export();
-    Settings settings =
-        new Settings(
-            requireNonNullElse(
-                intervalMs, export == null ? Settings.DEFAULT.intervalMs() : export.intervalMs()),
-            (int) orAutomatic("--group", group),
-            (int) orAutomatic("--key-groups", keyGroups),
-            orAutomatic("--checkpoint", checkpointMs),
-            retainMs,
-            shuffling,
-            !fullRecovery);
+    long usualIntervalMs =
+ folder == null ? Settings.DEFAULT.intervalMs() : folder.export().intervalMs();
     Path here = Path.of("").toAbsolutePath();
     ExportFolder codeFrom = code.isGiven() ? null : folder;
     Submission submission =
@@ -127,7 +73,7 @@ public final class SubmitCommand extends JobCommand {
             code.options(),
             Addresses.absolute(source, here),
             Addresses.absolute(requireNonNullElse(sink, "store"), here),
-            settings);
+            settings.settings(usualIntervalMs));
     if (folder == null) {
       client.submit(submission);
       tell(name + ": submitted");
@@ -165,12 +111,5 @@ public final class SubmitCommand extends JobCommand {
               + export.sink()
               + "; say with --sink where this one's output goes");
     }
-  }
-
-  private long orAutomatic(String option, @Nullable Number given) {
-    if (given != null && given.longValue() < 1) {
-      throw misuse(option + " is " + given + "; give 1 or more, or leave it out");
-    }
-    return given == null ? Settings.AUTOMATIC : given.longValue();
   }
 }
