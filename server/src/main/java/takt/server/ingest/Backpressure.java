@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -54,31 +53,24 @@ final class Backpressure implements AutoCloseable {
   }
 
   /** Throws {@link NotLeaderException} on a standby, and {@link HttpError} if there is none. */
-  Backlog of(String name) throws IOException {
-    Optional<Backlog> known = find(name).filter(backlog -> !backlog.hasEnded());
-    if (known.isPresent()) {
-      return known.get();
+  synchronized Backlog of(String name) throws IOException {
+    // Asked anew each time, since the name may just have passed to a job with another topic.
+    JobRecord job =
+        refresh().stream()
+            .filter(each -> each.spec().name().equals(name))
+            .findAny()
+            .orElseThrow(() -> new HttpError(404, "the cluster has no job '" + name + "'"));
+    Backlog backlog = backlogs.get(job.id());
+    if (backlog == null) {
+      throw new HttpError(409, "job '" + name + "' does not read Kafka, so it takes no input here");
     }
-    if (refresh().stream().noneMatch(job -> job.spec().name().equals(name))) {
-      throw new HttpError(404, "the cluster has no job '" + name + "'");
-    }
-    return find(name)
-        .orElseThrow(
-            () ->
-                new HttpError(
-                    409, "job '" + name + "' does not read Kafka, so it takes no input here"));
+    return backlog;
   }
 
   @Override
   public void close() {
     threads.shutdownNow();
     standBy();
-  }
-
-  private Optional<Backlog> find(String name) {
-    return backlogs.values().stream()
-        .filter(backlog -> backlog.job().spec().name().equals(name))
-        .findAny();
   }
 
   private void watch() {

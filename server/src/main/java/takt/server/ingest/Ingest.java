@@ -46,6 +46,9 @@ public final class Ingest implements AutoCloseable {
     }
     try {
       byte[] body = request.body(MAX_BODY_BYTES);
+      if (!request.header("Content-Encoding").orElse("identity").equalsIgnoreCase("identity")) {
+        throw new HttpError(415, "a compressed body is not taken; send it as it is");
+      }
       String name = request.path("name");
       Backlog backlog = backpressure.of(name);
       if (backlog.hasEnded()) {

@@ -1,0 +1,84 @@
+package takt.server.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import takt.connectors.format.Format;
+import takt.kafka.source.Inlet;
+
+class BodiesTest {
+  record Sale(String shopName, int country, double price, boolean paid, List<Long> items) {}
+
+  private static final List<Inlet.Field> FIELDS =
+      List.of(
+          new Inlet.Field("shop_name", true),
+          new Inlet.Field("country", false),
+          new Inlet.Field("price", false),
+          new Inlet.Field("paid", false),
+          new Inlet.Field("items", false));
+
+  /** What a job makes of a body: its records, or the reasons why it rejects them. */
+  private static List<Object> read(boolean csv, Format topic, String body) {
+    List<Object> all = new ArrayList<>();
+    for (byte[] record : Bodies.split(csv, body.getBytes(UTF_8), topic, FIELDS)) {
+      try {
+        all.add(topic.decoder(Sale.class, Set.of()).decode(record, 0, record.length));
+      } catch (IOException e) {
+        all.add(e.getMessage().split(":", 2)[0]);
+      }
+    }
+    return all;
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CSV", "JSON"})
+  void csvIsReadAsAFileWouldBe(Format topic) {
+    String body =
+        "\uFEFFPaid, Shop Name ,note,country,price,items\r\n"
+            + "TRUE, caf\u00e9 ,x,040,+.5,\"[1, 2]\"\r\n"
+            + "  \r\n"
+            + "false,\" a,\nb \",x,-0,12.,[],\r"
+            + "false,c,x,12.0,1,[]\n"
+            + "false,c,x,1,1,\"[],\"\"paid\"\":true\"\n"
+            + "false,c,x,1\n";
+    assertThat(read(true, topic, body))
+        .containsExactly(
+            new Sale("caf\u00e9", 40, 0.5, true, List.of(1L, 2L)),
+            new Sale(" a,\nb ", 0, 12, false, List.of()),
+            "country",
+            "items",
+            "price");
+  }
+
+  @Test
+  void jsonLinesAreReadAsAFileWouldBe() {
+    String line = "{\"shop_name\":\"\u0105\",\"country\":1,\"price\":2,\"paid\":true,\"items\":[]}";
+    Sale sale = new Sale("\u0105", 1, 2, true, List.of());
+    assertThat(read(false, Format.JSON, "\uFEFF" + line + "\r\n \t\n" + line + "\r{\"cut\n" + line))
+        .containsExactly(sale, sale, "not JSON", sale);
+    assertThat(read(false, Format.JSON, "{\"cut\n" + line)).containsExactly("not JSON", sale);
+  }
+
+  @Test
+  void aBodyOfWhichNoRecordCouldBeRightIsRefused() {
+    assertRefused(false, "[{\"country\":1},{\"country\":2}]", "one object a line");
+    assertRefused(false, "{\n  \"country\": 1\n}\n", "one object a line");
+    assertRefused(false, "country,price\n1,2\n", "text/csv");
+    assertRefused(true, "1,2\n3,4\n", "header");
+    assertRefused(true, "country,Country\n1,2\n", "country twice");
+    assertRefused(true, "country,price\n1,234,5\n", "line 2 has 3 values");
+    assertRefused(true, "country,price\n", "no record");
+  }
+
+  private static void assertRefused(boolean csv, String body, String why) {
+    assertThatThrownBy(() -> read(csv, Format.JSON, body)).hasMessageContaining(why);
+  }
+}
