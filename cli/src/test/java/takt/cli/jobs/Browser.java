@@ -27,8 +27,9 @@ final class Browser implements WebSocket.Listener, AutoCloseable {
   private WebSocket socket;
   private String session = "";
 
+  /** The folder takes all that Chromium writes. Its path must be short enough for a socket's. */
   Browser(Path folder) throws IOException {
-    process =
+    ProcessBuilder chromium =
         new ProcessBuilder(
                 "chromium",
                 "--headless",
@@ -45,8 +46,9 @@ final class Browser implements WebSocket.Listener, AutoCloseable {
                 "--remote-debugging-port=0",
                 "--user-data-dir=" + folder)
             .redirectErrorStream(true)
-            .redirectOutput(folder.resolve("log").toFile())
-            .start();
+            .redirectOutput(folder.resolve("log").toFile());
+    chromium.environment().put("TMPDIR", folder.toString());
+    process = chromium.start();
     portFile = folder.resolve("DevToolsActivePort");
   }
 
@@ -103,6 +105,10 @@ final class Browser implements WebSocket.Listener, AutoCloseable {
     List<ProcessHandle> children = process.descendants().toList();
     process.destroyForcibly().onExit().join();
     children.forEach(ProcessHandle::destroyForcibly);
+    // A process that has ended has no command, even if nobody has reaped it.
+    Shared.await(
+        "Chromium to end",
+        () -> children.stream().allMatch(child -> child.info().command().isEmpty()));
   }
 
   private void heard(JsonNode message) {

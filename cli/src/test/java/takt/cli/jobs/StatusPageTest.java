@@ -37,7 +37,7 @@ class StatusPageTest {
 
   @BeforeEach
   void startBrowser() throws IOException {
-    browser = new Browser(Files.createTempDirectory(Path.of("target"), "chromium"));
+    browser = new Browser(Files.createDirectory(folder.resolve("browser")));
   }
 
   @AfterEach
