@@ -69,7 +69,8 @@ public final class Main {
           LogCommand.class,
           LoadCommand.class,
           BenchCommand.class,
-          ChaosCommand.class);
+          ChaosCommand.class,
+          CommandLine.HelpCommand.class);
 
   @Option(
       names = {"-h", "--help"},
@@ -111,7 +112,7 @@ public final class Main {
   public static CommandLine commandLine(OutputStream stdout, String... args) {
     List<Class<?>> named =
         COMMANDS.stream()
-            .filter(type -> args.length > 0)
+            .filter(type -> args.length > 0 && type != CommandLine.HelpCommand.class)
             .filter(type -> type.getAnnotation(Command.class).name().equals(args[0]))
             .toList();
     CommandLine root = new CommandLine(new Main(stdout));
@@ -125,8 +126,12 @@ public final class Main {
   private static int misused(ParameterException e) {
     CommandLine command = e.getCommandLine();
     command.getErr().println("takt: " + e.getMessage());
-    UnmatchedArgumentException.printSuggestions(e, command.getErr());
-    command.getErr().printf("See '%s --help'.%n", command.getCommandSpec().qualifiedName());
+    if (!UnmatchedArgumentException.printSuggestions(e, command.getErr())
+        && !command.getSubcommands().isEmpty()) {
+      command.usage(command.getErr());
+    } else {
+      command.getErr().printf("See '%s --help'.%n", command.getCommandSpec().qualifiedName());
+    }
     return CommandLine.ExitCode.USAGE;
   }
 

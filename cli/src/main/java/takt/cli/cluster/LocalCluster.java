@@ -128,6 +128,9 @@ public final class LocalCluster {
       throw new SetupException(
           folder + " is a cluster for several machines; start its nodes with 'takt node'");
     }
+    if (Files.isRegularFile(folder)) {
+      throw new SetupException(folder + " is a file; give a folder, or a name for a new one");
+    }
     try (FileChannel turn =
         FileChannel.open(PrivateFiles.createFolder(folder).resolve(".lock"), CREATE, WRITE)) {
       turn.lock(); // One starter at a time. Closing the channel lets the next one in.
