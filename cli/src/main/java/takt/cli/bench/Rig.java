@@ -1,5 +1,6 @@
 package takt.cli.bench;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -12,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 import takt.base.Roster;
 import takt.cli.cluster.LocalCluster;
@@ -150,6 +152,9 @@ public final class Rig implements AutoCloseable {
 
   public synchronized void kill(String node) {
     holdIfReleased();
+    if (!killed.contains(node)) {
+      requireRunning(node); // Or the kill would cover up a crash.
+    }
     killed.add(node);
     frozen.remove(node);
     local().kill(node);
@@ -191,11 +196,7 @@ public final class Rig implements AutoCloseable {
 
   private List<String> missingNodes() {
     List<String> missing = new ArrayList<>(local().nodes().stream().map(LocalNode::id).toList());
-    for (String node : missing) {
-      if (local().pid(node).isEmpty()) {
-        throw new TaktException(node + " has ended by itself; its log says why");
-      }
-    }
+    missing.forEach(this::requireRunning);
     for (ClusterStatus.Node node : client().status().nodes()) {
       if (node.alive() && (node.standing() == null || node.standing().equalsIgnoreCase("up"))) {
         missing.remove(node.id());
@@ -205,6 +206,12 @@ public final class Rig implements AutoCloseable {
         .filter(broker -> local().brokerServes(broker.index()))
         .forEach(broker -> missing.remove(broker.id()));
     return missing;
+  }
+
+  private void requireRunning(String node) {
+    if (local().pid(node).isEmpty()) {
+      throw new TaktException(node + " has ended by itself; its log says why");
+    }
   }
 
   /** Polls a condition, and fails if it stays false for two minutes. */
@@ -299,12 +306,12 @@ public final class Rig implements AutoCloseable {
 
   private void removeScratch(Path folder) throws IOException {
     if (!keepLogs || isInterrupted()) {
-      Folders.delete(folder);
+      FileUtils.deleteDirectory(folder.toFile());
       return;
     }
-    for (Path file : Folders.contents(folder)) {
-      if (Files.isRegularFile(file) && !file.toString().endsWith(".log")) {
-        Files.delete(file);
+    for (File file : FileUtils.listFiles(folder.toFile(), null, true)) {
+      if (!file.getName().endsWith(".log")) {
+        Files.delete(file.toPath());
       }
     }
     tell("the nodes' logs are kept in " + folder);

@@ -8,9 +8,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
-import takt.cli.text.Milliseconds;
 import takt.connectors.synthetic.Profile;
-import takt.engine.job.Settings;
 
 /** The options of {@code takt bench} that say what runs. */
 final class WorkloadOptions {
@@ -98,7 +96,8 @@ final class WorkloadOptions {
       throw new IllegalArgumentException(
           "the refit's input is sized by --records, and the fraud job's by --rate and --seconds");
     }
-    Workload workload = job == Job.REFIT ? refit(seed, intervalMs) : fraud(seed, intervalMs, openEnd);
+    Workload workload =
+        job == Job.REFIT ? refit(seed, intervalMs) : fraud(seed, intervalMs, openEnd);
     if (workload.warmUpBatches() >= workload.batches()) {
       throw new IllegalArgumentException("nothing is left after the warm-up; lower --warm-up");
     }

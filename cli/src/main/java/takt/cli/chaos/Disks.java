@@ -1,18 +1,20 @@
 package takt.cli.chaos;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.SplittableRandom;
-import takt.cli.bench.Folders;
+import java.util.TreeSet;
+import org.apache.commons.io.FileUtils;
 import takt.cli.bench.Rig;
 import takt.server.node.Logging;
 
 /** Harms the folders of nodes that are down. */
 final class Disks {
-  private static final String BLOCKS_SUFFIX = ".seg";
+  private static final String[] BLOCKS_ENDINGS = {"seg"};
 
   private final Rig rig;
 
@@ -23,13 +25,14 @@ final class Disks {
   /** Copies a running node's folder, as a snapshot of its disk would. */
   void snapshot(String node) throws IOException {
     rig.freeze(node);
-    Folders.replace(snapshotOf(node), rig.local().dir(node));
+    FileUtils.deleteDirectory(snapshotOf(node).toFile());
+    FileUtils.copyDirectory(rig.local().dir(node).toFile(), snapshotOf(node).toFile());
     rig.revive(node);
   }
 
   void rollBack(String node) throws IOException {
     wipe(node);
-    Folders.replace(rig.local().dir(node), snapshotOf(node));
+    FileUtils.copyDirectory(snapshotOf(node).toFile(), rig.local().dir(node).toFile());
     Files.deleteIfExists(rig.local().dir(node).resolve(Logging.FILE));
   }
 
@@ -43,17 +46,18 @@ final class Disks {
           StandardOpenOption.CREATE,
           StandardOpenOption.APPEND);
     }
-    Folders.delete(folder);
+    FileUtils.deleteDirectory(folder.toFile());
   }
 
   /** Cuts a quarter of the files of blocks short, and flips bits in half of them. */
   void damage(String node, long lot) throws IOException {
     SplittableRandom random = new SplittableRandom(lot);
-    for (Path path : Folders.contents(rig.local().dir(node))) {
-      if (!path.toString().endsWith(BLOCKS_SUFFIX) || Files.size(path) == 0) {
+    File folder = rig.local().dir(node).toFile();
+    for (File blocks : new TreeSet<>(FileUtils.listFiles(folder, BLOCKS_ENDINGS, true))) {
+      if (blocks.length() == 0) {
         continue;
       }
-      try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+      try (RandomAccessFile file = new RandomAccessFile(blocks, "rw")) {
         switch (random.nextInt(4)) {
           case 0 -> file.setLength(random.nextLong(file.length()));
           case 1, 2 -> flipBits(file, random);

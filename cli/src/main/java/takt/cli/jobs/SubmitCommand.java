@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import takt.cli.text.Milliseconds;
 import takt.client.ExportFolder;
 import takt.client.JobStatus;
 import takt.client.TaktClient;
@@ -62,7 +61,7 @@ public final class SubmitCommand extends JobCommand {
   void run(TaktClient client) throws IOException {
     ExportFolder folder = from == null ? null : ExportFolder.open(from);
     long usualIntervalMs =
- folder == null ? Settings.DEFAULT.intervalMs() : folder.export().intervalMs();
+        folder == null ? Settings.DEFAULT.intervalMs() : folder.export().intervalMs();
     Path here = Path.of("").toAbsolutePath();
     ExportFolder codeFrom = code.isGiven() ? null : folder;
     Submission submission =

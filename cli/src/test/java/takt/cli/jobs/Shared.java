@@ -15,11 +15,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import takt.cli.Main;
-import takt.cli.bench.Folders;
 import takt.cli.cluster.LocalCluster;
 import takt.client.TaktClient;
 
@@ -67,7 +67,7 @@ final class Shared implements BeforeAllCallback, AfterEachCallback {
   private static AutoCloseable start() {
     Path folder = Path.of("target", "commands-cluster").toAbsolutePath();
     try {
-      Folders.delete(folder);
+      FileUtils.deleteDirectory(folder.toFile());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
