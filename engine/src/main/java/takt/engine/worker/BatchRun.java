@@ -30,6 +30,13 @@ final class BatchRun {
     /** Something has happened that may let a stage or a batch start. */
     void advanced();
 
+    /**
+     * The lanes have read the batch.
+     *
+     * @param nextInput the first later batch that may have input on this worker
+     */
+    void read(BatchRun batch, long nextInput);
+
     /** The lanes are done with the batch. */
     void computed(BatchRun batch, List<Feedback.Partial> partials);
 
@@ -77,17 +84,10 @@ final class BatchRun {
     return stagesDone == stages;
   }
 
-  /**
-   * Gives the next stage to the lanes if its input is here and the batch before is far enough
-   * ahead. Where batches feed back, any stage may read what the one before wrote in any other.
-   */
+  /** Gives the next stage to the lanes, if its input is here and the batch before has begun it. */
   void maybeStartStage(@Nullable BatchRun before) {
     List<Parcel> parcels = input;
-    boolean inTurn =
-        before == null
-            || before.stagesStarted == before.stages
-            || (!site.program.feedsBack() && before.stagesStarted > stagesStarted);
-    if (parcels == null || !inTurn) {
+    if (parcels == null || (before != null && before.stagesStarted <= stagesStarted)) {
       return;
     }
     input = null;
@@ -138,6 +138,9 @@ final class BatchRun {
   private void stageDone(int stage, long startedMs) {
     stagesDone++;
     sums.took(site.holdup(Holdup.Kind.STAGE, scope.millis() - startedMs, stage));
+    if (stage == 0) {
+      listener.read(this, sums.nextInput());
+    }
     if (isComputed()) {
       finish();
     } else {

@@ -93,6 +93,10 @@ final class BatchSums {
     return sizeBytes;
   }
 
+  long nextInput() {
+    return nextInput;
+  }
+
   boolean partitionsEnded() {
     return nextInput == Cut.ENDED;
   }

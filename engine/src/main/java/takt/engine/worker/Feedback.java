@@ -13,8 +13,12 @@ import takt.runtime.Step;
 /**
  * Takes a batch's partials up the tree, and brings the next batch's carry down. Neither the commit
  * nor the coordinator is waited for.
+ *
+ * <p>While an iterative job loads, the carry only says whether the load goes on. A worker that has
+ * input for the next batch knows that already, so it need not wait, and tells the others how far it
+ * has seen ahead. The load's batches then overlap like those of any other job.
  */
-record Feedback(Site site, @Nullable Committer committer) {
+final class Feedback {
   /**
    * @param busyBatch the first later batch that may have input, or work of its own
    */
@@ -23,25 +27,66 @@ record Feedback(Site site, @Nullable Committer committer) {
   /** The batch that runs next and what it starts with, unless there is none. */
   record Carry(byte[] value, boolean last, long batch) {}
 
+  record Up(Partial partial, long loadsThrough) {}
+
+  record Down(Carry carry, long loadsThrough) {}
+
+  private final Site site;
+  private final @Nullable Committer committer;
+
+  /** No batch from the running ones up to this is an iteration, or will be leapt over. */
+  private long loadsThrough = -1;
+
+  Feedback(Site site, @Nullable Committer committer) {
+    this.site = site;
+    this.committer = committer;
+  }
+
+  /** Hears where this worker's partitions go on after a batch. */
+  void read(Step step, long nextInput) {
+    if (site.program.iterates()
+        && site.program.readsSource(step.carry())
+        && nextInput == step.batch() + 1) {
+      loadsThrough = Math.max(loadsThrough, nextInput);
+    }
+  }
+
+  /** A batch's carry, if it is known before the batch before has ended. */
+  byte @Nullable [] foreseenCarry(long batch) {
+    return batch <= loadsThrough ? site.program.firstCarry() : null;
+  }
+
   /** Takes this worker's partials, of which there is at least one. */
   void exchange(Step step, List<Partial> partials, Consumer<Carry> next) {
     long key = Keys.carry(step.batch() + 1);
+    Consumer<Down> heard =
+        down -> {
+          loadsThrough = Math.max(loadsThrough, down.loadsThrough());
+          next.accept(down.carry());
+        };
     site.tree.gather(
         Keys.partial(step.batch()),
-        Partial.class,
-        merge(step, partials),
-        (all, link) -> merge(step, all),
-        whole -> {
-          Advance advance = site.program.advance(step, whole.value(), whole.inputEnded());
-          long busyBatch = whole.inputEnded() ? step.batch() + 1 : whole.busyBatch();
-          long following = requireNonNull(committer).advanced(step, advance, busyBatch);
-          Carry carry = new Carry(advance.carry(), advance.last(), following);
-          site.tree.spread(key, carry);
-          next.accept(carry);
+        Up.class,
+        new Up(merge(step, partials), loadsThrough),
+        (all, link) ->
+            new Up(
+                merge(step, all.stream().map(Up::partial).toList()),
+                all.stream().mapToLong(Up::loadsThrough).max().orElseThrow()),
+        up -> {
+          Down down = new Down(advance(step, up.partial()), up.loadsThrough());
+          site.tree.spread(key, down);
+          heard.accept(down);
         });
     if (!site.mail.routes().isRoot()) {
-      site.tree.await(key, Carry.class, next);
+      site.tree.await(key, Down.class, heard);
     }
+  }
+
+  private Carry advance(Step step, Partial whole) {
+    Advance advance = site.program.advance(step, whole.value(), whole.inputEnded());
+    long busyBatch = whole.inputEnded() ? step.batch() + 1 : whole.busyBatch();
+    long following = requireNonNull(committer).advanced(step, advance, busyBatch);
+    return new Carry(advance.carry(), advance.last(), following);
   }
 
   private Partial merge(Step step, List<Partial> parts) {

@@ -110,6 +110,11 @@ final class Schedule implements BatchRun.Listener {
   }
 
   @Override
+  public void read(BatchRun batch, long nextInput) {
+    feedback.read(batch.step(), nextInput);
+  }
+
+  @Override
   public void computed(BatchRun batch, List<Feedback.Partial> partials) {
     if (site.program.feedsBack()) {
       feedback.exchange(
@@ -120,8 +125,8 @@ final class Schedule implements BatchRun.Listener {
             if (next == batch.step().batch() + 1) {
               next = following.batch();
               carry = following.last() ? null : following.value();
-              advanced();
             }
+            advanced();
           });
     }
   }
@@ -133,7 +138,7 @@ final class Schedule implements BatchRun.Listener {
 
   private void maybeStartBatch() {
     Phase live = phase;
-    byte[] its = carry;
+    byte[] its = carry != null ? carry : feedback.foreseenCarry(next);
     boolean lastHasRead =
         computing.isEmpty() || computing.get(computing.size() - 1).hasReadSource();
     if (live == null
