@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -69,8 +70,7 @@ public final class Main {
           LogCommand.class,
           LoadCommand.class,
           BenchCommand.class,
-          ChaosCommand.class,
-          CommandLine.HelpCommand.class);
+          ChaosCommand.class);
 
   @Option(
       names = {"-h", "--help"},
@@ -102,8 +102,16 @@ public final class Main {
     return stdout;
   }
 
-  public static void main(String[] args) {
+  public static void main(String[] given) {
+    String[] args = withHelpAsOption(given);
     System.exit(commandLine(new FileOutputStream(FileDescriptor.out), args).execute(args));
+  }
+
+  /** {@code takt help submit} is {@code takt submit --help}. */
+  static String[] withHelpAsOption(String... args) {
+    return args.length > 0 && args[0].equals("help")
+        ? Stream.concat(Stream.of(args).skip(1), Stream.of("--help")).toArray(String[]::new)
+        : args;
   }
 
   /**
@@ -112,7 +120,7 @@ public final class Main {
   public static CommandLine commandLine(OutputStream stdout, String... args) {
     List<Class<?>> named =
         COMMANDS.stream()
-            .filter(type -> args.length > 0 && type != CommandLine.HelpCommand.class)
+            .filter(type -> args.length > 0)
             .filter(type -> type.getAnnotation(Command.class).name().equals(args[0]))
             .toList();
     CommandLine root = new CommandLine(new Main(stdout));
