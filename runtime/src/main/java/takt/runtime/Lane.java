@@ -35,12 +35,12 @@ public interface Lane extends AutoCloseable {
   /** Says that batches up to this one will never be undone. */
   void committed(long batch);
 
-  /** Undoes all that was run after this batch, and abandons a checkpoint under way. */
+  /** Undoes all that was run after this batch, and abandons a checkpoint of a later one. */
   void undoAfter(long batch);
 
   /**
-   * Starts a checkpoint of the state after {@code batch}, before the lane runs any part of a later
-   * batch.
+   * Starts a checkpoint of the assigned groups' state after {@code batch}, before they run any part
+   * of a later batch. Other groups go on with theirs if it is of the same batch.
    *
    * @param sinceBatch the checkpoint to build on, or -1 for a full one
    */
@@ -54,6 +54,11 @@ public interface Lane extends AutoCloseable {
    * @return whether the checkpoint is complete
    */
   boolean continueCheckpoint(ChunkSink into);
+
+  /** Does all that is left of one group's checkpoint, so that the group may be handed over. */
+  void finishCheckpoint(int group, ChunkSink into);
+
+  void abandonCheckpoint();
 
   /** Says that a checkpoint counts, so that no later one builds on an older one. */
   void checkpointCounted(long batch);
@@ -70,7 +75,7 @@ public interface Lane extends AutoCloseable {
    */
   void restore(int group, ByteBuf chunk);
 
-  /** Forgets a group. */
+  /** Forgets a group, and its part in a checkpoint under way. */
   void drop(int group);
 
   /** Adds to each group's entry the estimated nanoseconds spent on it since the last call. */

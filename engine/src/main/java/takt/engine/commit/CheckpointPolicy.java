@@ -1,133 +1,87 @@
 package takt.engine.commit;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import takt.engine.job.JobRecord;
 import takt.engine.job.Settings;
 import takt.engine.log.Checkpoint;
-import takt.engine.log.Head;
+import takt.engine.plan.CheckpointOrder;
 
 /** Decides when to take a checkpoint, and whether a delta will do. */
 final class CheckpointPolicy {
-  /** Moves come in a quick series of attempts, and each would abandon a checkpoint. */
-  private static final long SETTLE_MS = 2000;
-
-  /**
-   * The most time that an attempt's first checkpoint is spread over. Until it counts, a loss
-   * replays all that earlier attempts ran, and their kept parcels may be of no use.
-   */
-  private static final long FIRST_SPREAD_MS = 3000;
-
   private static final long MIN_AGE_MS = 5000;
-  private static final long MAX_AGE_MS = 30_000;
+  private static final long MAX_AGE_MS = 20_000;
 
   /**
    * Nobody waits on a clock for unpaced output, so only the work that a loss would repeat matters.
    */
   private static final long UNPACED_AGE_MS = 10_000;
 
+  /** What a replay of the busiest lanes may take when the next checkpoint is ordered. */
+  private static final long REPLAY_BUDGET_MICROS = 2_000_000;
+
   /**
-   * With the time that the next checkpoint takes, this keeps even a rebuild of everything inside
-   * the promised 10 s.
+   * The same where the user has set the time. With what is run while the next checkpoint is
+   * written, this still keeps a rebuild inside the promised 10 s.
    */
-  private static final long REPLAY_BUDGET_MICROS = 3_000_000;
+  private static final long REPLAY_LIMIT_MICROS = 4_000_000;
 
-  /** A job that is this far behind needs its cores to catch up, and checkpoints far less often. */
   private static final long BACKLOG_MS = 200;
-
-  private static final long BACKLOG_AGE_MS = 20_000;
-
-  private static final long DIRECT_BATCH_MICROS = 1000;
-  private static final long ROUTED_BATCH_MICROS = 15_000;
   private static final int MAX_LAYERS = 8;
 
   private final JobRecord job;
-  private final long batchMicros;
-  private final long notBeforeMs;
+  private long lastBatch;
   private long lastAtMs;
-  private long countedAtMs;
-  private boolean inherits;
-  private long replayMicros;
-  private long recentBatchMicros;
+  private long batchMicros;
   private boolean keptHalfFull;
 
-  CheckpointPolicy(JobRecord job, Head head, boolean routed, long nowMs) {
+  /**
+   * @param underWay an earlier attempt's order
+   */
+  CheckpointPolicy(JobRecord job, Checkpoint last, @Nullable CheckpointOrder underWay, long nowMs) {
     this.job = job;
-    batchMicros = routed ? ROUTED_BATCH_MICROS : DIRECT_BATCH_MICROS;
-    long fixedMs = job.spec().settings().checkpointMs();
-    notBeforeMs =
-        nowMs + (fixedMs == Settings.AUTOMATIC ? SETTLE_MS : Math.min(SETTLE_MS, fixedMs));
-    lastAtMs = head.checkpoint().batch() < 0 ? nowMs : head.checkpoint().startedAtMs();
-    countedAtMs = lastAtMs;
-    inherits = head.committed() > head.checkpoint().batch();
+    lastBatch = underWay != null ? underWay.batch() : last.batch();
+    lastAtMs = underWay != null ? underWay.atMs() : last.batch() < 0 ? nowMs : last.startedAtMs();
   }
 
   void ran(Receipt receipt) {
-    long micros = Math.max(batchMicros, receipt.busyMicros());
-    replayMicros += micros;
-    recentBatchMicros = recentBatchMicros == 0 ? micros : (7 * recentBatchMicros + micros) / 8;
+    batchMicros += (receipt.busyMicros() - batchMicros) / 16;
     keptHalfFull = receipt.keptHalfFull();
   }
 
-  void counted() {
-    countedAtMs = lastAtMs;
+  boolean hasBacklog(long committed, long nowMs) {
+    return job.isBehind(committed, nowMs - BACKLOG_MS);
   }
 
-  /**
-   * Whether the checkpoint that counts is so old that the next must not be put off or abandoned.
-   *
-   * @param batches committed since it
-   */
-  boolean isOverdue(long batches, long nowMs) {
-    long fixedMs = job.spec().settings().checkpointMs();
-    if (fixedMs == Settings.AUTOMATIC && job.traits().paced()) {
-      return batches * recentBatchMicros >= REPLAY_BUDGET_MICROS;
-    }
-    return nowMs - countedAtMs >= 2 * Math.max(fixedMs, UNPACED_AGE_MS);
-  }
-
-  /**
-   * Whether to order a checkpoint now.
-   *
-   * @param head as it has just been written
-   */
-  boolean isDue(Head head, long nowMs) {
-    long batches = head.committed() - head.checkpoint().batch();
+  /** Whether to order a checkpoint, now that this batch is committed. */
+  boolean isDue(long committed, long nowMs) {
     long ageMs = nowMs - lastAtMs;
     long fixedMs = job.spec().settings().checkpointMs();
-    if (fixedMs == Settings.AUTOMATIC && job.isBehind(head.committed(), nowMs - BACKLOG_MS)) {
-      return ageMs >= BACKLOG_AGE_MS && isOverdue(batches / 2, nowMs);
-    }
-    if (inherits && isOverdue(batches, nowMs)) {
+    boolean automatic = fixedMs == Settings.AUTOMATIC;
+    if (ageMs >= (automatic ? longestAgeMs() : fixedMs)) {
       return true;
     }
-    if (nowMs < notBeforeMs) {
-      return false;
-    }
-    if (fixedMs != Settings.AUTOMATIC) {
-      return ageMs >= fixedMs;
-    }
-    if (!job.traits().paced()) {
-      return ageMs >= (job.traits().iterates() ? MIN_AGE_MS : UNPACED_AGE_MS);
-    }
-    return ageMs >= MAX_AGE_MS
-        || (ageMs >= MIN_AGE_MS
-            && (inherits || replayMicros >= REPLAY_BUDGET_MICROS || keptHalfFull));
+    // A backlog needs the cores, and makes batches seem dearer than they are.
+    boolean replayTooLong =
+        !hasBacklog(committed, nowMs)
+            && (committed - lastBatch) * batchMicros
+                >= (automatic ? REPLAY_BUDGET_MICROS : REPLAY_LIMIT_MICROS);
+    return job.traits().paced() && ageMs >= MIN_AGE_MS && (replayTooLong || keptHalfFull);
   }
 
   /** Orders a checkpoint after a batch. One that the job waits for is written flat out. */
-  Progress.Order order(long batch, Checkpoint last, long nowMs, boolean awaited) {
+  CheckpointOrder order(long batch, Checkpoint last, long nowMs, boolean awaited) {
     long spreadMs = awaited ? 0 : Math.min(nowMs - lastAtMs, MAX_AGE_MS) * 3 / 4;
-    if (inherits && job.traits().paced()) {
-      spreadMs = Math.min(spreadMs, FIRST_SPREAD_MS);
-    }
-    inherits = false;
+    lastBatch = batch;
     lastAtMs = nowMs;
-    replayMicros = 0;
-    return new Progress.Order(batch, canBuildOn(last) ? last.batch() : -1, spreadMs);
+    return new CheckpointOrder(batch, canBuildOn(last) ? last.batch() : -1, nowMs, spreadMs);
   }
 
-  long orderedAtMs() {
-    return lastAtMs;
+  private long longestAgeMs() {
+    if (job.traits().paced()) {
+      return MAX_AGE_MS;
+    }
+    return job.traits().iterates() ? MIN_AGE_MS : UNPACED_AGE_MS;
   }
 
   /** A rebuild reads every layer, so the deltas may not outgrow the full one. */

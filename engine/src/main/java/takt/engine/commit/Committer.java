@@ -18,6 +18,7 @@ import takt.engine.log.Head;
 import takt.engine.log.LogReader;
 import takt.engine.log.Manifest;
 import takt.engine.meta.Scope;
+import takt.engine.plan.CheckpointOrder;
 import takt.engine.plan.ClusterClock;
 import takt.engine.plan.Heartbeat;
 import takt.engine.plan.Layout;
@@ -77,7 +78,7 @@ public final class Committer {
   private long reportedThrough = Long.MIN_VALUE;
   private boolean sawLast;
   private byte @Nullable [] leapCarry;
-  private Progress.@Nullable Order order;
+  private @Nullable CheckpointOrder order;
 
   public Committer(
       Scope scope,
@@ -99,7 +100,8 @@ public final class Committer {
     blocks = new RootBlocks(scope, puts, job, routes.seat(routes.self()));
     sealer =
         new Sealer(scope, clock, job, log, blocks, new LogReader(scope, puts.blocks(), job.id()));
-    policy = new CheckpointPolicy(job, root.head(), routes.isRouted(), clock.millis());
+    order = start.checkpoint();
+    policy = new CheckpointPolicy(job, root.head().checkpoint(), order, clock.millis());
     next = start.committed().batch() + 1;
     limit = start.committed().batch() + Progress.MIN_WINDOW;
     scope.execute(this::announce);
@@ -119,8 +121,7 @@ public final class Committer {
         !check.isComplete(),
         head.ended(),
         head.checkpoint().batch(),
-        order != null,
-        policy.isOverdue(head.committed() - head.checkpoint().batch(), clock.millis()),
+        policy.hasBacklog(head.committed(), clock.millis()),
         log.stalledMs());
   }
 
@@ -163,7 +164,7 @@ public final class Committer {
 
   /** Takes the index of the checkpoint that was ordered, all of whose chunks have their copies. */
   public void checkpointStored(Checkpoint.Index index) {
-    Progress.Order taken = requireNonNull(order);
+    CheckpointOrder taken = requireNonNull(order);
     long sizeBytes = index.chunks().stream().mapToLong(BlockRef::sizeBytes).sum();
     blocks.put(
         BlockId.Kind.CHECKPOINT,
@@ -176,15 +177,13 @@ public final class Committer {
                   taken.sinceBatch() < 0 ? List.of() : log.head().checkpoint().layers());
           layers.add(new Checkpoint.Layer(block, sizeBytes));
           Checkpoint checkpoint =
-              new Checkpoint(
-                  taken.batch(), job.spec().code().revision(), policy.orderedAtMs(), layers);
+              new Checkpoint(taken.batch(), job.spec().code().revision(), taken.atMs(), layers);
           log.edit(
               new LogWriter.Edit(
                   head -> head.withCheckpoint(checkpoint),
                   List.of(),
                   () -> {
                     order = null;
-                    policy.counted();
                     host.report();
                   }));
         });
@@ -265,7 +264,7 @@ public final class Committer {
     if (!manifests.isEmpty()) {
       Manifest last = manifests.get(manifests.size() - 1);
       leapCarry = last.isRun() ? last.carry() : null;
-      if (order == null && !head.ended() && policy.isDue(head, clock.millis())) {
+      if (order == null && !head.ended() && policy.isDue(head.committed(), clock.millis())) {
         order =
             policy.order(
                 Math.max(limit, head.committed()), head.checkpoint(), clock.millis(), false);

@@ -1,6 +1,7 @@
 package takt.engine.commit;
 
 import org.jspecify.annotations.Nullable;
+import takt.engine.plan.CheckpointOrder;
 import takt.store.Floors;
 
 /**
@@ -19,19 +20,11 @@ public record Progress(
     long limit,
     boolean ended,
     byte @Nullable [] carry,
-    @Nullable Order order,
+    @Nullable CheckpointOrder order,
     long checkpointed,
     Floors floors) {
   /** The fewest batches that may be under way. */
   public static final int MIN_WINDOW = 12;
 
   public static final int MAX_WINDOW = 256;
-
-  /**
-   * Orders a checkpoint. No worker can have started a batch after it before it hears this.
-   *
-   * @param sinceBatch the checkpoint to build on, or -1
-   * @param spreadMs the time to spread its writes over
-   */
-  public record Order(long batch, long sinceBatch, long spreadMs) {}
 }

@@ -1,7 +1,6 @@
 package takt.engine.coordinator;
 
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import takt.base.Roster;
@@ -13,9 +12,9 @@ import takt.engine.plan.Layout;
  * Looks at a running job's workers and their load, and says when a new attempt would serve it
  * better: to take a worker in, to see one out, or to move key groups.
  *
- * <p>A move pauses the job and abandons a checkpoint under way, and lanes' times are noisy, above
- * all while the compiler warms up. So load is moved only off a lane that stays the busiest, and
- * each such move makes the next wait longer.
+ * <p>A move pauses the job, and lanes' times are noisy, above all while the compiler warms up. So
+ * load is moved only off a lane that stays the busiest, and each such move makes the next wait
+ * longer.
  */
 final class Balancer {
   /** Below this share of a core, the busiest lane delays no batch by much. */
@@ -30,7 +29,7 @@ final class Balancer {
   /** A pause makes no unpaced batch late, and the busiest lane sets the whole job's speed. */
   private static final double WORTHWHILE_UNPACED = 0.92;
 
-  private static final double WORTHWHILE_AT_ONCE = 0.6;
+  private static final double WORTHWHILE_AT_ONCE = 0.75;
   private static final long LASTING_MS = 3000;
   private static final long FIRST_PAUSE_MS = 6000;
 
@@ -43,7 +42,7 @@ final class Balancer {
   private static final long LONGEST_PAUSE_MS = 120_000;
 
   /** When the review is made. */
-  record Moment(long nowMs, long attemptAgeMs, boolean checkpointing) {}
+  record Moment(long nowMs, long attemptAgeMs) {}
 
   private final Term term;
   private final Crew crew;
@@ -51,8 +50,10 @@ final class Balancer {
   /** Whether some lanes had far too few groups, and do not have their share yet. */
   private boolean filling;
 
-  /** The workers that have filled each other's lanes since the checkpoint, by seat. */
-  private final Map<Integer, Integer> partners = new HashMap<>();
+  private Pairs pairs;
+
+  /** The batch that the last move followed. */
+  private long movedAfter = -1;
 
   private int overloadedLane = -1;
   private long overloadedSinceMs;
@@ -60,7 +61,8 @@ final class Balancer {
   private long movedAtMs;
   private long reviewedAtMs;
 
-  Balancer(Term term, Crew crew) {
+  Balancer(Term term, Crew crew, JobRecord job) {
+    pairs = new Pairs(job.traits().onSchedule() && job.spec().settings().partialRecovery());
     this.term = term;
     this.crew = crew;
     movedAtMs = term.scope().millis();
@@ -85,7 +87,7 @@ final class Balancer {
       return null;
     }
     reviewedAtMs = moment.nowMs();
-    LaneLoads loads = new LaneLoads(roster, layout, crew);
+    LaneLoads loads = new LaneLoads(roster, layout, crew, pairs.copy());
     if (loads.takers() == 0) {
       return null;
     }
@@ -96,15 +98,26 @@ final class Balancer {
     }
     double part = filling ? 0.8 : 0.4;
     filling = loads.hasLaneBelow(part);
-    Map<Integer, Integer> moves = loads.fillLanesBelow(part, partners, term.office().blocks());
-    return moves.isEmpty()
-        ? relieveBusiestLane(job, loads, moment)
-        : new Wish("some lanes have too little work", moves, -1);
+    Map<Integer, Integer> moves = loads.fillLanesBelow(part, term.office().blocks());
+    Wish wish =
+        moves.isEmpty()
+            ? relieveBusiestLane(job, loads, moment)
+            : new Wish("some lanes have too little work", moves, -1);
+    if (wish != null) {
+      pairs = loads.pairs();
+    }
+    return wish;
   }
 
-  /** Says that a checkpoint counts which is later than every move. */
-  void checkpointed() {
-    partners.clear();
+  /** Says that an attempt moves key groups after this batch. */
+  void moved(long committed) {
+    movedAfter = committed;
+  }
+
+  void checkpointed(long batch) {
+    if (batch >= movedAfter) {
+      pairs.clear();
+    }
   }
 
   private @Nullable Wish relieveBusiestLane(JobRecord job, LaneLoads loads, Moment moment) {
@@ -116,7 +129,8 @@ final class Balancer {
       overloadedLane = -1;
       return null;
     }
-    Map<Integer, Integer> moves = loads.even();
+    Map<Integer, Integer> moves =
+        loads.even(job.traits().paced() ? BUSY_MICROS_A_SECOND * 2 / 3 : 0);
     double left = (double) loads.busiestMicrosASecond() / busiest;
     if (!stillOverloaded || left > (job.traits().paced() ? WORTHWHILE : WORTHWHILE_UNPACED)) {
       overloadedSinceMs = moment.nowMs();
@@ -129,7 +143,7 @@ final class Balancer {
         job.traits().paced() && busiest >= URGENT_MICROS_A_SECOND && left <= WORTHWHILE_AT_ONCE;
     long restedMs = moment.nowMs() - movedAtMs;
     long dueMs = job.traits().paced() ? Math.max(pauseMs, PACED_PAUSE_MS) : pauseMs;
-    if (!lasting || (!urgent && (moment.checkpointing() || restedMs < dueMs))) {
+    if (!lasting || (!urgent && restedMs < dueMs)) {
       return null;
     }
     pauseMs =

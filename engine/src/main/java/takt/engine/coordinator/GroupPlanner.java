@@ -32,7 +32,9 @@ final class GroupPlanner {
     this.job = job;
     this.clock = clock;
     batchesAMs =
-        isOnSchedule() ? 1.0 / job.spec().settings().intervalMs() : FIRST_GUESS_BATCHES_A_MS;
+        job.traits().onSchedule()
+            ? 1.0 / job.spec().settings().intervalMs()
+            : FIRST_GUESS_BATCHES_A_MS;
     measuredBatch = committed;
     measuredAtMs = clock.millis();
     plan = new Control.Plan(epoch, job.id(), job.fence(), committed, committed);
@@ -58,7 +60,7 @@ final class GroupPlanner {
     if (batch < plan.groupEnd() || job.state() != JobState.RUNNING) {
       return false;
     }
-    if (!isOnSchedule()) {
+    if (!job.traits().onSchedule()) {
       batchesAMs = (double) (batch - measuredBatch) / Math.max(1, clock.millis() - measuredAtMs);
       measuredBatch = batch;
       measuredAtMs = clock.millis();
@@ -67,20 +69,20 @@ final class GroupPlanner {
     return true;
   }
 
-  private boolean isOnSchedule() {
-    return job.traits().paced() && !job.traits().iterates();
-  }
-
   private void extend(long committed) {
     Settings settings = job.spec().settings();
     boolean fixed = settings.group() != Settings.AUTOMATIC;
     groupSize = fixed ? settings.group() : Math.max(2, Math.round(batchesAMs * GROUP_MS));
-    groupStart = fixed || isOnSchedule() ? (committed + 1) / groupSize * groupSize : committed + 1;
+    groupStart =
+        fixed || job.traits().onSchedule()
+            ? (committed + 1) / groupSize * groupSize
+            : committed + 1;
     long groupEnd = groupStart + groupSize - 1;
     long through = groupEnd;
     if (settings.group() != 1) {
       // A job with a backlog may run flat out through all that is due.
-      long due = isOnSchedule() ? (clock.millis() - job.originMs()) / settings.intervalMs() : 0;
+      long due =
+          job.traits().onSchedule() ? (clock.millis() - job.originMs()) / settings.intervalMs() : 0;
       long groupsAhead = (long) Math.ceil(batchesAMs * AHEAD_MS / groupSize);
       through = Math.max(groupEnd, due) + Math.max(1, groupsAhead) * groupSize;
     }

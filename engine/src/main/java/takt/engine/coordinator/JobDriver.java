@@ -307,7 +307,8 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
 
   private void fenced(Fence over, Metastore.Found found) {
     Head head = Head.FORMAT.decode(found.data());
-    spent.add(new Floors.Spent(over, head.committed(), head.checkpoint().batch()));
+    // A later attempt may finish the checkpoint of any batch that is committed.
+    spent.add(new Floors.Spent(over, head.committed(), head.committed()));
     if (spent.size() > SPENT_KEPT) {
       spent.remove();
     }

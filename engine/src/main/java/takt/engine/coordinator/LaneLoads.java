@@ -39,6 +39,7 @@ final class LaneLoads {
   }
 
   private final Layout layout;
+  private final Pairs pairs;
   private final long[] micros;
   private final long[] stateBytes;
   private final Map<Integer, Share> shares = new TreeMap<>();
@@ -52,7 +53,8 @@ final class LaneLoads {
    */
   private final long baseMicros;
 
-  LaneLoads(Roster roster, Layout layout, Crew crew) {
+  LaneLoads(Roster roster, Layout layout, Crew crew, Pairs pairs) {
+    this.pairs = pairs;
     this.layout = layout;
     micros = new long[layout.laneOfGroup().length];
     stateBytes = new long[micros.length];
@@ -79,6 +81,11 @@ final class LaneLoads {
     baseMicros = 1 + Arrays.stream(micros).sum() / micros.length / 8;
   }
 
+  /** With those of the planned moves. */
+  Pairs pairs() {
+    return pairs;
+  }
+
   int takers() {
     return takers.size();
   }
@@ -102,62 +109,39 @@ final class LaneLoads {
   }
 
   /**
-   * Evens each such lane out with the lanes of one other worker, its partner. Until the next
-   * checkpoint, losing a giver or a taker rebuilds both, so a taker with many givers would have
-   * everything rebuilt. Its code may be cold, so its load at most doubles.
-   *
-   * @param partners by seat, both ways; new pairs are added
+   * Has each such lane take half the gap to the fullest lane that it may trade with, and first the
+   * groups whose checkpoints are near. Its code may be cold, so its load at most doubles.
    */
-  Map<Integer, Integer> fillLanesBelow(double part, Map<Integer, Integer> partners, Blocks blocks) {
+  Map<Integer, Integer> fillLanesBelow(double part, Blocks blocks) {
     for (Share to : lanesBelow(part)) {
       int seat = layout.seatOfLane(to.lane);
       IntPredicate near =
           group -> Arrays.stream(blocks.holders(group)).anyMatch(holder -> holder == seat);
-      if (!partners.containsKey(seat)) {
-        takers.stream()
-            .filter(
-                from ->
-                    from.groups.size() > to.groups.size() + 1
-                        && !partners.containsKey(layout.seatOfLane(from.lane)))
-            .max(
-                Comparator.<Share>comparingInt(from -> from.groups.size())
-                    .thenComparingLong(from -> from.groups.stream().filter(near::test).count()))
-            .ifPresent(
-                from -> {
-                  partners.put(seat, layout.seatOfLane(from.lane));
-                  partners.put(layout.seatOfLane(from.lane), seat);
-                });
-      }
-      int partner = partners.getOrDefault(seat, -1);
-      fill(
-          to,
-          takers.stream().filter(from -> layout.seatOfLane(from.lane) == partner).toList(),
-          near);
+      takers.stream()
+          .filter(from -> mayTrade(from, to))
+          .max(
+              Comparator.<Share>comparingInt(from -> from.groups.size())
+                  .thenComparingLong(from -> from.groups.stream().filter(near::test).count()))
+          .ifPresent(from -> fill(to, from, near));
     }
     return moves;
   }
 
-  /** Takes half the gap to the fullest giver, and first the groups whose checkpoints are near. */
-  private void fill(Share to, List<Share> givers, IntPredicate near) {
+  private void fill(Share to, Share from, IntPredicate near) {
     long mostMicros = Math.max(COLD_MICROS_A_SECOND, 2 * to.micros);
-    Optional<Share> fullest =
-        givers.stream().max(Comparator.comparingInt(from -> from.groups.size()));
-    fullest.ifPresent(
-        from -> {
-          List<Integer> offered =
-              from.groups.stream()
-                  .filter(group -> !moves.containsKey(group))
-                  .sorted(Comparator.comparing(group -> !near.test(group)))
-                  .toList();
-          for (int group : offered) {
-            if (from.groups.size() > to.groups.size() + 1
-                && to.micros < mostMicros
-                && hasRoom(to)
-                && hasRoom(from)) {
-              move(group, from, to);
-            }
-          }
-        });
+    List<Integer> offered =
+        from.groups.stream()
+            .filter(group -> !moves.containsKey(group))
+            .sorted(Comparator.comparing(group -> !near.test(group)))
+            .toList();
+    for (int group : offered) {
+      if (from.groups.size() > to.groups.size() + 1
+          && to.micros < mostMicros
+          && hasRoom(to)
+          && hasRoom(from)) {
+        move(group, from, to);
+      }
+    }
   }
 
   private List<Share> lanesBelow(double part) {
@@ -185,13 +169,20 @@ final class LaneLoads {
   /**
    * Moves groups from the heaviest lanes to the lightest while that narrows the gap. A hot group is
    * left alone on its lane.
+   *
+   * @param calmMicros a weight that is no burden, even above the mean
    */
-  Map<Integer, Integer> even() {
+  Map<Integer, Integer> even(long calmMicros) {
     List<Share> open = new ArrayList<>(takers);
-    long enough = takers.stream().mapToLong(this::weight).sum() / takers.size() * 17 / 16;
+    long mean = takers.stream().mapToLong(this::weight).sum() / takers.size();
+    long enough = Math.max(calmMicros, mean * 17 / 16);
     while (open.size() > 1) {
       Share from = Collections.max(open, Comparator.comparingLong(this::weight));
-      Share to = Collections.min(open, Comparator.comparingLong(this::weight));
+      Share to =
+          open.stream()
+              .filter(share -> mayTrade(from, share))
+              .min(Comparator.comparingLong(this::weight))
+              .orElseThrow();
       long gap = weight(from) - weight(to);
       if (weight(from) <= enough) {
         break;
@@ -210,6 +201,10 @@ final class LaneLoads {
     return moves;
   }
 
+  private boolean mayTrade(Share one, Share other) {
+    return pairs.allow(layout.seatOfLane(one.lane), layout.seatOfLane(other.lane));
+  }
+
   private boolean hasRoom(Share share) {
     return movedBytes.getOrDefault(layout.seatOfLane(share.lane), 0L) < MOVED_BYTES;
   }
@@ -222,6 +217,7 @@ final class LaneLoads {
     movedBytes.merge(layout.seatOfLane(from.lane), stateBytes[group], Long::sum);
     movedBytes.merge(layout.seatOfLane(to.lane), stateBytes[group], Long::sum);
     moves.put(group, to.lane);
+    pairs.add(layout.seatOfLane(from.lane), layout.seatOfLane(to.lane));
   }
 
   private long weight(int group) {

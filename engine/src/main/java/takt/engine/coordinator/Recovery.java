@@ -18,6 +18,7 @@ import takt.engine.log.LogReader;
 import takt.engine.log.Manifest;
 import takt.engine.meta.Countdown;
 import takt.engine.meta.Scope;
+import takt.engine.plan.CheckpointOrder;
 import takt.engine.plan.Control;
 import takt.engine.plan.Layout;
 import takt.engine.plan.Start;
@@ -176,9 +177,10 @@ final class Recovery {
   private void finish(Placement placement, StartWriter writer) {
     Layout layout = placement.layout();
     Map<Integer, Start> starts = new TreeMap<>();
-    for (int seat : layout.seats()) {
-      starts.put(seat, writer.startOf(requireNonNull(answers.get(seat))));
-    }
+    List<Control.Stopped> workers =
+        Arrays.stream(layout.seats()).mapToObj(seat -> requireNonNull(answers.get(seat))).toList();
+    CheckpointOrder unfinished = Unfinished.checkpoint(footing, layout, workers);
+    workers.forEach(worker -> starts.put(worker.seat(), writer.startOf(worker, unfinished)));
     done.accept(layout, starts);
     int rebuilt = head.ended() || head.committed() < 0 ? 0 : layout.rebuilt().cardinality();
     String rebuilding =
@@ -205,6 +207,9 @@ final class Recovery {
                 + " workers"
                 + rebuilding
                 + moving
+                + (unfinished == null
+                    ? ""
+                    : ", finishing the checkpoint after " + unfinished.batch())
                 + " (planned in "
                 + (scope.millis() - begunAtMs)
                 + " ms)");

@@ -16,6 +16,7 @@ import takt.base.Wire;
 import takt.engine.log.Checkpoint;
 import takt.engine.log.Digests;
 import takt.engine.log.Manifest;
+import takt.engine.plan.CheckpointOrder;
 import takt.engine.plan.Control;
 import takt.engine.plan.Layout;
 import takt.engine.plan.Start;
@@ -109,7 +110,7 @@ final class StartWriter {
             survivors);
   }
 
-  Start startOf(Control.Stopped worker) {
+  Start startOf(Control.Stopped worker, @Nullable CheckpointOrder unfinished) {
     int seat = worker.seat();
     boolean root = seat == layout.seats()[layout.committer()];
     Fence relativeTo =
@@ -137,6 +138,7 @@ final class StartWriter {
         plan,
         moves.stream().filter(move -> move.fromSeat() == seat || move.toSeat() == seat).toList(),
         rebuilding == null ? null : rebuildOf(rebuilding, seat, root || rebuildingSeats.get(seat)),
+        unfinished,
         root ? footing.spent() : List.of(),
         root
             ? new Start.Root(

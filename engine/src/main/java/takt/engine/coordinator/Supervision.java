@@ -26,10 +26,9 @@ import takt.engine.plan.Start;
 final class Supervision {
   private static final long REVIEW_MS = 250;
   private static final long CALM_MS = 1000;
-  private static final long JUST_CHECKPOINTED_MS = 1000;
 
-  /** Past this, the job may be short of the very worker that waits to take part. */
-  private static final long CHECKPOINT_PATIENCE_MS = 60_000;
+  /** Past this, a job with a backlog may be short of the very worker that waits to take part. */
+  private static final long CATCH_UP_MS = 8000;
 
   private static final long METASTORE_STALL_MS = 2000;
   private static final long RETRY_SOURCE_MS = 1000;
@@ -70,7 +69,6 @@ final class Supervision {
   private Heartbeat.@Nullable Commits commits;
   private long startedAfter;
   private long checkpointed;
-  private long checkpointedAtMs;
   private long plannedAtMs;
   private long resendAtMs;
   private boolean ending;
@@ -89,15 +87,16 @@ final class Supervision {
     this.job = job;
     sessions = crew.sessions();
     earlier = previous == null ? null : previous.earlier;
-    balancer = previous == null ? new Balancer(term, crew) : previous.balancer;
-
-    checkpointedAtMs = previous == null ? scope.millis() : previous.checkpointedAtMs;
+    balancer = previous == null ? new Balancer(term, crew, job) : previous.balancer;
     scope.every(REVIEW_MS, this::review);
   }
 
   /** Starts a new attempt. */
   void recover(Footing footing, Wish wish) {
     checkpointed = footing.head().checkpoint().batch();
+    if (!wish.moves().isEmpty()) {
+      balancer.moved(footing.head().committed());
+    }
     GroupPlanner planner = plannerFrom(footing.head().committed());
     recovery =
         new Recovery(
@@ -280,8 +279,7 @@ final class Supervision {
     commits = latest;
     if (latest.checkpointed() > checkpointed) {
       checkpointed = latest.checkpointed();
-      checkpointedAtMs = scope.millis();
-      balancer.checkpointed();
+      balancer.checkpointed(checkpointed);
       event(Insight.Kind.CHECKPOINT, "the checkpoint after batch " + checkpointed + " counts");
     }
     if (latest.metastoreStalledMs() >= METASTORE_STALL_MS) {
@@ -360,22 +358,13 @@ final class Supervision {
         || nowMs - now.sinceMs() < CALM_MS) {
       return;
     }
-    // A new attempt abandons the checkpoint under way, so a series of them could put it off for
-    // ever.
-    boolean checkpointFirst =
-        latest.checkpointOverdue()
-            && nowMs - checkpointedAtMs > JUST_CHECKPOINTED_MS
-            && nowMs - Math.max(now.sinceMs(), checkpointedAtMs) < CHECKPOINT_PATIENCE_MS;
-    if (checkpointFirst && !isStuck(latest)) {
+    // A pause would only lengthen a catch-up.
+    if (latest.behind() && nowMs - now.sinceMs() < CATCH_UP_MS && !isStuck(latest)) {
       return;
     }
     Wish wish = balancer.admit(now.layout());
     if (wish == null && !isStuck(latest)) {
-      wish =
-          balancer.review(
-              job,
-              now.layout(),
-              new Balancer.Moment(nowMs, nowMs - now.sinceMs(), latest.checkpointing()));
+      wish = balancer.review(job, now.layout(), new Balancer.Moment(nowMs, nowMs - now.sinceMs()));
     }
     if (wish != null) {
       driver.restart(wish);

@@ -50,7 +50,12 @@ public record JobRecord(
       boolean bounded,
       long submittedAtMs,
       String token,
-      Map<String, String> input) {}
+      Map<String, String> input) {
+    /** Whether every batch is due at a time that the clock sets. */
+    public boolean onSchedule() {
+      return paced && !iterates;
+    }
+  }
 
   public long id() {
     return spec.id();
@@ -63,7 +68,7 @@ public record JobRecord(
 
   /** Whether the job runs by the clock, and the batch after this one was due before that time. */
   public boolean isBehind(long committed, long timeMs) {
-    return traits.paced() && !traits.iterates() && closesAtMs(committed + 1) < timeMs;
+    return traits.onSchedule() && closesAtMs(committed + 1) < timeMs;
   }
 
   public JobRecord withFence(Fence next) {

@@ -1,6 +1,7 @@
 package takt.engine.plan;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import takt.base.Fence;
 import takt.engine.job.JobSpec;
 import takt.store.Floors;
@@ -46,7 +47,15 @@ public final class Control {
       Fence layoutOf,
       int[] groups,
       int[] lanes,
-      List<KeptRun> kept) {}
+      List<KeptRun> kept,
+      @Nullable Saving saving) {}
+
+  /**
+   * A worker's part in a checkpoint whose batch is committed.
+   *
+   * @param groups those whose chunks it has stored, or still can
+   */
+  public record Saving(CheckpointOrder order, int[] groups) {}
 
   /**
    * A worker's record of all that some key groups shuffled in a range of batches. It cannot be

@@ -72,7 +72,7 @@ public record Heartbeat(
    *
    * @param rebuilding whether the attempt still replays
    * @param checkpointed the batch of the checkpoint that counts
-   * @param checkpointOverdue whether a rebuild from the one that counts would take too long
+   * @param behind whether the job has a backlog
    * @param metastoreStalledMs how long its current write has gone unanswered
    */
   public record Commits(
@@ -80,8 +80,7 @@ public record Heartbeat(
       boolean rebuilding,
       boolean ended,
       long checkpointed,
-      boolean checkpointing,
-      boolean checkpointOverdue,
+      boolean behind,
       long metastoreStalledMs) {}
 
   /**

@@ -19,6 +19,7 @@ import takt.store.Floors;
  * @param committed where the attempt goes on from
  * @param ended whether there is nothing left to run, and only followers still work
  * @param moves those that this worker gives or takes
+ * @param checkpoint one that an earlier attempt began, and this one finishes
  * @param root present for the committer
  */
 public record Start(
@@ -32,6 +33,7 @@ public record Start(
     Control.Plan plan,
     List<Move> moves,
     @Nullable Rebuild rebuild,
+    @Nullable CheckpointOrder checkpoint,
     List<Floors.Spent> spent,
     @Nullable Root root) {
   /**

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import takt.api.connector.ReaderContext;
 import takt.engine.commit.Committer;
 import takt.engine.commit.Progress;
@@ -15,6 +17,7 @@ import takt.engine.commit.Puts;
 import takt.engine.job.JobState;
 import takt.engine.meta.Countdown;
 import takt.engine.meta.Scope;
+import takt.engine.plan.CheckpointOrder;
 import takt.engine.plan.Control;
 import takt.engine.plan.Heartbeat;
 import takt.engine.plan.Layout;
@@ -30,6 +33,7 @@ import takt.store.Floors;
  * on the committer's news.
  */
 final class Attempt implements Committer.Host {
+  private static final Logger LOG = LoggerFactory.getLogger(Attempt.class);
   private static final long HOLDERS_MS = 250;
 
   /** How long the oldest uncommitted batch may have been due before other work gives way. */
@@ -42,6 +46,7 @@ final class Attempt implements Committer.Host {
   private final @Nullable Committer committer;
   private final Schedule schedule;
   private final Map<String, Integer> seatOfPeer = new HashMap<>();
+  private final long startedMs;
   private long groupEnd;
   private long newsSequence;
   private long done;
@@ -50,6 +55,7 @@ final class Attempt implements Committer.Host {
   private @Nullable Replay replay;
   private @Nullable CheckpointTaker checkpoint;
   private @Nullable Progress newsBeforeReady;
+  private boolean writesCheckpoint;
   private boolean ready;
 
   Attempt(
@@ -71,6 +77,7 @@ final class Attempt implements Committer.Host {
     schedule = new Schedule(site, committer);
     groupEnd = start.plan().groupEnd();
     done = start.firstDone();
+    startedMs = scope.millis();
     for (int rank : routes.peers()) {
       seatOfPeer.put(
           node.coordinators().roster().member(routes.seat(rank)).address(), routes.seat(rank));
@@ -81,6 +88,11 @@ final class Attempt implements Committer.Host {
         () -> Arrays.stream(node.blocks().silentHolders()).forEach(seat -> suspect(seat, true)));
     site.tree.onNews(Progress.class, this::announce);
     node.followers().follow(site.job, holdings.code(), node.blocks(), routes.self(), routes.size());
+    if (start.checkpoint() == null) {
+      holdings.abandonCheckpoint();
+    } else {
+      checkpoint = holdings.checkpoint(start.checkpoint());
+    }
     if (!start.ended()) {
       prepare();
     }
@@ -181,7 +193,7 @@ final class Attempt implements Committer.Host {
                 site.tree.expectNews();
               }
             });
-    preparation.run(one);
+    preparation.run(checkpoint, one);
     for (int index = 0; index < site.feeds.length; index++) {
       Feed feed = site.feeds[index];
       site.lanes.run(
@@ -199,9 +211,23 @@ final class Attempt implements Committer.Host {
     if (rebuild == null) {
       schedule.begin();
     } else {
+      long loadedMs = site.scope.millis();
       replay =
           new Replay(
-              site, rebuild, whole -> requireNonNull(committer).replayed(whole), schedule::begin);
+              site,
+              rebuild,
+              whole -> requireNonNull(committer).replayed(whole),
+              () -> {
+                LOG.info(
+                    "Job {} loaded its checkpoint in {} ms, and replayed in {} ms",
+                    site.job.spec().name(),
+                    loadedMs - startedMs,
+                    site.scope.millis() - loadedMs);
+                schedule.begin();
+              });
+      if (checkpoint != null) {
+        checkpoint.begin(replay.groups);
+      }
       replay.proceed();
     }
   }
@@ -253,20 +279,21 @@ final class Attempt implements Committer.Host {
   }
 
   private void maybeTakeCheckpoint(Progress news) {
-    Progress.Order order = news.order();
+    CheckpointOrder order = news.order();
     if (order == null) {
       return;
     }
-    if (checkpoint == null || checkpoint.batch() != order.batch()) {
-      checkpoint =
-          new CheckpointTaker(
-              site,
-              order,
-              () -> isBehind(CHECKPOINT_BEHIND_MS),
-              index -> requireNonNull(committer).checkpointStored(index));
+    if (checkpoint == null || !checkpoint.order().equals(order)) {
+      checkpoint = site.holdings.checkpoint(order);
+      checkpoint.begin(site.groups);
+      writesCheckpoint = false;
     }
-    if (done >= order.batch()) {
-      checkpoint.write();
+    if (done >= order.batch() && !writesCheckpoint) {
+      writesCheckpoint = true;
+      checkpoint.write(
+          site,
+          () -> isBehind(CHECKPOINT_BEHIND_MS),
+          index -> requireNonNull(committer).checkpointStored(index));
     }
   }
 

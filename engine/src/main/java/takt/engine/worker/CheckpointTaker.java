@@ -1,27 +1,37 @@
 package takt.engine.worker;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import takt.engine.commit.Progress;
+import org.jspecify.annotations.Nullable;
+import takt.base.Loop;
 import takt.engine.log.Checkpoint;
+import takt.engine.meta.Scope;
+import takt.engine.plan.CheckpointOrder;
+import takt.engine.plan.Control;
 import takt.engine.shuffle.Keys;
 import takt.engine.shuffle.Parcels;
 import takt.runtime.Lane;
 import takt.runtime.Parcel;
 import takt.store.BlockId;
 import takt.store.BlockRef;
+import takt.store.Blocks;
 
 /**
  * Takes this worker's part of one checkpoint beside the work: a slice on a lane at a time, paced so
- * that its writes leave the disks free for output.
+ * that its writes leave the disks free for output. It outlasts attempts, and rests between them.
  */
 final class CheckpointTaker {
   /** Chunks that may be on their way to their holders before the next slice waits. */
@@ -39,85 +49,146 @@ final class CheckpointTaker {
 
   private record Slice(List<Parcel> chunks, boolean last) {}
 
-  private final Site site;
-  private final Progress.Order order;
-  private final BooleanSupplier behind;
-  private final Consumer<Checkpoint.Index> atRoot;
+  private record Put(Blocks.Request request, int sizeBytes) {}
+
+  /** The attempt in which it writes. */
+  private record Turn(Site site, BooleanSupplier behind, Consumer<Checkpoint.Index> atRoot) {}
+
+  private final Scope scope;
+  private final Lanes lanes;
+  private final CheckpointOrder order;
+
+  /** Those whose chunks are this worker's to store. */
+  private final BitSet groups = new BitSet();
+
   private final Deque<Integer> idleLanes = new ArrayDeque<>();
+  private final Map<BlockId, Put> open = new LinkedHashMap<>();
   private final NavigableMap<Integer, BlockRef> stored = new TreeMap<>();
+  private @Nullable Turn turn;
   private int lanesLeft;
   private int chunks;
-  private long openBytes;
-  private long writtenBytes;
-  private long bytesAMs;
-  private long startedMs;
+  private long bytesAMs = Long.MAX_VALUE;
+
+  /** When the pace allows the next slice. */
+  private double dueMs;
+
   private long gaveWayMs;
-  private boolean started;
-  private boolean resting;
+  private Loop.Timer rest = Loop.Timer.NONE;
 
-  CheckpointTaker(
-      Site site, Progress.Order order, BooleanSupplier behind, Consumer<Checkpoint.Index> atRoot) {
-    this.behind = behind;
-    this.site = site;
+  CheckpointTaker(Scope scope, Lanes lanes, CheckpointOrder order) {
+    this.scope = scope;
+    this.lanes = lanes;
     this.order = order;
-    this.atRoot = atRoot;
-    site.lanes.changeAll(lane -> lane.beginCheckpoint(order.batch(), order.sinceBatch()));
-    site.holdings.kept().checkpointOrdered(order.batch());
   }
 
-  long batch() {
-    return order.batch();
+  CheckpointOrder order() {
+    return order;
   }
 
-  /** Starts to write, now that the batch is committed. */
-  void write() {
-    if (started) {
-      return;
+  Control.Saving describe() {
+    return new Control.Saving(order, groups.stream().toArray());
+  }
+
+  /** Takes on the groups that the lanes are assigned, before they run a later batch. */
+  void begin(BitSet[] groupsByLane) {
+    Arrays.stream(groupsByLane).forEach(groups::or);
+    lanes.changeAll(lane -> lane.beginCheckpoint(order.batch(), order.sinceBatch()));
+  }
+
+  /** Gives up on groups that are dropped, or rebuilt. */
+  void forget(BitSet some) {
+    groups.andNot(some);
+    stored.values().removeIf(block -> some.get(block.id().shelf()));
+    for (BlockId id : open.keySet().stream().filter(id -> some.get(id.shelf())).toList()) {
+      requireNonNull(open.remove(id)).request().cancel();
     }
-    started = true;
-    startedMs = site.scope.millis();
+  }
+
+  /** Stores the rest of a group at once, since it is about to leave its lane. */
+  void finish(Site site, int index, int group) {
+    lanes.run(
+        index,
+        scope,
+        List.of(),
+        lane -> {
+          List<Parcel> made = new ArrayList<>();
+          lane.finishCheckpoint(group, (its, chunk) -> made.add(new Parcel(its, chunk)));
+          return made;
+        },
+        made -> made.forEach(chunk -> put(site, chunk)),
+        Parcels::release);
+  }
+
+  void abandon() {
+    scope.close();
+    turn = null;
+    open.values().forEach(put -> put.request().cancel());
+    lanes.changeAll(Lane::abandonCheckpoint);
+  }
+
+  /**
+   * Writes for as long as an attempt lasts. All of its groups must have run the batch, and that
+   * must be committed.
+   */
+  void write(Site site, BooleanSupplier behind, Consumer<Checkpoint.Index> atRoot) {
+    turn = new Turn(site, behind, atRoot);
+    dueMs = scope.millis();
     // Stored state takes about a third of the room of its tables.
     long expectedBytes = Arrays.stream(site.holdings.load().stateBytes()).sum() / 3;
     bytesAMs =
         order.spreadMs() == 0
             ? Long.MAX_VALUE
             : Math.max(MIN_BYTES_A_MS, expectedBytes / order.spreadMs());
-    lanesLeft = site.lanes.count();
+    lanesLeft = lanes.count();
+    idleLanes.clear();
     IntStream.range(0, lanesLeft).forEach(idleLanes::add);
     proceed();
   }
 
   private void proceed() {
-    if (resting || idleLanes.isEmpty() || openBytes >= OPEN_BYTES * site.lanes.count()) {
+    Turn now = turn;
+    if (now == null || !now.site().scope.isOpen()) {
       return;
     }
-    if (order.spreadMs() > 0 && gaveWayMs < MAX_GIVE_WAY_MS && behind.getAsBoolean()) {
-      gaveWayMs += GIVE_WAY_MS;
-      startedMs = Math.max(startedMs, site.scope.millis() - writtenBytes / bytesAMs) + GIVE_WAY_MS;
+    if (lanesLeft == 0 && open.isEmpty()) {
+      report(now);
+    } else if (!idleLanes.isEmpty()
+        && open.values().stream().mapToLong(Put::sizeBytes).sum() < OPEN_BYTES * lanes.count()) {
+      sliceIfDue(now);
     }
-    long aheadMs = startedMs + writtenBytes / bytesAMs - site.scope.millis();
-    if (aheadMs > 0) {
-      resting = true;
-      site.scope.after(
-          aheadMs,
-          () -> {
-            resting = false;
-            proceed();
-          });
+  }
+
+  private void sliceIfDue(Turn now) {
+    long nowMs = scope.millis();
+    if (dueMs <= nowMs
+        && order.spreadMs() > 0
+        && gaveWayMs < MAX_GIVE_WAY_MS
+        && now.behind().getAsBoolean()) {
+      gaveWayMs += GIVE_WAY_MS;
+      dueMs = (double) nowMs + GIVE_WAY_MS;
+    }
+    long aheadMs = (long) Math.ceil(dueMs - nowMs);
+    if (aheadMs > 0 && order.spreadMs() > 0) {
+      restFor(aheadMs);
       return;
     }
     // A slice queues behind a busy lane's batches, so a checkpoint that lags takes larger ones.
     long steps = Math.min(MAX_STEPS, 1 - aheadMs / LAG_MS_A_STEP);
     while (!idleLanes.isEmpty()) {
       int index = idleLanes.remove();
-      site.lanes.run(
+      lanes.run(
           index,
-          site.scope,
+          scope,
           List.of(),
           lane -> slice(lane, steps),
-          slice -> store(index, slice),
+          slice -> store(now.site(), index, slice),
           slice -> Parcels.release(slice.chunks()));
     }
+  }
+
+  private void restFor(long ms) {
+    rest.cancel();
+    rest = scope.after(ms, this::proceed);
   }
 
   private static Slice slice(Lane lane, long steps) {
@@ -129,45 +200,49 @@ final class CheckpointTaker {
     return new Slice(chunks, last);
   }
 
-  private void store(int lane, Slice slice) {
-    for (Parcel chunk : slice.chunks()) {
-      int index = chunks++;
-      int sizeBytes = chunk.bytes().readableBytes();
-      openBytes += sizeBytes;
-      writtenBytes += sizeBytes;
-      BlockId id = site.blockId(BlockId.Kind.CHECKPOINT, order.batch(), chunk.lane(), index);
-      site.puts.put(
-          id,
-          chunk.bytes(),
-          block -> {},
-          site.scope.guarded(
-              block -> {
-                stored.put(index, block);
-                openBytes -= sizeBytes;
-                proceedOrReport();
-              }));
-    }
+  private void store(Site site, int lane, Slice slice) {
+    slice.chunks().forEach(chunk -> put(site, chunk));
     if (slice.last()) {
       lanesLeft--;
     } else {
       idleLanes.add(lane);
     }
-    proceedOrReport();
+    proceed();
   }
 
-  private void proceedOrReport() {
-    if (lanesLeft > 0 || stored.size() < chunks) {
-      proceed();
-    } else if (!site.puts.outputCopiedThrough(order.batch())) {
-      site.scope.after(OUTPUT_POLL_MS, this::proceedOrReport);
-    } else {
-      site.tree.gather(
-          Keys.checkpoint(order.batch()),
-          Checkpoint.Index.class,
-          new Checkpoint.Index(List.copyOf(stored.values())),
-          (parts, link) ->
-              new Checkpoint.Index(parts.stream().flatMap(part -> part.chunks().stream()).toList()),
-          atRoot);
+  private void put(Site site, Parcel chunk) {
+    int group = chunk.lane();
+    if (!groups.get(group)) {
+      chunk.bytes().release();
+      return;
     }
+    int sizeBytes = chunk.bytes().readableBytes();
+    dueMs += (double) sizeBytes / bytesAMs;
+    BlockId id = site.blockId(BlockId.Kind.CHECKPOINT, order.batch(), group, chunks++);
+    Runnable copied =
+        () -> {
+          open.remove(id);
+          proceed();
+        };
+    Blocks.Request request =
+        site.node.blocks().put(id, chunk.bytes(), block -> stored.put(id.index(), block), copied);
+    open.put(id, new Put(request, sizeBytes));
+  }
+
+  private void report(Turn now) {
+    if (!now.site().puts.outputCopiedThrough(order.batch())) {
+      restFor(OUTPUT_POLL_MS);
+      return;
+    }
+    turn = null;
+    now.site()
+        .tree
+        .gather(
+            Keys.checkpoint(order.batch()),
+            Checkpoint.Index.class,
+            new Checkpoint.Index(List.copyOf(stored.values())),
+            (parts, link) ->
+                new Checkpoint.Index(parts.stream().flatMap(p -> p.chunks().stream()).toList()),
+            now.atRoot());
   }
 }

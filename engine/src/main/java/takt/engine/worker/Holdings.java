@@ -4,16 +4,18 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import takt.base.Fence;
 import takt.engine.job.JobSpec;
 import takt.engine.job.LoadedJob;
 import takt.engine.meta.Scope;
+import takt.engine.plan.CheckpointOrder;
 import takt.engine.plan.Control;
 import takt.engine.plan.Heartbeat;
 
 /**
  * What a worker has of a job between attempts: its lanes, which key groups' state in them is right,
- * and its kept parcels.
+ * its kept parcels, and its part in a checkpoint under way.
  */
 final class Holdings {
   private static final long MEASURE_MS = 1000;
@@ -30,6 +32,7 @@ final class Holdings {
   /** Those groups whose state may be incomplete, or not yet confirmed by a replay. */
   private final BitSet doubtful = new BitSet();
 
+  private @Nullable CheckpointTaker checkpoint;
   private long batch = -1;
   private Fence ranIn = Fence.NONE;
 
@@ -63,6 +66,25 @@ final class Holdings {
 
   Heartbeat.Load load() {
     return meter.load(kept.sizeBytes());
+  }
+
+  /** Goes on with this checkpoint if it is the one under way, and else starts it in its place. */
+  CheckpointTaker checkpoint(CheckpointOrder order) {
+    CheckpointTaker taker = checkpoint;
+    if (taker == null || !taker.order().equals(order)) {
+      abandonCheckpoint();
+      taker = new CheckpointTaker(scope.child(), lanes, order);
+      checkpoint = taker;
+      kept.checkpointOrdered(order.batch());
+    }
+    return taker;
+  }
+
+  void abandonCheckpoint() {
+    if (checkpoint != null) {
+      checkpoint.abandon();
+      checkpoint = null;
+    }
   }
 
   /** The lane that holds a group. */
@@ -115,6 +137,11 @@ final class Holdings {
       confirm();
     }
     boolean right = wentOnHere || committed == batch;
+    if (checkpoint != null && right && checkpoint.order().batch() <= committed) {
+      checkpoint.forget(doubtful);
+    } else {
+      abandonCheckpoint();
+    }
     lanes.changeAll(
         lane -> {
           lane.undoAfter(committed);
@@ -140,10 +167,19 @@ final class Holdings {
             .flatMap(lane -> present[lane].stream().map(group -> lane))
             .toArray();
     return new Control.Stopped(
-        job, fence, seat, session, layoutOf, groups, laneOfEach, kept.describe());
+        job,
+        fence,
+        seat,
+        session,
+        layoutOf,
+        groups,
+        laneOfEach,
+        kept.describe(),
+        checkpoint == null ? null : checkpoint.describe());
   }
 
   void close(Runnable done) {
+    abandonCheckpoint();
     kept.returnTo(-1, false);
     lanes.close(done);
   }

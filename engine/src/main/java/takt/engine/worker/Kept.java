@@ -17,8 +17,8 @@ import takt.runtime.Routing;
  * The parcels that this worker's lanes have made since the checkpoint. With them, a lost worker's
  * key groups can be rebuilt while the survivors replay nothing.
  *
- * <p>A part of the time since the checkpoint is of no use, so at the cap everything goes, and
- * nothing more is kept until the next checkpoint.
+ * <p>A part of the time since the checkpoint is of no use, so at the cap all goes up to the
+ * checkpoint under way. If that is not enough, everything goes until the next is ordered.
  */
 final class Kept {
   /** What a parcel costs beside its bytes. */
@@ -64,6 +64,7 @@ final class Kept {
   private long nextId;
   private long sizeBytes;
   private long keepAfter;
+  private long ordered = -1;
 
   /** A negative cap keeps nothing. */
   Kept(long capBytes) {
@@ -107,6 +108,9 @@ final class Kept {
     run.batches.put(number, batch);
     sizeBytes += batch.sizeBytes();
     if (sizeBytes > capBytes) {
+      runs.forEach(each -> dropThrough(each, ordered));
+    }
+    if (sizeBytes > capBytes) {
       keepAfter = Long.MAX_VALUE;
       runs.forEach(each -> dropThrough(each, each.batches.isEmpty() ? -1 : each.batches.lastKey()));
     }
@@ -126,6 +130,7 @@ final class Kept {
   }
 
   void checkpointOrdered(long batch) {
+    ordered = batch;
     if (keepAfter == Long.MAX_VALUE && capBytes >= 0) {
       keepAfter = batch;
     }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import takt.engine.meta.Countdown;
 import takt.engine.plan.Start;
 import takt.engine.shuffle.Keys;
@@ -35,13 +36,24 @@ final class Preparation {
     this.site = site;
   }
 
-  /** Calls back once every lane has all its state, and its reader. */
-  void run(Runnable done) {
+  /**
+   * Calls back once every lane has all its state.
+   *
+   * @param checkpoint one that an earlier attempt began
+   */
+  void run(@Nullable CheckpointTaker checkpoint, Runnable done) {
     Runnable part = Countdown.of(3, () -> site.lanes.afterAll(site.scope.guard(done)));
     BitSet arriving = (BitSet) site.layout.rebuilt().clone();
     site.start.moves().stream()
         .filter(move -> move.toSeat() == site.seat)
         .forEach(move -> arriving.set(move.group()));
+    if (checkpoint != null) {
+      checkpoint.forget(site.layout.rebuilt());
+      site.start.moves().stream()
+          .filter(move -> move.fromSeat() == site.seat)
+          .forEach(
+              move -> checkpoint.finish(site, site.holdings.laneOf(move.group()), move.group()));
+    }
     give();
     site.holdings.begin(site.job.fence(), site.groups, arriving);
     take(part);

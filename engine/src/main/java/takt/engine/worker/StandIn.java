@@ -63,7 +63,8 @@ public final class StandIn {
                     Fence.NONE,
                     new int[0],
                     new int[0],
-                    List.of())));
+                    List.of(),
+                    null)));
     link.on(Start.class, m -> m.fence().epoch(), this::start);
     link.on(Control.Plan.class, Control.Plan::epoch, this::plan);
   }
@@ -116,7 +117,7 @@ public final class StandIn {
         start.root() == null
             ? null
             : new Heartbeat.Commits(
-                Math.min(closed, plan.throughBatch()), false, false, -1, false, false, 0);
+                Math.min(closed, plan.throughBatch()), false, false, -1, false, 0);
     return List.of(
         new Heartbeat.Job(
             spec.id(), 0, 1, start.fence(), plan.throughBatch(), commits, null, load));

@@ -154,6 +154,16 @@ public final class JobLane implements Lane {
   }
 
   @Override
+  public void finishCheckpoint(int group, ChunkSink into) {
+    state.finishCheckpoint(group, into);
+  }
+
+  @Override
+  public void abandonCheckpoint() {
+    state.abandonCheckpoint();
+  }
+
+  @Override
   public void checkpointCounted(long batch) {
     state.checkpointCounted(batch);
   }

@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import takt.runtime.JobFailedException;
 import takt.runtime.Lane;
 import takt.runtime.codec.Type;
@@ -119,12 +120,14 @@ public final class LaneState {
   }
 
   public void undoAfter(long batch) {
-    abandonCheckpoint();
+    if (checkpointBatch > batch) {
+      abandonCheckpoint();
+    }
     stores.values().forEach(store -> store.undoAfter(batch));
   }
 
   public void beginCheckpoint(long batch, long since) {
-    abandonCheckpoint();
+    abandonCheckpoint(group -> batch != checkpointBatch || groups.get(group));
     checkpointBatch = batch;
     for (int group : groups.stream().toArray()) {
       for (Store store : stores.values()) {
@@ -144,10 +147,32 @@ public final class LaneState {
     return checkpoint.isEmpty();
   }
 
-  private void abandonCheckpoint() {
-    checkpoint.forEach(saving -> saving.saver().abandon());
-    checkpoint.clear();
-    checkpointChunks.abandon();
+  public void finishCheckpoint(int group, Lane.ChunkSink into) {
+    for (Saving saving : checkpoint.stream().filter(each -> each.group() == group).toList()) {
+      // Only the first can have a chunk half written.
+      Chunks chunks = saving.equals(checkpoint.peek()) ? checkpointChunks : new Chunks(allocator);
+      drain(chunks, saving, checkpointBatch, into);
+      checkpoint.remove(saving);
+    }
+  }
+
+  private static void drain(Chunks chunks, Saving saving, long batch, Lane.ChunkSink into) {
+    boolean more = true;
+    while (more) {
+      more = chunks.advance(saving.group(), saving.store().shape(), batch, saving.saver(), into);
+    }
+  }
+
+  public void abandonCheckpoint() {
+    abandonCheckpoint(group -> true);
+  }
+
+  private void abandonCheckpoint(IntPredicate ofGroup) {
+    if (!checkpoint.isEmpty() && ofGroup.test(checkpoint.getFirst().group())) {
+      checkpointChunks.abandon();
+    }
+    checkpoint.stream().filter(s -> ofGroup.test(s.group())).forEach(s -> s.saver().abandon());
+    checkpoint.removeIf(saving -> ofGroup.test(saving.group()));
   }
 
   public void checkpointCounted(long batch) {
@@ -159,10 +184,7 @@ public final class LaneState {
     Chunks chunks = new Chunks(allocator);
     for (Store store : stores.values()) {
       Store.Saver saver = store.save(group, -1, Long.MAX_VALUE, true);
-      boolean more = true;
-      while (more) {
-        more = chunks.advance(group, store.shape(), Long.MAX_VALUE, saver, into);
-      }
+      drain(chunks, new Saving(group, store, saver), Long.MAX_VALUE, into);
     }
     drop(group);
   }
@@ -180,7 +202,7 @@ public final class LaneState {
   }
 
   public void drop(int group) {
-    requireNotSaving(group);
+    abandonCheckpoint(saved -> saved == group);
     stores.values().forEach(store -> store.drop(group));
   }
 
