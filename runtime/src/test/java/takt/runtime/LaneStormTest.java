@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Drives lanes as the engine does, in a seeded random order: overlapping batches, checkpoints in
@@ -55,6 +56,7 @@ class LaneStormTest {
   private long countedBatch = -1;
   private long pendingBatch = -1;
   private boolean pendingIsFull;
+  private boolean keepsCheckpoints;
 
   static LongStream seeds() {
     return LongStream.range(0, Long.getLong("seeds", 16));
@@ -93,6 +95,13 @@ class LaneStormTest {
     release(counted);
     release(pending);
     assertThat(allocator.metric().usedHeapMemory()).as("bytes not released").isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 9, 10})
+  void aCheckpointStaysRightThroughUndoMovesAndRebuilds(long seed) throws IOException {
+    keepsCheckpoints = true;
+    everyBatchEqualsTheModelWhateverHappensToTheLanes(seed);
   }
 
   private Lane newLane() {
@@ -210,12 +219,18 @@ class LaneStormTest {
     lanes.forEach(lane -> lane.undoAfter(committed));
     flights.tailMap(committed, false).values().forEach(Flight::release);
     flights.tailMap(committed, false).clear();
-    release(pending);
-    saving.clear();
-    pendingBatch = -1;
+    if (keepsCheckpoints && pendingBatch >= 0 && pendingBatch <= committed) {
+      saving.set(0, lanes.size());
+    } else {
+      lanes.forEach(Lane::abandonCheckpoint);
+      release(pending);
+      saving.clear();
+      pendingBatch = -1;
+    }
     for (int left = random.nextInt(owners.length); left > 0; left--) {
       int group = random.nextInt(owners.length);
       List<Chunk> chunks = new ArrayList<>();
+      lanes.get(owners[group]).finishCheckpoint(group, (g, b) -> pending.add(new Chunk(g, b)));
       lanes.get(owners[group]).handOver(group, (g, bytes) -> chunks.add(new Chunk(g, bytes)));
       assertThat(lanes.get(owners[group]).stateBytes(group)).isZero();
       owners[group] = random.nextInt(lanes.size());
@@ -241,6 +256,13 @@ class LaneStormTest {
     }
     for (int lane = 0; lane < lanes.size(); lane++) {
       lanes.get(lane).assign(groupsOf(lane, heirs), routing, true);
+    }
+    if (pendingBatch >= 0) {
+      List<Chunk> kept = pending.stream().filter(c -> heirs[c.group()] == Routing.NOWHERE).toList();
+      kept.forEach(chunk -> chunk.bytes().retain());
+      release(pending);
+      pending.addAll(kept);
+      lanes.forEach(lane -> lane.beginCheckpoint(pendingBatch, pendingIsFull ? -1 : countedBatch));
     }
     for (long batch = countedBatch + 1; batch <= committed; batch++) {
       for (int stage = 1; stage < STAGES; stage++) {

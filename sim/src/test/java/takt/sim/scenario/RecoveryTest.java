@@ -63,6 +63,40 @@ class RecoveryTest {
     assertThat(replayed).as("the replayed groups are one worker's share").isIn(shares);
   }
 
+  @Test
+  void aCheckpointUnderWayOutlastsALossAndCanBeRebuiltFrom() {
+    Trial trial = Runs.cluster(1, 5);
+    List<Long> begun = new ArrayList<>();
+    List<String> calls = new ArrayList<>();
+    trial
+        .cluster()
+        .loader()
+        .wrapPrograms(
+            program ->
+                Spy.onLanes(
+                    program,
+                    (call, args) -> {
+                      if (call.equals("beginCheckpoint")) {
+                        begun.add((Long) args[0]);
+                      }
+                      return calls.add(call);
+                    }));
+    Run run =
+        Runs.paced(trial, new Fraud(500), TRAFFIC, Runs.settings(50, 8_000, Shuffling.DIRECT));
+    trial.await(() -> !begun.isEmpty(), 20_000, () -> "no checkpoint began");
+    // Its chunks cannot get all their copies while this disk hangs.
+    worker(run, 3).disk().hang(2_000);
+    trial.await(() -> calls.contains("continueCheckpoint"), 2_000, () -> "none was written");
+    worker(run, 3).kill();
+    trial.await(() -> run.ledger().head().checkpoint().batch() >= 0, 5_000, () -> "none counts");
+    assertThat(run.ledger().head().checkpoint().batch()).isEqualTo(begun.get(0));
+    assertThat(run.ledger().head().checkpoint().layers().get(0).index().id().fence().attempt())
+        .isEqualTo(2);
+    trial.cluster().workers().forEach(worker -> worker.machine().kill());
+    trial.cluster().workers().forEach(Node::start);
+    run.finish().trial().audit();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
   void aKilledWorkerCostsUnderTwoSecondsAndASilentOneUnderThree(int victim) {
