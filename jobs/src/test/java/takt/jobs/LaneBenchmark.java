@@ -10,7 +10,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Phaser;
 import takt.reference.Txn;
 import takt.runtime.Lane;
 import takt.runtime.Parcel;
@@ -21,184 +20,148 @@ import takt.runtime.StageResult;
 import takt.runtime.Step;
 
 /**
- * Measures the CPU time of the fraud job's lanes with no engine around them, one thread each. Every
- * lane gets what one of 16 has at 4 million events a second and 20 million cards. Making the input
- * is not counted. Arguments: lanes, batches.
+ * Measures the CPU time of the fraud job's lanes with no engine around them. One thread runs them
+ * in turn. Making the input is timed apart, and shows how fast the machine was meanwhile.
+ * Arguments: lanes, key groups, cards, records in a batch, batches.
  */
 public final class LaneBenchmark {
   private static final int STAGES = 3;
   private static final int WINDOW = 2;
-  private static final int REPORT_BATCHES = 100;
+  private static final int REPORTS = 5;
   private static final com.sun.management.ThreadMXBean THREADS =
       (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   private final Program program = Programs.compile(new FraudJob(), Map.of());
   private final Traffic traffic;
-  private final Routing routing;
-  private final Phaser barrier;
-  private final StageResult[] results;
-  private final long[][] reports;
+  private final Lane[] lanes;
+  private final byte[] block = new byte[256 * Txn.BYTES];
+  private final long[] nanos = new long[STAGES];
+  private long inputNanos;
+  private long records;
+  private long parcelBytes;
+  private long chunkBytes;
+  private long allocatedBefore;
 
-  private LaneBenchmark(Traffic traffic, int lanes) {
+  private LaneBenchmark(Traffic traffic, int count, int keyGroups) {
     this.traffic = traffic;
-    routing = new Routing(new int[16 * lanes], lanes);
-    Arrays.setAll(routing.laneOfGroup(), group -> group % lanes);
-    barrier = new Phaser(lanes);
-    results = new StageResult[lanes];
-    reports = new long[lanes][];
+    Routing routing = new Routing(new int[keyGroups], count);
+    Arrays.setAll(routing.laneOfGroup(), group -> group % count);
+    lanes = new Lane[count];
+    for (int i = 0; i < count; i++) {
+      lanes[i] = program.newLane(keyGroups, traffic.source, ByteBufAllocator.DEFAULT);
+      BitSet groups = new BitSet();
+      for (int group = i; group < keyGroups; group += count) {
+        groups.set(group);
+      }
+      lanes[i].assign(groups, routing, false);
+    }
   }
 
   public static void main(String[] args) throws IOException {
-    int lanes = Integer.parseInt(args[0]);
+    int[] given = Arrays.stream(args).mapToInt(Integer::parseInt).toArray();
+    int rate = 10 * given[3];
     String profile =
         """
-        {"seed": 1, "partitions": %d, "cards": %d, "merchants": %d,
-         "phases": [{"seconds": %d, "rate": %d}]}
+        {"seed": 1, "partitions": %d, "cards": %d, "merchants": 200000, "partition_skew": 2,
+         "phases": [{"preload": true, "rate": %d}, {"seconds": %d, "rate": %d}]}
         """
-            .formatted(
-                4 * lanes,
-                1_250_000 * lanes,
-                12_500 * lanes,
-                Integer.parseInt(args[1]) / 10,
-                250_000 * lanes);
+            .formatted(4 * given[0], given[2], rate, given[4] / 10, rate);
     Path folder = Files.createTempDirectory("takt");
-    var benchmark = new LaneBenchmark(new Traffic(folder, 100, profile), lanes);
+    var benchmark = new LaneBenchmark(new Traffic(folder, 100, profile), given[0], given[1]);
     Files.delete(folder.resolve("profile.json"));
     Files.delete(folder);
-    for (int i = 0; i < lanes; i++) {
-      new Thread(benchmark.new Runner(i)).start();
+    benchmark.run(given[4] / REPORTS);
+  }
+
+  private void run(int reportBatches) throws IOException {
+    long reported = -1;
+    for (long batch = 0; batch < traffic.batches(); batch++) {
+      runBatch(new Step(batch, 100, program.firstCarry(), Map.of()));
+      long left = traffic.batches() - 1 - batch;
+      if (left % reportBatches == 0 && left <= (long) REPORTS * reportBatches) {
+        report(batch, reported);
+        reported = batch;
+      }
     }
   }
 
-  private void print() {
-    double[] each = new double[reports[0].length];
-    double events = (double) Arrays.stream(reports).mapToLong(report -> report[0]).sum();
-    Arrays.setAll(each, i -> Arrays.stream(reports).mapToLong(report -> report[i]).sum() / events);
-    System.out.printf(
-        "an event: %.0f ns = %.0f + %.0f + %.0f, %.0f B allocated, %.1f B of rows;"
-            + " checkpoints: %.0f ns, %.1f B; parcels: %.0f B%n",
-        each[1] + each[2] + each[3],
-        each[1],
-        each[2],
-        each[3],
-        each[4],
-        each[5],
-        each[6],
-        each[7],
-        each[8]);
-  }
-
-  private final class Runner implements Runnable {
-    private final int number;
-    private final Lane lane;
-    private final long[] nanos = new long[STAGES];
-    private final byte[] block = new byte[256 * Txn.BYTES];
-    private long records;
-    private long rowBytes;
-    private long chunkBytes;
-    private long parcelBytes;
-    private long allocatedBefore;
-
-    Runner(int number) {
-      this.number = number;
-      int keyGroups = routing.laneOfGroup().length;
-      lane = program.newLane(keyGroups, traffic.source, ByteBufAllocator.DEFAULT);
-      BitSet groups = new BitSet();
-      for (int group = number; group < keyGroups; group += routing.lanes()) {
-        groups.set(group);
-      }
-      lane.assign(groups, routing, false);
-    }
-
-    @Override
-    public void run() {
-      try {
-        for (long batch = 0; batch < traffic.batches(); batch++) {
-          runBatch(new Step(batch, 100, program.firstCarry(), Map.of()));
-          lane.committed(batch - WINDOW);
-          if ((batch + 1) % REPORT_BATCHES == 0) {
-            report(batch);
-          }
-        }
-      } catch (IOException e) {
-        throw new IllegalStateException(e);
-      }
-    }
-
-    private void runBatch(Step step) throws IOException {
-      List<Parcel> parcels = new ArrayList<>();
-      for (int stage = 0; stage < STAGES; stage++) {
-        long start = THREADS.getCurrentThreadCpuTime();
-        StageResult result =
-            stage == 0 ? lane.runFirst(step, input(step.batch())) : lane.run(step, stage, parcels);
-        parcels.forEach(parcel -> parcel.bytes().release());
-        nanos[stage] += THREADS.getCurrentThreadCpuTime() - start;
-        records += result.records();
-        rowBytes += result.rows().readableBytes();
-        result.rows().release();
-        result.parcels().forEach(parcel -> parcelBytes += parcel.bytes().readableBytes());
-        results[number] = result;
-        barrier.arriveAndAwaitAdvance();
-        parcels.clear();
-        for (StageResult other : results) {
-          other.parcels().stream().filter(parcel -> parcel.lane() == number).forEach(parcels::add);
-        }
-        barrier.arriveAndAwaitAdvance();
-      }
-    }
-
-    private Lane.Input input(long batch) {
-      return sinks -> {
-        for (int p = number; p < traffic.partitions(); p += routing.lanes()) {
-          var sink = sinks.apply(p);
-          long end = traffic.firstOffset(p, batch + 1);
-          for (long offset = traffic.firstOffset(p, batch); offset < end; offset += 256) {
-            int count = (int) Math.min(256, end - offset);
-            long start = System.nanoTime();
-            traffic.read(p, offset, count, block, 0);
-            nanos[0] -= System.nanoTime() - start;
-            sink.acceptAll(offset, block, 0, Txn.BYTES, count);
-          }
-        }
-      };
-    }
-
-    private void report(long batch) {
-      long allocated = THREADS.getCurrentThreadAllocatedBytes() - allocatedBefore;
+  private void runBatch(Step step) throws IOException {
+    List<List<Parcel>> inboxes = List.of();
+    for (int stage = 0; stage < STAGES; stage++) {
+      List<List<Parcel>> next = new ArrayList<>();
+      Arrays.stream(lanes).forEach(lane -> next.add(new ArrayList<>()));
       long start = THREADS.getCurrentThreadCpuTime();
-      lane.beginCheckpoint(batch, batch - REPORT_BATCHES);
-      boolean complete = false;
-      while (!complete) {
-        complete =
-            lane.continueCheckpoint(
-                (group, chunk) -> {
-                  chunkBytes += chunk.readableBytes();
-                  chunk.release();
-                });
+      for (int i = 0; i < lanes.length; i++) {
+        StageResult result =
+            stage == 0
+                ? lanes[i].runFirst(step, input(i, step.batch()))
+                : lanes[i].run(step, stage, inboxes.get(i));
+        records += result.records();
+        result.rows().release();
+        for (Parcel parcel : result.parcels()) {
+          parcelBytes += parcel.bytes().readableBytes();
+          next.get(parcel.lane()).add(parcel);
+        }
       }
-      long checkpointNanos = THREADS.getCurrentThreadCpuTime() - start;
-      reports[number] =
-          new long[] {
-            records,
-            nanos[0],
-            nanos[1],
-            nanos[2],
-            allocated,
-            rowBytes,
-            checkpointNanos,
-            chunkBytes,
-            parcelBytes
-          };
-      barrier.arriveAndAwaitAdvance();
-      if (number == 0) {
-        print();
+      inboxes.forEach(inbox -> inbox.forEach(parcel -> parcel.bytes().release()));
+      nanos[stage] += THREADS.getCurrentThreadCpuTime() - start;
+      inboxes = next;
+    }
+    Arrays.stream(lanes).forEach(lane -> lane.committed(step.batch() - WINDOW));
+  }
+
+  private Lane.Input input(int lane, long batch) {
+    return sinks -> {
+      for (int p = lane; p < traffic.partitions(); p += lanes.length) {
+        var sink = sinks.apply(p);
+        long end = traffic.firstOffset(p, batch + 1);
+        for (long offset = traffic.firstOffset(p, batch); offset < end; offset += 256) {
+          int count = (int) Math.min(256, end - offset);
+          long start = System.nanoTime();
+          traffic.read(p, offset, count, block, 0);
+          inputNanos += System.nanoTime() - start;
+          sink.acceptAll(offset, block, 0, Txn.BYTES, count);
+        }
       }
-      Arrays.fill(nanos, 0);
-      records = 0;
-      rowBytes = 0;
-      chunkBytes = 0;
-      parcelBytes = 0;
-      allocatedBefore = THREADS.getCurrentThreadAllocatedBytes();
+    };
+  }
+
+  private void report(long batch, long sinceBatch) {
+    long allocated = THREADS.getCurrentThreadAllocatedBytes() - allocatedBefore;
+    long start = THREADS.getCurrentThreadCpuTime();
+    Arrays.stream(lanes).forEach(lane -> checkpoint(lane, batch, sinceBatch));
+    double events = (double) records;
+    nanos[0] -= inputNanos;
+    System.out.printf(
+        "an event: %.0f ns = %.0f + %.0f + %.0f; input %.1f ns; %.0f B allocated;"
+            + " parcels %.1f B; checkpoints %.0f ns, %.1f B%n",
+        Arrays.stream(nanos).sum() / events,
+        nanos[0] / events,
+        nanos[1] / events,
+        nanos[2] / events,
+        inputNanos / events,
+        allocated / events,
+        parcelBytes / events,
+        (THREADS.getCurrentThreadCpuTime() - start) / events,
+        chunkBytes / events);
+    Arrays.fill(nanos, 0);
+    inputNanos = 0;
+    records = 0;
+    chunkBytes = 0;
+    parcelBytes = 0;
+    allocatedBefore = THREADS.getCurrentThreadAllocatedBytes();
+  }
+
+  private void checkpoint(Lane lane, long batch, long sinceBatch) {
+    lane.beginCheckpoint(batch, sinceBatch);
+    boolean complete = false;
+    while (!complete) {
+      complete =
+          lane.continueCheckpoint(
+              (group, chunk) -> {
+                chunkBytes += chunk.readableBytes();
+                chunk.release();
+              });
     }
   }
 }

@@ -36,6 +36,14 @@ abstract class AggregateTask implements Operator.Task {
   @Override
   public void run(Arrivals arrivals) {
     store.begin(stage.frame.step());
+    while (arrivals.next()) {
+      addAll(arrivals);
+    }
+    emitDue();
+    stage.addWork(store.digest());
+  }
+
+  private void addAll(Arrivals arrivals) {
     Edge edge = aggregation.edge();
     long[] words = arrivals.words();
     try {
@@ -50,8 +58,6 @@ abstract class AggregateTask implements Operator.Task {
     } catch (Throwable failure) {
       throw aggregation.failed(failure);
     }
-    emitDue();
-    stage.addWork(store.digest());
   }
 
   /** Merges a value into the entry that the store's cursor is at. */

@@ -26,6 +26,12 @@ public final class CacheFill implements Operator.Task {
 
   @Override
   public void run(Arrivals arrivals) {
+    while (arrivals.next()) {
+      keep(arrivals);
+    }
+  }
+
+  private void keep(Arrivals arrivals) {
     long[] words = arrivals.words();
     long number = 0;
     for (int i = 0; i < arrivals.count(); i++) {

@@ -25,6 +25,9 @@ public final class KeyedLoop implements Operator.Task {
   private final long[] hashes = new long[BLOCK];
   private final int[] guesses = new int[BLOCK];
 
+  /** Records since the last batch began. */
+  private int handled;
+
   KeyedLoop(Stage stage, Edge edge, Codec codec, StateCell cell, Receiver step) {
     this.stage = stage;
     this.frame = stage.frame;
@@ -37,7 +40,15 @@ public final class KeyedLoop implements Operator.Task {
 
   @Override
   public void run(Arrivals arrivals) {
-    store.begin(frame.batch(), frame.step().intervalMs(), arrivals.count());
+    store.begin(frame.batch(), frame.step().intervalMs(), handled);
+    handled = 0;
+    while (arrivals.next()) {
+      handled += arrivals.count();
+      processAll(arrivals);
+    }
+  }
+
+  private void processAll(Arrivals arrivals) {
     for (int first = 0; first < arrivals.count(); first += BLOCK) {
       int count = Math.min(BLOCK, arrivals.count() - first);
       hashKeys(arrivals, first, count);

@@ -173,7 +173,7 @@ public final class Stage {
     Inbox inbox = lane.inbox;
     inbox.load(parcels, depth, tasks.size());
     for (int i = 0; i < tasks.size(); i++) {
-      tasks.get(i).run(inbox.sorted(i));
+      tasks.get(i).run(inbox.arrivals(i));
       nextBatch = Math.min(nextBatch, tasks.get(i).nextBatch());
     }
     tapes.forEach(Tape::drain);

@@ -1,13 +1,22 @@
 package takt.runtime.shuffle;
 
 import java.util.Arrays;
+import takt.runtime.codec.Type;
 import takt.runtime.codec.Words;
 
-/** The records that one operator gets in one batch, each laid out as an {@link Envelope}. */
+/**
+ * The records that one operator gets in one batch, in the order of their origins, each laid out as
+ * an {@link Envelope}. They are shown some at a time; those of one partition and offset together.
+ */
 public final class Arrivals {
   private static final int FIRST_CAPACITY = 16;
 
+  private final Inbox inbox;
   private final Words words;
+
+  /** Whether {@link #next} has shown the present records. */
+  boolean taken;
+
   int count;
   int[] starts = new int[FIRST_CAPACITY];
 
@@ -15,8 +24,14 @@ public final class Arrivals {
   int[] partitions = new int[FIRST_CAPACITY];
   long[] offsets = new long[FIRST_CAPACITY];
 
-  Arrivals(Words words) {
+  Arrivals(Inbox inbox, Words words) {
+    this.inbox = inbox;
     this.words = words;
+  }
+
+  /** Turns to the first records or the next, and overwrites the words of those before. */
+  public boolean next() {
+    return inbox.advance(this);
   }
 
   public long[] words() {
@@ -37,15 +52,31 @@ public final class Arrivals {
       resize(FIRST_CAPACITY);
     }
     count = 0;
+    taken = false;
   }
 
-  void add(int start, int partition, long offset) {
-    if (count == starts.length) {
-      resize(2 * count);
-    }
-    starts[count] = start;
-    partitions[count] = partition;
-    offsets[count++] = offset;
+  /**
+   * Adds a record that was checked, and those after it that would pass for the same reasons.
+   * Returns where the next one starts.
+   */
+  int addAlike(int start, Edge edge) {
+    long[] array = words.array;
+    long first = array[start + 1];
+    int length = Envelope.words(first);
+    int last = edge.fixedKeyWords() == Type.VARIABLE ? start : words.size - length;
+    int at = start;
+    int index = count;
+    do {
+      if (index == starts.length) {
+        resize(2 * index);
+      }
+      starts[index] = at;
+      partitions[index] = Envelope.partition(array[at + 1]);
+      offsets[index++] = array[at];
+      at += length;
+    } while (at <= last && Envelope.isAlike(array[at + 1], first));
+    count = index;
+    return at;
   }
 
   private void resize(int capacity) {

@@ -3,7 +3,7 @@ package takt.runtime.shuffle;
 import takt.runtime.DamagedDataException;
 
 /**
- * The layout of a shuffled record. {@link ParcelFormat} packs those for one lane into a parcel.
+ * The layout of a shuffled record. A parcel holds those for one lane, in the {@link ParcelFormat}.
  *
  * <pre>
  * word 0   offset
@@ -45,6 +45,11 @@ public final class Envelope {
 
   public static int words(long header) {
     return (int) header & 0xFFFFFF;
+  }
+
+  /** Whether two headers differ at most in the partition. */
+  static boolean isAlike(long header, long other) {
+    return (header ^ other) << 20 == 0;
   }
 
   /** Checks that a whole record starts here, and returns its edge. */

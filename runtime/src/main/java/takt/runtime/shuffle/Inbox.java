@@ -10,61 +10,89 @@ import takt.runtime.codec.Words;
 public final class Inbox {
   private static final long MAX_BYTES = 8L << 30;
 
+  /** Smaller parcels cost more to put in order than {@link Stretches} save. */
+  private static final int LEAST_MEAN_PARCEL_WORDS = 64;
+
   private final Edge[] edges;
   private final Words words = new Words();
   private final List<Arrivals> arrivals = new ArrayList<>();
-  private final ParcelFormat format = new ParcelFormat();
+  private final ParcelReader reader = new ParcelReader();
+  private final Stretches stretches = new Stretches();
   private final OriginSorter sorter = new OriginSorter();
+  private int stage;
+  private int operators;
+  private int dealt;
 
   public Inbox(Edge[] edges) {
     this.edges = edges;
   }
 
-  /** Replaces the inbox's content. */
+  /** Replaces the inbox's content. The parcels must stay valid until their records are taken. */
   public void load(List<Parcel> parcels, int stage, int operators) {
-    reserve(parcels);
+    this.stage = stage;
+    this.operators = operators;
     while (arrivals.size() < operators) {
-      arrivals.add(new Arrivals(words));
+      arrivals.add(new Arrivals(this, words));
     }
-    arrivals.forEach(Arrivals::clear);
+    clear();
+    long total = 0;
+    boolean inOrder = true;
     for (Parcel parcel : parcels) {
-      int start = words.size;
-      format.read(parcel.bytes(), words);
-      deal(start, stage, operators);
+      total += ParcelReader.words(parcel.bytes());
+      inOrder &= ParcelReader.isInOrder(parcel.bytes());
     }
-  }
-
-  private void reserve(List<Parcel> parcels) {
-    long bytes = 0;
-    for (Parcel parcel : parcels) {
-      bytes += (long) Long.BYTES * ParcelFormat.words(parcel.bytes());
-    }
-    if (bytes > MAX_BYTES) {
+    if (Long.BYTES * total > MAX_BYTES) {
       throw new JobFailedException(
           "One batch sends %d bytes to one thread, and the limit is 8 GB. Use smaller batches."
-              .formatted(bytes));
+              .formatted(Long.BYTES * total));
     }
-    words.clearAndTrim();
-    words.extend((int) (bytes / Long.BYTES));
+    boolean large = total > Math.max(Stretches.WORDS, LEAST_MEAN_PARCEL_WORDS * parcels.size());
+    // One operator runs after another, so several would each have to unpack every stretch.
+    if (large && inOrder && operators == 1) {
+      stretches.reset(parcels);
+      return;
+    }
+    stretches.reset(List.of());
+    words.extend((int) total);
     words.clear();
+    for (Parcel parcel : parcels) {
+      reader.open(parcel.bytes());
+      reader.read(words);
+      deal();
+    }
   }
 
-  private void deal(int start, int stage, int operators) {
-    long[] array = words.array;
-    int end = words.size;
-    for (int at = start; at < end; at += Envelope.words(array[at + 1])) {
-      Edge edge = Envelope.check(array, at, end, edges);
+  public Arrivals arrivals(int operator) {
+    return arrivals.get(operator);
+  }
+
+  /** Does {@link Arrivals#next}. */
+  boolean advance(Arrivals records) {
+    if (stretches.hasMore()) {
+      clear();
+      stretches.read(words, this::deal);
+    } else if (records.taken || records.count == 0) {
+      return false;
+    }
+    records.taken = true;
+    sorter.sort(records);
+    return true;
+  }
+
+  private void clear() {
+    words.clearAndTrim();
+    arrivals.forEach(Arrivals::clear);
+    dealt = 0;
+  }
+
+  /** Checks and deals the records that were added to {@link #words}. */
+  private void deal() {
+    while (dealt < words.size) {
+      Edge edge = Envelope.check(words.array, dealt, words.size, edges);
       if (edge.stage() != stage || edge.operator() >= operators) {
         throw Envelope.damaged("a record for stage " + edge.stage() + " came to stage " + stage);
       }
-      arrivals.get(edge.operator()).add(at, Envelope.partition(array[at + 1]), array[at]);
+      dealt = arrivals.get(edge.operator()).addAlike(dealt, edge);
     }
-  }
-
-  /** An operator's records, in the order of their origins. */
-  public Arrivals sorted(int operator) {
-    Arrivals result = arrivals.get(operator);
-    sorter.sort(result);
-    return result;
   }
 }

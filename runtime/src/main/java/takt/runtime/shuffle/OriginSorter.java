@@ -21,6 +21,9 @@ final class OriginSorter {
 
   void sort(Arrivals records) {
     int count = records.count;
+    if (isRising(records.partitions, records.offsets, count)) {
+      return;
+    }
     keys.clearAndTrim();
     spare.clearAndTrim();
     keys.extend(count);
@@ -28,6 +31,15 @@ final class OriginSorter {
     if (count < MIN_FOR_RADIX || !radixSort(records)) {
       mergeSort(records.words(), records.starts, 0, count);
     }
+  }
+
+  private static boolean isRising(int[] partitions, long[] offsets, int count) {
+    int i = 1;
+    while (i < count
+        && Origin.isBelow(partitions[i - 1], offsets[i - 1], partitions[i], offsets[i])) {
+      i++;
+    }
+    return i >= count;
   }
 
   /** Returns false if a key and a start do not fit in one word. */

@@ -17,7 +17,7 @@ import takt.runtime.codec.Words;
 public final class Router {
   private final Edge[] edges;
   private final ByteBufAllocator allocator;
-  private final ParcelFormat format = new ParcelFormat();
+  private final ParcelWriter writer = new ParcelWriter();
   private int[] startsByLane = {};
   private int[] laneOfRecord = {};
 
@@ -34,7 +34,9 @@ public final class Router {
   /** Does {@link takt.runtime.Program#reroute}. */
   public List<Parcel> reroute(Parcel kept, Routing routing) {
     Words records = new Words();
-    format.read(kept.bytes(), records);
+    ParcelReader reader = new ParcelReader();
+    reader.open(kept.bytes());
+    reader.read(records);
     for (int at = 0; at < records.size; at += Envelope.words(records.array[at + 1])) {
       Envelope.check(records.array, at, records.size, edges);
     }
@@ -53,6 +55,8 @@ public final class Router {
     int count = 0;
     int firstLength = records.size == 0 ? 0 : Envelope.words(words[1]);
     int unlike = 0;
+    boolean inOrder = true;
+    int before = 0;
     for (int at = 0; at < records.size; ) {
       long header = words[at + 1];
       int length = Envelope.words(header);
@@ -68,14 +72,24 @@ public final class Router {
         cursors[lane]++;
       }
       unlike |= length ^ firstLength;
+      inOrder &= !isBelow(words, at, before);
+      before = at;
       digest += Hashes.of(hash, words, at, length);
       at += length;
     }
     if (used > 0) {
-      scatter(words, count, used);
-      cut(records, used, unlike == 0 ? firstLength : 0, into);
+      int commonLength = unlike == 0 ? firstLength : 0;
+      scatter(words, count, used, commonLength);
+      writer.begin(records.size, used, commonLength, inOrder);
+      cut(words, used, into);
     }
     return digest;
+  }
+
+  private static boolean isBelow(long[] words, int start, int other) {
+    int partition = Envelope.partition(words[start + 1]);
+    return Origin.isBelow(
+        partition, words[start], Envelope.partition(words[other + 1]), words[other]);
   }
 
   private void prepare(int words, int lanes) {
@@ -90,7 +104,7 @@ public final class Router {
     }
   }
 
-  private void scatter(long[] words, int count, int used) {
+  private void scatter(long[] words, int count, int used, int commonLength) {
     Arrays.sort(lanesUsed, 0, used);
     int total = 0;
     for (int i = 0; i < used; i++) {
@@ -104,21 +118,20 @@ public final class Router {
       if (lane != Routing.NOWHERE) {
         startsByLane[cursors[lane]++] = at;
       }
-      at += Envelope.words(words[at + 1]);
+      at += commonLength > 0 ? commonLength : Envelope.words(words[at + 1]);
     }
   }
 
-  private void cut(Words records, int used, int commonLength, List<Parcel> into) {
-    format.begin(records.size, used);
+  private void cut(long[] words, int used, List<Parcel> into) {
     int from = 0;
     for (int i = 0; i < used; i++) {
       int to = cursors[lanesUsed[i]];
-      cursors[lanesUsed[i]] = format.write(records.array, startsByLane, from, to, commonLength);
+      cursors[lanesUsed[i]] = writer.write(words, startsByLane, from, to);
       from = to;
     }
     int bytes = cursors[lanesUsed[used - 1]];
     ByteBuf all = allocator.buffer(bytes, bytes);
-    format.copyTo(all);
+    writer.copyTo(all);
     int start = 0;
     for (int i = 0; i < used; i++) {
       int lane = lanesUsed[i];

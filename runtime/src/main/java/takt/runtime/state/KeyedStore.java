@@ -79,7 +79,7 @@ public final class KeyedStore implements Store {
   /**
    * Starts a batch, and frees some entries that nothing can need any more.
    *
-   * @param records the batch's size, which sets how much to free
+   * @param records the size of the batch before, which sets how much to free
    */
   public void begin(long batch, long intervalMs, int records) {
     this.batch = batch;

@@ -40,7 +40,9 @@ public final class ProcessLoop extends Relay
   private final long[] hashes = new long[BLOCK];
   private final int[] guesses = new int[BLOCK];
   private final Words key = new Words();
-  private int fired;
+
+  /** Records and timers since the last batch began. */
+  private int handled;
 
   ProcessLoop(
       Stage stage,
@@ -65,11 +67,21 @@ public final class ProcessLoop extends Relay
 
   @Override
   public void run(Arrivals arrivals) {
-    store.begin(frame.batch(), frame.step().intervalMs(), arrivals.count() + fired);
-    fired = 0;
+    store.begin(frame.batch(), frame.step().intervalMs(), handled);
+    handled = 0;
     if (timers != null) {
       timers.begin();
     }
+    while (arrivals.next()) {
+      handled += arrivals.count();
+      processAll(arrivals);
+    }
+    if (timers != null) {
+      timers.fireDue(this);
+    }
+  }
+
+  private void processAll(Arrivals arrivals) {
     long[] words = arrivals.words();
     for (int done = 0; done < arrivals.count(); done += BLOCK) {
       int count = Math.min(BLOCK, arrivals.count() - done);
@@ -83,9 +95,6 @@ public final class ProcessLoop extends Relay
         process(words, arrivals.start(done + i), hashes[i], guesses[i]);
       }
       stage.drainFullTapes();
-    }
-    if (timers != null) {
-      timers.fireDue(this);
     }
   }
 
@@ -122,7 +131,7 @@ public final class ProcessLoop extends Relay
 
   @Override
   public void fire(Timer timer, Words of) {
-    fired++;
+    handled++;
     key.array = of.array;
     key.at = of.at;
     key.size = of.size;

@@ -1,0 +1,129 @@
+package takt.runtime.shuffle;
+
+import static takt.runtime.shuffle.ParcelFormat.KEY;
+import static takt.runtime.shuffle.ParcelFormat.LONGS;
+
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+
+/** Writes parcels in the {@link ParcelFormat}, one after another. For one thread. */
+final class ParcelWriter {
+  /** With fewer records, the columns' headers cost more than they save. */
+  private static final int MIN_COLUMN_RECORDS = 6;
+
+  private static final int KEPT_BYTES = 4 << 20;
+
+  /**
+   * For each column, the bits that have varied in any parcel since {@link #begin}. The next
+   * parcel's mostly lie among them, and then one pass over its column is enough.
+   */
+  private final long[] varied = new long[ParcelFormat.MAX_COLUMNS];
+
+  private byte[] bytes = {};
+  private int size;
+  private int length;
+  private boolean inOrder;
+
+  /**
+   * Starts anew, with room for parcels that hold so much in all.
+   *
+   * @param length the words in each record, or zero if they may differ
+   * @param inOrder see {@link ParcelFormat#IN_ORDER}
+   */
+  void begin(int words, int parcels, int length, boolean inOrder) {
+    size = 0;
+    this.length = length <= ParcelFormat.MAX_COLUMNS ? length : 0;
+    this.inOrder = inOrder;
+    Arrays.fill(varied, 0, this.length, 0);
+    // Columns add under a third to what they pack, and a write may reach a word past its end.
+    int needed = Math.toIntExact(11L * words + 16L * (parcels + 1));
+    bytes = ParcelFormat.room(bytes, needed, KEPT_BYTES);
+  }
+
+  /**
+   * Appends a parcel of the records that start at {@code starts[from]} to {@code starts[to - 1]}.
+   *
+   * @return the bytes written since {@link #begin}
+   */
+  int write(long[] words, int[] starts, int from, int to) {
+    int head = size;
+    int count = length * (to - from);
+    int flags = inOrder ? ParcelFormat.IN_ORDER : 0;
+    if (count == 0 || count > ParcelFormat.MAX_COLUMN_WORDS || to - from < MIN_COLUMN_RECORDS) {
+      size += Integer.BYTES;
+      count = writePlain(words, starts, from, to);
+    } else {
+      flags |= ParcelFormat.IN_COLUMNS;
+      bytes[head + Integer.BYTES] = (byte) length;
+      size += ParcelFormat.columnHeader(length);
+      for (int column = 0; column < length; column++) {
+        writeColumn(words, starts, from, to, column, head + ParcelFormat.columnHeader(column));
+      }
+    }
+    int header = count << ParcelFormat.FLAG_BITS | flags;
+    for (int i = 0; i < Integer.BYTES; i++) {
+      bytes[head + i] = (byte) (header >>> (Byte.SIZE * i));
+    }
+    return size;
+  }
+
+  private int writePlain(long[] words, int[] starts, int from, int to) {
+    byte[] out = bytes;
+    int at = size;
+    for (int i = from; i < to; i++) {
+      int end = starts[i] + Envelope.words(words[starts[i] + 1]);
+      for (int word = starts[i]; word < end; word++, at += Long.BYTES) {
+        LONGS.set(out, at, words[word]);
+      }
+    }
+    int count = (at - size) / Long.BYTES;
+    size = at;
+    return count;
+  }
+
+  private void writeColumn(long[] words, int[] starts, int from, int to, int column, int head) {
+    long first = words[starts[from] + column];
+    LONGS.set(bytes, head + 2, first);
+    if (column > KEY && repeatsKey(words, starts, from, to, column)) {
+      bytes[head] = ParcelFormat.AS_KEY;
+      bytes[head + 1] = 0;
+      return;
+    }
+    int shift;
+    int width;
+    do {
+      shift = Long.numberOfTrailingZeros(varied[column]) % Long.SIZE;
+      width = (Long.SIZE - Long.numberOfLeadingZeros(varied[column] >>> shift) + 7) / Byte.SIZE;
+      varied[column] |= put(words, starts, from, to, column, shift, width);
+    } while ((varied[column] & ~(ParcelFormat.mask(width) << shift)) != 0);
+    bytes[head] = (byte) width;
+    bytes[head + 1] = (byte) shift;
+    size += width * (to - from);
+  }
+
+  /** Writes a column past {@link #size}, and returns the bits that vary in it. */
+  private long put(long[] words, int[] starts, int from, int to, int column, int shift, int width) {
+    byte[] out = bytes;
+    long first = words[starts[from] + column];
+    long varying = 0;
+    for (int i = from, at = size; i < to; i++, at += width) {
+      long change = words[starts[i] + column] ^ first;
+      varying |= change;
+      LONGS.set(out, at, change >>> shift);
+    }
+    return varying;
+  }
+
+  private static boolean repeatsKey(long[] words, int[] starts, int from, int to, int column) {
+    int i = from;
+    while (i < to && words[starts[i] + column] == words[starts[i] + KEY]) {
+      i++;
+    }
+    return i == to;
+  }
+
+  /** Copies all that was written since {@link #begin}. */
+  void copyTo(ByteBuf target) {
+    target.writeBytes(bytes, 0, size);
+  }
+}
