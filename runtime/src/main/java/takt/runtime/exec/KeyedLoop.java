@@ -1,20 +1,14 @@
 package takt.runtime.exec;
 
 import takt.runtime.codec.Codec;
-import takt.runtime.codec.Hashes;
 import takt.runtime.codec.Words;
 import takt.runtime.shuffle.Arrivals;
 import takt.runtime.shuffle.Edge;
 import takt.runtime.shuffle.Envelope;
 import takt.runtime.state.KeyedStore;
 
-/**
- * Passes shuffled records to a step that uses their keys' state. It works in blocks, whose entries
- * are fetched from memory all together before any is used. A {@link Template}.
- */
+/** Passes shuffled records to a step that uses their keys' state. A {@link Template}. */
 public final class KeyedLoop implements Operator.Task {
-  private static final int BLOCK = 128;
-
   private final Stage stage;
   private final Frame frame;
   private final Edge edge;
@@ -22,8 +16,7 @@ public final class KeyedLoop implements Operator.Task {
   private final KeyedStore store;
   private final StateCell cell;
   private final Receiver step;
-  private final long[] hashes = new long[BLOCK];
-  private final int[] guesses = new int[BLOCK];
+  private final KeyBlock block;
 
   /** Records since the last batch began. */
   private int handled;
@@ -36,6 +29,7 @@ public final class KeyedLoop implements Operator.Task {
     this.store = cell.store;
     this.cell = cell;
     this.step = step;
+    block = new KeyBlock(stage, edge, store);
   }
 
   @Override
@@ -49,27 +43,15 @@ public final class KeyedLoop implements Operator.Task {
   }
 
   private void processAll(Arrivals arrivals) {
-    for (int first = 0; first < arrivals.count(); first += BLOCK) {
-      int count = Math.min(BLOCK, arrivals.count() - first);
-      hashKeys(arrivals, first, count);
-      store.prefetch(hashes, guesses, count);
-      long[] words = arrivals.words();
+    long[] words = arrivals.words();
+    for (int first = 0; first < arrivals.count(); ) {
+      int count = block.load(arrivals, first);
       long digest = 0;
       for (int i = 0; i < count; i++) {
-        digest += process(words, arrivals.start(first + i), hashes[i], guesses[i]);
+        digest += process(words, arrivals.start(first++), block.hashes[i], block.guesses[i]);
       }
       stage.addWork(digest);
       stage.drainFullTapes();
-    }
-  }
-
-  private void hashKeys(Arrivals arrivals, int first, int count) {
-    long[] words = arrivals.words();
-    for (int i = 0; i < count; i++) {
-      int start = arrivals.start(first + i);
-      int key = edge.keyAt(start, words[start + 1]);
-      hashes[i] = Hashes.ofKey(words, key, edge.keyWords(words, key));
-      stage.admit(hashes[i]);
     }
   }
 

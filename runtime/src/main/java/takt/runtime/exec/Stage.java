@@ -137,12 +137,16 @@ public final class Stage {
   /** Charges an arrived record to its key's group, which must be one of the lane's. */
   public int admit(long keyHash) {
     int group = Hashes.group(keyHash, recordsByGroup.length);
+    admit(group, 1);
+    return group;
+  }
+
+  void admit(int group, int count) {
     if (!lane.state.groups().get(group)) {
       throw new DamagedDataException(
           "A parcel has a record of group " + group + ", which is not here");
     }
-    recordsByGroup[group]++;
-    return group;
+    charge(group, count);
   }
 
   public void drainFullTapes() {

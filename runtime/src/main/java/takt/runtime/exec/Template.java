@@ -1,11 +1,8 @@
 package takt.runtime.exec;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Constructor;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import takt.runtime.codec.ClassCopies;
 
 /**
  * A private copy of a class, for one step of one job.
@@ -26,17 +23,7 @@ public final class Template<T> {
    */
   public Template(Class<T> base, Class<? extends T> original) {
     this.base = base;
-    try (InputStream in = original.getResourceAsStream(original.getSimpleName() + ".class")) {
-      byte[] code = Objects.requireNonNull(in).readAllBytes();
-      Class<?> copy =
-          MethodHandles.privateLookupIn(original, MethodHandles.lookup())
-              .defineHiddenClass(code, true)
-              .lookupClass();
-      constructor = copy.getDeclaredConstructors()[0];
-      constructor.setAccessible(true);
-    } catch (IOException | IllegalAccessException e) {
-      throw new IllegalStateException("Cannot copy " + original, e);
-    }
+    constructor = ClassCopies.define(original, original);
   }
 
   public T make(@Nullable Object... arguments) {

@@ -3,11 +3,13 @@ package takt.runtime.shuffle;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import takt.runtime.Parcel;
 import takt.runtime.Routing;
+import takt.runtime.codec.Buckets;
 import takt.runtime.codec.Hashes;
+import takt.runtime.codec.Type;
+import takt.runtime.codec.WordLoops;
 import takt.runtime.codec.Words;
 
 /**
@@ -15,16 +17,16 @@ import takt.runtime.codec.Words;
  * the work does not grow with the number of lanes that get nothing.
  */
 public final class Router {
+  private static final WordLoops ANY_SIZE = WordLoops.of(Type.VARIABLE);
+
   private final Edge[] edges;
   private final ByteBufAllocator allocator;
   private final ParcelWriter writer = new ParcelWriter();
-  private int[] startsByLane = {};
-  private int[] laneOfRecord = {};
+  private final Buckets byLane = new Buckets();
 
-  /** First a lane's records, then the place of its next one. All zero between calls. */
-  private int[] cursors = {};
-
-  private int[] lanesUsed = {};
+  // For each record. A lane is one higher here, so that NOWHERE needs no branch.
+  private int[] starts = {};
+  private int[] lanes = {};
 
   public Router(Edge[] edges, ByteBufAllocator allocator) {
     this.edges = edges;
@@ -47,100 +49,69 @@ public final class Router {
 
   /** Adds parcels to the list, and returns the digest of all records, wherever they go. */
   public long route(Words records, Routing routing, List<Parcel> into) {
-    prepare(records.size, routing.lanes());
+    if (records.size == 0) {
+      return 0;
+    }
+    prepare(records.size);
     long[] words = records.array;
     int[] laneOfGroup = routing.laneOfGroup();
     long digest = 0;
-    int used = 0;
     int count = 0;
-    int firstLength = records.size == 0 ? 0 : Envelope.words(words[1]);
-    int unlike = 0;
-    boolean inOrder = true;
-    int before = 0;
+    int commonLength = Envelope.words(words[1]);
     for (int at = 0; at < records.size; ) {
       long header = words[at + 1];
       int length = Envelope.words(header);
       Edge edge = edges[Envelope.edge(header)];
-      int key = edge.keyAt(at, header);
-      long hash = Hashes.ofKey(words, key, edge.keyWords(words, key));
-      int lane = laneOfGroup[Hashes.group(hash, laneOfGroup.length)];
-      laneOfRecord[count++] = lane;
-      if (lane != Routing.NOWHERE) {
-        if (cursors[lane] == 0) {
-          lanesUsed[used++] = lane;
-        }
-        cursors[lane]++;
-      }
-      unlike |= length ^ firstLength;
-      inOrder &= !isBelow(words, at, before);
-      before = at;
-      digest += Hashes.of(hash, words, at, length);
-      at += length;
+      WordLoops loops = at == 0 ? WordLoops.of(length) : ANY_SIZE;
+      commonLength = length == commonLength ? length : 0;
+      do {
+        int key = edge.keyAt(at, header);
+        long hash = Hashes.ofKey(words, key, edge.keyWords(words, key));
+        starts[count] = at;
+        lanes[count++] = laneOfGroup[Hashes.group(hash, laneOfGroup.length)] + 1;
+        digest += loops.hash(hash, words, at, length);
+        at += length;
+      } while (at < records.size && Envelope.isAlike(words[at + 1], header));
     }
-    if (used > 0) {
-      int commonLength = unlike == 0 ? firstLength : 0;
-      scatter(words, count, used, commonLength);
-      writer.begin(records.size, used, commonLength, inOrder);
-      cut(words, used, into);
-    }
+    byLane.sort(lanes, starts, count, routing.lanes() + 1);
+    writer.begin(records.size, byLane.size(), commonLength, isInOrder(words, count));
+    cut(words, into);
     return digest;
   }
 
-  private static boolean isBelow(long[] words, int start, int other) {
-    int partition = Envelope.partition(words[start + 1]);
-    return Origin.isBelow(
-        partition, words[start], Envelope.partition(words[other + 1]), words[other]);
-  }
-
-  private void prepare(int words, int lanes) {
+  private void prepare(int words) {
     int mostRecords = words / (Envelope.HEADER_WORDS + 1);
-    if (laneOfRecord.length < mostRecords) {
-      laneOfRecord = new int[mostRecords + mostRecords / 2];
-      startsByLane = new int[laneOfRecord.length];
-    }
-    if (cursors.length < lanes) {
-      cursors = new int[lanes];
-      lanesUsed = new int[lanes];
+    if (starts.length < mostRecords) {
+      starts = new int[mostRecords + mostRecords / 2];
+      lanes = new int[starts.length];
     }
   }
 
-  private void scatter(long[] words, int count, int used, int commonLength) {
-    Arrays.sort(lanesUsed, 0, used);
-    int total = 0;
-    for (int i = 0; i < used; i++) {
-      int size = cursors[lanesUsed[i]];
-      cursors[lanesUsed[i]] = total;
-      total += size;
-    }
-    int at = 0;
+  private boolean isInOrder(long[] words, int count) {
+    int partition = 0;
+    long offset = Long.MIN_VALUE;
     for (int i = 0; i < count; i++) {
-      int lane = laneOfRecord[i];
-      if (lane != Routing.NOWHERE) {
-        startsByLane[cursors[lane]++] = at;
+      int nextPartition = Envelope.partition(words[starts[i] + 1]);
+      if (Origin.isBelow(nextPartition, words[starts[i]], partition, offset)) {
+        return false;
       }
-      at += commonLength > 0 ? commonLength : Envelope.words(words[at + 1]);
+      partition = nextPartition;
+      offset = words[starts[i]];
     }
+    return true;
   }
 
-  private void cut(long[] words, int used, List<Parcel> into) {
-    int from = 0;
-    for (int i = 0; i < used; i++) {
-      int to = cursors[lanesUsed[i]];
-      cursors[lanesUsed[i]] = writer.write(words, startsByLane, from, to);
-      from = to;
+  private void cut(long[] words, List<Parcel> into) {
+    int first = 1 - Math.min(1, byLane.key(0));
+    int[] ends = new int[byLane.size() + 1];
+    for (int i = first; i < byLane.size(); i++) {
+      ends[i + 1] = writer.write(words, byLane.numbers(), byLane.start(i), byLane.end(i));
     }
-    int bytes = cursors[lanesUsed[used - 1]];
-    ByteBuf all = allocator.buffer(bytes, bytes);
+    ByteBuf all = allocator.buffer(ends[byLane.size()], ends[byLane.size()]);
     writer.copyTo(all);
-    int start = 0;
-    for (int i = 0; i < used; i++) {
-      int lane = lanesUsed[i];
-      into.add(new Parcel(lane, all.slice(start, cursors[lane] - start)));
-      start = cursors[lane];
-      cursors[lane] = 0;
+    for (int i = first; i < byLane.size(); i++) {
+      into.add(new Parcel(byLane.key(i) - 1, all.slice(ends[i], ends[i + 1] - ends[i]).retain()));
     }
-    if (used > 1) {
-      all.retain(used - 1);
-    }
+    all.release();
   }
 }

@@ -29,7 +29,21 @@ final class Arena {
   private int used;
 
   long[] slab(int address) {
-    return slabs[address >>> PLACE_BITS];
+    return slabs[slabNumber(address)];
+  }
+
+  /** Empty if no address lies in it. */
+  long[] slabByNumber(int number) {
+    return slabs[number];
+  }
+
+  /** Above the number of every slab. */
+  int slabCount() {
+    return slabs.length;
+  }
+
+  static int slabNumber(int address) {
+    return address >>> PLACE_BITS;
   }
 
   static int place(int address) {

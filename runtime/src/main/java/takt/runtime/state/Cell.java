@@ -2,6 +2,7 @@ package takt.runtime.state;
 
 import takt.runtime.codec.Hashes;
 import takt.runtime.codec.Type;
+import takt.runtime.codec.WordLoops;
 import takt.runtime.codec.Words;
 
 /**
@@ -13,12 +14,14 @@ final class Cell {
   private final int offset;
   final int fixedWords;
   final boolean inline;
+  final WordLoops loops;
 
   Cell(Arena arena, int offset, int fixedWords) {
     this.arena = arena;
     this.offset = offset;
     this.fixedWords = fixedWords;
     this.inline = fixedWords != Type.VARIABLE;
+    loops = WordLoops.of(fixedWords);
   }
 
   /** The words of an entry up to the end of this cell. */
@@ -77,23 +80,14 @@ final class Cell {
       }
       slab[entry + offset] = (long) count << 32 | Integer.toUnsignedLong(address);
     }
-    long[] own = array(slab, entry);
-    int first = start(slab, entry);
-    for (int i = 0; i < count; i++) {
-      own[first + i] = words[start + i];
-    }
+    loops.copy(words, start, array(slab, entry), start(slab, entry), count);
     return growth;
   }
 
   /** Fills an inline cell, and returns {@link Hashes#of} its words. */
   long fillAndDigest(long[] slab, int entry, long[] words, int start, long seed) {
-    long hash = seed;
-    for (int i = 0; i < fixedWords; i++) {
-      long word = words[start + i];
-      slab[entry + offset + i] = word;
-      hash = Hashes.step(hash, word);
-    }
-    return Hashes.finish(hash);
+    loops.copy(words, start, slab, entry + offset, fixedWords);
+    return loops.hash(seed, words, start, fixedWords);
   }
 
   /** Gives back what the cell took from the arena, and returns how many words that was. */
@@ -107,14 +101,10 @@ final class Cell {
     return Arena.rounded(length(reference));
   }
 
-  /** Reads both ends of what the cell has outside the entry, to bring them into the cache. */
-  long touch(long[] slab, int entry) {
-    if (slab[entry + offset] == 0) {
-      return 0;
-    }
-    long[] own = array(slab, entry);
-    int first = start(slab, entry);
-    return own[first] + own[first + words(slab, entry) - 1];
+  /** The address of the first (0) or last (1) word that lies outside an entry, or zero for none. */
+  int outside(int entryAddress, int end) {
+    long reference = arena.slab(entryAddress)[Arena.place(entryAddress) + offset];
+    return (int) reference + end * Math.max(0, length(reference) - 1);
   }
 
   private static int length(long reference) {

@@ -44,9 +44,11 @@ public final class KeyedStore implements Store {
   private long batch;
   private long expiredBatch;
 
-  /** Keeps the compiler from dropping reads whose only purpose is to fill the cache. */
-  @SuppressWarnings("UnusedVariable")
-  private long touched;
+  /**
+   * Where writes put their copies. A replay's go to a log of their own that nobody reads: a branch
+   * first taken in a recovery would have every keyed loop compiled again just then.
+   */
+  private UndoLog copies;
 
   KeyedStore(
       LaneState lane,
@@ -63,6 +65,7 @@ public final class KeyedStore implements Store {
     keys = new Cell(arena, 1, keyWords);
     values = new Cell(arena, keys.end(), valueType.words());
     undo = new UndoLog();
+    copies = undo;
     tables = new Table[lane.keyGroups()];
     savers = new TableSaver[lane.keyGroups()];
     sweeper = new Sweeper(this);
@@ -85,6 +88,13 @@ public final class KeyedStore implements Store {
     this.batch = batch;
     long lifetime = (shape.expiryMs() - 1) / intervalMs + 1;
     expiredBatch = batch - lifetime;
+    if (!lane.isReplaying()) {
+      copies = undo;
+    } else if (copies.equals(undo)) {
+      copies = new UndoLog();
+    } else {
+      copies.forgetUpTo(Long.MAX_VALUE);
+    }
     if (!lane.isCheckpointing()) {
       long settled = lane.settledBatch(batch);
       long forgotten = settled - lifetime;
@@ -93,56 +103,9 @@ public final class KeyedStore implements Store {
   }
 
   /**
-   * Brings the entries of some keys into the cache. Each loop is short and has no branch that
-   * depends on what it reads, so the processor waits for many misses at once.
-   *
-   * @param guesses gets for each key what to pass to {@link #find}
-   */
-  public void prefetch(long[] hashes, int[] guesses, int count) {
-    long sum = touchSlots(hashes, count);
-    for (int i = 0; i < count; i++) {
-      guesses[i] = table(Hashes.group(hashes[i], tables.length)).candidate((int) hashes[i]);
-    }
-    sum += touchEntries(guesses, count);
-    touched = sum + touchOutside(keys, guesses, count) + touchOutside(values, guesses, count);
-  }
-
-  private long touchSlots(long[] hashes, int count) {
-    long sum = 0;
-    for (int i = 0; i < count; i++) {
-      long[] index = table(Hashes.group(hashes[i], tables.length)).index;
-      sum += index[(int) hashes[i] & (index.length - 1)];
-    }
-    return sum;
-  }
-
-  private long touchEntries(int[] guesses, int count) {
-    int last = values.end() - 1;
-    long sum = 0;
-    for (int i = 0; i < count; i++) {
-      if (guesses[i] != ABSENT) {
-        long[] slab = arena.slab(guesses[i]);
-        int entry = Arena.place(guesses[i]);
-        sum += slab[entry] + slab[entry + last / 2] + slab[entry + last];
-      }
-    }
-    return sum;
-  }
-
-  private long touchOutside(Cell cell, int[] guesses, int count) {
-    long sum = 0;
-    for (int i = 0; !cell.inline && i < count; i++) {
-      if (guesses[i] != ABSENT) {
-        sum += cell.touch(arena.slab(guesses[i]), Arena.place(guesses[i]));
-      }
-    }
-    return sum;
-  }
-
-  /**
    * Returns the address of a key's entry, or {@link #ABSENT}. It is valid until the batch ends.
    *
-   * @param guess from {@link #prefetch} in this batch, or {@link #ABSENT}
+   * @param guess from a {@link Prefetcher} in this batch, or {@link #ABSENT}
    */
   public int find(long hash, long[] key, int at, int words, int guess) {
     if (guess != ABSENT && keys.holds(arena.slab(guess), Arena.place(guess), key, at, words)) {
@@ -235,17 +198,7 @@ public final class KeyedStore implements Store {
       if (saver != null) {
         saver.beforeWrite(batch, slab, entry);
       }
-      if (!lane.isReplaying()) {
-        long[] array = values.array(slab, entry);
-        undo.add(
-            batch,
-            group,
-            address,
-            old,
-            array,
-            values.start(slab, entry),
-            old == Table.FREE ? 0 : values.words(slab, entry));
-      }
+      copies.add(batch, group, address, slab, values);
     }
     slab[entry] = stamp;
     table(group).noteStamp(stamp);
@@ -266,7 +219,7 @@ public final class KeyedStore implements Store {
     setValue(table, slab, Arena.place(address), value);
   }
 
-  private Table table(int group) {
+  Table table(int group) {
     Table table = tables[group];
     if (table == null) {
       table = new Table(arena, values.end(), group);

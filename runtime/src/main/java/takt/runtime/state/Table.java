@@ -19,7 +19,7 @@ final class Table {
   private final int entryWords;
 
   /**
-   * The load at which the index doubles, in 256ths: 60 to 80 percent. Groups fill at the same pace,
+   * The load at which the index doubles, in 256ths: 45 to 65 percent. Groups fill at the same pace,
    * and with one limit for all they would all grow in the same batch.
    */
   private final int fullShare;
@@ -46,7 +46,7 @@ final class Table {
   @Nullable DueHeap due;
 
   Table(Arena arena, int entryWords, int group) {
-    this.fullShare = 154 + Math.floorMod(Hashes.finish(group), 52);
+    this.fullShare = 115 + Math.floorMod(Hashes.finish(group), 52);
     this.arena = arena;
     this.entryWords = entryWords;
   }

@@ -24,18 +24,18 @@ final class UndoLog {
   private Words open = new Words();
   private long openBatch = -1;
 
-  void add(long batch, int group, int address, long stamp, long[] value, int start, int words) {
+  /** Copies an entry, whose value is in this cell. */
+  void add(long batch, int group, int address, long[] slab, Cell values) {
+    int entry = Arena.place(address);
+    int words = values.words(slab, entry);
     if (batch != openBatch || open.size + 2 + words > PAGE_WORDS) {
       turnPage(batch);
     }
     int at = open.extend(2 + words);
     long[] copies = open.array;
     copies[at] = (long) group << 32 | Integer.toUnsignedLong(address);
-    copies[at + 1] = stamp << LENGTH_BITS | words;
-    // Not arraycopy, which measured slower: its wide loads may reach a line that was not fetched.
-    for (int i = 0; i < words; i++) {
-      copies[at + 2 + i] = value[start + i];
-    }
+    copies[at + 1] = slab[entry] << LENGTH_BITS | words;
+    values.loops.copy(values.array(slab, entry), values.start(slab, entry), copies, at + 2, words);
   }
 
   private void turnPage(long batch) {

@@ -11,6 +11,7 @@ import takt.runtime.codec.Codec;
 import takt.runtime.codec.Hashes;
 import takt.runtime.codec.Words;
 import takt.runtime.exec.Fanout;
+import takt.runtime.exec.KeyBlock;
 import takt.runtime.exec.Operator;
 import takt.runtime.exec.Relay;
 import takt.runtime.exec.Stage;
@@ -26,8 +27,6 @@ import takt.runtime.state.KeyedStore;
  */
 public final class ProcessLoop extends Relay
     implements Operator.Task, KeyContext<Object, Object>, Timers.Callback {
-  private static final int BLOCK = 128;
-
   private final Stage stage;
   private final ProcessInput first;
   private final @Nullable ProcessInput second;
@@ -37,8 +36,7 @@ public final class ProcessLoop extends Relay
   private final Fanout out;
   private final @Nullable Timers timers;
   private final @Nullable Handler<Object, Object, Object, Object> onTimer;
-  private final long[] hashes = new long[BLOCK];
-  private final int[] guesses = new int[BLOCK];
+  private final KeyBlock block;
   private final Words key = new Words();
 
   /** Records and timers since the last batch began. */
@@ -63,6 +61,7 @@ public final class ProcessLoop extends Relay
     this.out = out;
     this.timers = timers;
     this.onTimer = onTimer;
+    block = new KeyBlock(stage, first.edge(), store);
   }
 
   @Override
@@ -83,16 +82,10 @@ public final class ProcessLoop extends Relay
 
   private void processAll(Arrivals arrivals) {
     long[] words = arrivals.words();
-    for (int done = 0; done < arrivals.count(); done += BLOCK) {
-      int count = Math.min(BLOCK, arrivals.count() - done);
+    for (int done = 0; done < arrivals.count(); ) {
+      int count = block.load(arrivals, done);
       for (int i = 0; i < count; i++) {
-        findKey(words, arrivals.start(done + i));
-        hashes[i] = Hashes.ofKey(words, key.at, key.size - key.at);
-        stage.admit(hashes[i]);
-      }
-      store.prefetch(hashes, guesses, count);
-      for (int i = 0; i < count; i++) {
-        process(words, arrivals.start(done + i), hashes[i], guesses[i]);
+        process(words, arrivals.start(done++), block.hashes[i], block.guesses[i]);
       }
       stage.drainFullTapes();
     }

@@ -13,7 +13,8 @@ import takt.runtime.codec.Words;
 
 class ParcelFormatTest {
   private final SplittableRandom random = new SplittableRandom(1);
-  private final ParcelFormat format = new ParcelFormat();
+  private final ParcelWriter writer = new ParcelWriter();
+  private final ParcelReader reader = new ParcelReader();
 
   @Test
   void recordsComeBackWhicheverBitsVary() {
@@ -21,7 +22,8 @@ class ParcelFormatTest {
       int length = random.nextInt(3, round % 50 == 0 ? 200 : 12);
       long[] words = records(random.nextInt(1, 40), length);
       Words read = new Words();
-      format.read(write(words, length), read);
+      reader.open(write(words, length));
+      reader.read(read);
       assertThat(Arrays.copyOf(read.array, read.size)).isEqualTo(words);
     }
   }
@@ -43,8 +45,7 @@ class ParcelFormatTest {
       ByteBuf whole = write(records(count, 5), 5);
       for (int size = 0; size < whole.readableBytes(); size++) {
         ByteBuf cut = whole.slice(0, size);
-        assertThatThrownBy(() -> format.read(cut, new Words()))
-            .isInstanceOf(DamagedDataException.class);
+        assertThatThrownBy(() -> reader.open(cut)).isInstanceOf(DamagedDataException.class);
       }
     }
   }
@@ -70,9 +71,9 @@ class ParcelFormatTest {
   private ByteBuf write(long[] words, int length) {
     int[] starts = new int[words.length / length];
     Arrays.setAll(starts, i -> i * length);
-    format.begin(words.length, 1);
-    ByteBuf parcel = Unpooled.buffer(format.write(words, starts, 0, starts.length, length));
-    format.copyTo(parcel);
+    writer.begin(words.length, 1, length, false);
+    ByteBuf parcel = Unpooled.buffer(writer.write(words, starts, 0, starts.length));
+    writer.copyTo(parcel);
     return parcel;
   }
 }

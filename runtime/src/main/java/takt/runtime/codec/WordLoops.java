@@ -1,0 +1,44 @@
+package takt.runtime.codec;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Copies and hashes a few words. A loop whose length the compiler does not know takes longer to set
+ * up than to run, so each small size has its own {@link UnrolledLoops}. Thread-safe.
+ */
+public class WordLoops {
+  private static final int MAX_UNROLLED_WORDS = 16;
+  private static final WordLoops ANY_SIZE = new WordLoops();
+  private static final Map<Integer, WordLoops> BY_SIZE = new ConcurrentHashMap<>();
+
+  WordLoops() {}
+
+  /**
+   * @param words what every call will give as its count, or {@link Type#VARIABLE}
+   */
+  public static WordLoops of(int words) {
+    boolean small = words > 0 && words <= MAX_UNROLLED_WORDS;
+    return small ? BY_SIZE.computeIfAbsent(words, WordLoops::unrolled) : ANY_SIZE;
+  }
+
+  private static WordLoops unrolled(int words) {
+    try {
+      return (WordLoops) ClassCopies.define(UnrolledLoops.class, words).newInstance();
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  /** Not arraycopy, which measured slower: its wide loads may reach a line that was not fetched. */
+  public void copy(long[] from, int start, long[] to, int at, int count) {
+    for (int i = 0; i < count; i++) {
+      to[at + i] = from[start + i];
+    }
+  }
+
+  /** Does {@link Hashes#of}. */
+  public long hash(long seed, long[] words, int start, int count) {
+    return Hashes.of(seed, words, start, count);
+  }
+}

@@ -1,0 +1,120 @@
+package takt.runtime.shuffle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import takt.runtime.DamagedDataException;
+import takt.runtime.Parcel;
+import takt.runtime.Routing;
+import takt.runtime.codec.Words;
+
+class InboxTest {
+  private static final Edge[] EDGES = {new Edge(0, 1, 0, 1)};
+  private static final ByteBufAllocator HEAP = new UnpooledByteBufAllocator(false);
+
+  private final Router router = new Router(EDGES, HEAP);
+  private final Inbox inbox = new Inbox(EDGES);
+
+  @Test
+  void recordsComeInOrderOfOriginHoweverTheyWereCutIntoParcels() {
+    int inStretches = 0;
+    for (int seed = 0; seed < 60; seed++) {
+      Random random = new Random(seed);
+      List<long[]> records = records(random, random.nextInt(12_000));
+      inbox.load(parcels(random, records), 1, 1);
+      Arrivals arrivals = inbox.arrivals(0);
+      List<long[]> got = new ArrayList<>();
+      int turns = 0;
+      for (; arrivals.next(); turns++) {
+        for (int i = 0; i < arrivals.count(); i++) {
+          int start = arrivals.start(i);
+          int end = start + Envelope.words(arrivals.words()[start + 1]);
+          got.add(Arrays.copyOfRange(arrivals.words(), start, end));
+        }
+      }
+      assertThat(Arrays.deepEquals(got.toArray(), records.toArray())).as("seed " + seed).isTrue();
+      inStretches += turns > 1 ? 1 : 0;
+    }
+    assertThat(inStretches).isGreaterThan(20);
+  }
+
+  @Test
+  void aDamagedParcelIsReportedOrReadToItsEnd() {
+    int reported = 0;
+    for (int seed = 0; seed < 200; seed++) {
+      Random random = new Random(seed);
+      List<Parcel> parcels = parcels(random, records(random, 4000));
+      var bytes = parcels.get(random.nextInt(parcels.size())).bytes();
+      bytes.setByte(random.nextInt(Math.min(40, bytes.readableBytes())), random.nextInt());
+      try {
+        inbox.load(parcels, 1, 1);
+        for (int turns = 0; inbox.arrivals(0).next(); turns++) {
+          assertThat(turns).isLessThan(parcels.size());
+        }
+      } catch (DamagedDataException e) {
+        reported++;
+      }
+    }
+    assertThat(reported).isGreaterThan(40);
+  }
+
+  /** In order. Some runs have paths, so that origins repeat, and some have sizes that vary. */
+  private static List<long[]> records(Random random, int count) {
+    int pathWords = random.nextInt(2);
+    int repeats = pathWords == 0 ? 1 : 1 << random.nextInt(13);
+    int sizes = 1 + 3 * random.nextInt(2);
+    int partition = 0;
+    long offset = 0;
+    List<long[]> records = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      if (i % repeats == 0 && random.nextInt(700) == 0) {
+        partition += 1 + random.nextInt(3);
+        offset = random.nextLong() >> random.nextInt(1, 60);
+      }
+      offset += i % repeats == 0 ? 1 + random.nextInt(20) : 0;
+      long[] record = random.longs(6 + random.nextInt(sizes)).toArray();
+      record[0] = offset;
+      record[1] = Envelope.header(partition, 0, pathWords, record.length);
+      record[2] = i;
+      records.add(record);
+    }
+    return records;
+  }
+
+  private List<Parcel> parcels(Random random, List<long[]> records) {
+    int senders = 1 + random.nextInt(20);
+    boolean byPartition = random.nextBoolean();
+    List<List<long[]>> shares = new ArrayList<>();
+    for (int i = 0; i < senders; i++) {
+      shares.add(new ArrayList<>());
+    }
+    for (long[] record : records) {
+      int sender = byPartition ? Envelope.partition(record[1]) : random.nextInt(senders);
+      shares.get(sender % senders).add(record);
+    }
+    if (random.nextInt(6) == 0) {
+      shares.get(0).sort(Comparator.comparingLong(record -> record[3]));
+    }
+    List<Parcel> parcels = new ArrayList<>();
+    Words tape = new Words();
+    for (List<long[]> share : shares) {
+      for (int i = 0; i < share.size(); i++) {
+        tape.add(share.get(i), 0, share.get(i).length);
+        if (i == share.size() - 1 || random.nextInt(150) == 0) {
+          router.route(tape, new Routing(new int[1], 1), parcels);
+          tape.clear();
+        }
+      }
+    }
+    Collections.shuffle(parcels, random);
+    return parcels;
+  }
+}
