@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.FastLeaderElection;
 import org.apache.zookeeper.server.quorum.Leader;
@@ -46,6 +47,7 @@ final class GuardedPeer extends QuorumPeer {
   private final Set<Integer> gone;
   private final Inquiry inquiry;
   private final Path dir;
+  private final DataFolder folder;
   private volatile @Nullable ZKDatabase database;
   private volatile boolean loaded;
   private volatile boolean joining;
@@ -53,13 +55,15 @@ final class GuardedPeer extends QuorumPeer {
   private volatile @Nullable Election election;
   private int checksWhileElecting;
 
-  GuardedPeer(int self, int members, Set<Integer> gone, Inquiry inquiry, Path dir)
+  GuardedPeer(
+      int self, int members, Set<Integer> gone, Inquiry inquiry, Path dir, DataFolder folder)
       throws SaslException {
     this.self = self;
     this.members = members;
     this.gone = gone;
     this.inquiry = inquiry;
     this.dir = dir;
+    this.folder = folder;
     others = others(self, members);
   }
 
@@ -105,15 +109,15 @@ final class GuardedPeer extends QuorumPeer {
 
   private Progress progressOf(int member) {
     Report report =
-        member == self ? report(true) : inquiry.ask(Set.of(member), true, ASK_LIMIT_MS).get(member);
+        member == self ? report() : inquiry.ask(Set.of(member), ASK_LIMIT_MS).get(member);
     return report == null ? new Progress(-1, -1) : report.progress();
   }
 
   private Progress awaitFloor() throws InterruptedException {
     long reminderNanos = System.nanoTime() + REMINDER_GAP_MS * 1_000_000;
     while (true) {
-      Map<Integer, Report> reports = new TreeMap<>(inquiry.ask(others, true, ASK_LIMIT_MS));
-      reports.put(self, report(true));
+      Map<Integer, Report> reports = new TreeMap<>(inquiry.ask(others, ASK_LIMIT_MS));
+      reports.put(self, report());
       Optional<Floor> floor = Floor.of(self, members, reports, gone);
       if (floor.isPresent()) {
         LOG.info("Joining a leader that has at least {}", floor.get().progress());
@@ -156,6 +160,23 @@ final class GuardedPeer extends QuorumPeer {
     }
   }
 
+  @Override
+  public void setTxnFactory(FileTxnSnapLog plain) {
+    super.setTxnFactory(folder);
+  }
+
+  @Override
+  public void setCurrentEpoch(long epoch) throws IOException {
+    super.setCurrentEpoch(epoch);
+    folder.syncNames();
+  }
+
+  @Override
+  public void setAcceptedEpoch(long epoch) throws IOException {
+    super.setAcceptedEpoch(epoch);
+    folder.syncNames();
+  }
+
   /** Kept for reports, since {@link #getLastLoggedZxid} may load the database a second time. */
   @Override
   public void setZKDatabase(ZKDatabase database) {
@@ -179,8 +200,8 @@ final class GuardedPeer extends QuorumPeer {
     return loaded;
   }
 
-  /** May block. Without {@code thorough}, the progress leaves out what is not yet committed. */
-  Report report(boolean thorough) {
+  /** May block. The progress includes what is logged and not yet committed. */
+  Report report() {
     try {
       Leader leading = leader;
       boolean serving = getZabState() == ZabState.BROADCAST;
@@ -188,11 +209,10 @@ final class GuardedPeer extends QuorumPeer {
       // it.
       long epoch = getCurrentEpoch();
       long zxid = database == null ? 0 : Math.max(0, database.getDataTreeLastProcessedZxid());
-      if (serving && leading != null) {
-        zxid = Math.max(zxid, leading.getLastProposed());
-      } else if (thorough && caughtUp) {
-        zxid = Math.max(zxid, getTxnFactory().getLastLoggedZxid());
-      }
+      zxid =
+          Math.max(
+              zxid,
+              (serving && leading != null) ? leading.getLastProposed() : folder.lastAppended());
       Phase phase;
       if (serving) {
         phase = leading != null ? Phase.LEADING : Phase.FOLLOWING;

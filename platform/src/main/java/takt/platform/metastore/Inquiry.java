@@ -13,10 +13,7 @@ import takt.platform.RealWorld;
 
 /** Asks members about themselves, over the cluster's own authenticated network. */
 final class Inquiry {
-  /**
-   * {@code thorough} asks for an exact {@link Progress}, which costs the member a read of its log.
-   */
-  record Question(long number, boolean thorough) {}
+  record Question(long number) {}
 
   /** The steps of a member's life, in order. Only a restart goes back to the first two. */
   enum Phase {
@@ -70,14 +67,14 @@ final class Inquiry {
   }
 
   /** Blocks, off the loop and one call at a time. Members that do not answer are left out. */
-  Map<Integer, Report> ask(Set<Integer> members, boolean thorough, long limitMs) {
+  Map<Integer, Report> ask(Set<Integer> members, long limitMs) {
     return world
         .call(
             () -> {
               result = new CompletableFuture<>();
               reports.clear();
               awaited.addAll(members);
-              Question question = new Question(++number, thorough);
+              Question question = new Question(++number);
               limit = world.loop().schedule(members.isEmpty() ? 0 : limitMs, this::finish);
               members.forEach(member -> post.send(addresses.get(member), question));
               return result;

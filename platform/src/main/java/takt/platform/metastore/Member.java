@@ -1,9 +1,6 @@
 package takt.platform.metastore;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -11,9 +8,7 @@ import java.util.function.Consumer;
 import javax.security.sasl.SaslException;
 import org.apache.commons.io.file.PathUtils;
 import org.apache.zookeeper.server.PurgeTxnLog;
-import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.admin.AdminServer.AdminServerException;
-import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
@@ -107,17 +102,17 @@ public final class Member {
       if (!isReadable()) {
         discardOnceOthersServe();
         config = ServerSettings.apply(access, index, listen, data);
-        load();
+        DataFolder.check(data);
       }
-      syncSnapshots();
       LOG.info(
           "{} listens on {}, and asks the others how far they are", MemberStatus.id(index), listen);
       repeat(world.strand("purge"), PURGE_GAP_MS, this::purge);
       repeat(world.strand("redial"), 1_000, GuardedPeer::redialIfStuck);
+      DataFolder folder = new DataFolder(data.toFile());
       new QuorumPeerMain() {
         @Override
         protected QuorumPeer getQuorumPeer() throws SaslException {
-          GuardedPeer made = new GuardedPeer(index, members.size(), gone, inquiry, dir);
+          GuardedPeer made = new GuardedPeer(index, members.size(), gone, inquiry, dir, folder);
           peer = made;
           return made;
         }
@@ -130,7 +125,7 @@ public final class Member {
 
   private boolean isReadable() {
     try {
-      load();
+      DataFolder.check(data);
       return true;
     } catch (IOException | RuntimeException e) {
       LOG.error("Cannot read {} ({}); waiting for a quorum to copy it from", data, e.toString());
@@ -138,40 +133,11 @@ public final class Member {
     }
   }
 
-  /** In an empty folder, this writes the first snapshot. */
-  private void load() throws IOException {
-    ZKDatabase database = new ZKDatabase(new FileTxnSnapLog(data.toFile(), data.toFile()));
-    database.loadDataBase();
-    database.close();
-  }
-
-  /**
-   * ZooKeeper syncs its log, but not the snapshots that it takes, and cannot read a log without the
-   * snapshot before it. So they are synced before the first write, and before any log is removed.
-   */
-  private void syncSnapshots() throws IOException {
-    Path folder = data.resolve("version-" + FileTxnSnapLog.VERSION);
-    try (DirectoryStream<Path> snapshots = Files.newDirectoryStream(folder, "snapshot.*")) {
-      for (Path snapshot : snapshots) {
-        sync(snapshot);
-      }
-    }
-    for (Path parent : List.of(folder, data, dir)) {
-      sync(parent);
-    }
-  }
-
-  private static void sync(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(true);
-    }
-  }
-
   /** What cannot be read may yet be repaired, so it is kept for as long as it might be needed. */
   private void discardOnceOthersServe() throws IOException, InterruptedException {
     damaged = true;
     Set<Integer> others = GuardedPeer.others(index, members.size());
-    while (inquiry.ask(others, false, 2_000).values().stream()
+    while (inquiry.ask(others, 2_000).values().stream()
             .filter(report -> report.phase().isServing())
             .count()
         <= members.size() / 2) {
@@ -192,7 +158,7 @@ public final class Member {
           }
           Report report =
               running != null && loaded
-                  ? running.report(question.thorough())
+                  ? running.report()
                   : new Report(
                       Phase.WAITING, Progress.NONE, 0, ProcessHandle.current().pid(), "" + dir);
           world.loop().execute(() -> post.send(from, new Answer(question.number(), report)));
@@ -215,8 +181,7 @@ public final class Member {
   /** ZooKeeper's own purging runs hourly at best. */
   private void purge(GuardedPeer running) {
     try {
-      if (running.report(false).phase().isServing()) {
-        syncSnapshots();
+      if (running.report().phase().isServing()) {
         PurgeTxnLog.purge(data.toFile(), data.toFile(), SNAPSHOTS_KEPT);
       }
     } catch (IOException e) {

@@ -31,7 +31,7 @@ public final class MemberProbe {
         RealWorld.client(
             access, e -> LoggerFactory.getLogger(MemberProbe.class).error("A probe failed", e))) {
       Map<Integer, Report> reports =
-          world.call(() -> new Inquiry(world, new Post(world), members)).ask(all, false, LIMIT_MS);
+          world.call(() -> new Inquiry(world, new Post(world), members)).ask(all, LIMIT_MS);
       return IntStream.range(0, members.size())
           .mapToObj(i -> status(MemberStatus.id(i), members.get(i).toString(), reports.get(i)))
           .toList();

@@ -1,0 +1,156 @@
+package takt.platform.metastore;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.jute.Record;
+import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.persistence.SnapshotInfo;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.util.ZxidUtils;
+import org.apache.zookeeper.txn.TxnDigest;
+import org.apache.zookeeper.txn.TxnHeader;
+import takt.platform.PrivateFiles;
+
+/**
+ * ZooKeeper's snapshots and log, made to survive a power loss. Left to itself, ZooKeeper syncs the
+ * bytes of its log but no file's name, and writes most snapshots unsynced and in place, even over
+ * the only one that the log can be read from.
+ */
+final class DataFolder extends FileTxnSnapLog {
+  private volatile long lastAppended;
+
+  /** Whether the next append makes a file, and whether the name of one is not yet synced. */
+  private volatile boolean logEnded = true;
+
+  private volatile boolean logIsNew;
+
+  DataFolder(File data) throws IOException {
+    super(data, data);
+  }
+
+  /**
+   * Reads all that a start will read, and throws unless that is a whole history. In an empty
+   * folder, this writes the first snapshot.
+   */
+  static void check(Path data) throws IOException {
+    DataFolder folder = new DataFolder(data.toFile());
+    try {
+      DataTree tree = new DataTree();
+      Holes holes = folder.new Holes(tree);
+      long zxid = folder.restore(tree, new ConcurrentHashMap<>(), holes);
+      if (holes.firstAfter != 0) {
+        throw new IOException(
+            "writes are missing before zxid 0x" + Long.toHexString(holes.firstAfter));
+      }
+      folder.checkEpochs(ZxidUtils.getEpochFromZxid(zxid));
+    } finally {
+      folder.close();
+    }
+  }
+
+  @Override
+  public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean sync)
+      throws IOException {
+    File snapshot = super.save(tree, sessions, true);
+    syncNames();
+    return snapshot;
+  }
+
+  @Override
+  public boolean append(Request request) throws IOException {
+    boolean logged = super.append(request);
+    if (logged) {
+      lastAppended = request.getHdr().getZxid();
+      logIsNew = logIsNew || logEnded;
+      logEnded = false;
+    }
+    return logged;
+  }
+
+  @Override
+  public void commit() throws IOException {
+    super.commit();
+    if (logIsNew) {
+      syncNames();
+      logIsNew = false;
+    }
+  }
+
+  @Override
+  public void rollLog() throws IOException {
+    super.rollLog();
+    logEnded = true;
+  }
+
+  @Override
+  public boolean truncateLog(long zxid) {
+    lastAppended = Math.min(lastAppended, zxid);
+    logEnded = true;
+    return super.truncateLog(zxid);
+  }
+
+  /**
+   * The last write that this process has logged, committed or not; 0 if none. It is remembered,
+   * because ZooKeeper's reader deletes a log file that it finds empty, as a new one briefly is.
+   */
+  long lastAppended() {
+    return lastAppended;
+  }
+
+  void syncNames() throws IOException {
+    PrivateFiles.sync(getSnapDir().toPath());
+  }
+
+  /** ZooKeeper would only exit at these, at every start. */
+  private void checkEpochs(long ofHistory) throws IOException {
+    long current = epoch(QuorumPeer.CURRENT_EPOCH_FILENAME, ofHistory);
+    long accepted = epoch(QuorumPeer.ACCEPTED_EPOCH_FILENAME, ofHistory);
+    // A crash while the epoch was being raised leaves this file, and ZooKeeper goes on from it.
+    long raised = current < ofHistory ? epoch("currentEpoch.tmp", current) : current;
+    if (raised < ofHistory || accepted < raised) {
+      throw new IOException(
+          "the epochs do not fit: %d in the log, %d current and %d accepted"
+              .formatted(ofHistory, current, accepted));
+    }
+  }
+
+  private long epoch(String name, long unlessStored) throws IOException {
+    Path file = getSnapDir().toPath().resolve(name);
+    try {
+      return Files.exists(file) ? Long.parseLong(Files.readString(file)) : unlessStored;
+    } catch (NumberFormatException e) {
+      throw new IOException(file + " holds no number", e);
+    }
+  }
+
+  /**
+   * ZooKeeper passes over a snapshot, or the rest of a log file, that it cannot read, and goes on
+   * with whatever follows. The member would then claim the newest write, and lack earlier ones.
+   */
+  private final class Holes implements PlayBackListener {
+    private final DataTree tree;
+    private long last = -1;
+    long firstAfter;
+
+    Holes(DataTree tree) {
+      this.tree = tree;
+    }
+
+    @Override
+    public void onTxnLoaded(TxnHeader header, Record write, TxnDigest digest) {
+      SnapshotInfo snapshot = getLastSnapshotInfo();
+      long zxid = header.getZxid();
+      if (firstAfter == 0 && zxid > Math.max(last, snapshot.zxid) + 1) {
+        // Only the digest of the tree can tell whether the epoch before was read to its end.
+        boolean opensEpoch = ZxidUtils.getCounterFromZxid(zxid) == 1;
+        firstAfter = (opensEpoch && tree.compareDigest(header, write, digest)) ? 0 : zxid;
+      }
+      last = Math.max(last, zxid);
+    }
+  }
+}
