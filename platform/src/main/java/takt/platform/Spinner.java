@@ -1,5 +1,6 @@
 package takt.platform;
 
+import java.nio.file.Path;
 import java.util.function.LongSupplier;
 
 /**
@@ -9,12 +10,15 @@ import java.util.function.LongSupplier;
  *
  * <p>A thread spins only while its work comes at a high rate, and offers its core at every turn. If
  * other threads keep taking that core, none is spare. A sleeper then gets a core back sooner than a
- * spinner does, so the thread rests from spinning, and for longer each time.
+ * spinner does, so the thread rests from spinning, and for longer each time. Under a {@link
+ * CpuQuota} it never spins: nobody would take the core, and the time would be missing for work.
  */
 final class Spinner {
   static final long SPIN_NANOS = 400_000;
 
   private static final int LEAST_CORES = 4;
+  private static final int OWN_CORES =
+      CpuQuota.canRunOut(Path.of("/")) ? 0 : Runtime.getRuntime().availableProcessors();
   private static final long BRISK_NANOS = 2_000_000;
   private static final int BRISK_STREAK = 32;
   private static final long LOST_CORE_NANOS = 1_500_000;
@@ -38,7 +42,7 @@ final class Spinner {
 
   @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on the yield.
   Spinner() {
-    this(Runtime.getRuntime().availableProcessors(), System::nanoTime, Thread::yield);
+    this(OWN_CORES, System::nanoTime, Thread::yield);
   }
 
   Spinner(int cores, LongSupplier clock, Runnable offerCore) {
