@@ -6,6 +6,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import kafka.server.KafkaConfig;
@@ -23,11 +25,13 @@ public final class Broker implements Closeable {
 
   private final FileChannel lock;
   private final CatchUpServer catchUp;
+  private final Patrol patrol;
   private final KafkaRaftServer kafka;
 
-  private Broker(FileChannel lock, CatchUpServer catchUp, KafkaRaftServer kafka) {
+  private Broker(FileChannel lock, CatchUpServer catchUp, Patrol patrol, KafkaRaftServer kafka) {
     this.lock = lock;
     this.catchUp = catchUp;
+    this.patrol = patrol;
     this.kafka = kafka;
   }
 
@@ -64,13 +68,18 @@ public final class Broker implements Closeable {
     folder.cutAtDamage();
     CatchUpServer catchUp = new CatchUpServer(options, folder);
     try {
-      new CatchUp(options, folder).await();
+      List<Mender.Donor> donors = new ArrayList<>(Peer.of(options));
+      donors.add(folder); // It may still hold what is damaged in a log that is taken in its place.
+      Mender mender = new Mender(donors, options.dir().resolve("patch"));
+      new CatchUp(options, folder, mender).await();
       var settings = BrokerSettings.of(options, folder.root());
       settings.putAll(overrides);
       KafkaRaftServer kafka = startKafka(KafkaConfig.fromProps(settings, false), options.dir());
       catchUp.announceServing();
       LOG.info("Broker {} serves clients on {}", options.index(), options.self().clientAddress());
-      return new Broker(lock, catchUp, kafka);
+      Patrol patrol = new Patrol(folder, mender);
+      patrol.start();
+      return new Broker(lock, catchUp, patrol, kafka);
     } catch (IOException | RuntimeException | InterruptedException e) {
       catchUp.close();
       lock.close();
@@ -81,7 +90,8 @@ public final class Broker implements Closeable {
   @Override
   public void close() throws IOException {
     try (lock;
-        catchUp) {
+        catchUp;
+        patrol) {
       kafka.shutdown();
       kafka.awaitShutdown();
     }

@@ -43,18 +43,16 @@ final class CatchUp {
 
   private final BrokerOptions options;
   private final LogFolder folder;
-  private final List<Peer> peers = new ArrayList<>();
+  private final Mender mender;
+  private final List<Peer> peers;
   private final long startNanos = System.nanoTime();
   private long reportedNanos = startNanos;
 
-  CatchUp(BrokerOptions options, LogFolder folder) throws IOException {
+  CatchUp(BrokerOptions options, LogFolder folder, Mender mender) throws IOException {
     this.options = options;
     this.folder = folder;
-    for (int index = 0; index < options.ensemble().members().size(); index++) {
-      if (index != options.index()) {
-        peers.add(new Peer(options.ensemble(), index, options.tls()));
-      }
-    }
+    this.mender = mender;
+    peers = Peer.of(options);
   }
 
   /** Returns once Kafka may start, however long that takes. */
@@ -193,7 +191,8 @@ final class CatchUp {
     }
     if (source != null && best.end().offset() > 0) {
       LOG.info("Taking {} up to offset {} from {}", log, best.end().offset(), source);
-      source.fetch(log, folder);
+      mender.mendLog(log, source.fetch(log, folder), best.end().offset());
+      folder.replace(log);
     }
   }
 

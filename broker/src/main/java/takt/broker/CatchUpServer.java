@@ -22,8 +22,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lets starting brokers read this one's logs, before Kafka starts here and while it runs. It takes
- * one request a connection and changes nothing. {@link Peer} is the other end.
+ * Lets other brokers read this one's logs, before Kafka starts here and while it runs. It takes one
+ * request a connection and changes nothing. {@link Peer} is the other end.
  */
 final class CatchUpServer implements Closeable {
   static final int VERSION = 1;
@@ -32,6 +32,7 @@ final class CatchUpServer implements Closeable {
   static final int PARTS = 2;
   static final int BYTES = 3;
   static final int ELECTION = 4;
+  static final int BATCHES = 5;
 
   private static final Logger LOG = LoggerFactory.getLogger(CatchUpServer.class);
   private static final int MAX_CONNECTIONS = 64;
@@ -98,6 +99,8 @@ final class CatchUpServer implements Closeable {
         case PARTS -> sendParts(folder.parts(in.readUTF()), out);
         case BYTES -> sendBytes(in, out);
         case ELECTION -> out.writeInt(folder.electionEpoch());
+        case BATCHES ->
+            folder.batches(in.readUTF(), in.readUTF(), in.readLong(), in.readLong(), out);
         default -> throw new IOException("unknown request");
       }
       out.flush();

@@ -1,5 +1,6 @@
 package takt.broker;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -8,6 +9,7 @@ import java.io.PrintStream;
 import java.io.Reader;
 import java.io.Writer;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -29,7 +31,7 @@ import org.apache.kafka.raft.FileQuorumStateStore;
 import org.apache.kafka.server.common.KRaftVersion;
 
 /** A broker's partitions on disk: one folder, a log, for each. */
-final class LogFolder {
+final class LogFolder implements Mender.Donor {
   static final String METADATA_LOG = "__cluster_metadata-0";
 
   /** Without this file Kafka checks its logs, and the controller doubts this broker's copies. */
@@ -65,6 +67,10 @@ final class LogFolder {
     return root;
   }
 
+  List<String> logs() throws IOException {
+    return names(root, LOG);
+  }
+
   /** Prepares an empty disk for Kafka, all at once or not at all. */
   void formatIfEmpty(String clusterId, int index) throws IOException {
     if (Files.exists(root.resolve(IDENTITY))) {
@@ -98,7 +104,7 @@ final class LogFolder {
   /** Turns damaged logs into old ones, before any broker is told how far they go. */
   void cutAtDamage() throws IOException {
     Scrub scrub = new Scrub(root);
-    for (String log : names(root, LOG)) {
+    for (String log : logs()) {
       scrub.cutAtDamage(log);
     }
   }
@@ -106,9 +112,10 @@ final class LogFolder {
   /** The logs here, by name; only the metadata log unless {@code all}. */
   Map<String, Copy> copies(boolean all) throws IOException {
     Map<String, Copy> copies = new TreeMap<>();
-    for (String log : names(root, LOG)) {
+    for (String log : logs()) {
       if (all || log.equals(METADATA_LOG)) {
-        copies.put(log, new Copy(topicOf(log), LogEnd.of(root.resolve(log))));
+        String topic = log.equals(METADATA_LOG) ? "" : topicIn(root.resolve(log));
+        copies.put(log, new Copy(topic, LogEnd.of(root.resolve(log))));
       }
     }
     return copies;
@@ -134,6 +141,30 @@ final class LogFolder {
   /** Names come from other brokers, and must not lead out of the folder. */
   Path part(String log, String name) throws IOException {
     return root.resolve(checked(log, LOG)).resolve(checked(name, PART));
+  }
+
+  @Override
+  public void batches(String log, String topic, long from, long to, OutputStream into)
+      throws IOException {
+    Path folder = root.resolve(checked(log, LOG));
+    if (!log.equals(METADATA_LOG) && !topicIn(folder).equals(topic)) {
+      throw new IOException(log + " is of another topic here");
+    }
+    List<Path> segments = Segment.list(folder);
+    for (int index = 0; index < segments.size(); index++) {
+      boolean before =
+          index + 1 < segments.size() && Segment.baseOffset(segments.get(index + 1)) <= from;
+      if (!before && Segment.baseOffset(segments.get(index)) < to) {
+        try (Segment segment = new Segment(segments.get(index))) {
+          segment.copy(from, to, Channels.newChannel(into));
+        }
+      }
+    }
+  }
+
+  @Override
+  public String toString() {
+    return root.toString();
   }
 
   /** Makes the empty folder that {@link #replace} takes. */
@@ -184,9 +215,10 @@ final class LogFolder {
     return new FileQuorumStateStore(root.resolve(METADATA_LOG).resolve(VOTE).toFile());
   }
 
-  private String topicOf(String log) throws IOException {
+  /** The id of the topic that a log's folder belongs to; empty while Kafka has not noted it. */
+  static String topicIn(Path log) throws IOException {
     try {
-      return log.equals(METADATA_LOG) ? "" : Files.readString(part(log, TOPIC_ID));
+      return Files.readString(log.resolve(TOPIC_ID), ISO_8859_1);
     } catch (NoSuchFileException notYetWritten) {
       return "";
     }

@@ -23,7 +23,7 @@ import java.util.TreeMap;
 import javax.net.SocketFactory;
 
 /** Another broker's {@link CatchUpServer}. */
-final class Peer {
+final class Peer implements Mender.Donor {
   /** What a broker's process is doing. */
   enum State {
     SILENT,
@@ -45,6 +45,17 @@ final class Peer {
     this.member = ensemble.members().get(index);
     this.sockets =
         tls.isPresent() ? tls.get().context().getSocketFactory() : SocketFactory.getDefault();
+  }
+
+  /** All the other brokers. */
+  static List<Peer> of(BrokerOptions options) throws IOException {
+    List<Peer> peers = new ArrayList<>();
+    for (int index = 0; index < options.ensemble().members().size(); index++) {
+      if (index != options.index()) {
+        peers.add(new Peer(options.ensemble(), index, options.tls()));
+      }
+    }
+    return peers;
   }
 
   int index() {
@@ -85,13 +96,25 @@ final class Peer {
     }
   }
 
-  /** Replaces our copy of a log with this peer's, moving only the bytes that we lack. */
-  void fetch(String log, LogFolder into) throws IOException {
+  @Override
+  public void batches(String log, String topic, long from, long to, OutputStream into)
+      throws IOException {
+    try (Call call = new Call(CatchUpServer.BATCHES, DISK_TIMEOUT_MS)) {
+      call.out.writeUTF(log);
+      call.out.writeUTF(topic);
+      call.out.writeLong(from);
+      call.out.writeLong(to);
+      call.answer().transferTo(into);
+    }
+  }
+
+  /** Stages this peer's copy of a log, moving only the bytes that we lack. */
+  Path fetch(String log, LogFolder into) throws IOException {
     Path staged = into.stage();
     for (String part : parts(log)) {
       fetchPart(log, part, into.part(log, part), staged.resolve(part));
     }
-    into.replace(log);
+    return staged;
   }
 
   private List<String> parts(String log) throws IOException {
@@ -109,7 +132,7 @@ final class Peer {
   private void fetchPart(String log, String part, Path ours, Path staged) throws IOException {
     long held = 0;
     int checksum = 0;
-    if (part.endsWith(LogEnd.SEGMENT) && Files.exists(ours)) {
+    if (part.endsWith(Segment.SUFFIX) && Files.exists(ours)) {
       try (FileChannel file = FileChannel.open(ours)) {
         held = file.size();
         checksum = LogFolder.tailChecksum(file, held);

@@ -3,27 +3,35 @@ package takt.broker;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -34,6 +42,7 @@ class DurabilityTest {
 
   private final Set<String> acknowledged = new HashSet<>();
   private Map<String, Object> client;
+  private String padding = "";
 
   /** Two of the three disks are bad, so whichever broker Kafka picks to lead is likely one. */
   @Test
@@ -81,7 +90,7 @@ class DurabilityTest {
       for (int partition = 0; partition < PARTITIONS; partition++) {
         for (int broker : new int[] {partition % 3, (partition + 1 + partition / 3) % 3}) {
           Path log = brokers.dir(broker).resolve("topics").resolve(TOPIC + "-" + partition);
-          Path segment = log.resolve("0".repeat(20) + LogEnd.SEGMENT);
+          Path segment = log.resolve("0".repeat(20) + Segment.SUFFIX);
           byte[] bytes = Files.readAllBytes(segment);
           bytes[new String(bytes, ISO_8859_1).indexOf("record ", bytes.length / 3)] ^= 1;
           Files.write(segment, bytes);
@@ -93,6 +102,63 @@ class DurabilityTest {
 
       assertThat(consume()).hasSize(3_000).isEqualTo(acknowledged);
     }
+  }
+
+  /** Kafka cuts a damaged segment that it indexes anew, and readers pass over the gap. */
+  @Test
+  @EnabledIfSystemProperty(named = "takt.slow", matches = "true")
+  void nothingAcknowledgedIsLostWhenOldSegmentsAreDamaged(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path root) throws Exception {
+    try (BrokerProcesses brokers = new BrokerProcesses(root, 3)) {
+      startWithTopic(brokers);
+      try (Admin admin = Admin.create(client)) {
+        var small = new AlterConfigOp(new ConfigEntry("segment.bytes", "1048576"), OpType.SET);
+        var topic = new ConfigResource(ConfigResource.Type.TOPIC, TOPIC);
+        admin.incrementalAlterConfigs(Map.of(topic, List.of(small))).all().get();
+        padding = " ".repeat(6_000);
+        for (int round = 0; round < 8; round++) {
+          produce(600);
+        }
+        brokers.kill(2);
+        produce(600);
+        brokers.kill(0, 1);
+        // Broker 2 must take the logs from the others, and broker 1 keeps its own.
+        Map<Path, byte[]> whole = damageOldSegments(brokers.dir(1), 0);
+        whole.putAll(damageOldSegments(brokers.dir(2), 1));
+
+        brokers.start(0, 1, 2);
+        brokers.awaitReady();
+        for (var segment : whole.entrySet()) {
+          for (int tries = 0; tries < 100 && !holds(segment); tries++) {
+            Thread.sleep(100);
+          }
+          assertThat(segment.getKey()).hasBinaryContent(segment.getValue());
+        }
+      }
+      assertThat(consume().equals(acknowledged)).as("all is read").isTrue();
+    }
+  }
+
+  private static boolean holds(Map.Entry<Path, byte[]> file) throws IOException {
+    return Arrays.equals(Files.readAllBytes(file.getKey()), file.getValue());
+  }
+
+  /** Flips a bit in one segment of each partition, before the recovery point. */
+  private static Map<Path, byte[]> damageOldSegments(Path dir, int index) throws IOException {
+    Map<Path, byte[]> whole = new TreeMap<>();
+    StringBuilder points = new StringBuilder("0\n" + PARTITIONS + "\n");
+    for (int partition = 0; partition < PARTITIONS; partition++) {
+      List<Path> segments = Segment.list(dir.resolve("topics").resolve(TOPIC + "-" + partition));
+      assertThat(segments).hasSizeGreaterThan(index + 2);
+      byte[] bytes = Files.readAllBytes(segments.get(index));
+      whole.put(segments.get(index), bytes.clone());
+      bytes[bytes.length / 2] ^= 1;
+      Files.write(segments.get(index), bytes);
+      long newest = Segment.baseOffset(segments.get(segments.size() - 1));
+      points.append(TOPIC + " " + partition + " " + newest + "\n");
+    }
+    Files.writeString(dir.resolve("topics/recovery-point-offset-checkpoint"), points);
+    return whole;
   }
 
   private void startWithTopic(BrokerProcesses brokers) throws Exception {
@@ -111,7 +177,7 @@ class DurabilityTest {
     try (var producer =
         new KafkaProducer<>(client, new StringSerializer(), new StringSerializer())) {
       for (int i = 0; i < count; i++) {
-        values.add("record " + (acknowledged.size() + i));
+        values.add("record " + (acknowledged.size() + i) + padding);
         answers.add(
             producer.send(new ProducerRecord<>(TOPIC, i % PARTITIONS, null, values.get(i))));
       }
