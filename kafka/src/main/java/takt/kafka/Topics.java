@@ -57,6 +57,20 @@ public final class Topics implements Closeable {
     return ours.matches() ? OptionalInt.of(Integer.parseInt(ours.group(1))) : OptionalInt.empty();
   }
 
+  /**
+   * Whether a producer gets a new epoch with each transaction, as it does from Kafka 4.0 on. False
+   * also if the brokers cannot be asked.
+   */
+  public boolean fencesEachTransaction() throws IOException {
+    try {
+      var features = connection.await("list features", admin.describeFeatures().featureMetadata());
+      var version = features.finalizedFeatures().get("transaction.version");
+      return version != null && version.maxVersionLevel() >= 2;
+    } catch (KafkaFailure e) {
+      return false;
+    }
+  }
+
   /** Describes a topic. It counts as missing only once brokers have said so for a while. */
   public Optional<TopicDescription> describe(String topic) throws IOException {
     return onceKnown(

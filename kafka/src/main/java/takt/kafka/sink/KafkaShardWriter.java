@@ -50,12 +50,12 @@ final class KafkaShardWriter implements ShardWriter {
   private final int shard;
   private final Format format;
   private final List<OutputTopic> outputs;
-  private final Producer<byte[], byte[]> producer;
+  private final Transactions transactions;
   private final ProgressLog progress;
   private ShardProgress claimedAt = ShardProgress.START;
-  private boolean inTransaction;
 
-  private KafkaShardWriter(PinnedSink pinned, SinkContext job, int shard, List<OutputTopic> outputs)
+  private KafkaShardWriter(
+      PinnedSink pinned, SinkContext job, int shard, List<OutputTopic> outputs, boolean fencedEach)
       throws IOException {
     this.pinned = pinned;
     this.job = job;
@@ -65,7 +65,7 @@ final class KafkaShardWriter implements ShardWriter {
     var limits = outputs.stream().mapToInt(topic -> topic.maxBatchBytes).summaryStatistics();
     progress = new ProgressLog(pinned, job.jobId());
     try {
-      producer =
+      Producer<byte[], byte[]> producer =
           pinned
               .connection()
               .producer(
@@ -80,6 +80,7 @@ final class KafkaShardWriter implements ShardWriter {
                       "takt-" + pinned.topics().get(0) + "-" + job.jobId() + "-" + shard,
                       "max.request.size",
                       Math.max(1 << 20, limits.getMax())));
+      transactions = new Transactions(producer, fencedEach);
     } catch (IOException e) {
       progress.close();
       throw e;
@@ -88,14 +89,16 @@ final class KafkaShardWriter implements ShardWriter {
 
   static ShardWriter claim(PinnedSink pinned, SinkContext job, int shard) throws IOException {
     List<OutputTopic> outputs = new ArrayList<>();
+    boolean fencedEach;
     try (Topics topics = new Topics(pinned.connection())) {
+      fencedEach = topics.fencesEachTransaction();
       requireSameProgressTopic(topics, pinned);
       for (SinkContext.Output output : job.outputs()) {
         String name = pinned.topics().get(outputs.size());
         outputs.add(new OutputTopic(topics, name, output, shard, pinned.shards()));
       }
     }
-    KafkaShardWriter writer = new KafkaShardWriter(pinned, job, shard, outputs);
+    KafkaShardWriter writer = new KafkaShardWriter(pinned, job, shard, outputs, fencedEach);
     try {
       writer.attempt("claim", writer::fenceThenReadProgress);
       return writer;
@@ -149,7 +152,7 @@ final class KafkaShardWriter implements ShardWriter {
         "commit",
         () -> {
           send(progress.record(shard, next));
-          commitTransaction();
+          transactions.commit();
         });
     outputs.forEach(OutputTopic::endTurn);
   }
@@ -163,12 +166,11 @@ final class KafkaShardWriter implements ShardWriter {
     }
   }
 
-  /** Waits a little, so that an open transaction is aborted and hides no later records. */
   @Override
   public void close() {
     boolean interrupted = Thread.interrupted();
     try (progress) {
-      producer.close(Duration.ofMillis(inTransaction ? 500 : 0));
+      transactions.close();
     } catch (KafkaException e) {
       LOG.debug(pinned.connection().failure("close a producer", e).getMessage());
     } finally {
@@ -194,10 +196,9 @@ final class KafkaShardWriter implements ShardWriter {
    * So the writer reads up to a record of its own.
    */
   private void fenceThenReadProgress() throws IOException {
-    producer.initTransactions();
-    begin();
-    Future<RecordMetadata> probe = producer.send(progress.probe());
-    commitTransaction();
+    transactions.takeOver();
+    Future<RecordMetadata> probe = transactions.send(progress.probe());
+    transactions.commit();
     progress.readUpTo(pinned.connection().await("claim a shard", probe).offset() + 1);
     claimedAt = progress.of(shard);
   }
@@ -213,23 +214,9 @@ final class KafkaShardWriter implements ShardWriter {
     send(new ProducerRecord<>(rejects.name, rejects.nextPartition(), null, value));
   }
 
-  /** A record that fails makes the next call, or the commit, throw. */
-  @SuppressWarnings("FutureReturnValueIgnored")
+  @SuppressWarnings("FutureReturnValueIgnored") // A failure fails the transaction.
   private void send(ProducerRecord<byte[], byte[]> record) {
-    begin();
-    producer.send(record);
-  }
-
-  private void begin() {
-    if (!inTransaction) {
-      producer.beginTransaction();
-      inTransaction = true;
-    }
-  }
-
-  private void commitTransaction() {
-    producer.commitTransaction();
-    inTransaction = false;
+    transactions.send(record);
   }
 
   private interface Step {

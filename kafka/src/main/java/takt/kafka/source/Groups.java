@@ -27,13 +27,25 @@ final class Groups {
         LongStream.of(numbers).mapToObj(Long::toString).collect(joining(" ", VERSION + " ", "")));
   }
 
-  /** One of the numbers of {@link #noted}; empty if something else committed the offset. */
-  static OptionalLong number(OffsetAndMetadata committed, int index) {
-    String note = committed.metadata();
-    String[] words = note.split(" ", -1);
-    return (note.matches(VERSION + "( -?\\d{1,19})+") && index + 1 < words.length)
-        ? OptionalLong.of(Long.parseLong(words[index + 1]))
-        : OptionalLong.empty();
+  /**
+   * One of the numbers of {@link #noted}; empty if something else committed the offset.
+   *
+   * @throws IOException if a later release did, since its numbers may mean anything
+   */
+  static OptionalLong number(OffsetAndMetadata committed, int index) throws IOException {
+    String[] words = committed.metadata().split(" ", -1);
+    if (words[0].matches("takt\\d+") && !words[0].equals(VERSION)) {
+      throw new IOException(
+          "a consumer group has a note of format %s, and this release reads %s; run a later one"
+              .formatted(words[0], VERSION));
+    }
+    try {
+      return (words[0].equals(VERSION) && index + 1 < words.length)
+          ? OptionalLong.of(Long.parseLong(words[index + 1]))
+          : OptionalLong.empty();
+    } catch (NumberFormatException notOurs) {
+      return OptionalLong.empty();
+    }
   }
 
   static Map<TopicPartition, OffsetAndMetadata> offsets(Topics topics, String group)

@@ -137,8 +137,11 @@ public final class Inlet implements Closeable {
   /** Lets the input of a job that has been deleted be trimmed. */
   public void forgetJob() throws IOException {
     new InputHold(topic.topics(), pinned, jobName, jobId).giveUp();
-    if (Groups.offsets(topic.topics(), pinned.group()).values().stream().anyMatch(this::isOurs)) {
-      Groups.delete(topic.topics(), pinned.group());
+    for (OffsetAndMetadata committed : Groups.offsets(topic.topics(), pinned.group()).values()) {
+      if (isOurs(committed)) {
+        Groups.delete(topic.topics(), pinned.group());
+        return;
+      }
     }
   }
 
@@ -151,7 +154,7 @@ public final class Inlet implements Closeable {
   }
 
   /** An earlier job of the same name may have left its offsets in the group. */
-  private boolean isOurs(OffsetAndMetadata committed) {
+  private boolean isOurs(OffsetAndMetadata committed) throws IOException {
     return Groups.number(committed, 0).orElse(~jobId) == jobId;
   }
 

@@ -2,12 +2,11 @@ package takt.kafka.source;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
-import org.apache.kafka.clients.admin.GroupListing;
-import org.apache.kafka.clients.admin.ListGroupsOptions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -87,16 +86,13 @@ final class InputHold {
   private void trim(Map<TopicPartition, OffsetAndMetadata> ours, long nowMs) throws IOException {
     Map<TopicPartition, Long> floors = new HashMap<>();
     ours.forEach((partition, hold) -> floors.put(partition, hold.offset()));
-    var listing = topics.admin().listGroups(ListGroupsOptions.forConsumerGroups()).all();
-    for (GroupListing other : topics.connection().await("list the groups", listing)) {
-      if (other.groupId().startsWith(Origins.GROUP_PREFIX)) {
+    for (String other : new Census(topics).groups()) {
+      if (other.startsWith(Origins.GROUP_PREFIX)) {
         continue;
       }
-      var offsets = Groups.offsets(topics, other.groupId());
-      if (other.groupId().startsWith(PREFIX)
-          && offsets.values().stream()
-              .anyMatch(hold -> Groups.number(hold, 2).orElse(nowMs) < nowMs)) {
-        Groups.delete(topics, other.groupId());
+      var offsets = Groups.offsets(topics, other);
+      if (other.startsWith(PREFIX) && hasLapsed(offsets.values(), nowMs)) {
+        Groups.delete(topics, other);
       } else if (offsets.keySet().stream().anyMatch(each -> each.topic().equals(pinned.topic()))) {
         // A reader that has not come to a partition yet needs all of it.
         floors.replaceAll(
@@ -108,5 +104,10 @@ final class InputHold {
     Map<TopicPartition, RecordsToDelete> spent = new HashMap<>();
     floors.forEach((partition, floor) -> spent.put(partition, RecordsToDelete.beforeOffset(floor)));
     topics.connection().await("trim " + pinned, topics.admin().deleteRecords(spent).all());
+  }
+
+  private static boolean hasLapsed(Collection<OffsetAndMetadata> holds, long nowMs)
+      throws IOException {
+    return !holds.isEmpty() && Groups.number(holds.iterator().next(), 2).orElse(nowMs) < nowMs;
   }
 }

@@ -21,8 +21,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
@@ -153,6 +155,34 @@ class InputSafetyTest {
       hold.release(List.of(new Position(0, 5, 0)), nowMs + 3_600_000);
       assertThat(firstOffset(kept)).isEqualTo(2);
     }
+  }
+
+  @Test
+  void nothingIsTrimmedByAListOfGroupsThatMayLackSome() throws Exception {
+    try (Run run = new Run(filled(1), "")) {
+      String hold = "takt-hold-" + run.job.jobName() + "-" + run.job.jobId();
+      Census census = new Census(TOPICS);
+      assertThat(census.groups()).contains(hold);
+
+      Census.Listing whileItsPartitionMoves =
+          () ->
+              census.list().stream()
+                  .filter(group -> census.partitionOf(group) != census.partitionOf(hold))
+                  .collect(Collectors.toSet());
+      assertThatThrownBy(() -> census.complete(whileItsPartitionMoves))
+          .hasMessageContaining("out of reach");
+    }
+  }
+
+  @Test
+  void aGroupsNoteHasAVersion() throws IOException {
+    assertThat(Groups.noted(5, 7, -1).metadata()).isEqualTo("takt1 7 -1");
+    assertThat(Groups.number(new OffsetAndMetadata(5, "takt1 7 -1"), 1)).hasValue(-1);
+    for (String foreign : List.of("", "7 8", "takt1 x", "takt1 9999999999999999999")) {
+      assertThat(Groups.number(new OffsetAndMetadata(5, foreign), 0)).isEmpty();
+    }
+    assertThatThrownBy(() -> Groups.number(new OffsetAndMetadata(5, "takt2 7"), 0))
+        .hasMessageContaining("run a later one");
   }
 
   @Test
