@@ -84,7 +84,8 @@ class PortsTest {
 
   /** Its two health checks are {@code ruok} and {@code srvr}, which cannot be switched off. */
   private static void tryZooKeeper(int port) throws Exception {
-    for (String word : "conf cons crst dirs dump envi gtmk hash mntr srst stat wchp".split(" ", -1)) {
+    for (String word :
+        "conf cons crst dirs dump envi gtmk hash mntr srst stat wchp".split(" ", -1)) {
       assertThat(answer(port, word)).contains("not in the whitelist");
     }
     try (ZooKeeper stranger = new ZooKeeper("127.0.0.1:" + port, 10_000, event -> {})) {
