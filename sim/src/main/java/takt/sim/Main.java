@@ -12,8 +12,10 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import takt.sim.scenario.Drill;
 import takt.sim.scenario.Scenario;
 import takt.sim.scenario.Seed;
+import takt.sim.scenario.Shape;
 import takt.sim.scenario.Soak;
 import takt.sim.world.Simulation;
 
@@ -47,12 +49,33 @@ public final class Main implements Callable<Integer> {
   @Option(names = "--soak", paramLabel = "BATCHES", description = "Runs one long job, not a storm.")
   private long soakBatches;
 
+  @Option(
+      names = "--drill",
+      paramLabel = "FAULT",
+      split = ",",
+      description =
+          "Measures the fraud job on one-core machines through these faults in turn, and no storm:"
+              + " ${COMPLETION-CANDIDATES}.")
+  private List<Drill.Event> drill = List.of();
+
+  @Option(
+      names = "--per-host",
+      description = "With --drill, how many workers share a host (default: 1).")
+  private int perHost = 1;
+
+  @Option(
+      names = "--start-within",
+      paramLabel = "MS",
+      description = "With --drill, the span in which the nodes start (default: 3000).")
+  private long startWithinMs = 3_000;
+
   private final AtomicLong started = new AtomicLong();
   private final LongAdder failed = new LongAdder();
   private final LongAdder simulatedMs = new LongAdder();
 
   public static void main(String[] args) {
-    System.exit(new CommandLine(new Main()).execute(args));
+    System.exit(
+        new CommandLine(new Main()).setCaseInsensitiveEnumValuesAllowed(true).execute(args));
   }
 
   @Override
@@ -61,6 +84,13 @@ public final class Main implements Callable<Integer> {
       Simulation sim = new Simulation(first);
       prepare(sim);
       new Soak(sim, soakBatches, System.out::println).run();
+      return 0;
+    }
+    if (!drill.isEmpty()) {
+      Simulation sim = new Simulation(first);
+      prepare(sim);
+      Shape shape = Shape.of(workers == Scenario.ANY_SIZE ? 600 : workers).onHostsOf(perHost);
+      new Drill(sim, shape, startWithinMs, System.out::println).run(drill);
       return 0;
     }
     long startedNanos = System.nanoTime();
@@ -100,6 +130,9 @@ public final class Main implements Callable<Integer> {
     if (log) {
       sim.logTo(System.out::println);
       sim.traceFrom(messagesFromMs);
+      if (drill.isEmpty()) {
+        sim.traceBuffers();
+      }
     }
   }
 }

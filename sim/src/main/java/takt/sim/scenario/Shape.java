@@ -17,6 +17,10 @@ public record Shape(
     return new Shape(workers, 1, 1, 2, 3, AMPLE_BYTES);
   }
 
+  public Shape onHostsOf(int perHost) {
+    return new Shape(workers, perHost, lanes, coordinators, copies, keptBytes);
+  }
+
   static Shape random(RandomGenerator random, int workers) {
     return new Shape(
         workers,

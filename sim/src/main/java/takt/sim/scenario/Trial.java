@@ -7,6 +7,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import takt.base.Roster;
 import takt.base.World;
 import takt.engine.coordinator.Admin;
@@ -36,6 +37,11 @@ public final class Trial {
 
   /** Starts a cluster, and runs until all its workers are up. */
   public Trial(Simulation sim, Shape shape) {
+    this(sim, shape, 0);
+  }
+
+  /** Like that, but each node starts at a random time within a span. */
+  public Trial(Simulation sim, Shape shape, long withinMs) {
     this.sim = sim;
     this.shape = shape;
     sim.log(shape.toString());
@@ -47,9 +53,16 @@ public final class Trial {
     for (int i = 0; i < shape.workers(); i++) {
       addWorker();
     }
+    if (withinMs > 0) {
+      RandomGenerator random = sim.newRandom();
+      for (Node node : cluster.nodes()) {
+        node.machine().kill();
+        sim.after(random.nextLong(withinMs), node::start);
+      }
+    }
     await(
         () -> cluster.roster().seats(s -> s == Roster.Standing.UP).length == shape.workers(),
-        PATIENCE_MS,
+        withinMs + PATIENCE_MS,
         () -> "the cluster did not form");
   }
 

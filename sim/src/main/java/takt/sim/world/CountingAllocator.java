@@ -39,7 +39,7 @@ public final class CountingAllocator extends AbstractByteBufAllocator {
     return peakBytes;
   }
 
-  /** Throws if a buffer is live. If the simulation logs, the cause says who allocated it. */
+  /** Throws if a buffer is live. If buffers are traced, the cause says who allocated it. */
   public void requireAllReleased(String owner) {
     if (liveBuffers != 0) {
       throw new AssertionError(

@@ -86,7 +86,7 @@ public final class SimMachine {
     skewMicros = aheadMs * 1000;
   }
 
-  /** Makes strands compute this many times as long; 1 is normal. */
+  /** Makes strands, and messages if they have a cost, take this many times as long; 1 is normal. */
   public void slowDown(double factor) {
     sim.log(address + " computes at 1/" + factor + " of its speed");
     slowdown = factor;

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The wires between machines, and their faults. Links behave like TCP: each keeps its order, holds
@@ -56,7 +57,12 @@ public final class SimNetwork {
   private double lossShare;
   private double stragglingShare;
 
+  private @Nullable ColdLinks coldLinks;
+
   final RandomGenerator random;
+
+  /** What a packet costs at each end. */
+  long packetNanos;
 
   SimNetwork(Simulation sim, RandomGenerator random) {
     this.sim = sim;
@@ -67,6 +73,24 @@ public final class SimNetwork {
   public void setLatency(long leastMicros, long mostMicros) {
     leastLatencyNanos = leastMicros * 1000;
     mostLatencyNanos = mostMicros * 1000;
+  }
+
+  /**
+   * Gives each process one core, of which a message takes this much, sender and receiver together.
+   * Until then loop tasks take no time, and each strand has a core of its own.
+   */
+  public void setMessageCost(long micros) {
+    packetNanos = micros * 500;
+  }
+
+  /** From now on the first packet between two machines is slow; see {@link ColdLinks}. */
+  public void makeLinksCold() {
+    coldLinks = new ColdLinks(sim, random);
+  }
+
+  /** How many pairs of machines have tried to talk since links were made cold. */
+  public int pathsUsed() {
+    return coldLinks == null ? 0 : coldLinks.paths();
   }
 
   /** Drops this share of all messages without notice, as a full link may. */
@@ -131,6 +155,10 @@ public final class SimNetwork {
     return to.isPowered();
   }
 
+  long upAtNanos(SimMachine from, SimMachine to) {
+    return coldLinks == null ? 0 : coldLinks.upAtNanos(from, to);
+  }
+
   long latencyNanos() {
     return random.nextLong(leastLatencyNanos, mostLatencyNanos + 1);
   }
@@ -149,9 +177,9 @@ public final class SimNetwork {
     return lossShare > 0 && random.nextDouble() < lossShare;
   }
 
-  /** When a message that is given to a machine's network card now reaches the other end. */
-  long arrivalNanos(SimMachine from, int sizeBytes) {
-    from.sendsUntilNanos = Math.max(from.sendsUntilNanos, sim.nanos()) + sizeBytes * NANOS_PER_BYTE;
+  /** When a message that is given to a machine's network card reaches the other end. */
+  long arrivalNanos(SimMachine from, long givenNanos, int sizeBytes) {
+    from.sendsUntilNanos = Math.max(from.sendsUntilNanos, givenNanos) + sizeBytes * NANOS_PER_BYTE;
     return from.sendsUntilNanos + latencyNanos();
   }
 

@@ -127,8 +127,13 @@ final class SimPort implements Network {
     private long lastArrivalNanos;
     private long lostAfterNanos = Long.MAX_VALUE;
 
+    private final long upAtNanos;
+    private long sentInTurn = -1;
+    private long receivedInTurn = -1;
+
     Link(SimMachine to) {
       this.to = to;
+      upAtNanos = network.upAtNanos(from(), to);
     }
 
     SimMachine from() {
@@ -136,12 +141,25 @@ final class SimPort implements Network {
     }
 
     void send(byte[] bytes) {
-      lastArrivalNanos = Math.max(lastArrivalNanos, network.arrivalNanos(from(), bytes.length));
+      long givenNanos = charge(process, sentInTurn);
+      sentInTurn = process.core.turn();
+      lastArrivalNanos =
+          Math.max(lastArrivalNanos, network.arrivalNanos(from(), givenNanos, bytes.length));
       sim.at(lastArrivalNanos + network.stragglingNanos(), () -> arrive(bytes));
     }
 
+    /** A message that shares its packet with an earlier one costs a tenth. */
+    private long charge(SimProcess end, long lastTurn) {
+      long nanos = network.packetNanos / (lastTurn == end.core.turn() ? 10 : 1);
+      return end.core.spend((long) (nanos * end.machine().slowdown()));
+    }
+
+    private boolean passes() {
+      return sim.nanos() >= upAtNanos && network.passes(from(), to);
+    }
+
     private void arrive(byte[] bytes) {
-      if (held.isEmpty() && network.passes(from(), to)) {
+      if (held.isEmpty() && passes()) {
         deliver(bytes);
         return;
       }
@@ -154,7 +172,7 @@ final class SimPort implements Network {
     private void retry(long sinceMs, long giveUpMs) {
       if (sim.nanos() > lostAfterNanos) {
         held.clear();
-      } else if (network.passes(from(), to)) {
+      } else if (passes()) {
         while (!held.isEmpty()) {
           deliver(held.remove());
         }
@@ -181,7 +199,12 @@ final class SimPort implements Network {
       if (target == null || !target.isAlive()) {
         fail(target == null);
       } else if (bytes != GREETING) {
-        target.runNow(() -> target.port.receive(address(), bytes));
+        target.runNow(
+            () -> {
+              charge(target, receivedInTurn);
+              receivedInTurn = target.core.turn();
+              target.port.receive(address(), bytes);
+            });
       }
     }
 

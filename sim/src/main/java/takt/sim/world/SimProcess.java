@@ -13,8 +13,8 @@ import takt.base.Strand;
 import takt.base.World;
 
 /**
- * One run of a node, from its start to its death. Loop tasks take no time. A task that throws ends
- * the simulation, since no fault excuses that.
+ * One run of a node, from its start to its death. Loop tasks take no time but that of their
+ * messages. A task that throws ends the simulation, since no fault excuses that.
  */
 public final class SimProcess implements World {
   private static final long HANDOFF_NANOS = 1_000;
@@ -45,6 +45,7 @@ public final class SimProcess implements World {
   private int openStrands;
 
   final SimPort port;
+  final SimCore core;
 
   SimProcess(Simulation sim, SimMachine machine) {
     this.sim = sim;
@@ -53,7 +54,8 @@ public final class SimProcess implements World {
     scheduling = sim.newRandom();
 
     uptimeNanos = scheduling.nextLong(1L << scheduling.nextInt(20, 52)) - sim.nanos();
-    allocator = new CountingAllocator(sim.logs());
+    allocator = new CountingAllocator(sim.tracesBuffers);
+    core = new SimCore(sim);
     port = new SimPort(sim, this);
     disk = machine.disk().mount(this);
     metastore = new SimSession(sim, this);
@@ -74,6 +76,11 @@ public final class SimProcess implements World {
           main.run();
           isBuilt = true;
         });
+  }
+
+  /** How long its core has worked, where messages have a cost. */
+  public long busyNanos() {
+    return core.busyNanos();
   }
 
   /** The strands that were started after the node was built, and not closed. */
@@ -185,6 +192,14 @@ public final class SimProcess implements World {
 
     @Override
     public void run() {
+      if (sim.network().packetNanos == 0) {
+        perform();
+      } else if (action != null) {
+        core.run(this::perform);
+      }
+    }
+
+    private void perform() {
       if (action == null || !alive) {
         return;
       }

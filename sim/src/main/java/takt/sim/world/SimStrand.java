@@ -57,7 +57,12 @@ final class SimStrand implements Strand {
   }
 
   void compute(long durationNanos) {
-    nanos += Math.min(LONGEST_STEP_NANOS, (long) (durationNanos * process.machine().slowdown()));
+    long stepNanos =
+        Math.min(LONGEST_STEP_NANOS, (long) (durationNanos * process.machine().slowdown()));
+    nanos += stepNanos;
+    if (sim.network().packetNanos > 0) {
+      process.core.spend(stepNanos);
+    }
   }
 
   void waitUntil(long trueNanos) {

@@ -56,6 +56,7 @@ public final class Simulation {
   private @Nullable Consumer<String> log;
 
   long taskNanos = 200_000;
+  boolean tracesBuffers;
 
   /** The process whose task is running. */
   @Nullable SimProcess current;
@@ -191,10 +192,12 @@ public final class Simulation {
     }
   }
 
-  /**
-   * Sends faults and all that nodes log to a sink, and has buffers remember where they were
-   * allocated. It changes nothing that happens.
-   */
+  /** Has the buffers of processes that start from now on remember where they were allocated. */
+  public void traceBuffers() {
+    tracesBuffers = true;
+  }
+
+  /** Sends faults and all that nodes log to a sink. It changes nothing that happens. */
   public void logTo(Consumer<String> sink) {
     log = sink;
   }
