@@ -11,6 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.base.Metastore;
 import takt.base.Metastore.Change;
+import takt.base.Wire;
 import takt.engine.job.JobRecord;
 import takt.engine.job.Settings;
 import takt.engine.log.Head;
@@ -23,6 +24,7 @@ import takt.engine.meta.Paths;
 import takt.engine.meta.Scope;
 import takt.engine.plan.ClusterClock;
 import takt.engine.plan.Start;
+import takt.runtime.JobFailedException;
 
 /**
  * Writes a job's commit log, one conditional write at a time. Whatever queues up during one write
@@ -32,8 +34,11 @@ import takt.engine.plan.Start;
 final class LogWriter {
   private static final Logger LOG = LoggerFactory.getLogger(LogWriter.class);
 
-  /** A manifest can be as large again, so this leaves it room under the metastore's limit. */
+  /** Manifests share a write up to this size. A larger one goes alone. */
   private static final int ENTRY_BYTES = 256 << 10;
+
+  /** Leaves room for the head and its edits. */
+  private static final int MAX_MANIFEST_BYTES = Metastore.MAX_WRITE_BYTES - 100_000;
 
   /** At this many tail entries, commits wait for sealing. */
   private static final int MAX_TAIL = 1024;
@@ -98,6 +103,17 @@ final class LogWriter {
   }
 
   void append(Entry entry) {
+    Manifest manifest = entry.manifest();
+    int sizeBytes = upperSizeBytes(manifest) > ENTRY_BYTES ? Wire.encode(manifest).length : 0;
+    if (sizeBytes > MAX_MANIFEST_BYTES) {
+      throw new JobFailedException(
+          "batch %d needs %d KB in the commit log, and the limit is %d KB; %d KB are its carry and the rows made of it, so make those smaller or use fewer partitions"
+              .formatted(
+                  manifest.batch(),
+                  sizeBytes / 1000,
+                  MAX_MANIFEST_BYTES / 1000,
+                  (manifest.carry().length + manifest.rows().length) / 1000));
+    }
     entries.add(entry);
   }
 
