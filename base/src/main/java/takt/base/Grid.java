@@ -1,13 +1,17 @@
 package takt.base;
 
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
  * Lays a roster out in rows and columns. A worker keeps links open to those in its row and its
  * column, so a large cluster needs about 2·√n links a worker. A small cluster is one row. A worker
- * that is down leaves a hole, so that nobody else's neighbours change.
+ * that is down leaves a hole, and a new host goes at the end, so that nobody else's neighbours
+ * change.
  */
 public final class Grid {
   /** The largest cluster that is one row unless a job asks otherwise. */
@@ -22,27 +26,24 @@ public final class Grid {
   }
 
   public Grid(Roster roster, boolean routed) {
-    seatAt =
-        Arrays.stream(roster.seats(s -> s != Roster.Standing.GONE))
-            .boxed()
-            .sorted(Comparator.comparing(seat -> roster.member(seat).host()))
-            .mapToInt(seat -> seat)
-            .toArray();
+    Map<String, List<Integer>> byHost = new LinkedHashMap<>();
+    for (int seat : roster.seats(s -> s != Roster.Standing.GONE)) {
+      byHost.computeIfAbsent(roster.member(seat).host(), host -> new ArrayList<>()).add(seat);
+    }
+    seatAt = byHost.values().stream().flatMap(List::stream).mapToInt(seat -> seat).toArray();
     placeOf = new int[roster.members().size()];
     Arrays.fill(placeOf, -1);
     for (int place = 0; place < seatAt.length; place++) {
       placeOf[seatAt[place]] = place;
     }
-    columns = Math.max(1, routed ? widthForWholeHosts(roster) : seatAt.length);
+    columns = Math.max(1, routed ? widthForWholeHosts(byHost.size()) : seatAt.length);
   }
 
   /**
    * The width nearest to a square's at which rows hold whole hosts, if the hosts are alike and fit.
    */
-  private int widthForWholeHosts(Roster roster) {
+  private int widthForWholeHosts(int hosts) {
     int square = (int) Math.ceil(Math.sqrt(seatAt.length));
-    long hosts =
-        Arrays.stream(seatAt).mapToObj(seat -> roster.member(seat).host()).distinct().count();
     int perHost = (int) Math.max(1, Math.round((double) seatAt.length / Math.max(1, hosts)));
     boolean fits = hosts > 1 && perHost <= 2 * square;
     return fits ? Math.max(1, Math.round((float) square / perHost)) * perHost : square;

@@ -40,6 +40,15 @@ class GridTest {
   }
 
   @Test
+  void aNewHostMovesNobody() {
+    Grid before = Grid.of(roster(590, seat -> "h" + seat, seat -> Standing.UP));
+    Grid after = Grid.of(roster(591, seat -> seat < 590 ? "h" + seat : "a", seat -> Standing.UP));
+    for (int seat = 0; seat < 590; seat++) {
+      assertThat(after.seatAt(before.row(seat), before.column(seat))).isEqualTo(seat);
+    }
+  }
+
+  @Test
   void anyRosterGivesEachSeatOnePlaceAndReachesAllInTwoHops() {
     SplittableRandom random = new SplittableRandom(1);
     for (int round = 0; round < 200; round++) {

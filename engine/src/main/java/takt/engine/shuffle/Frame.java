@@ -11,19 +11,38 @@ import takt.runtime.Parcel;
  * @param key see {@link Keys}
  * @param sender its rank
  * @param sentAtMs when it was first sent, by the cluster's clock
+ * @param detoured whether this copy goes through a third worker
  */
 public record Frame(
-    long job, Fence fence, long key, int sender, long sentAtMs, List<Parcel> parcels, byte[] body) {
+    long job,
+    Fence fence,
+    long key,
+    int sender,
+    long sentAtMs,
+    boolean detoured,
+    List<Parcel> parcels,
+    byte[] body) {
   /**
    * A worker that waits asks for frames again, through a third worker.
    *
+   * @param atMs by the cluster's clock
    * @param needsAnswer whether to answer even without a frame, to show that the sender lives
    */
   public record Ask(
-      long job, Fence fence, int asker, int askerSeat, long[] keys, boolean needsAnswer) {}
+      long job,
+      Fence fence,
+      int asker,
+      int askerSeat,
+      long[] keys,
+      long atMs,
+      boolean needsAnswer) {}
 
   /** The answer of a worker that has none of the frames yet. */
   public record NotYet(long job, Fence fence, int seat) {}
+
+  Frame forDetour() {
+    return new Frame(job, fence, key, sender, sentAtMs, true, parcels, body);
+  }
 
   public long sizeBytes() {
     return body.length + Parcels.sizeBytes(parcels);

@@ -11,7 +11,7 @@ public final class Keys {
   /** Checkpoints outlast their batch's commit, so their keys lie above all batches'. */
   static final long FIRST_CHECKPOINT = 1L << 62;
 
-  private static final int POINTS = 1 << 12;
+  private static final int POINTS = 1 << 13;
 
   private Keys() {}
 
@@ -26,7 +26,7 @@ public final class Keys {
   }
 
   static long shuffle(long batch, int stage, int hop) {
-    return batch * POINTS + 2L * stage + hop;
+    return batch * POINTS + (long) Lattice.MAX_HOPS * stage + hop;
   }
 
   public static long partial(long batch) {

@@ -1,5 +1,7 @@
 package takt.engine.shuffle;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -7,10 +9,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import java.util.random.RandomGenerator;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import takt.base.Fence;
 import takt.base.Network;
 import takt.base.Post;
@@ -33,8 +39,11 @@ import takt.runtime.Parcel;
 public final class Mail {
   static final byte[] NO_BODY = new byte[0];
 
+  private static final boolean TWO_PATHS = System.getenv("TAKT_TWO_PATHS") != null;
   private static final long TICK_MS = 8;
   private static final long NEEDS_ANSWER_MS = 150;
+  private static final long STALL_MS = 100;
+  private static final long WAY_MS = 10;
   private static final int KEYS_AN_ASK = 16;
   private static final int WITNESSES = 2;
   private static final long BOTH_WAYS_BYTES = 256 << 10;
@@ -55,8 +64,14 @@ public final class Mail {
 
     Sent(Frame frame, long nowMs) {
       this.frame = frame;
-      patienceMs = 10 + frame.sizeBytes() / SLOW_LINK_BYTES_A_MS;
+      patienceMs = WAY_MS + frame.sizeBytes() / SLOW_LINK_BYTES_A_MS;
       atMs = nowMs;
+    }
+
+    /** An ask that was itself slow may have crossed the frame. The two clocks may also differ. */
+    boolean isMissedBy(Frame.Ask ask, long nowMs) {
+      return nowMs - atMs >= patienceMs
+          && (ask.atMs() - frame.sentAtMs() >= WAY_MS || nowMs - atMs >= STALL_MS);
     }
   }
 
@@ -67,20 +82,23 @@ public final class Mail {
   private final Fence fence;
   private final Routes routes;
   private final Peer[] peers;
+  private final Detours detours;
   private final IntConsumer onSilentSeat;
   private final NavigableMap<Long, Map<Integer, Sent>> sent = new TreeMap<>();
   private final NavigableMap<Long, Wait> waits = new TreeMap<>();
+  private final List<Runnable> held = new ArrayList<>();
   private Consumer<byte[]> onNews = body -> {};
   private long forgottenBatches = Keys.NEWS;
   private long forgottenCheckpoints = Keys.FIRST_CHECKPOINT - 1;
   private boolean ticking;
+  private boolean holding;
 
   public Mail(
       Scope scope,
       Post post,
       ClusterClock clock,
       JobRecord job,
-      Roster roster,
+      Supplier<Roster> roster,
       Routes routes,
       IntConsumer onSilentSeat) {
     this.scope = scope;
@@ -90,8 +108,9 @@ public final class Mail {
     this.fence = job.fence();
     this.routes = routes;
     this.onSilentSeat = onSilentSeat;
+    detours = new Detours(routes, roster, scope.world().random());
     peers = new Peer[routes.size()];
-    Arrays.setAll(peers, rank -> new Peer(roster.member(routes.seat(rank)).address()));
+    Arrays.setAll(peers, rank -> new Peer(roster.get().member(routes.seat(rank)).address()));
     for (int rank : routes.peers()) {
       scope.world().network().connect(peers[rank].address);
     }
@@ -103,7 +122,7 @@ public final class Mail {
 
   /** Sends a frame, to this worker itself if need be. */
   public void send(int rank, long key, List<Parcel> parcels, byte[] body) {
-    Frame frame = new Frame(job, fence, key, routes.self(), clock.millis(), parcels, body);
+    Frame frame = new Frame(job, fence, key, routes.self(), clock.millis(), false, parcels, body);
     if (rank == routes.self()) {
       receive(frame);
       return;
@@ -115,11 +134,40 @@ public final class Mail {
               + (sizeBytes >> 20)
               + " MiB from one worker to another, and the limit is 1023 MiB; use a shorter batch interval or more workers");
     }
+    if (holding && key != Keys.NEWS) {
+      held.add(() -> dispatch(rank, frame, sizeBytes));
+    } else {
+      dispatch(rank, frame, sizeBytes);
+    }
+  }
+
+  /**
+   * While this is on, frames stay here. They then leave in one turn of the loop, so that all for
+   * one peer share a packet.
+   */
+  public void hold(boolean on) {
+    holding = on;
+    if (!on) {
+      held.forEach(Runnable::run);
+      held.clear();
+    }
+  }
+
+  private void dispatch(int rank, Frame frame, long sizeBytes) {
+    long key = frame.key();
+    if (isForgotten(key)) {
+      return;
+    }
     sent.computeIfAbsent(key, k -> new HashMap<>()).put(rank, new Sent(frame, scope.millis()));
     post.send(peers[rank].address, frame);
     Post.Route detour = peers[rank].detour(key, scope.millis());
+    if (detour == null && routes.size() > 2 && TWO_PATHS) {
+      detour =
+          new Post.Route(
+              peers[rank].address, detours.via(rank, (int) (key >> 13 & 0xffff), third -> true));
+    }
     if (detour != null && sizeBytes <= BOTH_WAYS_BYTES) {
-      post.send(detour, frame);
+      post.send(detour, frame.forDetour());
     }
   }
 
@@ -135,18 +183,22 @@ public final class Mail {
 
   public void receive(Frame frame) {
     peers[frame.sender()].heard();
+    if (!frame.detoured()) {
+      peers[frame.sender()].heardDirectly();
+    }
     if (frame.key() == Keys.NEWS) {
       onNews.accept(frame.body());
       return;
     }
-    if (frame.key()
-        <= (frame.key() < Keys.FIRST_CHECKPOINT ? forgottenBatches : forgottenCheckpoints)) {
+    if (isForgotten(frame.key())) {
       return;
     }
     Wait wait = waits.computeIfAbsent(frame.key(), Wait::new);
-    if (wait.frames.putIfAbsent(frame.sender(), frame) == null) {
+    if (wait.add(frame, scope.millis())) {
       Parcels.retain(frame.parcels());
       long tookMs = clock.millis() - frame.sentAtMs();
+      boolean linkWasLate = frame.detoured() || tookMs >= STALL_MS;
+      peers[frame.sender()].lagged(wait.lagMs(scope.millis()) - (linkWasLate ? tookMs : 0));
       wait.slowest =
           wait.slowest.max(
               new Holdup(
@@ -163,16 +215,29 @@ public final class Mail {
   public void receive(Post.Route from, Frame.Ask ask) {
     Peer peer = peers[ask.asker()];
     long nowMs = scope.millis();
+    boolean missed = false;
     for (long key : ask.keys()) {
       Sent old = sent.getOrDefault(key, Map.of()).get(ask.asker());
-      if (old != null && nowMs - old.atMs >= old.patienceMs) {
+      if (old != null && old.isMissedBy(ask, nowMs)) {
         old.atMs = nowMs;
         if (old.frame.sizeBytes() > BOTH_WAYS_BYTES) {
           old.patienceMs = Math.min(2 * old.patienceMs, Math.max(old.patienceMs, 2000));
         }
-        post.send(from, old.frame);
+        post.send(from, from.via() == null ? old.frame : old.frame.forDetour());
         peer.missed(key, from, nowMs);
+        missed |= key != Keys.NEWS;
       }
+    }
+    if (missed && from.via() != null) {
+      askBack(from, ask.asker());
+    }
+  }
+
+  /** A link mostly stalls both ways, and the peer has just found a way around it. */
+  private void askBack(Post.Route way, int rank) {
+    long[] keys = keys(waits.values().stream().filter(wait -> wait.lacks(rank)));
+    if (keys.length > 0) {
+      post.send(way, newAsk(keys, false));
     }
   }
 
@@ -198,6 +263,7 @@ public final class Mail {
 
   public void close() {
     sent.clear();
+    held.clear();
     drop(waits);
   }
 
@@ -214,6 +280,11 @@ public final class Mail {
 
   void stopExpectingNews() {
     waits.remove(Keys.NEWS);
+  }
+
+  private boolean isForgotten(long key) {
+    return key != Keys.NEWS
+        && key <= (key < Keys.FIRST_CHECKPOINT ? forgottenBatches : forgottenCheckpoints);
   }
 
   private static void drop(Map<Long, Wait> some) {
@@ -234,39 +305,43 @@ public final class Mail {
 
   private void tick() {
     long nowMs = scope.millis();
-    Map<Integer, List<Wait>> overdue = new TreeMap<>();
-    ticking = false;
+    Map<Integer, List<Wait>> lacking = new TreeMap<>();
+    Set<Integer> due = new TreeSet<>();
     for (Wait wait : waits.values()) {
-      ticking |= wait.done != null;
-      if (wait.done != null && wait.takeTurnToAsk(nowMs)) {
-        for (int sender : wait.senders) {
-          if (sender != routes.self() && !wait.frames.containsKey(sender)) {
-            overdue.computeIfAbsent(sender, rank -> new ArrayList<>()).add(wait);
+      if (wait.done == null) {
+        continue;
+      }
+      boolean slowTurn = wait.takeSlowTurn(nowMs);
+      for (int sender : wait.senders) {
+        if (sender != routes.self() && !wait.frames.containsKey(sender)) {
+          List<Wait> its = lacking.computeIfAbsent(sender, rank -> new ArrayList<>());
+          boolean isOldest = its.stream().allMatch(earlier -> earlier.key == Keys.NEWS);
+          if (slowTurn
+              || (isOldest
+                  && wait.isUrgent(nowMs)
+                  && peers[sender].isWorthAsking(wait.lagMs(nowMs), nowMs))) {
+            due.add(sender);
+          }
+          if (slowTurn || wait.key != Keys.NEWS) {
+            its.add(wait);
           }
         }
       }
     }
+    ticking = waits.values().stream().anyMatch(wait -> wait.done != null);
     boolean anySilent = false;
-    for (Map.Entry<Integer, List<Wait>> late : overdue.entrySet()) {
-      boolean needsAnswer =
-          late.getValue().stream().anyMatch(wait -> wait.waitedMs(nowMs) >= NEEDS_ANSWER_MS);
-      long[] keys =
-          late.getValue().stream().limit(KEYS_AN_ASK).mapToLong(wait -> wait.key).toArray();
-      anySilent |= ask(late.getKey(), keys, late.getValue().get(0).tries, needsAnswer, nowMs);
+    for (int rank : due) {
+      List<Wait> its = requireNonNull(lacking.get(rank));
+      boolean needsAnswer = its.stream().anyMatch(wait -> wait.waitedMs(nowMs) >= NEEDS_ANSWER_MS);
+      String via = detours.via(rank, peers[rank].asked(nowMs), its.get(0)::cameDirectlyFrom);
+      anySilent |= ask(rank, via, keys(its.stream()), needsAnswer);
     }
     if (anySilent) {
       // Two workers that accuse only each other leave it open which of them is cut off.
       Arrays.stream(routes.peers())
-          .filter(rank -> !overdue.containsKey(rank))
+          .filter(rank -> !due.contains(rank))
           .limit(WITNESSES)
-          .forEach(
-              rank ->
-                  ask(
-                      rank,
-                      new long[0],
-                      scope.world().random().nextInt(routes.size()),
-                      true,
-                      nowMs));
+          .forEach(rank -> ask(rank, detours.anyVia(rank), new long[0], true));
     }
     if (ticking) {
       scope.after(TICK_MS, this::tick);
@@ -274,18 +349,23 @@ public final class Mail {
   }
 
   /** Returns whether the peer is silent, and has been reported. */
-  private boolean ask(int rank, long[] keys, int tries, boolean needsAnswer, long nowMs) {
-    Frame.Ask ask =
-        new Frame.Ask(job, fence, routes.self(), routes.seat(routes.self()), keys, needsAnswer);
-    RandomGenerator random = scope.world().random();
-    int via = routes.detourTo(rank, tries, random);
+  private boolean ask(int rank, @Nullable String via, long[] keys, boolean needsAnswer) {
     // Now and then directly, in case it is the third workers that are out of reach.
-    boolean direct = via < 0 || (needsAnswer && peers[rank].isDirectTurn());
-    post.send(new Post.Route(peers[rank].address, direct ? null : peers[via].address), ask);
-    boolean silent = needsAnswer && peers[rank].askedAndIsSilent(nowMs);
+    boolean direct = needsAnswer && peers[rank].isDirectTurn();
+    post.send(new Post.Route(peers[rank].address, direct ? null : via), newAsk(keys, needsAnswer));
+    boolean silent = needsAnswer && peers[rank].askedAndIsSilent(scope.millis());
     if (silent) {
       onSilentSeat.accept(routes.seat(rank));
     }
     return silent;
+  }
+
+  private Frame.Ask newAsk(long[] keys, boolean needsAnswer) {
+    return new Frame.Ask(
+        job, fence, routes.self(), routes.seat(routes.self()), keys, clock.millis(), needsAnswer);
+  }
+
+  private static long[] keys(Stream<Wait> some) {
+    return some.limit(KEYS_AN_ASK).mapToLong(wait -> wait.key).toArray();
   }
 }

@@ -5,6 +5,12 @@ import takt.base.Post;
 
 /** What a worker knows of its paths to another. */
 final class Peer {
+  static final long QUICK_ASK_MS = 20;
+
+  /** What is left of the usual lag with each frame that comes sooner. */
+  private static final double LAG_DECAY = 0.95;
+
+  private static final long MOST_USUAL_LAG_MS = 120;
   private static final long SILENT_MS = 550;
   private static final int SILENT_ASKS = 4;
   private static final long BOTH_WAYS_MS = 1000;
@@ -17,6 +23,13 @@ final class Peer {
   final String address;
   private Detour forFrames = new Detour(null, 0);
   private Detour forNews = forFrames;
+
+  /** Whether nothing has come directly since the peer missed a frame. */
+  private boolean seemsCut;
+
+  private double usualLagMs;
+  private long askedAtMs = Long.MIN_VALUE;
+  private int tries;
   private int unanswered;
   private long firstAskMs;
   private long lastAskMs;
@@ -27,6 +40,34 @@ final class Peer {
 
   void heard() {
     unanswered = 0;
+  }
+
+  void heardDirectly() {
+    seemsCut = false;
+  }
+
+  /**
+   * Notes how long a frame kept this worker waiting. It is believed only by halves, so that one
+   * delay of the whole cluster does not slow the next detour.
+   */
+  void lagged(long lagMs) {
+    usualLagMs =
+        Math.max(LAG_DECAY * usualLagMs, (usualLagMs + Math.min(lagMs, MOST_USUAL_LAG_MS)) / 2);
+  }
+
+  /**
+   * Whether to ask for a frame that lags this much. A peer that is merely slow, or waits for one
+   * that is, lags about as much each time. The pauses double after the second.
+   */
+  boolean isWorthAsking(long lagMs, long nowMs) {
+    long overdueMs = lagMs - QUICK_ASK_MS - (long) (1.25 * usualLagMs);
+    return overdueMs >= 0 && askedAtMs <= nowMs - Math.max(QUICK_ASK_MS, overdueMs / 2);
+  }
+
+  /** Counts an ask, and returns how many there have been. */
+  int asked(long nowMs) {
+    askedAtMs = nowMs;
+    return ++tries;
   }
 
   /**
@@ -50,8 +91,8 @@ final class Peer {
   }
 
   /**
-   * The peer has missed a frame, so the next ones go this way too. An ask for news may only mean
-   * that there is none, so it doubles nothing but news.
+   * The peer has missed a frame, so the next ones go this way too, for a second and until the link
+   * shows life. An ask for news may only mean that there is none, so it doubles nothing but news.
    */
   void missed(long key, Post.Route way, long nowMs) {
     if (way.via() == null) {
@@ -61,11 +102,14 @@ final class Peer {
       forNews = new Detour(way, nowMs + NEWS_BOTH_WAYS_MS);
     } else {
       forFrames = new Detour(way, nowMs + BOTH_WAYS_MS);
+      seemsCut = true;
     }
   }
 
   Post.@Nullable Route detour(long key, long nowMs) {
-    Detour detour = key == Keys.NEWS && nowMs >= forFrames.untilMs() ? forNews : forFrames;
-    return nowMs < detour.untilMs() ? detour.way() : null;
+    if (seemsCut || nowMs < forFrames.untilMs()) {
+      return forFrames.way();
+    }
+    return key == Keys.NEWS && nowMs < forNews.untilMs() ? forNews.way() : null;
   }
 }

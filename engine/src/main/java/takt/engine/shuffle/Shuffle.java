@@ -5,14 +5,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.IntUnaryOperator;
 import takt.engine.log.Holdup;
 import takt.runtime.Parcel;
 
-/**
- * One all-to-all exchange of parcels: a frame to each worker in the row, then one to each in the
- * column.
- */
+/** One all-to-all exchange of parcels: in each hop, a frame to each neighbour. */
 public final class Shuffle {
   /**
    * The parcels for this worker's lanes, valid until the batch is forgotten.
@@ -30,47 +26,39 @@ public final class Shuffle {
    */
   public static void exchange(
       Mail mail, long batch, int stage, List<Parcel> made, Consumer<Delivery> done) {
-    Routes routes = mail.routes();
-    List<Parcel> passing =
-        hop(
-            mail,
-            Keys.shuffle(batch, stage, 0),
-            routes.rowPeers(),
-            made,
-            to -> routes.relay(routes.self(), to));
-    mail.expect(
-        Keys.shuffle(batch, stage, 0),
-        routes.rowPeers(),
-        alongRow -> {
-          alongRow.frames().forEach(frame -> passing.addAll(frame.parcels()));
-          List<Parcel> mine =
-              hop(mail, Keys.shuffle(batch, stage, 1), routes.columnTargets(), passing, to -> to);
-          mail.expect(
-              Keys.shuffle(batch, stage, 1),
-              routes.columnSources(),
-              downColumn -> {
-                downColumn.frames().forEach(frame -> mine.addAll(frame.parcels()));
-
-                done.accept(
-                    new Delivery(
-                        mine,
-                        routes.framesAShuffle(),
-                        alongRow.slowest().max(downColumn.slowest())));
-              });
-        });
+    hop(mail, batch, stage, 0, made, Holdup.NONE, done);
   }
 
-  /** Sends each target its frame, and returns the parcels that stay here. */
-  private static List<Parcel> hop(
-      Mail mail, long key, int[] targets, List<Parcel> parcels, IntUnaryOperator nextHop) {
+  private static void hop(
+      Mail mail,
+      long batch,
+      int stage,
+      int hop,
+      List<Parcel> parcels,
+      Holdup slowest,
+      Consumer<Delivery> done) {
+    Routes routes = mail.routes();
+    if (hop == routes.hops()) {
+      done.accept(new Delivery(parcels, routes.framesAShuffle(), slowest));
+      return;
+    }
+    long key = Keys.shuffle(batch, stage, hop);
     Map<Integer, List<Parcel>> byRank = new HashMap<>();
     for (Parcel parcel : parcels) {
-      int rank = nextHop.applyAsInt(mail.routes().rankOfLane(parcel.lane()));
-      byRank.computeIfAbsent(rank, r -> new ArrayList<>()).add(parcel);
+      byRank
+          .computeIfAbsent(routes.nextToLane(hop, parcel.lane()), r -> new ArrayList<>())
+          .add(parcel);
     }
-    for (int target : targets) {
+    for (int target : routes.targets(hop)) {
       mail.send(target, key, byRank.getOrDefault(target, List.of()), Mail.NO_BODY);
     }
-    return byRank.getOrDefault(mail.routes().self(), new ArrayList<>());
+    List<Parcel> here = byRank.getOrDefault(routes.self(), new ArrayList<>());
+    mail.expect(
+        key,
+        routes.sources(hop),
+        arrived -> {
+          arrived.frames().forEach(frame -> here.addAll(frame.parcels()));
+          hop(mail, batch, stage, hop + 1, here, slowest.max(arrived.slowest()), done);
+        });
   }
 }

@@ -1,5 +1,6 @@
 package takt.engine.shuffle;
 
+import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -8,7 +9,6 @@ import takt.engine.log.Holdup;
 
 /** The frames that have come for one key, and when to ask for the rest. */
 final class Wait {
-  private static final long FIRST_ASK_MS = 25;
   private static final long SLOW_ASK_MS = 200;
   private static final long CHECKPOINT_ASK_MS = 1000;
 
@@ -17,9 +17,9 @@ final class Wait {
   Holdup slowest = Holdup.NONE;
   int[] senders = new int[0];
   @Nullable Consumer<Mail.Arrived> done;
-  int tries;
   private long sinceMs;
-  private long askAtMs;
+  private long firstFrameMs = Long.MAX_VALUE;
+  private long slowTurnMs;
 
   Wait(long key) {
     this.key = key;
@@ -29,34 +29,62 @@ final class Wait {
     senders = from;
     done = whenDone;
     sinceMs = nowMs;
-    askAtMs =
-        nowMs
-            + (key == Keys.NEWS ? SLOW_ASK_MS : isCheckpoint() ? CHECKPOINT_ASK_MS : FIRST_ASK_MS);
+    slowTurnMs = nowMs + slowPauseMs();
+  }
+
+  /** Returns false for a copy of a frame that is here. */
+  boolean add(Frame frame, long nowMs) {
+    firstFrameMs = Math.min(firstFrameMs, nowMs);
+    return frames.putIfAbsent(frame.sender(), frame) == null;
+  }
+
+  boolean cameDirectlyFrom(int sender) {
+    Frame frame = frames.get(sender);
+    return frame != null && !frame.detoured();
+  }
+
+  boolean lacks(int sender) {
+    return done != null
+        && !frames.containsKey(sender)
+        && Arrays.stream(senders).anyMatch(each -> each == sender);
   }
 
   long waitedMs(long nowMs) {
     return nowMs - sinceMs;
   }
 
+  /** How far a frame that came now would be behind this worker, or behind the other frames. */
+  long lagMs(long nowMs) {
+    return done == null || !isOfBatch()
+        ? 0
+        : nowMs - Math.max(sinceMs - Peer.QUICK_ASK_MS, Math.min(sinceMs, firstFrameMs));
+  }
+
   /**
-   * Whether to ask now. A few missing frames point to a stalled link, which a detour helps. When
-   * most are missing they are likely not made yet, and asking would only take time from whoever is
-   * late. Later asks fall on shared ticks, so that one message carries those of many waits.
+   * Whether a stalled link may be to blame, which a quick detour helps. When many frames are
+   * missing, or for long, they are likely not made yet, and asking would take time from whoever is
+   * late.
    */
-  boolean takeTurnToAsk(long nowMs) {
-    long waitedMs = waitedMs(nowMs);
-    boolean fewMissing = senders.length - frames.size() <= Math.max(2, senders.length / 4);
-    if (nowMs < askAtMs || (!fewMissing && waitedMs < SLOW_ASK_MS / 2)) {
+  boolean isUrgent(long nowMs) {
+    return isOfBatch()
+        && waitedMs(nowMs) < SLOW_ASK_MS
+        && senders.length - frames.size() <= Math.max(4, senders.length / 2);
+  }
+
+  /** After the first, these fall on shared ticks, so that one message asks for many waits. */
+  boolean takeSlowTurn(long nowMs) {
+    if (nowMs < slowTurnMs) {
       return false;
     }
-    tries++;
-    long pauseMs = isCheckpoint() ? CHECKPOINT_ASK_MS : SLOW_ASK_MS;
-    askAtMs =
-        waitedMs < SLOW_ASK_MS ? nowMs + waitedMs : (Math.floorDiv(nowMs, pauseMs) + 1) * pauseMs;
+    slowTurnMs = (Math.floorDiv(nowMs, slowPauseMs()) + 1) * slowPauseMs();
     return true;
   }
 
-  private boolean isCheckpoint() {
-    return key >= Keys.FIRST_CHECKPOINT;
+  private long slowPauseMs() {
+    return key >= Keys.FIRST_CHECKPOINT ? CHECKPOINT_ASK_MS : SLOW_ASK_MS;
+  }
+
+  private boolean isOfBatch() {
+    return key != Keys.NEWS && key < Keys.FIRST_CHECKPOINT;
   }
 }

@@ -80,6 +80,10 @@ final class BatchRun {
     return stagesDone > 0;
   }
 
+  boolean isOnLanes() {
+    return stagesStarted > stagesDone;
+  }
+
   boolean isComputed() {
     return stagesDone == stages;
   }

@@ -24,6 +24,8 @@ final class Schedule implements BatchRun.Listener {
    */
   private static final int LIVE_OVERLAP = 6;
 
+  private static final boolean MERGE = !"0".equals(System.getenv("TAKT_MERGE"));
+
   private final Site site;
   private final @Nullable Committer committer;
   private final Feedback feedback;
@@ -107,6 +109,16 @@ final class Schedule implements BatchRun.Listener {
       }
     }
     proceeding = false;
+    site.mail.hold(MERGE && hasBacklog() && computing.stream().anyMatch(BatchRun::isOnLanes));
+  }
+
+  /** Only in a grid are messages so many that it pays to wait for those of the next batches. */
+  private boolean hasBacklog() {
+    return site.mail.routes().isRouted()
+        && site.job.traits().paced()
+        && !site.program.feedsBack()
+        && !computing.isEmpty()
+        && site.job.closesAtMs(computing.get(0).step().batch() + 3) <= site.node.clock().millis();
   }
 
   @Override

@@ -70,7 +70,7 @@ final class Site {
             node.post(),
             node.clock(),
             job,
-            node.coordinators().roster(),
+            node.coordinators()::roster,
             new Routes(layout, seat),
             onSilentSeat);
     tree = new Tree(mail);

@@ -7,10 +7,12 @@ import takt.base.Post;
 import takt.base.World;
 import takt.engine.job.JobLoader;
 import takt.engine.job.JobSpec;
+import takt.engine.meta.Scope;
 import takt.engine.plan.ClusterClock;
 import takt.engine.plan.Control;
 import takt.engine.plan.Start;
 import takt.engine.shuffle.Frame;
+import takt.engine.shuffle.Neighbours;
 import takt.store.BlockClient;
 import takt.store.Blocks;
 
@@ -35,6 +37,8 @@ public final class Worker {
             blocks,
             () -> jobs.values().stream().map(JobHost::state).toList());
     node = new Node(world, config, post, clock, blocks, link.store(), loader, followers, link);
+
+    new Neighbours(new Scope(world), config.id(), link::roster).start();
 
     link.on(Control.Load.class, Control.Load::epoch, this::load);
     link.on(Control.Unload.class, Control.Unload::epoch, m -> unload(m.job()));

@@ -1,0 +1,61 @@
+package takt.engine.shuffle;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import takt.base.Roster;
+
+/** Picks the third worker through which to reach a peer. */
+final class Detours {
+  private final Routes routes;
+  private final Supplier<Roster> roster;
+  private final RandomGenerator random;
+  private final Map<Integer, int[]> between = new HashMap<>();
+
+  Detours(Routes routes, Supplier<Roster> roster, RandomGenerator random) {
+    this.routes = routes;
+    this.roster = roster;
+    this.random = random;
+  }
+
+  /**
+   * Its address, or null if this try is to go directly.
+   *
+   * @param reached whether a worker's link to this one has just been seen to work
+   */
+  @Nullable String via(int peer, int tries, IntPredicate reached) {
+    int[] near = between.computeIfAbsent(peer, routes::between);
+    // Now and then any worker, where so few are near that they may all be out of reach.
+    if (near.length > 2 || (near.length > 0 && tries % 4 != 0)) {
+      // Stalls hit several links of one machine at once, which may be this one.
+      int[] proven = Arrays.stream(near).filter(reached).toArray();
+      int[] choice = proven.length > 1 || (proven.length == 1 && tries % 2 == 1) ? proven : near;
+      // In turn, so that a try does not take the way on which the last one was lost. The peer,
+      // which is likely asking too, starts half way round.
+      int turn = routes.self() + peer + tries + (routes.self() < peer ? choice.length / 2 : 0);
+      return roster.get().member(routes.seat(choice[turn % choice.length])).address();
+    }
+    return near.length == 0 && tries % 2 == 1 ? null : anyBut(routes.seat(peer));
+  }
+
+  @Nullable String anyVia(int peer) {
+    return via(peer, random.nextInt(4 * routes.size()), third -> true);
+  }
+
+  /** It need have no part in the attempt. One that is down may be kept out only for its disk. */
+  private @Nullable String anyBut(int peerSeat) {
+    Roster now = roster.get();
+    int[] seats = thirds(now.seats(Roster.Standing::answers), peerSeat);
+    seats = seats.length > 0 ? seats : thirds(now.seats(s -> s == Roster.Standing.DOWN), peerSeat);
+    return seats.length == 0 ? null : now.member(seats[random.nextInt(seats.length)]).address();
+  }
+
+  private int[] thirds(int[] seats, int peerSeat) {
+    int ownSeat = routes.seat(routes.self());
+    return Arrays.stream(seats).filter(seat -> seat != ownSeat && seat != peerSeat).toArray();
+  }
+}
