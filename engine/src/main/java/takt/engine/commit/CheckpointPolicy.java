@@ -26,7 +26,7 @@ final class CheckpointPolicy {
    */
   private static final long REPLAY_LIMIT_MICROS = 4_000_000;
 
-  private static final long BACKLOG_MS = 200;
+  private static final long BACKLOG_MS = 500;
   private static final int MAX_LAYERS = 8;
 
   private final JobRecord job;
@@ -57,24 +57,32 @@ final class CheckpointPolicy {
   boolean isDue(long committed, long nowMs) {
     long ageMs = nowMs - lastAtMs;
     long fixedMs = job.spec().settings().checkpointMs();
-    boolean automatic = fixedMs == Settings.AUTOMATIC;
-    if (ageMs >= (automatic ? longestAgeMs() : fixedMs)) {
+    if (ageMs >= (fixedMs == Settings.AUTOMATIC ? longestAgeMs() : fixedMs)) {
       return true;
     }
     // A backlog needs the cores, and makes batches seem dearer than they are.
     boolean replayTooLong =
-        !hasBacklog(committed, nowMs)
-            && (committed - lastBatch) * batchMicros
-                >= (automatic ? REPLAY_BUDGET_MICROS : REPLAY_LIMIT_MICROS);
+        !hasBacklog(committed, nowMs) && committed - lastBatch >= affordableBatches();
     return job.traits().paced() && ageMs >= MIN_AGE_MS && (replayTooLong || keptHalfFull);
   }
 
   /** Orders a checkpoint after a batch. One that the job waits for is written flat out. */
   CheckpointOrder order(long batch, Checkpoint last, long nowMs, boolean awaited) {
-    long spreadMs = awaited ? 0 : Math.min(nowMs - lastAtMs, MAX_AGE_MS) * 3 / 4;
+    long untilNextMs = Math.min(nowMs - lastAtMs, MAX_AGE_MS);
+    if (job.traits().paced()) {
+      long affordableMs = affordableBatches() * job.spec().settings().intervalMs();
+      untilNextMs = Math.min(untilNextMs, Math.max(MIN_AGE_MS, affordableMs));
+    }
+    long spreadMs = awaited ? 0 : untilNextMs * 3 / 4;
     lastBatch = batch;
     lastAtMs = nowMs;
     return new CheckpointOrder(batch, canBuildOn(last) ? last.batch() : -1, nowMs, spreadMs);
+  }
+
+  /** How many batches a replay has time for. */
+  private long affordableBatches() {
+    boolean automatic = job.spec().settings().checkpointMs() == Settings.AUTOMATIC;
+    return (automatic ? REPLAY_BUDGET_MICROS : REPLAY_LIMIT_MICROS) / Math.max(1, batchMicros);
   }
 
   private long longestAgeMs() {

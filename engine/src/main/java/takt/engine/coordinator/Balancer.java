@@ -20,6 +20,14 @@ final class Balancer {
   /** Below this share of a core, the busiest lane delays no batch by much. */
   private static final long BUSY_MICROS_A_SECOND = 450_000;
 
+  /** Below this on the mean lane, an even share of the groups gains less than a pause costs. */
+  private static final long FELT_MICROS_A_SECOND = 150_000;
+
+  /** Parts of the mean lane's share. */
+  private static final double NEARLY_EMPTY = 0.4;
+
+  private static final double NEARLY_EVEN = 0.8;
+
   /** Above this, a paced job is about to fall behind. */
   private static final long URGENT_MICROS_A_SECOND = 850_000;
 
@@ -69,15 +77,34 @@ final class Balancer {
     reviewedAtMs = movedAtMs;
   }
 
-  /** Takes in a worker that is ready and has no part yet. */
-  @Nullable Wish admit(Layout layout) {
+  /**
+   * Takes in the workers that are ready and have no part yet.
+   *
+   * @param withWork whether they may get key groups in the same attempt
+   */
+  @Nullable Wish admit(Layout layout, boolean withWork) {
     Roster roster = term.roster();
-    for (int seat : roster.seats(s -> s == Roster.Standing.UP)) {
-      if (Arrays.binarySearch(layout.seats(), seat) < 0 && crew.sessionOn(seat) != 0) {
-        return new Wish(roster.member(seat).id() + " takes part");
-      }
+    int[] comers =
+        Arrays.stream(roster.seats(s -> s == Roster.Standing.UP))
+            .filter(seat -> Arrays.binarySearch(layout.seats(), seat) < 0)
+            .filter(seat -> crew.sessionOn(seat) != 0)
+            .toArray();
+    if (comers.length == 0) {
+      return null;
     }
-    return null;
+    String reason =
+        roster.member(comers[0]).id()
+            + (comers.length == 1
+                ? " takes part"
+                : " and " + (comers.length - 1) + " more take part");
+    if (!withWork) {
+      return new Wish(reason);
+    }
+    LaneLoads loads = new LaneLoads(roster, layout, comers, crew, pairs.copy());
+    Map<Integer, Integer> moves = loads.fillLanesBelow(NEARLY_EMPTY, term.office().blocks());
+    pairs = loads.pairs();
+    filling = true;
+    return new Wish(reason, moves, -1);
   }
 
   @Nullable Wish review(JobRecord job, Layout layout, Moment moment) {
@@ -87,7 +114,7 @@ final class Balancer {
       return null;
     }
     reviewedAtMs = moment.nowMs();
-    LaneLoads loads = new LaneLoads(roster, layout, crew, pairs.copy());
+    LaneLoads loads = new LaneLoads(roster, layout, new int[0], crew, pairs.copy());
     if (loads.takers() == 0) {
       return null;
     }
@@ -96,7 +123,9 @@ final class Balancer {
         return new Wish(roster.member(seat).id() + " is leaving", loads.emptyLeavers(), -1);
       }
     }
-    double part = filling ? 0.8 : 0.4;
+    boolean evenMatters =
+        !job.traits().paced() || loads.meanMicrosASecond() >= FELT_MICROS_A_SECOND;
+    double part = filling && evenMatters ? NEARLY_EVEN : NEARLY_EMPTY;
     filling = loads.hasLaneBelow(part);
     Map<Integer, Integer> moves = loads.fillLanesBelow(part, term.office().blocks());
     Wish wish =

@@ -50,6 +50,11 @@ record Crew(Term term, Supplier<JobSpec> spec) {
     return sessions;
   }
 
+  /** Whether the job can do without the others for a while. */
+  boolean mostTakePart() {
+    return 2 * sessions().size() >= term.roster().seats(Roster.Standing::answers).length;
+  }
+
   /**
    * Whether to start with those who can take part now.
    *

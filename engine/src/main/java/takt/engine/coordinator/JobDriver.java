@@ -150,7 +150,9 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
       return;
     }
     if (crew.stateOn(seat) == null) {
-      term.send(seat, new Control.Load(term.epoch(), record.spec()));
+      boolean hasRun = previous != null || (attempt != null && attempt.hasRun());
+      boolean warmUp = hasRun && record.traits().onSchedule() && crew.mostTakePart();
+      term.send(seat, new Control.Load(term.epoch(), record.spec(), record.originMs(), warmUp));
       if (scope.millis() - loadingSinceMs > Membership.HEARD_WITHIN_MS) {
         term.membership().doubt(seat);
       }

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,10 +19,8 @@ import takt.store.Blocks;
 
 /** The load on each lane of a layout, and moves that even it out. Planned moves count at once. */
 final class LaneLoads {
-  /** What one worker may give, or take, in one attempt, so that the pause stays short. */
-  private static final long MOVED_BYTES = 48 << 20;
-
-  private static final long COLD_MICROS_A_SECOND = 25_000;
+  /** What one lane may give, or take, in one attempt, so that the pause stays short. */
+  private static final long MOVED_BYTES = 24 << 20;
 
   /** One lane and its groups. */
   private static final class Share {
@@ -31,6 +28,7 @@ final class LaneLoads {
     final boolean leaving;
     final List<Integer> groups = new ArrayList<>();
     long micros;
+    long movedBytes;
 
     Share(int lane, boolean leaving) {
       this.lane = lane;
@@ -44,7 +42,6 @@ final class LaneLoads {
   private final long[] stateBytes;
   private final Map<Integer, Share> shares = new TreeMap<>();
   private final List<Share> takers;
-  private final Map<Integer, Long> movedBytes = new HashMap<>();
   private final Map<Integer, Integer> moves = new TreeMap<>();
 
   /**
@@ -53,14 +50,18 @@ final class LaneLoads {
    */
   private final long baseMicros;
 
-  LaneLoads(Roster roster, Layout layout, Crew crew, Pairs pairs) {
+  /**
+   * @param comers seats that are about to join the layout
+   */
+  LaneLoads(Roster roster, Layout layout, int[] comers, Crew crew, Pairs pairs) {
     this.pairs = pairs;
     this.layout = layout;
     micros = new long[layout.laneOfGroup().length];
     stateBytes = new long[micros.length];
-    for (int seat : layout.seats()) {
+    for (int seat :
+        IntStream.concat(Arrays.stream(layout.seats()), Arrays.stream(comers)).toArray()) {
       Roster.Member member = roster.member(seat);
-      IntStream.range(0, member.lanes())
+      IntStream.range(0, Math.min(member.lanes(), layout.laneStride()))
           .map(i -> seat * layout.laneStride() + i)
           .forEach(
               lane -> shares.put(lane, new Share(lane, member.standing() != Roster.Standing.UP)));
@@ -90,6 +91,10 @@ final class LaneLoads {
     return takers.size();
   }
 
+  long meanMicrosASecond() {
+    return Arrays.stream(micros).sum() / takers.size();
+  }
+
   int busiestLane() {
     return Collections.max(shares.values(), Comparator.comparingLong(share -> share.micros)).lane;
   }
@@ -110,7 +115,7 @@ final class LaneLoads {
 
   /**
    * Has each such lane take half the gap to the fullest lane that it may trade with, and first the
-   * groups whose checkpoints are near. Its code may be cold, so its load at most doubles.
+   * groups whose checkpoints are near.
    */
   Map<Integer, Integer> fillLanesBelow(double part, Blocks blocks) {
     for (Share to : lanesBelow(part)) {
@@ -128,17 +133,13 @@ final class LaneLoads {
   }
 
   private void fill(Share to, Share from, IntPredicate near) {
-    long mostMicros = Math.max(COLD_MICROS_A_SECOND, 2 * to.micros);
     List<Integer> offered =
         from.groups.stream()
             .filter(group -> !moves.containsKey(group))
             .sorted(Comparator.comparing(group -> !near.test(group)))
             .toList();
     for (int group : offered) {
-      if (from.groups.size() > to.groups.size() + 1
-          && to.micros < mostMicros
-          && hasRoom(to)
-          && hasRoom(from)) {
+      if (from.groups.size() > to.groups.size() + 1 && hasRoom(to) && hasRoom(from)) {
         move(group, from, to);
       }
     }
@@ -205,8 +206,8 @@ final class LaneLoads {
     return pairs.allow(layout.seatOfLane(one.lane), layout.seatOfLane(other.lane));
   }
 
-  private boolean hasRoom(Share share) {
-    return movedBytes.getOrDefault(layout.seatOfLane(share.lane), 0L) < MOVED_BYTES;
+  private static boolean hasRoom(Share share) {
+    return share.movedBytes < MOVED_BYTES;
   }
 
   private void move(int group, Share from, Share to) {
@@ -214,8 +215,8 @@ final class LaneLoads {
     to.groups.add(group);
     from.micros -= micros[group];
     to.micros += micros[group];
-    movedBytes.merge(layout.seatOfLane(from.lane), stateBytes[group], Long::sum);
-    movedBytes.merge(layout.seatOfLane(to.lane), stateBytes[group], Long::sum);
+    from.movedBytes += stateBytes[group];
+    to.movedBytes += stateBytes[group];
     moves.put(group, to.lane);
     pairs.add(layout.seatOfLane(from.lane), layout.seatOfLane(to.lane));
   }

@@ -64,6 +64,7 @@ final class Membership {
 
   void begin() {
     IntStream.of(roster.seats(s -> s == Standing.DOWN)).forEach(inquiries::awaitEcho);
+    term.office().blocks().use(roster);
     announce();
     sightings
         .all()
@@ -327,8 +328,10 @@ final class Membership {
             writing = false;
           }
           announcement = announcement();
-          announce();
+          term.office().blocks().use(roster);
+          // First, so that a recovery's write is under way while the roster goes to every worker.
           onChange.run();
+          announce();
         });
   }
 
@@ -337,7 +340,6 @@ final class Membership {
   }
 
   private void announce() {
-    term.office().blocks().use(roster);
     for (int seat : roster.seats(Standing::answers)) {
       term.send(seat, announcement);
     }

@@ -2,7 +2,6 @@ package takt.engine.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +11,6 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import takt.base.Fence;
 import takt.engine.job.JobRecord;
-import takt.engine.log.Checkpoint;
 import takt.engine.log.Head;
 import takt.engine.log.LogReader;
 import takt.engine.log.Manifest;
@@ -42,7 +40,7 @@ final class Recovery {
   private final @Nullable Earlier earlier;
   private final Control.Plan plan;
   private final BiConsumer<Layout, Map<Integer, Start>> done;
-  private final LogReader log;
+  private final History history;
   private final NavigableMap<Integer, Control.Stopped> answers = new TreeMap<>();
   private final Runnable arrived;
   private final long begunAtMs;
@@ -68,7 +66,8 @@ final class Recovery {
     job = footing.job();
     head = footing.head();
     begunAtMs = scope.millis();
-    log = new LogReader(scope, term.office().blocks(), job.id());
+    LogReader log = new LogReader(scope, term.office().blocks(), job.id());
+    history = new History(log, head);
     arrived = Countdown.of(sessions.size() + 1, this::place);
     sendStops();
     scope.every(
@@ -85,6 +84,10 @@ final class Recovery {
           last = manifests.isEmpty() ? null : manifests.get(0);
           arrived.run();
         });
+    if (earlier != null
+        && !Arrays.stream(earlier.layout().seats()).allMatch(sessions::containsKey)) {
+      history.read();
+    }
   }
 
   static long resendMs(int workers) {
@@ -144,33 +147,10 @@ final class Recovery {
       finish(placement, starts);
       return;
     }
-    List<Checkpoint.Layer> layers = head.checkpoint().layers();
-    Checkpoint.Index[] indexes = new Checkpoint.Index[layers.size()];
-    List<Manifest> lineage = new ArrayList<>();
-    Runnable one =
-        Countdown.of(
-            layers.size() + 1,
-            () -> {
-              starts.rebuildFrom(Arrays.asList(indexes), lineage, survivors);
-              finish(placement, starts);
-            });
-    for (int i = 0; i < indexes.length; i++) {
-      int layer = i;
-      log.fetch(
-          layers.get(layer).index(),
-          Checkpoint.Index.FORMAT,
-          index -> {
-            indexes[layer] = index;
-            one.run();
-          });
-    }
-    log.readAll(
-        head,
-        Math.max(0, head.checkpoint().batch()),
-        head.committed(),
-        manifests -> {
-          lineage.addAll(manifests);
-          one.run();
+    history.whenRead(
+        (indexes, manifests) -> {
+          starts.rebuildFrom(indexes, manifests, survivors);
+          finish(placement, starts);
         });
   }
 

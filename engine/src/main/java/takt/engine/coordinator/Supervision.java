@@ -362,7 +362,7 @@ final class Supervision {
     if (latest.behind() && nowMs - now.sinceMs() < CATCH_UP_MS && !isStuck(latest)) {
       return;
     }
-    Wish wish = balancer.admit(now.layout());
+    Wish wish = balancer.admit(now.layout(), !isStuck(latest));
     if (wish == null && !isStuck(latest)) {
       wish = balancer.review(job, now.layout(), new Balancer.Moment(nowMs, nowMs - now.sinceMs()));
     }

@@ -16,8 +16,13 @@ public final class Control {
   /** A packed {@link Roster}, from the coordinator that leads this epoch. */
   public record RosterIs(long epoch, long version, byte[] roster) {}
 
-  /** Get ready to take part in a job. */
-  public record Load(long epoch, JobSpec spec) {}
+  /**
+   * Get ready to take part in a job.
+   *
+   * @param warmUp whether the job runs by the clock without this worker, and can wait until its
+   *     code is compiled there
+   */
+  public record Load(long epoch, JobSpec spec, long originMs, boolean warmUp) {}
 
   /** Forget a job. */
   public record Unload(long epoch, long job) {}

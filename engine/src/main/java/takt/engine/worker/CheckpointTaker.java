@@ -41,10 +41,9 @@ final class CheckpointTaker {
   private static final long LAG_MS_A_STEP = 500;
   private static final long MAX_STEPS = 3;
 
-  /** Writing pauses while the job is behind its schedule, but not for ever. */
-  private static final long GIVE_WAY_MS = 100;
+  /** While the job is behind its schedule, writing slows to a pace that would take this long. */
+  private static final long GIVING_WAY_SPREAD_MS = 40_000;
 
-  private static final long MAX_GIVE_WAY_MS = 10_000;
   private static final long OUTPUT_POLL_MS = 50;
 
   private record Slice(List<Parcel> chunks, boolean last) {}
@@ -67,12 +66,11 @@ final class CheckpointTaker {
   private @Nullable Turn turn;
   private int lanesLeft;
   private int chunks;
-  private long bytesAMs = Long.MAX_VALUE;
+  private long expectedBytes;
 
   /** When the pace allows the next slice. */
   private double dueMs;
 
-  private long gaveWayMs;
   private Loop.Timer rest = Loop.Timer.NONE;
 
   CheckpointTaker(Scope scope, Lanes lanes, CheckpointOrder order) {
@@ -134,11 +132,7 @@ final class CheckpointTaker {
     turn = new Turn(site, behind, atRoot);
     dueMs = scope.millis();
     // Stored state takes about a third of the room of its tables.
-    long expectedBytes = Arrays.stream(site.holdings.load().stateBytes()).sum() / 3;
-    bytesAMs =
-        order.spreadMs() == 0
-            ? Long.MAX_VALUE
-            : Math.max(MIN_BYTES_A_MS, expectedBytes / order.spreadMs());
+    expectedBytes = Arrays.stream(site.holdings.load().stateBytes()).sum() / 3;
     lanesLeft = lanes.count();
     idleLanes.clear();
     IntStream.range(0, lanesLeft).forEach(idleLanes::add);
@@ -159,16 +153,8 @@ final class CheckpointTaker {
   }
 
   private void sliceIfDue(Turn now) {
-    long nowMs = scope.millis();
-    if (dueMs <= nowMs
-        && order.spreadMs() > 0
-        && gaveWayMs < MAX_GIVE_WAY_MS
-        && now.behind().getAsBoolean()) {
-      gaveWayMs += GIVE_WAY_MS;
-      dueMs = (double) nowMs + GIVE_WAY_MS;
-    }
-    long aheadMs = (long) Math.ceil(dueMs - nowMs);
-    if (aheadMs > 0 && order.spreadMs() > 0) {
+    long aheadMs = (long) Math.ceil(dueMs - scope.millis());
+    if (aheadMs > 0) {
       restFor(aheadMs);
       return;
     }
@@ -201,6 +187,7 @@ final class CheckpointTaker {
   }
 
   private void store(Site site, int lane, Slice slice) {
+    pace(Parcels.sizeBytes(slice.chunks()));
     slice.chunks().forEach(chunk -> put(site, chunk));
     if (slice.last()) {
       lanesLeft--;
@@ -210,6 +197,18 @@ final class CheckpointTaker {
     proceed();
   }
 
+  private void pace(long sizeBytes) {
+    long spreadMs = order.spreadMs();
+    if (spreadMs == 0) {
+      return;
+    }
+    if (turn != null && turn.behind().getAsBoolean()) {
+      spreadMs = GIVING_WAY_SPREAD_MS;
+      dueMs = Math.max(dueMs, (double) scope.millis());
+    }
+    dueMs += (double) sizeBytes / Math.max(MIN_BYTES_A_MS, expectedBytes / spreadMs);
+  }
+
   private void put(Site site, Parcel chunk) {
     int group = chunk.lane();
     if (!groups.get(group)) {
@@ -217,7 +216,6 @@ final class CheckpointTaker {
       return;
     }
     int sizeBytes = chunk.bytes().readableBytes();
-    dueMs += (double) sizeBytes / bytesAMs;
     BlockId id = site.blockId(BlockId.Kind.CHECKPOINT, order.batch(), group, chunks++);
     Runnable copied =
         () -> {

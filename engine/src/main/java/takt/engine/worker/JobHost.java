@@ -33,6 +33,7 @@ final class JobHost {
   private static final Logger LOG = LoggerFactory.getLogger(JobHost.class);
 
   private final Node node;
+  private final Control.Load load;
   private final JobSpec spec;
   private final Scope scope;
   private final JobCode code;
@@ -42,6 +43,7 @@ final class JobHost {
   private final List<Frame> early = new ArrayList<>();
 
   private @Nullable Holdings holdings;
+  private @Nullable WarmUp warmUp;
   private long session;
   private Fence fence = Fence.NONE;
   private Control.@Nullable Stopped stopped;
@@ -50,9 +52,10 @@ final class JobHost {
   private @Nullable Layout layout;
   private Heartbeat.@Nullable Trouble trouble;
 
-  JobHost(Node node, JobSpec spec) {
+  JobHost(Node node, Control.Load load) {
     this.node = node;
-    this.spec = spec;
+    this.load = load;
+    spec = load.spec();
     scope = new Scope(node.world());
     puts = new Puts(node.blocks());
     code = new JobCode(scope, node.blocks(), node.loader(), spec, this::loaded, this::notLoaded);
@@ -175,6 +178,9 @@ final class JobHost {
   void close() {
     long committed = attempt != null ? attempt.done() : holdings != null ? holdings.batch() : -1;
     endAttempt();
+    if (warmUp != null) {
+      warmUp.close();
+    }
     scope.close();
     puts.cancelAfter(committed);
     if (holdings == null) {
@@ -185,9 +191,18 @@ final class JobHost {
   }
 
   private void loaded(LoadedJob job) {
-    holdings = new Holdings(node, scope, spec, job, this::fail);
+    Holdings held = new Holdings(node, scope, spec, job, this::fail);
+    holdings = held;
     trouble = null;
-    node.clock().whenSet(scope.guard(this::offerToTakePart));
+    node.clock().whenSet(scope.guard(() -> getReady(held)));
+  }
+
+  private void getReady(Holdings held) {
+    if (load.warmUp()) {
+      warmUp = new WarmUp(node, scope.child(), spec, held, load.originMs(), this::offerToTakePart);
+    } else {
+      offerToTakePart();
+    }
   }
 
   private void offerToTakePart() {

@@ -71,7 +71,7 @@ public final class Worker {
     JobHost old = jobs.get(spec.id());
     if (old == null || old.spec().code().revision() < spec.code().revision()) {
       unload(spec.id());
-      jobs.put(spec.id(), new JobHost(node, spec));
+      jobs.put(spec.id(), new JobHost(node, message));
     }
   }
 
