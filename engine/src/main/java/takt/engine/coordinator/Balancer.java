@@ -59,6 +59,7 @@ final class Balancer {
   private boolean filling;
 
   private Pairs pairs;
+  private long[] weights;
 
   /** The batch that the last move followed. */
   private long movedAfter = -1;
@@ -71,6 +72,8 @@ final class Balancer {
 
   Balancer(Term term, Crew crew, JobRecord job) {
     pairs = new Pairs(job.traits().onSchedule() && job.spec().settings().partialRecovery());
+    weights = new long[job.spec().settings().keyGroups()];
+    Arrays.fill(weights, 1);
     this.term = term;
     this.crew = crew;
     movedAtMs = term.scope().millis();
@@ -115,6 +118,7 @@ final class Balancer {
     }
     reviewedAtMs = moment.nowMs();
     LaneLoads loads = new LaneLoads(roster, layout, new int[0], crew, pairs.copy());
+    weights = loads.weights();
     if (loads.takers() == 0) {
       return null;
     }
@@ -136,6 +140,11 @@ final class Balancer {
       pairs = loads.pairs();
     }
     return wish;
+  }
+
+  /** What each group cost at the last review, and at least 1. A lost worker no longer tells. */
+  long[] weights() {
+    return weights;
   }
 
   /** Says that an attempt moves key groups after this batch. */

@@ -197,7 +197,16 @@ final class Inquiries {
       return false;
     }
     Quarantine last = quarantines.get(seat);
-    return last == null || scope.millis() >= last.untilMs() || needed;
+    return last == null || scope.millis() >= last.untilMs() || needed || isAnyBlockMissing();
+  }
+
+  /** A job that waits for a block loses less by a poor worker than by the wait. */
+  private boolean isAnyBlockMissing() {
+    Roster roster = term.roster();
+    return !term.office().blocks().missing().isEmpty()
+        || Arrays.stream(roster.seats(Roster.Standing::answers))
+            .mapToObj(seat -> term.office().sightings().of(roster.member(seat)))
+            .anyMatch(heartbeat -> heartbeat != null && !heartbeat.missingBlocks().isEmpty());
   }
 
   private void ping(int seat, boolean throughPeer) {

@@ -117,6 +117,9 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
         .withProgram(
             program -> {
               try {
+                if (program == null) {
+                  throw new IllegalArgumentException("the job stopped or was upgraded meanwhile");
+                }
                 program.checkParameter(name, json);
                 settings.add(new Setting(name, json, done));
                 restart(new Wish("parameter " + name + " is set"));
@@ -127,8 +130,11 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
   }
 
   void delete(CompletableFuture<Void> done) {
-    if (writing) {
-      scope.after(CHECK_MS, () -> delete(done));
+    if (!scope.isOpen()) {
+      done.complete(null);
+    } else if (writing) {
+      // In the term's scope, since another request may delete the job meanwhile.
+      term.scope().after(CHECK_MS, () -> delete(done));
     } else if (record.state().isActive()) {
       done.completeExceptionally(
           new IllegalArgumentException(

@@ -87,6 +87,10 @@ final class LaneLoads {
     return pairs;
   }
 
+  long[] weights() {
+    return IntStream.range(0, micros.length).mapToLong(this::weight).toArray();
+  }
+
   int takers() {
     return takers.size();
   }

@@ -2,6 +2,7 @@ package takt.engine.coordinator;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +16,8 @@ import takt.store.Blocks;
 
 /**
  * Lays an attempt out. A key group stays where it is unless it is to be moved. Groups that nobody
- * holds are spread evenly over all lanes, where possible on workers that have a copy of their
- * checkpoint.
+ * holds are spread over all lanes by their load, where possible on workers that have a copy of
+ * their checkpoint.
  */
 final class Placement {
   private final Roster roster;
@@ -25,11 +26,15 @@ final class Placement {
   private final List<Start.Move> moves = new ArrayList<>();
   private final Layout layout;
 
+  /**
+   * @param weights what each group lately cost, and at least 1
+   */
   Placement(
       Roster roster,
       Blocks blocks,
       JobRecord job,
       Survivors survivors,
+      long[] weights,
       Wish wish,
       @Nullable Layout earlier) {
     this.roster = roster;
@@ -46,7 +51,7 @@ final class Placement {
         laneOfGroup[group] = holder.seat() * laneStride + holder.lane();
       }
     }
-    spread(homeless, takers, blocks, job.partitions());
+    spread(homeless, weights, takers, blocks, job.partitions());
     if (survivors.rebuilt().isEmpty() && earlier != null && earlier.laneStride() == laneStride) {
       wish.moves().forEach((group, lane) -> move(group, lane, takers));
     }
@@ -88,29 +93,31 @@ final class Placement {
    * Groups with source partitions are the heavier ones and have the lowest numbers, so they are
    * evened out first, by themselves.
    */
-  private void spread(List<Integer> groups, int[] takers, Blocks blocks, int partitions) {
+  private void spread(
+      List<Integer> groups, long[] weights, int[] takers, Blocks blocks, int partitions) {
     int[] everyLane = Arrays.stream(takers).flatMap(this::lanesOf).toArray();
-    int[] taken = new int[roster.members().size() * laneStride];
+    long[] taken = new long[roster.members().size() * laneStride];
     int reading = (int) groups.stream().filter(group -> group < partitions).count();
     for (List<Integer> some :
         List.of(groups.subList(0, reading), groups.subList(reading, groups.size()))) {
-      int share =
-          (Arrays.stream(taken).sum() + some.size() + everyLane.length - 1) / everyLane.length;
+      long total = Arrays.stream(taken).sum() + some.stream().mapToLong(g -> weights[g]).sum();
+      long share = (total + everyLane.length - 1) / everyLane.length;
+      some.sort(Comparator.comparingLong(group -> -weights[group]));
       for (int group : some) {
         int[] near =
             Arrays.stream(blocks.holders(group))
                 .filter(seat -> Arrays.binarySearch(takers, seat) >= 0)
                 .flatMap(this::lanesOf)
-                .filter(lane -> taken[lane] < share)
+                .filter(lane -> taken[lane] == 0 || taken[lane] + weights[group] <= share)
                 .toArray();
         int lane = emptiest(orElse(near, everyLane), taken);
-        taken[lane]++;
+        taken[lane] += weights[group];
         laneOfGroup[group] = lane;
       }
     }
   }
 
-  private static int emptiest(int[] lanes, int[] taken) {
+  private static int emptiest(int[] lanes, long[] taken) {
     int best = lanes[0];
     for (int lane : lanes) {
       best = taken[lane] < taken[best] ? lane : best;

@@ -36,6 +36,7 @@ final class Recovery {
   private final JobRecord job;
   private final Head head;
   private final Wish wish;
+  private final long[] weights;
   private final Map<Integer, Long> sessions;
   private final @Nullable Earlier earlier;
   private final Control.Plan plan;
@@ -51,6 +52,7 @@ final class Recovery {
       Scope scope,
       Footing footing,
       Wish wish,
+      long[] weights,
       Map<Integer, Long> sessions,
       @Nullable Earlier earlier,
       Control.Plan plan,
@@ -59,6 +61,7 @@ final class Recovery {
     this.scope = scope;
     this.footing = footing;
     this.wish = wish;
+    this.weights = weights;
     this.sessions = sessions;
     this.earlier = earlier;
     this.plan = plan;
@@ -132,6 +135,7 @@ final class Recovery {
             term.office().blocks(),
             job,
             survivors,
+            weights,
             wish,
             earlier == null ? null : earlier.layout());
     StartWriter starts =

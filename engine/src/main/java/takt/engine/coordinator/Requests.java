@@ -54,6 +54,10 @@ final class Requests implements Admin {
                 .change(
                     record -> {
                       requireState(record, JobState.RUNNING, JobState.STOPPING, JobState.STOPPED);
+                      if (record.upgrade() != null) {
+                        throw new IllegalArgumentException(
+                            "job " + job + " is being upgraded; try again once it runs");
+                      }
                       return record.state() == JobState.RUNNING
                           ? record.withState(JobState.STOPPING, "")
                           : record;

@@ -41,7 +41,7 @@ final class SourceWatch {
   private final Job job;
   private final JobCode code;
   private final int revision;
-  private final List<Consumer<Program>> awaitingCode = new ArrayList<>();
+  private final List<Runnable> awaitingCode = new ArrayList<>();
   private @Nullable LoadedJob loaded;
   private String trouble = "";
 
@@ -70,24 +70,29 @@ final class SourceWatch {
     return trouble;
   }
 
-  /** Calls back once the code is loaded. */
-  void withProgram(Consumer<Program> action) {
-    if (loaded == null) {
-      awaitingCode.add(action);
+  /** Calls back once the code is loaded, or with null once it no longer will be. */
+  void withProgram(Consumer<@Nullable Program> action) {
+    if (loaded != null || !scope.isOpen()) {
+      action.accept(loaded == null ? null : loaded.program());
     } else {
-      action.accept(loaded.program());
+      awaitingCode.add(() -> withProgram(action));
     }
   }
 
   void close() {
     scope.close();
+    answerWaiting();
     code.close();
+  }
+
+  private void answerWaiting() {
+    awaitingCode.forEach(Runnable::run);
+    awaitingCode.clear();
   }
 
   private void loaded(LoadedJob its) {
     loaded = its;
-    awaitingCode.forEach(action -> action.accept(its.program()));
-    awaitingCode.clear();
+    answerWaiting();
     ask(its.source());
   }
 

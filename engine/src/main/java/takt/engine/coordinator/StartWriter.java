@@ -26,7 +26,7 @@ import takt.store.BlockRef;
 /** Writes each worker's {@link Start}, with only that worker's share of the lineage. */
 final class StartWriter {
   /** Tens of milliseconds of a lane's work, beside which a stretch's shuffles cost little. */
-  private static final long STRETCH_RECORDS_A_LANE = 32_000;
+  private static final long STRETCH_RECORDS_A_LANE = 16_000;
 
   private static final int MAX_STRETCH_BATCHES = 64;
 

@@ -69,6 +69,7 @@ final class Supervision {
   private Heartbeat.@Nullable Commits commits;
   private long startedAfter;
   private long checkpointed;
+  private long rebuiltAtMs = Long.MIN_VALUE;
   private long plannedAtMs;
   private long resendAtMs;
   private boolean ending;
@@ -104,6 +105,7 @@ final class Supervision {
             scope,
             footing,
             wish,
+            balancer.weights(),
             sessions,
             earlier,
             planner.plan(),
@@ -274,6 +276,7 @@ final class Supervision {
   /** Returns whether a new plan has gone out. */
   private boolean committerSays(Running now, Heartbeat.Commits latest) {
     if (commits != null && commits.rebuilding() && !latest.rebuilding()) {
+      rebuiltAtMs = scope.millis();
       event(Insight.Kind.RECOVERY, "rebuilt in " + (scope.millis() - now.sinceMs()) + " ms");
     }
     commits = latest;
@@ -355,7 +358,7 @@ final class Supervision {
         || latest.rebuilding()
         || ending
         || job.state() != JobState.RUNNING
-        || nowMs - now.sinceMs() < CALM_MS) {
+        || nowMs - Math.max(now.sinceMs(), rebuiltAtMs) < CALM_MS) {
       return;
     }
     // A pause would only lengthen a catch-up.

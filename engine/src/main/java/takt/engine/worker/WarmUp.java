@@ -33,7 +33,7 @@ import takt.runtime.Step;
  */
 final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
-  private static final long LIMIT_MS = 4000;
+  private static final long LIMIT_MS = 3000;
   private static final long ENOUGH_RECORDS = 1_500_000;
 
   /** Less input than this in {@link #BATCHES} is no burden even to cold code. */
