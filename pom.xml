@@ -34,6 +34,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <kafka.version>4.4.0</kafka.version>
     <formatter.version>1.28.0</formatter.version>
+    <!-- Most tests end before the optimizing compiler would repay its work. -->
+    <test.jit>-XX:TieredStopAtLevel=1</test.jit>
     <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:MissingSummary:OFF</errorprone>
   </properties>
 
@@ -89,6 +91,8 @@
           <configuration>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <redirectTestOutputToFile>true</redirectTestOutputToFile>
+            <argLine>-XX:+UseParallelGC ${test.jit}</argLine>
+            <environmentVariables><TAKT_JAVA_OPTS>${test.jit}</TAKT_JAVA_OPTS></environmentVariables>
           </configuration>
         </plugin>
         <plugin>

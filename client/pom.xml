@@ -16,10 +16,5 @@
       <groupId>dev.takt</groupId>
       <artifactId>takt-platform</artifactId>
     </dependency>
-    <dependency>
-      <groupId>dev.takt</groupId>
-      <artifactId>takt-sim</artifactId>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 </project>

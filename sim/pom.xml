@@ -7,6 +7,10 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>takt-sim</artifactId>
+  <properties>
+    <!-- These tests do repay the optimizing compiler, if it inlines less. -->
+    <test.jit>-XX:MaxInlineLevel=5 -XX:InlineSmallCode=1000</test.jit>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.takt</groupId>
@@ -23,6 +27,11 @@
     <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.takt</groupId>
+      <artifactId>takt-client</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>
