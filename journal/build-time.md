@@ -1,0 +1,28 @@
+# The time of the build
+
+**The problem.** `.ci/run` must end within 15 minutes on 2 cores, and had grown to 13.5. No check and no fault test was
+to be dropped or eased. All figures are single runs on Java 17, on two cores of a host whose other cores were busy, so
+they are slower than a quiet machine's. CPU time is the fairer measure: only the second run had priority on its cores.
+
+| `.ci/run` | Wall | CPU | `cli` starts after |
+| --- | --- | --- | --- |
+| a06466b | 21 min 10 s | 2,056 s | 10 min 15 s |
+| with the first two changes below | 13 min 52 s | 1,538 s | 5 min 10 s |
+
+- **Only the quick compiler, in tests and in the nodes that they start.** The tests start about a hundred JVMs that
+  live for seconds. Eight nodes used 58 s of CPU to start and run a job of 6 s, and 36 s without the optimizing compiler.
+  The price is that only the simulator's tests, and benchmarks, run optimized code.
+- **The simulator's tests run beside the command line's.** Two classes of the client's tests need the simulator. That
+  made `client`, and so `server` and `cli`, wait for every simulated test, after which `cli` ran alone and often idle.
+  Those classes now lie in `sim`.
+- **Maven gets a larger code cache.** It loads Error Prone anew for each of 36 compiles: 91,000 classes in all, which
+  filled the cache. That took 5% off the compile of some modules, with verification off too, which was not kept.
+
+| Tried and left | Why |
+| --- | --- |
+| the simulator's tests with the quick compiler alone | 382 s of CPU against 392. The optimizing compiler takes 115 s and wins as much back, so it stays, and inlines less. |
+| nodes that verify no bytecode | 36 s of CPU against 36. |
+| a later compile in Maven (`CompileThresholdScaling=4`) | No change. |
+
+Two ideas are not tried. One run of Error Prone over all modules would load it once, but a module could then not be
+linted alone. The tests' nodes could use a [class archive](start-up.md), if their class path began with its jars.
