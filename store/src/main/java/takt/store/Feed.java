@@ -223,7 +223,9 @@ final class Feed {
     private void askLater() {
       toAsk.remove(this);
       boolean isAwaited = state == State.SENT || !upload.isDurable();
-      long waitMs = Routes.backoffMs(isOutput ? 60 : 250, asks, isAwaited ? 1000 : 4000);
+      // A batch waits for its output, and the first detour may be stalled too.
+      int doublings = isOutput && !upload.isDurable() ? Math.max(0, asks - 2) : asks;
+      long waitMs = Routes.backoffMs(isOutput ? 60 : 250, doublings, isAwaited ? 1000 : 4000);
       if (state == State.SENT) {
         // Bytes that had to go again may only have been slow, so each time they get twice as long.
         long transferMs = (output.sentBytes + bulk.sentBytes) / ASSUMED_BYTES_PER_MS;

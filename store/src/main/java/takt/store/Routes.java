@@ -40,7 +40,9 @@ final class Routes {
     return ownSeat;
   }
 
-  /** The first try goes the way that worked last. Then detours alternate with the direct link. */
+  /**
+   * The first try goes the way that worked last. Then two detours take turns with the direct link.
+   */
   Route to(int seat, int tries) {
     String address = address(seat);
     if (tries == 0) {
@@ -49,7 +51,7 @@ final class Routes {
           ? detour.route
           : Route.to(address);
     }
-    int[] thirds = tries % 2 == 0 || seat == ownSeat ? new int[0] : thirds(seat, tries);
+    int[] thirds = tries % 3 == 0 || seat == ownSeat ? new int[0] : thirds(seat, tries);
     return thirds.length == 0
         ? Route.to(address)
         : new Route(address, address(thirds[world.random().nextInt(thirds.length)]));
