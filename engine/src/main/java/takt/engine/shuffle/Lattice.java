@@ -17,7 +17,7 @@ final class Lattice {
 
   /** Each hop forwards all bytes again, which pays only where it saves many messages. */
   private static final int LONGEST_LINE =
-      Integer.parseInt(System.getenv().getOrDefault("TAKT_LINE", "10"));
+      Integer.parseInt(System.getenv().getOrDefault("TAKT_LINE", "8"));
 
   private final int[] places;
   private final int[] rankAt;

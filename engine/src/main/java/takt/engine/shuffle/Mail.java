@@ -18,6 +18,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import takt.base.Fence;
+import takt.base.Loop;
 import takt.base.Network;
 import takt.base.Post;
 import takt.base.Roster;
@@ -44,6 +45,8 @@ public final class Mail {
   private static final long NEEDS_ANSWER_MS = 150;
   private static final long STALL_MS = 100;
   private static final long WAY_MS = 10;
+  private static final long LONGEST_HOLD_MS = 150;
+  private static final long HELD_BYTES = 32 << 10;
   private static final int KEYS_AN_ASK = 16;
   private static final int WITNESSES = 2;
   private static final long BOTH_WAYS_BYTES = 256 << 10;
@@ -92,6 +95,7 @@ public final class Mail {
   private long forgottenCheckpoints = Keys.FIRST_CHECKPOINT - 1;
   private boolean ticking;
   private boolean holding;
+  private Loop.Timer holdLimit = Loop.Timer.NONE;
 
   public Mail(
       Scope scope,
@@ -134,7 +138,10 @@ public final class Mail {
               + (sizeBytes >> 20)
               + " MiB from one worker to another, and the limit is 1023 MiB; use a shorter batch interval or more workers");
     }
-    if (holding && key != Keys.NEWS) {
+    if (holding && key != Keys.NEWS && sizeBytes <= HELD_BYTES) {
+      if (held.isEmpty()) {
+        holdLimit = scope.after(LONGEST_HOLD_MS, this::sendHeld);
+      }
       held.add(() -> dispatch(rank, frame, sizeBytes));
     } else {
       dispatch(rank, frame, sizeBytes);
@@ -142,15 +149,20 @@ public final class Mail {
   }
 
   /**
-   * While this is on, frames stay here. They then leave in one turn of the loop, so that all for
-   * one peer share a packet.
+   * While this is on, small frames stay here for a while. They then leave in one turn of the loop,
+   * so that all for one peer share a packet.
    */
   public void hold(boolean on) {
     holding = on;
     if (!on) {
-      held.forEach(Runnable::run);
-      held.clear();
+      sendHeld();
     }
+  }
+
+  private void sendHeld() {
+    holdLimit.cancel();
+    held.forEach(Runnable::run);
+    held.clear();
   }
 
   private void dispatch(int rank, Frame frame, long sizeBytes) {

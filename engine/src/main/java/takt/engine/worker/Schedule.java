@@ -26,6 +26,8 @@ final class Schedule implements BatchRun.Listener {
 
   private static final boolean MERGE = !"0".equals(System.getenv("TAKT_MERGE"));
 
+  private static final int CONVOY_OVERLAP = Progress.MIN_WINDOW;
+
   private final Site site;
   private final @Nullable Committer committer;
   private final Feedback feedback;
@@ -109,16 +111,20 @@ final class Schedule implements BatchRun.Listener {
       }
     }
     proceeding = false;
-    site.mail.hold(MERGE && hasBacklog() && computing.stream().anyMatch(BatchRun::isOnLanes));
+    site.mail.hold(travelsInConvoy() && computing.stream().anyMatch(BatchRun::isOnLanes));
   }
 
-  /** Only in a grid are messages so many that it pays to wait for those of the next batches. */
-  private boolean hasBacklog() {
-    return site.mail.routes().isRouted()
+  /**
+   * Whether frames should wait for those of the next batches, so that they share packets. That pays
+   * in a grid with a backlog, where the cost of messages decides how soon it is gone.
+   */
+  private boolean travelsInConvoy() {
+    return MERGE
+        && site.mail.routes().isRouted()
         && site.job.traits().paced()
         && !site.program.feedsBack()
         && !computing.isEmpty()
-        && site.job.closesAtMs(computing.get(0).step().batch() + 3) <= site.node.clock().millis();
+        && site.job.closesAtMs(computing.get(0).step().batch() + 2) <= site.node.clock().millis();
   }
 
   @Override
@@ -157,7 +163,7 @@ final class Schedule implements BatchRun.Listener {
         || ended
         || its == null
         || next > Math.min(limit, plannedThrough)
-        || computing.size() >= LIVE_OVERLAP
+        || computing.size() >= (travelsInConvoy() ? CONVOY_OVERLAP : LIVE_OVERLAP)
         || !lastHasRead
         || isFull()) {
       return;

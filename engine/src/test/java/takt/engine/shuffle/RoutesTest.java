@@ -39,9 +39,9 @@ class RoutesTest {
   /** The last row has a single worker. */
   @Test
   void aShortRowCostsNobodyMoreThanAFewFrames() {
-    for (Routes routes : routes(IntStream.range(0, 91).toArray(), 10, 0)) {
-      assertThat(routes.framesAShuffle()).isLessThanOrEqualTo(18);
-      assertThat(routes.sources(0).length + routes.sources(1).length).isLessThanOrEqualTo(19);
+    for (Routes routes : routes(IntStream.range(0, 57).toArray(), 8, 0)) {
+      assertThat(routes.framesAShuffle()).isLessThanOrEqualTo(14);
+      assertThat(routes.sources(0).length + routes.sources(1).length).isLessThanOrEqualTo(15);
     }
   }
 

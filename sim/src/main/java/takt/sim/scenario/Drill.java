@@ -33,7 +33,7 @@ public final class Drill {
   private static final int RECORDS_A_BATCH = 2;
 
   /** About what a worker's 667 events a batch take, at 4 million a second on 600. */
-  private static final long BATCH_NANOS = 2_000_000;
+  private static final long BATCH_NANOS = Long.getLong("lane", 2) * 1_000_000;
 
   private static final long ON_TIME_FOR_MS = 1_500;
   private static final long STALL_EVERY_MS = 500;

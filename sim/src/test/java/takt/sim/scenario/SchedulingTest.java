@@ -49,7 +49,7 @@ class SchedulingTest {
 
   /** The fraud job has two shuffles. */
   @ParameterizedTest
-  @CsvSource({"16, DIRECT, 240", "16, GRID, 96", "100, AUTOMATIC, 1800"})
+  @CsvSource({"16, DIRECT, 240", "16, GRID, 96", "100, AUTOMATIC, 880"})
   void aShuffleTakesOneFrameForEachNeighbour(int workers, Shuffling shuffling, long frames) {
     Settings settings = Runs.settings(AUTOMATIC, AUTOMATIC, shuffling);
     Run run =
