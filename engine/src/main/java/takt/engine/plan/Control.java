@@ -92,7 +92,8 @@ public final class Control {
   /**
    * A worker reports a peer.
    *
-   * @param silent whether it has not answered on any path; if not, a link to it broke
+   * @param silent whether it has not answered on any path; if not, a link to it broke, or its
+   *     answer is overdue
    */
   public record Suspect(long job, Fence fence, int reporterSeat, int seat, boolean silent) {}
 }

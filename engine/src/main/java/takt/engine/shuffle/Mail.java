@@ -13,7 +13,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +51,14 @@ public final class Mail {
   private static final long BOTH_WAYS_BYTES = 256 << 10;
   private static final long SLOW_LINK_BYTES_A_MS = 20_000;
 
+  /** Hears of peers that do not answer. */
+  public interface Doubts {
+    /**
+     * @param silent whether that is so on every path; if not, it is too early to say
+     */
+    void report(int seat, boolean silent);
+  }
+
   /**
    * The frames of one key, by their senders' rank.
    *
@@ -86,7 +93,7 @@ public final class Mail {
   private final Routes routes;
   private final Peer[] peers;
   private final Detours detours;
-  private final IntConsumer onSilentSeat;
+  private final Doubts doubts;
   private final NavigableMap<Long, Map<Integer, Sent>> sent = new TreeMap<>();
   private final NavigableMap<Long, Wait> waits = new TreeMap<>();
   private final List<Runnable> held = new ArrayList<>();
@@ -104,14 +111,14 @@ public final class Mail {
       JobRecord job,
       Supplier<Roster> roster,
       Routes routes,
-      IntConsumer onSilentSeat) {
+      Doubts doubts) {
     this.scope = scope;
     this.post = post;
     this.clock = clock;
     this.job = job.id();
     this.fence = job.fence();
     this.routes = routes;
-    this.onSilentSeat = onSilentSeat;
+    this.doubts = doubts;
     detours = new Detours(routes, roster, scope.world().random());
     peers = new Peer[routes.size()];
     Arrays.setAll(peers, rank -> new Peer(roster.get().member(routes.seat(rank)).address()));
@@ -366,8 +373,9 @@ public final class Mail {
     boolean direct = needsAnswer && peers[rank].isDirectTurn();
     post.send(new Post.Route(peers[rank].address, direct ? null : via), newAsk(keys, needsAnswer));
     boolean silent = needsAnswer && peers[rank].askedAndIsSilent(scope.millis());
-    if (silent) {
-      onSilentSeat.accept(routes.seat(rank));
+    // Among many workers long pauses are common, so there the second opinion comes afterwards.
+    if (silent || (needsAnswer && peers[rank].hasMissedAnAsk() && !routes.isRouted())) {
+      doubts.report(routes.seat(rank), silent);
     }
     return silent;
   }

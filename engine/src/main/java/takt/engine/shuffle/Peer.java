@@ -85,6 +85,10 @@ final class Peer {
     return unanswered >= SILENT_ASKS && nowMs - firstAskMs >= SILENT_MS;
   }
 
+  boolean hasMissedAnAsk() {
+    return unanswered > 1;
+  }
+
   /** Whether the next ask should go directly. One has, by the time the peer counts as silent. */
   boolean isDirectTurn() {
     return unanswered % 3 == 1;

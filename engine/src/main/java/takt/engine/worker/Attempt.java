@@ -67,7 +67,7 @@ final class Attempt implements Committer.Host {
       Layout layout,
       Consumer<Exception> onFailure) {
     Scope failing = scope.catching(onFailure::accept);
-    site = new Site(node, failing, holdings, puts, start, layout, seat -> suspect(seat, true));
+    site = new Site(node, failing, holdings, puts, start, layout, this::suspect);
     Routes routes = site.mail.routes();
     preparation = new Preparation(site);
     committer =

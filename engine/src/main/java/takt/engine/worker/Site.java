@@ -3,7 +3,6 @@ package takt.engine.worker;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
-import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import takt.engine.commit.Puts;
 import takt.engine.job.JobRecord;
@@ -52,7 +51,7 @@ final class Site {
       Puts puts,
       Start start,
       Layout layout,
-      IntConsumer onSilentSeat) {
+      Mail.Doubts doubts) {
     this.node = node;
     this.scope = scope;
     this.holdings = holdings;
@@ -72,7 +71,7 @@ final class Site {
             job,
             node.coordinators()::roster,
             new Routes(layout, seat),
-            onSilentSeat);
+            doubts);
     tree = new Tree(mail);
     int keyGroups = layout.laneOfGroup().length;
     groups = new BitSet[lanes.count()];
