@@ -1,5 +1,6 @@
 package takt.runtime.codec;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.invoke.MethodHandles;
@@ -13,7 +14,7 @@ public final class ClassCopies {
   /**
    * Returns the one constructor of a new copy.
    *
-   * @param data what {@link MethodHandles#classData} gives the copy
+   * @param data what {@link #data} gives the copy
    */
   public static Constructor<?> define(Class<?> original, Object data) {
     try (InputStream in = original.getResourceAsStream(original.getSimpleName() + ".class")) {
@@ -27,6 +28,23 @@ public final class ClassCopies {
       return constructor;
     } catch (IOException | IllegalAccessException e) {
       throw new IllegalStateException("Cannot copy " + original, e);
+    }
+  }
+
+  public static Object make(Constructor<?> constructor, @Nullable Object... arguments) {
+    try {
+      return constructor.newInstance(arguments);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("Cannot make a " + constructor.getName(), e);
+    }
+  }
+
+  /** What a copy was defined with. In a static final field it is a constant to the compiler. */
+  public static <T> T data(MethodHandles.Lookup ofCopy, Class<T> type) {
+    try {
+      return MethodHandles.classData(ofCopy, "_", type);
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException(e);
     }
   }
 }

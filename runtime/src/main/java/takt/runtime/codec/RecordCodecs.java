@@ -107,6 +107,8 @@ final class RecordCodecs {
   private static void emitToBits(GeneratorAdapter code, Type.Field field, Class<?> type) {
     if (field.hasBody()) {
       code.invokeStatic(getType(Bits.class), method("presence", long.class, Object.class));
+    } else if (type == boolean.class) {
+      code.cast(INT_TYPE, LONG_TYPE);
     } else if (type.isPrimitive()) {
       code.invokeStatic(getType(Bits.class), method("of", long.class, type));
     } else {
@@ -134,6 +136,10 @@ final class RecordCodecs {
         code.invokeVirtual(
             getType(Codec.class),
             method("readField", Object.class, long.class, int.class, Words.class));
+      } else if (type == boolean.class) {
+        // Bytecode can do without the branch that Java needs, which is as unpredictable as the data.
+        head.pushBits(field);
+        code.cast(LONG_TYPE, INT_TYPE);
       } else if (type.isPrimitive()) {
         head.pushBits(field);
         String kind = type.getName();

@@ -7,15 +7,7 @@ import java.lang.invoke.MethodHandles;
  * again here, since the compiler unrolls a loop only where it sees the constant.
  */
 final class UnrolledLoops extends WordLoops {
-  private static final int WORDS = size();
-
-  private static int size() {
-    try {
-      return MethodHandles.classData(MethodHandles.lookup(), "_", Integer.class);
-    } catch (IllegalAccessException e) {
-      throw new LinkageError("The size is out of reach", e);
-    }
-  }
+  private static final int WORDS = ClassCopies.data(MethodHandles.lookup(), Integer.class);
 
   @Override
   public void copy(long[] from, int start, long[] to, int at, int count) {

@@ -23,11 +23,7 @@ public class WordLoops {
   }
 
   private static WordLoops unrolled(int words) {
-    try {
-      return (WordLoops) ClassCopies.define(UnrolledLoops.class, words).newInstance();
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalStateException(e);
-    }
+    return (WordLoops) ClassCopies.make(ClassCopies.define(UnrolledLoops.class, words));
   }
 
   /** Not arraycopy, which measured slower: its wide loads may reach a line that was not fetched. */

@@ -42,11 +42,13 @@ public abstract class StateCell implements State<Object> {
   /** Keeps the change, and returns its part in the work digest. */
   public final long keep(long hash, long[] key, int at, int words) {
     if (change == SET) {
-      int entry = address != KeyedStore.ABSENT ? address : store.insert(hash, key, at, words);
-      return store.write(hash, entry, pending);
+      return write(hash, address != KeyedStore.ABSENT ? address : store.insert(hash, key, at, words));
     }
     return change == CLEARED && store.hasValue(address) ? store.write(hash, address, null) : 0;
   }
+
+  /** Writes {@link #pending} to an entry. */
+  abstract long write(long hash, int entry);
 
   @Override
   public final void clear() {

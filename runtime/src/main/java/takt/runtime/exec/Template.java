@@ -22,15 +22,18 @@ public final class Template<T> {
    * @param base a supertype of the class, since the copy is not an instance of the class itself
    */
   public Template(Class<T> base, Class<? extends T> original) {
+    this(base, original, original);
+  }
+
+  /**
+   * @param data what {@link ClassCopies#data} gives the copy
+   */
+  public Template(Class<T> base, Class<? extends T> original, Object data) {
     this.base = base;
-    constructor = ClassCopies.define(original, original);
+    constructor = ClassCopies.define(original, data);
   }
 
   public T make(@Nullable Object... arguments) {
-    try {
-      return base.cast(constructor.newInstance(arguments));
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalStateException("Cannot make a " + constructor.getName(), e);
-    }
+    return base.cast(ClassCopies.make(constructor, arguments));
   }
 }

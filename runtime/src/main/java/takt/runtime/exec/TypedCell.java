@@ -1,18 +1,27 @@
 package takt.runtime.exec;
 
+import java.lang.invoke.MethodHandles;
+import takt.runtime.codec.ClassCopies;
+import takt.runtime.codec.Type;
+import takt.runtime.state.Overwriter;
 import org.jspecify.annotations.Nullable;
 import takt.api.RejectedException;
 import takt.runtime.codec.Codec;
 import takt.runtime.codec.Words;
 import takt.runtime.state.KeyedStore;
 
-/** The part of a {@link StateCell} that calls the codec. A {@link Template}. */
+/** The part of a {@link StateCell} that calls the codec. A {@link Template}, whose data that is. */
 public final class TypedCell extends StateCell {
-  private final Codec codec;
+  private static final Codec CODEC = ClassCopies.data(MethodHandles.lookup(), Codec.class);
+  private static final int WORDS = CODEC.type.words();
 
-  TypedCell(KeyedStore store, Codec codec) {
+  private final Overwriter overwriter;
+  private final int valueOffset;
+
+  TypedCell(KeyedStore store) {
     super(store);
-    this.codec = codec;
+    overwriter = Overwriter.of(store);
+    valueOffset = store.valueOffset();
   }
 
   @Override
@@ -26,7 +35,7 @@ public final class TypedCell extends StateCell {
     boolean present = isPresent();
     if (!present) {
       pending.size = 0;
-      codec.write(fallback, pending);
+      CODEC.write(fallback, pending);
     }
     return read(!present || change == SET);
   }
@@ -37,10 +46,19 @@ public final class TypedCell extends StateCell {
   }
 
   private Object read(boolean fromPending) {
-    long[] array = fromPending ? pending.array : store.valueArray(address);
-    int start = fromPending ? 0 : store.valueStart(address);
-    int words = fromPending ? pending.size : store.valueWords(address);
-    return codec.read(new Words(array, start, start + words));
+    long[] array = store.entryArray(address);
+    int start = KeyedStore.entryStart(address) + valueOffset;
+    int words = WORDS;
+    if (fromPending) {
+      array = pending.array;
+      start = 0;
+      words = WORDS == Type.VARIABLE ? pending.size : WORDS;
+    } else if (WORDS == Type.VARIABLE) {
+      array = store.valueArray(address);
+      start = store.valueStart(address);
+      words = store.valueWords(address);
+    }
+    return CODEC.read(new Words(array, start, start + words));
   }
 
   @Override
@@ -50,8 +68,13 @@ public final class TypedCell extends StateCell {
     }
     change = BROKEN;
     pending.size = 0;
-    codec.write(value, pending);
+    CODEC.write(value, pending);
     Words.checkSize(pending.size);
     change = SET;
+  }
+
+  @Override
+  long write(long hash, int entry) {
+    return overwriter.write(hash, entry, pending);
   }
 }

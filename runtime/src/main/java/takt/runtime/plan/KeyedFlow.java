@@ -108,13 +108,13 @@ record KeyedFlow<K, T>(
     Codec codec = input.codec();
     Codec stateCodec = input.job.codecs.of(spec.type());
     StoreShape shape = input.job.addStore(StoreShape.keyed(spec, keyCodec.type, stateCodec.type));
-    var cells = new Template<>(StateCell.class, TypedCell.class);
+    var cells = new Template<>(StateCell.class, TypedCell.class, stateCodec);
     var loops = new Template<>(Operator.Task.class, KeyedLoop.class);
     addOperator(
         spec.name(),
         (lane, edge) -> {
           var store = lane.state().addKeyed(shape, keyCodec.type, stateCodec.type);
-          StateCell cell = cells.make(store, stateCodec);
+          StateCell cell = cells.make(store);
           return loops.make(lane, edge, codec, cell, step.apply(lane, cell));
         });
   }

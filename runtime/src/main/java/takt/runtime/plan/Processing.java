@@ -50,7 +50,7 @@ final class Processing {
     }
     Flow<R> next = new Flow<>(job, type, phase, stage, true);
     var out = next.fanout();
-    var cells = new Template<>(StateCell.class, TypedCell.class);
+    var cells = new Template<>(StateCell.class, TypedCell.class, stateCodec);
     var loops = new Template<>(Operator.Task.class, ProcessLoop.class);
     job.addOperator(
         phase,
@@ -68,7 +68,7 @@ final class Processing {
                       timerShapes,
                       keyCodec.type,
                       job.hasWatermarks);
-          StateCell cell = cells.make(store, stateCodec);
+          StateCell cell = cells.make(store);
           return loops.make(lane, inputs, keyCodec, store, cell, out.apply(lane), timers, onTimer);
         });
     return next;

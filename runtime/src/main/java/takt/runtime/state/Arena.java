@@ -21,18 +21,20 @@ final class Arena {
 
   private static final long[] NONE = {};
 
-  private long[][] slabs = {NONE};
+  /** Address zero reads as an entry of zeros, so that a missing one needs no branch. */
+  static final int ZERO_WORDS = 32;
+
+  private long[][] slabs = {new long[ZERO_WORDS]};
   private int slabCount = 1;
   private final ArrayDeque<Integer> freeSlabs = new ArrayDeque<>();
   private final int[] freePieces = new int[sizeClass(SHARED_WORDS) + 1];
   private int open;
-  private int used;
+  private int used = ZERO_WORDS;
 
   long[] slab(int address) {
     return slabs[slabNumber(address)];
   }
 
-  /** Empty if no address lies in it. */
   long[] slabByNumber(int number) {
     return slabs[number];
   }

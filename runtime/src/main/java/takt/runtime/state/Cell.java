@@ -50,7 +50,7 @@ final class Cell {
     if (fixedWords == 1) {
       return slab[entry + offset] == words[start];
     }
-    if (words(slab, entry) != count) {
+    if (words(slab, entry) != count || slab[entry] == Table.FREE) {
       return false;
     }
     long[] own = array(slab, entry);
@@ -84,12 +84,6 @@ final class Cell {
     return growth;
   }
 
-  /** Fills an inline cell, and returns {@link Hashes#of} its words. */
-  long fillAndDigest(long[] slab, int entry, long[] words, int start, long seed) {
-    loops.copy(words, start, slab, entry + offset, fixedWords);
-    return loops.hash(seed, words, start, fixedWords);
-  }
-
   /** Gives back what the cell took from the arena, and returns how many words that was. */
   int free(long[] slab, int entry) {
     long reference = slab[entry + offset];
@@ -103,7 +97,7 @@ final class Cell {
 
   /** The address of the first (0) or last (1) word that lies outside an entry, or zero for none. */
   int outside(int entryAddress, int end) {
-    long reference = arena.slab(entryAddress)[Arena.place(entryAddress) + offset];
+    long reference = entryAddress == 0 ? 0 : arena.slab(entryAddress)[Arena.place(entryAddress) + offset];
     return (int) reference + end * Math.max(0, length(reference) - 1);
   }
 

@@ -48,7 +48,13 @@ public final class KeyedStore implements Store {
    * Where writes put their copies. A replay's go to a log of their own that nobody reads: a branch
    * first taken in a recovery would have every keyed loop compiled again just then.
    */
-  private UndoLog copies;
+  UndoLog copies;
+
+  /** What this batch stamps a value with. */
+  long liveStamp;
+
+  /** An entry whose stamp is higher is not new, and no checkpoint under way needs it. */
+  long savedStamp;
 
   KeyedStore(
       LaneState lane,
@@ -95,6 +101,9 @@ public final class KeyedStore implements Store {
     } else {
       copies.forgetUpTo(Long.MAX_VALUE);
     }
+    copies.begin(batch);
+    liveStamp = batch << 2 | LIVE;
+    savedStamp = lane.isCheckpointing() ? stamp(lane.checkpointBatch(), null) : Table.FREE;
     if (!lane.isCheckpointing()) {
       long settled = lane.settledBatch(batch);
       long forgotten = settled - lifetime;
@@ -108,9 +117,14 @@ public final class KeyedStore implements Store {
    * @param guess from a {@link Prefetcher} in this batch, or {@link #ABSENT}
    */
   public int find(long hash, long[] key, int at, int words, int guess) {
-    if (guess != ABSENT && keys.holds(arena.slab(guess), Arena.place(guess), key, at, words)) {
-      return guess;
-    }
+    // In this order, the calls are made for new keys too, and so compiled in from the start.
+    boolean same = keys.holds(arena.slab(guess), Arena.place(guess), key, at, words);
+    return same && guess != ABSENT ? guess : search(hash, key, at, words);
+  }
+
+  private int search(long hash, long[] key, int at, int words) {
+    // Like a prefetcher, it widens the bounds for the write that may follow.
+    table(Hashes.group(hash, tables.length)).noteStamp(liveStamp);
     return probe(hash, key, at, words);
   }
 
@@ -129,11 +143,8 @@ public final class KeyedStore implements Store {
 
   /** Whether there is an entry, and it is neither cleared nor expired. */
   public boolean hasValue(int address) {
-    if (address == ABSENT) {
-      return false;
-    }
     long stamp = arena.slab(address)[Arena.place(address)];
-    return !isCleared(stamp) && batchOf(stamp) > expiredBatch;
+    return (stamp & LIVE) != 0 && batchOf(stamp) > expiredBatch;
   }
 
   /** A view of an entry's value, valid until the next write. */
@@ -148,6 +159,19 @@ public final class KeyedStore implements Store {
 
   public int valueStart(int address) {
     return values.start(arena.slab(address), Arena.place(address));
+  }
+
+  /** With {@link #valueOffset}, finds a value of fixed size in fewer steps. */
+  public long[] entryArray(int address) {
+    return arena.slab(address);
+  }
+
+  public static int entryStart(int address) {
+    return Arena.place(address);
+  }
+
+  public int valueOffset() {
+    return keys.end();
   }
 
   public int valueWords(int address) {
@@ -179,11 +203,8 @@ public final class KeyedStore implements Store {
     if (slab[entry] != stamp) {
       restamp(Hashes.group(hash, tables.length), address, slab, entry, stamp);
     }
-    if (value != null && values.inline) {
-      return values.fillAndDigest(slab, entry, value.array, value.at, hash);
-    }
     setValue(table(Hashes.group(hash, tables.length)), slab, entry, value);
-    return value == null ? hash : Hashes.of(hash, value.array, value.at, value.size - value.at);
+    return value == null ? hash : values.loops.hash(hash, value.array, value.at, value.size - value.at);
   }
 
   private static long stamp(long written, @Nullable Words value) {
@@ -198,7 +219,7 @@ public final class KeyedStore implements Store {
       if (saver != null) {
         saver.beforeWrite(batch, slab, entry);
       }
-      copies.add(batch, group, address, slab, values);
+      copies.add(group, address, slab, values);
     }
     slab[entry] = stamp;
     table(group).noteStamp(stamp);

@@ -83,6 +83,10 @@ public final class LaneState {
     return !checkpoint.isEmpty();
   }
 
+  long checkpointBatch() {
+    return checkpointBatch;
+  }
+
   /** The last batch before the running one that cannot be undone. */
   long settledBatch(long running) {
     return replaying ? running - 1 : Math.min(running - 1, committedBatch);

@@ -16,8 +16,6 @@ public final class Prefetcher {
   /** Two reads this far apart leave out no cache line of an entry whose size is even. */
   private static final int MAX_GAP_WORDS = 9;
 
-  private static final int MAX_TOUCHED_WORDS = 32;
-
   /** Sees how many of a block's keys lie in a group, before any is looked up. */
   public interface Admitter {
     void admit(int group, int keys);
@@ -50,6 +48,7 @@ public final class Prefetcher {
     buckets.sort(arrays, places, count, groups);
     for (int bucket = 0; bucket < buckets.size(); bucket++) {
       admitter.admit(buckets.key(bucket), buckets.end(bucket) - buckets.start(bucket));
+      store.table(buckets.key(bucket)).noteStamp(store.liveStamp);
     }
     touchSlots();
     for (int i = 0; i < count; i++) {
@@ -77,7 +76,7 @@ public final class Prefetcher {
       aim(i, guesses[i]);
     }
     buckets.sort(arrays, places, count, store.arena.slabCount());
-    int last = Math.min(MAX_TOUCHED_WORDS, store.values.end()) - 1;
+    int last = Math.min(Arena.ZERO_WORDS, store.values.end()) - 1;
     for (int first = 0; first <= last; first += 2 * MAX_GAP_WORDS - 1) {
       touch(first, Math.min(last, first + MAX_GAP_WORDS));
     }
@@ -87,7 +86,7 @@ public final class Prefetcher {
   private void touchOutside(Cell cell, int[] guesses, int count) {
     for (int end = 0; !cell.inline && end < 2; end++) {
       for (int i = 0; i < count; i++) {
-        aim(i, guesses[i] == KeyedStore.ABSENT ? guesses[i] : cell.outside(guesses[i], end));
+        aim(i, cell.outside(guesses[i], end));
       }
       buckets.sort(arrays, places, count, store.arena.slabCount());
       touch(0, 0);
@@ -105,8 +104,7 @@ public final class Prefetcher {
     long sum = 0;
     for (int bucket = 0, i = 0; bucket < buckets.size(); bucket++) {
       long[] slab = store.arena.slabByNumber(buckets.key(bucket));
-      int end = buckets.end(bucket);
-      for (i = slab.length == 0 ? end : i; i < end; i++) {
+      for (int end = buckets.end(bucket); i < end; i++) {
         sum += slab[sorted[i] + first] + slab[sorted[i] + second];
       }
     }

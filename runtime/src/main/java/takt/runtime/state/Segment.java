@@ -1,5 +1,6 @@
 package takt.runtime.state;
 
+import takt.runtime.codec.WordLoops;
 import org.jspecify.annotations.Nullable;
 import takt.runtime.codec.ByteReader;
 import takt.runtime.codec.ByteWriter;
@@ -28,6 +29,7 @@ final class Segment {
   private final int keyWords;
   private final int valueWords;
   private final int stride;
+  private final WordLoops loops;
   private final Words columns = new Words();
   private final Words tail = new Words();
 
@@ -36,6 +38,7 @@ final class Segment {
     this.keyWords = keyWords;
     this.valueWords = valueWords;
     this.stride = 1 + Math.max(1, keyWords) + Math.max(1, valueWords);
+    loops = WordLoops.of(stride);
   }
 
   boolean isFull() {
@@ -50,6 +53,13 @@ final class Segment {
     } else {
       addPart(value, valueWords);
     }
+  }
+
+  /** Adds an entry that is not cleared, and whose key and value lie right after its stamp. */
+  void addWhole(long batch, long[] slab, int entry) {
+    int at = columns.extend(stride);
+    loops.copy(slab, entry, columns.array, at, stride);
+    columns.array[at] = 2 * batch;
   }
 
   private void addPart(Words part, int fixedWords) {

@@ -49,8 +49,12 @@ final class TableSaver implements Store.Saver {
     if (open == null) {
       open = store.newSegment();
     }
-    open.add(
-        written, store.keys.view(slab, entry), cleared ? null : store.values.view(slab, entry));
+    if (!cleared && store.keys.inline && store.values.inline) {
+      open.addWhole(written, slab, entry);
+    } else {
+      open.add(
+          written, store.keys.view(slab, entry), cleared ? null : store.values.view(slab, entry));
+    }
     if (open.isFull()) {
       open.flush(store.packer, store.packing);
       packed.addLast(store.packing.toArray());

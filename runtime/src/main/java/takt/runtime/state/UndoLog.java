@@ -8,71 +8,98 @@ import takt.runtime.codec.Words;
  * it. A copy is led by two words: its group and address, and its stamp and length.
  */
 final class UndoLog {
+  static final int HEADER_WORDS = 2;
+
   private static final int PAGE_WORDS = 1 << 13;
+  private static final int FIRST_PAGE_WORDS = 1 << 7;
   private static final int MAX_SPARE_PAGES = 512;
   private static final int LENGTH_BITS = 21;
+  private static final long[] NONE = {};
 
   /** Sees a copy. */
   interface Visitor {
     void entry(int group, int address, long stamp, Words value);
   }
 
-  private record Page(long batch, Words words) {}
+  private record Page(long batch, long[] words, int size) {}
 
   private final ArrayDeque<Page> pages = new ArrayDeque<>();
-  private final ArrayDeque<Words> spare = new ArrayDeque<>();
-  private Words open = new Words();
-  private long openBatch = -1;
+  private final ArrayDeque<long[]> spare = new ArrayDeque<>();
+  private long batch = -1;
+
+  /** The page that is being filled, up to {@link #size}. It is not yet among the others. */
+  long[] page = NONE;
+
+  int size;
+
+  /** The copies that follow are of this batch. */
+  void begin(long next) {
+    closePage();
+    batch = next;
+  }
 
   /** Copies an entry, whose value is in this cell. */
-  void add(long batch, int group, int address, long[] slab, Cell values) {
+  void add(int group, int address, long[] slab, Cell values) {
     int entry = Arena.place(address);
     int words = values.words(slab, entry);
-    if (batch != openBatch || open.size + 2 + words > PAGE_WORDS) {
-      turnPage(batch);
+    if (size + HEADER_WORDS + words > page.length) {
+      turnPage(HEADER_WORDS + words);
     }
-    int at = open.extend(2 + words);
-    long[] copies = open.array;
-    copies[at] = (long) group << 32 | Integer.toUnsignedLong(address);
-    copies[at + 1] = slab[entry] << LENGTH_BITS | words;
-    values.loops.copy(values.array(slab, entry), values.start(slab, entry), copies, at + 2, words);
+    lead(page, size, group, address, slab[entry], words);
+    size += HEADER_WORDS;
+    values.loops.copy(values.array(slab, entry), values.start(slab, entry), page, size, words);
+    size += words;
   }
 
-  private void turnPage(long batch) {
-    open = spare.isEmpty() ? new Words() : spare.pop();
-    if (batch == openBatch) {
-      open.reserve(PAGE_WORDS);
-    }
-    openBatch = batch;
-    pages.addLast(new Page(batch, open));
+  static void lead(long[] page, int at, int group, int address, long stamp, int words) {
+    page[at] = (long) group << 32 | Integer.toUnsignedLong(address);
+    page[at + 1] = stamp << LENGTH_BITS | words;
   }
 
-  void forgetUpTo(long batch) {
-    while (!pages.isEmpty() && pages.getFirst().batch() <= batch) {
+  /** A batch's pages start small, since there may be thousands of batches with few copies. */
+  private void turnPage(int needed) {
+    int wanted = Math.max(needed, Math.min(PAGE_WORDS, 8 * page.length + FIRST_PAGE_WORDS));
+    closePage();
+    page = wanted == PAGE_WORDS && !spare.isEmpty() ? spare.pop() : new long[wanted];
+  }
+
+  private void closePage() {
+    if (size > 0) {
+      pages.addLast(new Page(batch, page, size));
+    }
+    page = NONE;
+    size = 0;
+  }
+
+  void forgetUpTo(long last) {
+    closePage();
+    while (!pages.isEmpty() && pages.getFirst().batch() <= last) {
       recycle(pages.removeFirst());
     }
   }
 
   /** Shows and drops the copies after a batch, the newest batch first. */
-  void unwindTo(long batch, Visitor visitor) {
-    while (!pages.isEmpty() && pages.getLast().batch() > batch) {
-      Page page = pages.removeLast();
-      long[] words = page.words().array;
-      for (int at = 0; at < page.words().size; at = next(words, at)) {
+  void unwindTo(long kept, Visitor visitor) {
+    closePage();
+    while (!pages.isEmpty() && pages.getLast().batch() > kept) {
+      Page last = pages.removeLast();
+      long[] words = last.words();
+      for (int at = 0; at < last.size(); at = next(words, at)) {
         if (words[at] != 0) {
-          Words value = new Words(words, at + 2, next(words, at));
+          Words value = new Words(words, at + HEADER_WORDS, next(words, at));
           long stamp = words[at + 1] >>> LENGTH_BITS;
           visitor.entry((int) (words[at] >>> 32), (int) words[at], stamp, value);
         }
       }
-      recycle(page);
+      recycle(last);
     }
   }
 
   void forgetGroup(int group) {
-    for (Page page : pages) {
-      long[] words = page.words().array;
-      for (int at = 0; at < page.words().size; at = next(words, at)) {
+    closePage();
+    for (Page each : pages) {
+      long[] words = each.words();
+      for (int at = 0; at < each.size(); at = next(words, at)) {
         if (words[at] >>> 32 == group) {
           words[at] = 0;
         }
@@ -81,16 +108,12 @@ final class UndoLog {
   }
 
   private static int next(long[] words, int at) {
-    return at + 2 + ((int) words[at + 1] & ((1 << LENGTH_BITS) - 1));
+    return at + HEADER_WORDS + ((int) words[at + 1] & ((1 << LENGTH_BITS) - 1));
   }
 
-  private void recycle(Page page) {
-    if (page.batch() == openBatch) {
-      openBatch = -1;
-    }
-    if (spare.size() < MAX_SPARE_PAGES && page.words().array.length <= 2 * PAGE_WORDS) {
-      page.words().clear();
-      spare.push(page.words());
+  private void recycle(Page done) {
+    if (spare.size() < MAX_SPARE_PAGES && done.words().length == PAGE_WORDS) {
+      spare.push(done.words());
     }
   }
 }
