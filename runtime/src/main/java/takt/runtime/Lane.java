@@ -26,6 +26,9 @@ public interface Lane extends AutoCloseable {
    */
   void assign(BitSet groups, Routing routing, boolean replaying);
 
+  /** From now on rows are only digested, and {@link StageResult#rows} is empty. */
+  void discardRows();
+
   /** Runs stage 0. The input is not called if the step does not read the source. */
   StageResult runFirst(Step step, Input input) throws IOException;
 

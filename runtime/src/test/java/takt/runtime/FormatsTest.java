@@ -197,6 +197,30 @@ class FormatsTest {
     return lane;
   }
 
+  private static Lane.Input input(List<String> lines) {
+    return sinks -> {
+      var sink = sinks.apply(0);
+      for (int i = 0; i < lines.size(); i++) {
+        byte[] line = lines.get(i).getBytes(UTF_8);
+        sink.accept(i, line, 0, line.length);
+      }
+    };
+  }
+
+  @Test
+  void discardedRowsHaveTheDigestOfKeptOnes() throws IOException {
+    Lane lane = newLane();
+    lane.discardRows();
+    Step step = new Step(0, 100, new byte[0], Map.of());
+    StageResult first = lane.runFirst(step, input(List.of(INPUT)));
+    StageResult second = lane.run(step, 1, first.parcels());
+    first.parcels().forEach(parcel -> parcel.bytes().release());
+    second.parcels().forEach(parcel -> parcel.bytes().release());
+    assertThat(first.rows().isReadable() || second.rows().isReadable()).isFalse();
+    assertThat(first.outputDigest() + second.outputDigest())
+        .isEqualTo(run.batch(INPUT).outputDigest());
+  }
+
   @Test
   void noDamagedChunkIsLoaded() {
     run.batch(INPUT);
@@ -213,14 +237,7 @@ class FormatsTest {
     for (List<String> lines :
         List.of(List.of("a", "much longer"), List.of("a", "b", "c", "d", "e", "f", "g"))) {
       Lane lane = newLane();
-      Lane.Input input =
-          sinks -> {
-            var sink = sinks.apply(0);
-            for (int i = 0; i < lines.size(); i++) {
-              sink.accept(i, lines.get(i).getBytes(UTF_8), 0, lines.get(i).length());
-            }
-          };
-      Parcel parcel = lane.runFirst(step, input).parcels().get(0);
+      Parcel parcel = lane.runFirst(step, input(lines)).parcels().get(0);
       byte[] intact = ByteBufUtil.getBytes(parcel.bytes());
       parcel.bytes().release();
       Consumer<byte[]> open =

@@ -1,5 +1,6 @@
 package takt.engine.worker;
 
+import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.function.Consumer;
 import takt.base.Loop;
 import takt.base.Strand;
 import takt.base.World;
+import takt.engine.job.Endpoint;
 import takt.engine.job.JobSpec;
 import takt.engine.job.LoadedJob;
 import takt.engine.meta.Countdown;
@@ -38,12 +40,16 @@ final class Lanes {
     for (int i = 0; i < count; i++) {
       int index = i;
       strands[i] = world.strand(spec.name() + "-lane-" + i);
-      strands[i].execute(
-          () ->
-              lanes[index] =
-                  code.program()
-                      .newLane(spec.settings().keyGroups(), code.source(), world.allocator()));
+      strands[i].execute(() -> lanes[index] = newLane(spec, code, world.allocator()));
     }
+  }
+
+  static Lane newLane(JobSpec spec, LoadedJob code, ByteBufAllocator allocator) {
+    Lane lane = code.program().newLane(spec.settings().keyGroups(), code.source(), allocator);
+    if (spec.sink().equals(Endpoint.DISCARD)) {
+      lane.discardRows();
+    }
+    return lane;
   }
 
   int count() {

@@ -179,7 +179,7 @@ final class WarmUp {
     int keyGroups = spec.settings().keyGroups();
     BitSet all = new BitSet();
     all.set(0, keyGroups);
-    Lane made = code.program().newLane(keyGroups, code.source(), allocator);
+    Lane made = Lanes.newLane(spec, code, allocator);
     int[] laneOfGroup = IntStream.range(0, keyGroups).map(group -> group % LANES).toArray();
     made.assign(all, new Routing(laneOfGroup, LANES), false);
     return made;

@@ -17,20 +17,59 @@ public final class Buckets {
   /** Puts each number in the bucket of the key at the same index, which is below the limit. */
   public void sort(int[] keyOf, int[] given, int count, int keyLimit) {
     prepare(count, keyLimit);
-    int[] next = cursors;
-    long[] bits = used;
-    for (int i = 0; i < count; i++) {
-      if (next[keyOf[i]]++ == 0) {
-        bits[keyOf[i] / Long.SIZE] |= 1L << keyOf[i];
-      }
-    }
+    tightCount(keyOf, count);
     layOut();
-    int[] sorted = numbers;
-    for (int i = 0; i < count; i++) {
-      sorted[next[keyOf[i]]++] = given[i];
-    }
+    tightPlace(keyOf, given, count);
     for (int bucket = 0; bucket < size; bucket++) {
-      next[keys[bucket]] = 0;
+      cursors[keys[bucket]] = 0;
+    }
+  }
+
+  /** Like the next, it reads for four numbers before it writes for any. */
+  private void tightCount(int[] keyOf, int count) {
+    int[] next = cursors;
+    int i = 0;
+    for (; i < count - 3; i += 4) {
+      int a = keyOf[i];
+      int b = keyOf[i + 1];
+      int c = keyOf[i + 2];
+      int d = keyOf[i + 3];
+      count(next, a);
+      count(next, b);
+      count(next, c);
+      count(next, d);
+    }
+    for (; i < count; i++) {
+      count(next, keyOf[i]);
+    }
+  }
+
+  private void count(int[] counts, int key) {
+    if (counts[key]++ == 0) {
+      used[key / Long.SIZE] |= 1L << key;
+    }
+  }
+
+  private void tightPlace(int[] keyOf, int[] given, int count) {
+    int[] next = cursors;
+    int[] sorted = numbers;
+    int i = 0;
+    for (; i < count - 3; i += 4) {
+      int a = keyOf[i];
+      int b = keyOf[i + 1];
+      int c = keyOf[i + 2];
+      int d = keyOf[i + 3];
+      a = next[a]++;
+      b = next[b]++;
+      c = next[c]++;
+      d = next[d]++;
+      sorted[a] = given[i];
+      sorted[b] = given[i + 1];
+      sorted[c] = given[i + 2];
+      sorted[d] = given[i + 3];
+    }
+    for (; i < count; i++) {
+      sorted[next[keyOf[i]]++] = given[i];
     }
   }
 

@@ -1,11 +1,11 @@
 package takt.runtime.codec;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Constructor;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Makes hidden copies of classes, so that the compiler treats each on its own. */
 public final class ClassCopies {

@@ -21,11 +21,12 @@ public final class Packer {
     long previous = 0;
     for (int done = 0; done < count; done += RUN) {
       int length = Math.min(RUN, count - done);
-      previous = packRun(values, start + done * stride, stride, length, previous, out);
+      previous = tightPackRun(values, start + done * stride, stride, length, previous, out);
     }
   }
 
-  private long packRun(long[] values, int at, int stride, int n, long previous, ByteWriter out) {
+  private long tightPackRun(
+      long[] values, int at, int stride, int n, long previous, ByteWriter out) {
     long[] run = this.run;
     long first = values[at];
     long min = first;
@@ -51,12 +52,12 @@ public final class Packer {
       for (int i = 0; i < n - 1; i++) {
         run[i] = run[i + 1] - run[i];
       }
-      putBits(n - 1, minStep, stepWidth, out);
+      tightPutBits(n - 1, minStep, stepWidth, out);
     } else if (min == 0 && width > 12) {
       packSparse(n, max, previous, out);
     } else {
       header(DISTANCES, width, min - previous, out);
-      putBits(n, min, width, out);
+      tightPutBits(n, min, width, out);
     }
     return last;
   }
@@ -76,7 +77,7 @@ public final class Packer {
     int width = width(max - min);
     header(SPARSE, width, min - previous, out);
     out.putLow(present, (n + 7) / 8);
-    putBits(kept, min, width, out);
+    tightPutBits(kept, min, width, out);
   }
 
   private static int width(long range) {
@@ -89,7 +90,7 @@ public final class Packer {
     out.putSigned(base);
   }
 
-  private void putBits(int n, long base, int width, ByteWriter out) {
+  private void tightPutBits(int n, long base, int width, ByteWriter out) {
     if (width == 0) {
       return;
     }

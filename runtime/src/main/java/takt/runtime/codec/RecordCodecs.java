@@ -137,7 +137,8 @@ final class RecordCodecs {
             getType(Codec.class),
             method("readField", Object.class, long.class, int.class, Words.class));
       } else if (type == boolean.class) {
-        // Bytecode can do without the branch that Java needs, which is as unpredictable as the data.
+        // Bytecode can do without the branch that Java needs, which is as unpredictable as the
+        // data.
         head.pushBits(field);
         code.cast(LONG_TYPE, INT_TYPE);
       } else if (type.isPrimitive()) {

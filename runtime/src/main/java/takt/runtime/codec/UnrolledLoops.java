@@ -24,4 +24,13 @@ final class UnrolledLoops extends WordLoops {
     }
     return Hashes.finish(hash);
   }
+
+  @Override
+  public long tightSum(long[] seeds, long[] words, int[] starts, int values, int end) {
+    long sum = 0;
+    for (int i = 0; i < values; i++) {
+      sum += hash(seeds[i], words, starts[i], WORDS);
+    }
+    return sum;
+  }
 }

@@ -37,4 +37,13 @@ public class WordLoops {
   public long hash(long seed, long[] words, int start, int count) {
     return Hashes.of(seed, words, start, count);
   }
+
+  /** Adds up the hashes of values that lie end to end, each with its own seed. */
+  public long tightSum(long[] seeds, long[] words, int[] starts, int values, int end) {
+    long sum = 0;
+    for (int i = 0; i < values; i++) {
+      sum += hash(seeds[i], words, starts[i], (i + 1 < values ? starts[i + 1] : end) - starts[i]);
+    }
+    return sum;
+  }
 }

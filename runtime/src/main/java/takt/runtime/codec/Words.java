@@ -8,7 +8,7 @@ import takt.api.RejectedException;
 import takt.runtime.DamagedDataException;
 
 /** A growing array of 64-bit words, written at {@link #size} and read at {@link #at}. */
-public final class Words {
+public class Words {
   /** The most that one encoded record or state may take: 8 MB. */
   public static final int MAX_VALUE_WORDS = 1 << 20;
 

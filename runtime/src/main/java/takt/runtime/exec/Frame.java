@@ -45,7 +45,9 @@ public final class Frame implements Context {
     serial++;
     this.partition = partition;
     this.offset = offset;
-    path.size = 0;
+    if (path.size != 0) {
+      path.size = 0;
+    }
   }
 
   /** Starts on the shuffled record that lies here. */

@@ -30,6 +30,7 @@ public final class JobLane implements Lane {
   final ByteBufAllocator allocator;
   LaneState state;
   Inbox inbox;
+  boolean keepsRows = true;
 
   private final Plan plan;
   private final LongSupplier nanoClock;
@@ -76,6 +77,11 @@ public final class JobLane implements Lane {
     // An abandoned replay leaves parcels of batches that no undo reaches.
     releaseHeld(address -> true);
     state.assign(groups, replaying);
+  }
+
+  @Override
+  public void discardRows() {
+    keepsRows = false;
   }
 
   @Override

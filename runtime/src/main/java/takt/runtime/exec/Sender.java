@@ -6,7 +6,7 @@ import takt.runtime.shuffle.Edge;
 import takt.runtime.shuffle.Envelope;
 
 /** Writes the envelopes of one edge. The caller writes the key and the value in between. */
-public final class Sender {
+public class Sender {
   private final Frame frame;
   private final Tape tape;
   private final int edge;

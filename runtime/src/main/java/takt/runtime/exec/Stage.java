@@ -91,7 +91,10 @@ public final class Stage {
   /** Adds a tape of records laid out for a {@link RowWriter}. */
   public Tape rowTape(RowWriter writer) {
     return tape(
-        words -> outputDigest += writer.write(feedback.shownBatch(frame.step()), words, rows));
+        words -> {
+          long batch = feedback.shownBatch(frame.step());
+          outputDigest += writer.write(batch, words, lane.keepsRows ? rows : null);
+        });
   }
 
   /** Runs this before each batch, since the one before may have been cut off by a failure. */

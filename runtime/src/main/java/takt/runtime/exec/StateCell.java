@@ -42,7 +42,8 @@ public abstract class StateCell implements State<Object> {
   /** Keeps the change, and returns its part in the work digest. */
   public final long keep(long hash, long[] key, int at, int words) {
     if (change == SET) {
-      return write(hash, address != KeyedStore.ABSENT ? address : store.insert(hash, key, at, words));
+      return write(
+          hash, address != KeyedStore.ABSENT ? address : store.insert(hash, key, at, words));
     }
     return change == CLEARED && store.hasValue(address) ? store.write(hash, address, null) : 0;
   }

@@ -7,11 +7,10 @@ import takt.runtime.codec.Words;
  * Collects words that are on their way out of a stage. What the current record added can be taken
  * back; the rest is drained in bulk, between records.
  */
-public final class Tape {
+public final class Tape extends Words {
   private final Frame frame;
   private final int fullWords;
   private final Consumer<Words> drain;
-  private final Words words = new Words();
   private long serial = -1;
   private int mark;
 
@@ -25,32 +24,32 @@ public final class Tape {
   public Words append() {
     if (serial != frame.serial()) {
       serial = frame.serial();
-      mark = words.size;
+      mark = size;
     }
-    return words;
+    return this;
   }
 
   void takeBack() {
     if (serial == frame.serial()) {
-      words.size = mark;
+      size = mark;
     }
   }
 
   boolean isFull() {
-    return words.size >= fullWords;
+    return size >= fullWords;
   }
 
   /** Must not be called while a record is under way. */
   public void drain() {
-    if (words.size > 0) {
-      drain.accept(words);
-      words.clearAndTrim();
+    if (size > 0) {
+      drain.accept(this);
+      clearAndTrim();
     }
     serial = -1;
   }
 
   void discard() {
-    words.clear();
+    clear();
     serial = -1;
   }
 }

@@ -1,14 +1,14 @@
 package takt.runtime.exec;
 
 import java.lang.invoke.MethodHandles;
-import takt.runtime.codec.ClassCopies;
-import takt.runtime.codec.Type;
-import takt.runtime.state.Overwriter;
 import org.jspecify.annotations.Nullable;
 import takt.api.RejectedException;
+import takt.runtime.codec.ClassCopies;
 import takt.runtime.codec.Codec;
+import takt.runtime.codec.Type;
 import takt.runtime.codec.Words;
 import takt.runtime.state.KeyedStore;
+import takt.runtime.state.Overwriter;
 
 /** The part of a {@link StateCell} that calls the codec. A {@link Template}, whose data that is. */
 public final class TypedCell extends StateCell {

@@ -177,14 +177,13 @@ final class Flow<T> implements Stream<T> {
   }
 
   KeyedFlow<Long, T> keyByLong(Function<Stage, ToLongFunction<? super T>> key) {
-    Codec codec = codec();
-    var step = copy(SendByLongStep.class);
+    var step = new Template<>(Receiver.class, SendByLongStep.class, codec());
     var writer = new Template<>(KeyWriter.class, LongKeyWriter.class);
     return new KeyedFlow<>(
         this,
         job.codecs.of(Long.class),
         lane -> writer.make(key.apply(lane)),
-        edge -> lane -> step.make(key.apply(lane), codec, new Sender(lane, edge)));
+        edge -> lane -> step.make(lane, edge, key.apply(lane)));
   }
 
   @Override

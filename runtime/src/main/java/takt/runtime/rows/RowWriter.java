@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import takt.runtime.codec.ByteWriter;
 import takt.runtime.codec.Packer;
 import takt.runtime.codec.Trees;
@@ -54,8 +55,12 @@ public final class RowWriter {
     records.array[start + 1] = header(partition, records.size - start);
   }
 
-  /** Writes all the records, and returns their digest. */
-  public long write(long batch, Words records, ByteWriter out) {
+  /**
+   * Writes all the records, and returns their digest.
+   *
+   * @param out null if only the digest is wanted
+   */
+  public long write(long batch, Words records, @Nullable ByteWriter out) {
     reserve(Math.min(RowFormat.MAX_ROWS, records.size / (HEADER_WORDS + 1)));
     long digest = 0;
     for (int at = 0; at < records.size; ) {
@@ -80,12 +85,8 @@ public final class RowWriter {
     }
   }
 
-  private long writeBlock(long batch, Words records, ByteWriter out) {
-    out.putByte(RowFormat.VERSION);
-    out.putLow(0, Integer.BYTES);
-    int start = out.size();
-    out.putBytes(name);
-    out.putUnsigned(rows);
+  private long writeBlock(long batch, Words records, @Nullable ByteWriter out) {
+    int start = out == null ? 0 : beginBlock(out);
     Arrays.fill(digests, 0, rows, RowFormat.hash(name));
     if (output.withOrigin()) {
       writeOrigins(batch, records.array, out);
@@ -94,8 +95,20 @@ public final class RowWriter {
     boolean reject = output.name().equals(Output.REJECTS);
     long originDigest = reject ? sumOfDigests() : 0;
     writeFields(records, out);
-    out.setInt(start - Integer.BYTES, out.size() - start);
+    if (out != null) {
+      out.setInt(start - Integer.BYTES, out.size() - start);
+    }
     return reject ? originDigest : sumOfDigests();
+  }
+
+  /** Returns where the bytes start that the block's length covers. */
+  private int beginBlock(ByteWriter out) {
+    out.putByte(RowFormat.VERSION);
+    out.putLow(0, Integer.BYTES);
+    int start = out.size();
+    out.putBytes(name);
+    out.putUnsigned(rows);
+    return start;
   }
 
   private long sumOfDigests() {
@@ -106,16 +119,16 @@ public final class RowWriter {
     return sum;
   }
 
-  private void writeOrigins(long batch, long[] words, ByteWriter out) {
+  private void writeOrigins(long batch, long[] words, @Nullable ByteWriter out) {
     Arrays.fill(values, 0, rows, batch);
     putNumbers(out);
-    gather(words, -1, 32, 32, true);
+    tightGather(words, -1, 32, 32, true);
     putNumbers(out);
-    gather(words, -2, 0, Long.SIZE, false);
+    tightGather(words, -2, 0, Long.SIZE, false);
     putNumbers(out);
   }
 
-  private void writeFields(Words records, ByteWriter out) {
+  private void writeFields(Words records, @Nullable ByteWriter out) {
     Type type = output.codec().type;
     int headWords = type instanceof Type.Struct struct ? struct.headWords() : 0;
     for (int i = 0; i < rows; i++) {
@@ -131,7 +144,7 @@ public final class RowWriter {
           field.type() instanceof Type.Primitive primitive
               && primitive != Type.Primitive.BOOLEAN
               && primitive != Type.Primitive.CHAR;
-      gather(records.array, field.word(), field.shift(), field.bits(), signed);
+      tightGather(records.array, field.word(), field.shift(), field.bits(), signed);
       if (field.hasBody()) {
         writeBodies(field.type(), field.nullWords(), records, out);
       } else if (field.type() instanceof Type.Choice choice) {
@@ -146,7 +159,7 @@ public final class RowWriter {
   }
 
   /** Copies some bits of each row's head to {@link #values}. */
-  private void gather(long[] words, int word, int shift, int bits, boolean signed) {
+  private void tightGather(long[] words, int word, int shift, int bits, boolean signed) {
     int up = Long.SIZE - shift - bits;
     int down = Long.SIZE - bits;
     long mask = signed ? -1 : -1L >>> down;
@@ -155,14 +168,14 @@ public final class RowWriter {
     }
   }
 
-  private void putNumbers(ByteWriter out) {
+  private void putNumbers(@Nullable ByteWriter out) {
     for (int i = 0; i < rows; i++) {
       digests[i] = RowFormat.fold(digests[i], values[i]);
     }
     putColumn(false, false, out);
   }
 
-  private void writeChoices(Type.Choice choice, ByteWriter out) {
+  private void writeChoices(Type.Choice choice, @Nullable ByteWriter out) {
     int[] idOfCode = new int[choice.names().size() + 1];
     long[] hashOfCode = new long[idOfCode.length];
     Arrays.fill(idOfCode, 1, idOfCode.length, -1);
@@ -183,7 +196,7 @@ public final class RowWriter {
   }
 
   /** Reads each row's next body. On entry, {@link #values} says which rows have one. */
-  private void writeBodies(Type type, int nullWords, Words records, ByteWriter out) {
+  private void writeBodies(Type type, int nullWords, Words records, @Nullable ByteWriter out) {
     boolean json = type instanceof Type.Struct || type instanceof Type.Sequence;
     Words in = new Words(records.array, 0, records.size);
     Map<String, Entry> entries = new HashMap<>(2 * rows);
@@ -221,7 +234,11 @@ public final class RowWriter {
     return RowFormat.hash(utf8);
   }
 
-  private void putColumn(boolean anyNull, boolean text, ByteWriter out) {
+  private void putColumn(boolean anyNull, boolean text, @Nullable ByteWriter out) {
+    if (out == null) {
+      dictionary.clear();
+      return;
+    }
     out.putByte((anyNull ? RowFormat.HAS_NULLS : 0) | (text ? RowFormat.HAS_DICTIONARY : 0));
     if (anyNull) {
       packer.pack(nulls, 0, 1, rows, out);

@@ -20,9 +20,8 @@ public final class Arrivals {
   int count;
   int[] starts = new int[FIRST_CAPACITY];
 
-  // Copies of the origins, side by side, so that sorting stays in the cache.
-  int[] partitions = new int[FIRST_CAPACITY];
-  long[] offsets = new long[FIRST_CAPACITY];
+  /** Whether each record's partition and offset are above those of the one before it. */
+  boolean rising = true;
 
   Arrivals(Inbox inbox, Words words) {
     this.inbox = inbox;
@@ -49,39 +48,39 @@ public final class Arrivals {
 
   void clear() {
     if (starts.length > 1 << 18 && count < starts.length / 8) {
-      resize(FIRST_CAPACITY);
+      starts = new int[FIRST_CAPACITY];
     }
     count = 0;
     taken = false;
+    rising = true;
   }
 
   /**
    * Adds a record that was checked, and those after it that would pass for the same reasons.
    * Returns where the next one starts.
    */
-  int addAlike(int start, Edge edge) {
+  int tightAddAlike(int start, Edge edge) {
     long[] array = words.array;
     long first = array[start + 1];
     int length = Envelope.words(first);
     int last = edge.fixedKeyWords() == Type.VARIABLE ? start : words.size - length;
-    int at = start;
+    int most = count + (last - start) / length + 1;
+    if (starts.length < most) {
+      starts = Arrays.copyOf(starts, most + most / 2);
+    }
+    int[] places = starts;
     int index = count;
+    int before = index == 0 ? start : places[index - 1];
+    int falls = index == 0 ? -1 : 0;
+    int at = start;
     do {
-      if (index == starts.length) {
-        resize(2 * index);
-      }
-      starts[index] = at;
-      partitions[index] = Envelope.partition(array[at + 1]);
-      offsets[index++] = array[at];
+      falls += Origin.isBelow(array, before, at) ? 0 : 1;
+      places[index++] = at;
+      before = at;
       at += length;
     } while (at <= last && Envelope.isAlike(array[at + 1], first));
     count = index;
+    rising &= falls == 0;
     return at;
-  }
-
-  private void resize(int capacity) {
-    starts = Arrays.copyOf(starts, capacity);
-    partitions = Arrays.copyOf(partitions, capacity);
-    offsets = Arrays.copyOf(offsets, capacity);
   }
 }

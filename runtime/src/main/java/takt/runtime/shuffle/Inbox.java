@@ -92,7 +92,7 @@ public final class Inbox {
       if (edge.stage() != stage || edge.operator() >= operators) {
         throw Envelope.damaged("a record for stage " + edge.stage() + " came to stage " + stage);
       }
-      dealt = arrivals.get(edge.operator()).addAlike(dealt, edge);
+      dealt = arrivals.get(edge.operator()).tightAddAlike(dealt, edge);
     }
   }
 }

@@ -10,7 +10,16 @@ record Origin(int partition, long offset) implements Comparable<Origin> {
     return new Origin(Envelope.partition(header), offset);
   }
 
-  static boolean isBelow(int partition, long offset, int otherPartition, long otherOffset) {
+  /** Compares the records that start at two places. */
+  static boolean isBelow(long[] words, int start, int other) {
+    return isBelow(
+        Envelope.partition(words[start + 1]),
+        words[start],
+        Envelope.partition(words[other + 1]),
+        words[other]);
+  }
+
+  private static boolean isBelow(int partition, long offset, int otherPartition, long otherOffset) {
     return partition == otherPartition ? offset < otherOffset : partition < otherPartition;
   }
 

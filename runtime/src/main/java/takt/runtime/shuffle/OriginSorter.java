@@ -17,11 +17,15 @@ final class OriginSorter {
   private final Words keys = new Words();
   private final Words spare = new Words();
   private final int[] buckets = new int[1 << MAX_DIGIT_BITS];
+  private long sorts;
+
+  // For each partition. The first counts only if the second has the number of this sort.
   private long[] leastOffsets = {};
+  private long[] seenInSort = {};
 
   void sort(Arrivals records) {
     int count = records.count;
-    if (isRising(records.partitions, records.offsets, count)) {
+    if (records.rising) {
       return;
     }
     keys.clearAndTrim();
@@ -33,25 +37,16 @@ final class OriginSorter {
     }
   }
 
-  private static boolean isRising(int[] partitions, long[] offsets, int count) {
-    int i = 1;
-    while (i < count
-        && Origin.isBelow(partitions[i - 1], offsets[i - 1], partitions[i], offsets[i])) {
-      i++;
-    }
-    return i >= count;
-  }
-
   /** Returns false if a key and a start do not fit in one word. */
   private boolean radixSort(Arrivals records) {
     int count = records.count;
-    int[] partitions = records.partitions;
-    long[] offsets = records.offsets;
+    long[] words = records.words();
     int[] starts = records.starts;
-    int partitionBits = findLeastOffsets(partitions, offsets, count);
+    int partitionBits = tightLeastOffsets(words, starts, count);
+    long[] least = leastOffsets;
     long distances = 0;
     for (int i = 0; i < count; i++) {
-      distances |= offsets[i] - leastOffsets[partitions[i]];
+      distances |= words[starts[i]] - least[Envelope.partition(words[starts[i] + 1])];
     }
     int startBits = bits(starts[count - 1]);
     int distanceBits = bits(distances);
@@ -61,7 +56,8 @@ final class OriginSorter {
     long[] from = keys.array;
     long[] to = spare.array;
     for (int i = 0; i < count; i++) {
-      long key = (long) partitions[i] << distanceBits | (offsets[i] - leastOffsets[partitions[i]]);
+      int partition = Envelope.partition(words[starts[i] + 1]);
+      long key = (long) partition << distanceBits | (words[starts[i]] - least[partition]);
       from[i] = key << startBits | starts[i];
     }
     int keyBits = partitionBits + distanceBits;
@@ -69,37 +65,42 @@ final class OriginSorter {
     int passes = (keyBits + widest - 1) / widest;
     for (int pass = 0; pass < passes; pass++) {
       int digitBits = (keyBits + passes - 1) / passes;
-      distribute(from, to, count, startBits + pass * digitBits, digitBits);
+      tightDistribute(from, to, count, startBits + pass * digitBits, digitBits);
       long[] filled = to;
       to = from;
       from = filled;
     }
-    if (unpack(from, starts, count, startBits)) {
+    if (tightUnpack(from, starts, count, startBits)) {
       sortTies(records, from, startBits);
     }
     return true;
   }
 
   /** Returns the bits that a partition takes. */
-  private int findLeastOffsets(int[] partitions, long[] offsets, int count) {
-    int all = 0;
+  private int tightLeastOffsets(long[] words, int[] starts, int count) {
+    long headers = 0;
     for (int i = 0; i < count; i++) {
-      all |= partitions[i];
+      headers |= words[starts[i] + 1];
     }
+    int all = Envelope.partition(headers);
     if (leastOffsets.length <= all) {
       leastOffsets = new long[all + 1];
+      seenInSort = new long[all + 1];
     }
     long[] least = leastOffsets;
+    long[] seen = seenInSort;
+    long sort = ++sorts;
     for (int i = 0; i < count; i++) {
-      least[partitions[i]] = offsets[i];
-    }
-    for (int i = 0; i < count; i++) {
-      least[partitions[i]] = Math.min(least[partitions[i]], offsets[i]);
+      int partition = Envelope.partition(words[starts[i] + 1]);
+      if (seen[partition] != sort || words[starts[i]] < least[partition]) {
+        seen[partition] = sort;
+        least[partition] = words[starts[i]];
+      }
     }
     return bits(all);
   }
 
-  private void distribute(long[] from, long[] to, int count, int shift, int digitBits) {
+  private void tightDistribute(long[] from, long[] to, int count, int shift, int digitBits) {
     int[] next = buckets;
     int mask = (1 << digitBits) - 1;
     Arrays.fill(next, 0, mask + 1, 0);
@@ -112,13 +113,29 @@ final class OriginSorter {
       next[digit] = total;
       total += size;
     }
-    for (int i = 0; i < count; i++) {
+    int i = 0;
+    // It finds four places before it writes to any.
+    for (; i < count - 3; i += 4) {
+      long a = from[i];
+      long b = from[i + 1];
+      long c = from[i + 2];
+      long d = from[i + 3];
+      int placeOfA = next[(int) (a >>> shift) & mask]++;
+      int placeOfB = next[(int) (b >>> shift) & mask]++;
+      int placeOfC = next[(int) (c >>> shift) & mask]++;
+      int placeOfD = next[(int) (d >>> shift) & mask]++;
+      to[placeOfA] = a;
+      to[placeOfB] = b;
+      to[placeOfC] = c;
+      to[placeOfD] = d;
+    }
+    for (; i < count; i++) {
       to[next[(int) (from[i] >>> shift) & mask]++] = from[i];
     }
   }
 
   /** Returns whether any two keys are equal. */
-  private static boolean unpack(long[] sorted, int[] starts, int count, int startBits) {
+  private static boolean tightUnpack(long[] sorted, int[] starts, int count, int startBits) {
     long mask = (1L << startBits) - 1;
     long previous = -1;
     boolean ties = false;

@@ -152,9 +152,9 @@ final class ParcelReader {
     for (int column = 0, at = columnHeader(length); column < length; column++) {
       int width = bytes[columnHeader(column)];
       if (width == ParcelFormat.AS_KEY) {
-        copyKey(into.array, start, count, column);
+        tightCopyKey(into.array, start, count, column);
       } else {
-        readColumn(columnHeader(column), at + next * width, into.array, start + column, count);
+        tightReadColumn(columnHeader(column), at + next * width, into.array, start + column, count);
         at += end * width;
       }
     }
@@ -169,13 +169,13 @@ final class ParcelReader {
     }
   }
 
-  private void copyKey(long[] words, int start, int records, int column) {
+  private void tightCopyKey(long[] words, int start, int records, int column) {
     for (int i = 0, at = start, stride = length; i < records; i++, at += stride) {
       words[at + column] = words[at + KEY];
     }
   }
 
-  private void readColumn(int head, int from, long[] words, int start, int records) {
+  private void tightReadColumn(int head, int from, long[] words, int start, int records) {
     byte[] in = bytes;
     int width = in[head];
     int shift = in[head + 1];

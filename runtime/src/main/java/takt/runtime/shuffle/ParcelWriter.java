@@ -84,7 +84,7 @@ final class ParcelWriter {
   private void writeColumn(long[] words, int[] starts, int from, int to, int column, int head) {
     long first = words[starts[from] + column];
     LONGS.set(bytes, head + 2, first);
-    if (column > KEY && repeatsKey(words, starts, from, to, column)) {
+    if (column > KEY && tightRepeatsKey(words, starts, from, to, column)) {
       bytes[head] = ParcelFormat.AS_KEY;
       bytes[head + 1] = 0;
       return;
@@ -94,7 +94,7 @@ final class ParcelWriter {
     do {
       shift = Long.numberOfTrailingZeros(varied[column]) % Long.SIZE;
       width = (Long.SIZE - Long.numberOfLeadingZeros(varied[column] >>> shift) + 7) / Byte.SIZE;
-      varied[column] |= put(words, starts, from, to, column, shift, width);
+      varied[column] |= tightPut(words, starts, from, to, column, shift, width);
     } while ((varied[column] & ~(ParcelFormat.mask(width) << shift)) != 0);
     bytes[head] = (byte) width;
     bytes[head + 1] = (byte) shift;
@@ -102,7 +102,8 @@ final class ParcelWriter {
   }
 
   /** Writes a column past {@link #size}, and returns the bits that vary in it. */
-  private long put(long[] words, int[] starts, int from, int to, int column, int shift, int width) {
+  private long tightPut(
+      long[] words, int[] starts, int from, int to, int column, int shift, int width) {
     byte[] out = bytes;
     long first = words[starts[from] + column];
     long varying = 0;
@@ -114,7 +115,7 @@ final class ParcelWriter {
     return varying;
   }
 
-  private static boolean repeatsKey(long[] words, int[] starts, int from, int to, int column) {
+  private static boolean tightRepeatsKey(long[] words, int[] starts, int from, int to, int column) {
     int i = from;
     while (i < to && words[starts[i] + column] == words[starts[i] + KEY]) {
       i++;

@@ -17,8 +17,6 @@ import takt.runtime.codec.Words;
  * the work does not grow with the number of lanes that get nothing.
  */
 public final class Router {
-  private static final WordLoops ANY_SIZE = WordLoops.of(Type.VARIABLE);
-
   private final Edge[] edges;
   private final ByteBufAllocator allocator;
   private final ParcelWriter writer = new ParcelWriter();
@@ -27,6 +25,10 @@ public final class Router {
   // For each record. A lane is one higher here, so that NOWHERE needs no branch.
   private int[] starts = {};
   private int[] lanes = {};
+  private long[] hashes = {};
+
+  private int count;
+  private boolean inOrder;
 
   public Router(Edge[] edges, ByteBufAllocator allocator) {
     this.edges = edges;
@@ -54,27 +56,17 @@ public final class Router {
     }
     prepare(records.size);
     long[] words = records.array;
-    int[] laneOfGroup = routing.laneOfGroup();
-    long digest = 0;
-    int count = 0;
+    count = 0;
+    inOrder = true;
     int commonLength = Envelope.words(words[1]);
     for (int at = 0; at < records.size; ) {
-      long header = words[at + 1];
-      int length = Envelope.words(header);
-      Edge edge = edges[Envelope.edge(header)];
-      WordLoops loops = at == 0 ? WordLoops.of(length) : ANY_SIZE;
-      commonLength = length == commonLength ? length : 0;
-      do {
-        int key = edge.keyAt(at, header);
-        long hash = Hashes.ofKey(words, key, edge.keyWords(words, key));
-        starts[count] = at;
-        lanes[count++] = laneOfGroup[Hashes.group(hash, laneOfGroup.length)] + 1;
-        digest += loops.hash(hash, words, at, length);
-        at += length;
-      } while (at < records.size && Envelope.isAlike(words[at + 1], header));
+      commonLength = Envelope.words(words[at + 1]) == commonLength ? commonLength : 0;
+      at = tightAddAlike(words, at, records.size);
     }
+    tightFindLanes(routing.laneOfGroup());
+    long digest = WordLoops.of(commonLength).tightSum(hashes, words, starts, count, records.size);
     byLane.sort(lanes, starts, count, routing.lanes() + 1);
-    writer.begin(records.size, byLane.size(), commonLength, isInOrder(words, count));
+    writer.begin(records.size, byLane.size(), commonLength, inOrder);
     cut(words, into);
     return digest;
   }
@@ -84,21 +76,38 @@ public final class Router {
     if (starts.length < mostRecords) {
       starts = new int[mostRecords + mostRecords / 2];
       lanes = new int[starts.length];
+      hashes = new long[starts.length];
     }
   }
 
-  private boolean isInOrder(long[] words, int count) {
-    int partition = 0;
-    long offset = Long.MIN_VALUE;
-    for (int i = 0; i < count; i++) {
-      int nextPartition = Envelope.partition(words[starts[i] + 1]);
-      if (Origin.isBelow(nextPartition, words[starts[i]], partition, offset)) {
-        return false;
+  /** Notes a record, and those after it whose keys lie alike. Returns where the next one starts. */
+  private int tightAddAlike(long[] words, int start, int end) {
+    long header = words[start + 1];
+    Edge edge = edges[Envelope.edge(header)];
+    int length = Envelope.words(header);
+    int key = edge.keyAt(start, header) - start;
+    int keyWords = edge.keyWords(words, start + key);
+    int last = edge.fixedKeyWords() == Type.VARIABLE ? start : end - length;
+    int index = count;
+    int before = index == 0 ? start : starts[index - 1];
+    int at = start;
+    do {
+      if (Origin.isBelow(words, at, before)) {
+        inOrder = false;
       }
-      partition = nextPartition;
-      offset = words[starts[i]];
+      hashes[index] = Hashes.ofKey(words, at + key, keyWords);
+      starts[index++] = at;
+      before = at;
+      at += length;
+    } while (at <= last && Envelope.isAlike(words[at + 1], header));
+    count = index;
+    return at;
+  }
+
+  private void tightFindLanes(int[] laneOfGroup) {
+    for (int i = 0; i < count; i++) {
+      lanes[i] = laneOfGroup[Hashes.group(hashes[i], laneOfGroup.length)] + 1;
     }
-    return true;
   }
 
   private void cut(long[] words, List<Parcel> into) {

@@ -1,6 +1,5 @@
 package takt.runtime.state;
 
-import takt.runtime.codec.Hashes;
 import takt.runtime.codec.Type;
 import takt.runtime.codec.WordLoops;
 import takt.runtime.codec.Words;
@@ -97,7 +96,8 @@ final class Cell {
 
   /** The address of the first (0) or last (1) word that lies outside an entry, or zero for none. */
   int outside(int entryAddress, int end) {
-    long reference = entryAddress == 0 ? 0 : arena.slab(entryAddress)[Arena.place(entryAddress) + offset];
+    long reference =
+        entryAddress == 0 ? 0 : arena.slab(entryAddress)[Arena.place(entryAddress) + offset];
     return (int) reference + end * Math.max(0, length(reference) - 1);
   }
 

@@ -204,7 +204,9 @@ public final class KeyedStore implements Store {
       restamp(Hashes.group(hash, tables.length), address, slab, entry, stamp);
     }
     setValue(table(Hashes.group(hash, tables.length)), slab, entry, value);
-    return value == null ? hash : values.loops.hash(hash, value.array, value.at, value.size - value.at);
+    return value == null
+        ? hash
+        : values.loops.hash(hash, value.array, value.at, value.size - value.at);
   }
 
   private static long stamp(long written, @Nullable Words value) {

@@ -1,5 +1,8 @@
 package takt.runtime.state;
 
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
 import takt.runtime.codec.Buckets;
 import takt.runtime.codec.Hashes;
 
@@ -11,7 +14,7 @@ import takt.runtime.codec.Hashes;
  * then read in loops that do nothing else.
  */
 public final class Prefetcher {
-  public static final int BLOCK = 512;
+  public static final int BLOCK = 1024;
 
   /** Two reads this far apart leave out no cache line of an entry whose size is even. */
   private static final int MAX_GAP_WORDS = 9;
@@ -50,16 +53,23 @@ public final class Prefetcher {
       admitter.admit(buckets.key(bucket), buckets.end(bucket) - buckets.start(bucket));
       store.table(buckets.key(bucket)).noteStamp(store.liveStamp);
     }
-    touchSlots();
-    for (int i = 0; i < count; i++) {
-      guesses[i] = store.table(arrays[i]).candidate(places[i]);
-    }
+    tightTouchSlots();
+    tightGuess(guesses, count);
     touchEntries(guesses, count);
     touchOutside(store.keys, guesses, count);
     touchOutside(store.values, guesses, count);
   }
 
-  private void touchSlots() {
+  private void tightGuess(int[] guesses, int count) {
+    @Nullable Table[] tables = store.tables;
+    int[] groups = arrays;
+    int[] hashes = places;
+    for (int i = 0; i < count; i++) {
+      guesses[i] = requireNonNull(tables[groups[i]]).candidate(hashes[i]);
+    }
+  }
+
+  private void tightTouchSlots() {
     int[] hashes = buckets.numbers();
     long sum = 0;
     for (int bucket = 0, i = 0; bucket < buckets.size(); bucket++) {
@@ -78,7 +88,7 @@ public final class Prefetcher {
     buckets.sort(arrays, places, count, store.arena.slabCount());
     int last = Math.min(Arena.ZERO_WORDS, store.values.end()) - 1;
     for (int first = 0; first <= last; first += 2 * MAX_GAP_WORDS - 1) {
-      touch(first, Math.min(last, first + MAX_GAP_WORDS));
+      tightTouch(first, Math.min(last, first + MAX_GAP_WORDS));
     }
   }
 
@@ -89,7 +99,7 @@ public final class Prefetcher {
         aim(i, cell.outside(guesses[i], end));
       }
       buckets.sort(arrays, places, count, store.arena.slabCount());
-      touch(0, 0);
+      tightTouch(0, 0);
     }
   }
 
@@ -99,7 +109,7 @@ public final class Prefetcher {
   }
 
   /** Reads two words after each sorted place. */
-  private void touch(int first, int second) {
+  private void tightTouch(int first, int second) {
     int[] sorted = buckets.numbers();
     long sum = 0;
     for (int bucket = 0, i = 0; bucket < buckets.size(); bucket++) {

@@ -1,6 +1,5 @@
 package takt.runtime.state;
 
-import takt.runtime.codec.WordLoops;
 import org.jspecify.annotations.Nullable;
 import takt.runtime.codec.ByteReader;
 import takt.runtime.codec.ByteWriter;
@@ -8,6 +7,7 @@ import takt.runtime.codec.Packer;
 import takt.runtime.codec.Shapes;
 import takt.runtime.codec.Trees;
 import takt.runtime.codec.Type;
+import takt.runtime.codec.WordLoops;
 import takt.runtime.codec.Words;
 
 /**
