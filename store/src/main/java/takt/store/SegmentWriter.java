@@ -65,7 +65,12 @@ final class SegmentWriter {
     } finally {
       gathered.release();
     }
-    sync(out);
+    if (!Boolean.getBoolean("takt.noOutputFsync")
+        || blocks.get(0).ref().id().kind() != BlockId.Kind.OUTPUT) {
+      sync(out);
+    } else {
+      unsyncedBytes = 0;
+    }
   }
 
   void close() {
