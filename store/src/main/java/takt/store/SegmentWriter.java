@@ -65,12 +65,7 @@ final class SegmentWriter {
     } finally {
       gathered.release();
     }
-    if (!Boolean.getBoolean("takt.noOutputFsync")
-        || blocks.get(0).ref().id().kind() != BlockId.Kind.OUTPUT) {
-      sync(out);
-    } else {
-      unsyncedBytes = 0;
-    }
+    sync(out);
   }
 
   void close() {

@@ -23,12 +23,6 @@ public interface SourceReader extends Closeable {
    */
   Cut read(long batch, Position from, RecordSink into) throws IOException;
 
-  /** Like {@link #read}, up to the end of one of the equal pieces of the batch's interval. */
-  default Cut readPiece(long batch, int piece, int pieces, Position from, RecordSink into)
-      throws IOException {
-    return piece < pieces - 1 ? new Cut(from, batch + 1, 0) : read(batch, from, into);
-  }
-
   /**
    * Hands over the records of a past cut again. May block. All such calls come before the first
    * {@link #read}, and do not move the reader.

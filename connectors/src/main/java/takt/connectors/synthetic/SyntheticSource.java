@@ -49,39 +49,7 @@ public final class SyntheticSource implements Source {
 
   @Override
   public <T> Decoder<T> decoder(int partition, Class<T> type) {
-    Decoder<T> binary = Format.BINARY.decoder(type, context.optionalFields());
-    return Boolean.getBoolean("takt.slowSource") ? throughJson(type) : binary;
-  }
-
-  /** A source that is slow to decode: each record is printed as JSON and parsed the long way. */
-  private <T> Decoder<T> throughJson(Class<T> type) {
-    Decoder<T> json = Format.JSON.decoder(type, context.optionalFields());
-    return (bytes, start, length) -> {
-      java.nio.ByteBuffer in =
-          java.nio.ByteBuffer.wrap(bytes, start, length).order(java.nio.ByteOrder.LITTLE_ENDIAN);
-      byte[] text =
-          (" {\"txn_id\":"
-                  + in.getLong()
-                  + ",\"time_ms\":"
-                  + in.getLong()
-                  + ",\"card\":"
-                  + in.getLong()
-                  + ",\"merchant\":"
-                  + in.getLong()
-                  + ",\"amount_cents\":"
-                  + in.getLong()
-                  + ",\"mcc\":"
-                  + in.getInt()
-                  + ",\"country\":"
-                  + in.getShort()
-                  + ",\"channel\":"
-                  + in.get()
-                  + ",\"label\":"
-                  + in.get()
-                  + "}")
-              .getBytes(java.nio.charset.StandardCharsets.UTF_8);
-      return json.decode(text, 0, text.length);
-    };
+    return Format.BINARY.decoder(type, context.optionalFields());
   }
 
   @Override
@@ -96,14 +64,8 @@ public final class SyntheticSource implements Source {
 
     @Override
     public Cut read(long batch, Position from, RecordSink into) {
-      return readPiece(batch, 0, 1, from, into);
-    }
-
-    @Override
-    public Cut readPiece(long batch, int piece, int pieces, Position from, RecordSink into) {
       int partition = from.partition();
-      long end =
-          log.firstOffsetAt(partition, batch * intervalMs + intervalMs * (piece + 1) / pieces);
+      long end = log.firstOffsetAt(partition, (batch + 1) * intervalMs);
       Position to = new Position(partition, end, 0);
       reread(from, to, into);
       long nextBatch;

@@ -44,20 +44,6 @@ final class BatchRun {
     void finished(BatchRun batch, Receipt receipt);
   }
 
-  /**
-   * The first stage runs in this many pieces, each as soon as its share of the interval is over.
-   */
-  static final int PIECES = Integer.getInteger("takt.pieces", 1);
-
-  /** Whether each piece has frames of its own, or all parcels wait for the close. */
-  private static final boolean SENDS_EARLY = Boolean.getBoolean("takt.sendEarly");
-
-  private static final int FIRST_PIECE_POINT = 1000;
-
-  private final List<Parcel> arrived = new java.util.ArrayList<>();
-  private int piece;
-  private int parcelsSent;
-  private int exchanges = SENDS_EARLY ? PIECES : 1;
   private final Site site;
   private final Scope scope;
   private final Phase phase;
@@ -109,44 +95,9 @@ final class BatchRun {
       return;
     }
     input = null;
-    runStage(stagesStarted++, parcels);
-  }
-
-  private void pieceDone() {
-    if (SENDS_EARLY) {
-      sendFirst(FIRST_PIECE_POINT + piece);
-    }
-    piece++;
-    long dueMs =
-        site.job.closesAtMs(step.batch()) - step.intervalMs() * (PIECES - 1 - piece) / PIECES;
-    scope.after(Math.max(0, dueMs - site.node.clock().millis()), () -> runStage(0, List.of()));
-  }
-
-  private void sendFirst(int point) {
-    List<Parcel> all = sums.parcels.get(0);
-    List<Parcel> fresh = List.copyOf(all.subList(parcelsSent, all.size()));
-    parcelsSent = all.size();
-    Shuffle.exchange(
-        site.mail,
-        step.batch(),
-        point,
-        fresh,
-        delivery -> {
-          sums.shuffled(delivery);
-          arrived.addAll(delivery.parcels());
-          if (--exchanges == 0) {
-            input = arrived;
-            listener.advanced();
-          }
-        });
-  }
-
-  private void runStage(int stage, List<Parcel> parcels) {
+    int stage = stagesStarted++;
     long startedMs = scope.millis();
-    Runnable one =
-        Countdown.of(
-            phase.lanes().length + 1,
-            stage == 0 && piece < PIECES - 1 ? this::pieceDone : () -> stageDone(stage, startedMs));
+    Runnable one = Countdown.of(phase.lanes().length + 1, () -> stageDone(stage, startedMs));
     for (int index : phase.lanes()) {
       List<Parcel> its =
           site.lanes.count() == 1
@@ -184,10 +135,8 @@ final class BatchRun {
     StageResult result =
         stage > 0
             ? lane.run(step, stage, parcels)
-            : lane.runFirst(
-                step, sinks -> cuts[0] = site.feeds[index].read(step.batch(), piece, sinks));
-    return new BatchSums.Part(
-        result, piece < PIECES - 1 ? Feed.Cuts.NONE : cuts[0], loop.nanos() - startedNanos);
+            : lane.runFirst(step, sinks -> cuts[0] = site.feeds[index].read(step.batch(), sinks));
+    return new BatchSums.Part(result, cuts[0], loop.nanos() - startedNanos);
   }
 
   private void stageDone(int stage, long startedMs) {
@@ -198,8 +147,6 @@ final class BatchRun {
     }
     if (isComputed()) {
       finish();
-    } else if (stage == 0) {
-      sendFirst(1);
     } else {
       shuffle(stage, sums.parcels.get(stage));
     }

@@ -66,18 +66,12 @@ final class Feed {
     return open == null || open.ready(batch);
   }
 
-  Cuts read(long batch, int piece, IntFunction<RecordSink> sinks) throws IOException {
+  Cuts read(long batch, IntFunction<RecordSink> sinks) throws IOException {
     long nextBatch = Cut.ENDED;
     long late = 0;
     for (Map.Entry<Integer, Position> partition : live.entrySet()) {
       Cut cut =
-          requireNonNull(reader)
-              .readPiece(
-                  batch,
-                  piece,
-                  BatchRun.PIECES,
-                  partition.getValue(),
-                  sinks.apply(partition.getKey()));
+          requireNonNull(reader).read(batch, partition.getValue(), sinks.apply(partition.getKey()));
       partition.setValue(cut.end());
       nextBatch = Math.min(nextBatch, cut.nextBatch());
       late += cut.late();

@@ -172,12 +172,7 @@ final class Schedule implements BatchRun.Listener {
     if (site.program.readsSource(its)) {
       lateMicros =
           site.job.traits().paced()
-              ? site.node.clock().micros()
-                  - 1000
-                      * (site.job.closesAtMs(next)
-                          - site.job.spec().settings().intervalMs()
-                              * (BatchRun.PIECES - 1)
-                              / BatchRun.PIECES)
+              ? site.node.clock().micros() - 1000 * site.job.closesAtMs(next)
               : 0;
       if (lateMicros < 0) {
         wakeIn(-lateMicros);
