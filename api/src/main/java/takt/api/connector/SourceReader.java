@@ -3,7 +3,7 @@ package takt.api.connector;
 import java.io.Closeable;
 import java.io.IOException;
 
-/** Reads some partitions, batch by batch. One thread calls everything but {@link #ready}. */
+/** Reads some partitions, batch by batch. One thread calls {@link #read} and {@link #reread}. */
 public interface SourceReader extends Closeable {
   /**
    * Whether {@link #read} can cut this batch in every partition without waiting. Called from
@@ -12,6 +12,14 @@ public interface SourceReader extends Closeable {
    */
   default boolean ready(long batch) {
     return true;
+  }
+
+  /**
+   * Whether {@link #ready} would always say true. An unpaced job then need not ask it, and keeps
+   * its cores busier by queuing several batches at once. Called from another thread.
+   */
+  default boolean isAlwaysReady() {
+    return false;
   }
 
   /**

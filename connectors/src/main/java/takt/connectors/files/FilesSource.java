@@ -60,6 +60,11 @@ final class FilesSource implements Source {
     RecordScanner.Buffer buffer = new RecordScanner.Buffer();
     return new SourceReader() {
       @Override
+      public boolean isAlwaysReady() {
+        return true;
+      }
+
+      @Override
       public Cut read(long batch, Position from, RecordSink into) throws IOException {
         return files.get(from.partition()).read(from, recordsPerBatch, batch + 1, buffer, into);
       }

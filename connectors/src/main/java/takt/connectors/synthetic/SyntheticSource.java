@@ -63,6 +63,11 @@ public final class SyntheticSource implements Source {
     private final long lastBatch = log.batches(intervalMs) - 1;
 
     @Override
+    public boolean isAlwaysReady() {
+      return true;
+    }
+
+    @Override
     public Cut read(long batch, Position from, RecordSink into) {
       int partition = from.partition();
       long end = log.firstOffsetAt(partition, (batch + 1) * intervalMs);

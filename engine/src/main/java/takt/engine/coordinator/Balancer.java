@@ -35,11 +35,11 @@ final class Balancer {
   private static final double WORTHWHILE = 0.88;
 
   /** A pause makes no unpaced batch late, and the busiest lane sets the whole job's speed. */
-  private static final double WORTHWHILE_UNPACED = 0.92;
+  private static final double WORTHWHILE_UNPACED = 0.95;
 
   private static final double WORTHWHILE_AT_ONCE = 0.75;
   private static final long LASTING_MS = 3000;
-  private static final long FIRST_PAUSE_MS = 6000;
+  private static final long FIRST_PAUSE_MS = 4000;
 
   /**
    * A paced job gains little from a move that is not urgent, and its first half minute is all

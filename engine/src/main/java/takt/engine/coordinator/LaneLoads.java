@@ -180,7 +180,7 @@ final class LaneLoads {
   Map<Integer, Integer> even(long calmMicros) {
     List<Share> open = new ArrayList<>(takers);
     long mean = takers.stream().mapToLong(this::weight).sum() / takers.size();
-    long enough = Math.max(calmMicros, mean * 17 / 16);
+    long enough = Math.max(calmMicros, mean * 33 / 32);
     while (open.size() > 1) {
       Share from = Collections.max(open, Comparator.comparingLong(this::weight));
       Share to =

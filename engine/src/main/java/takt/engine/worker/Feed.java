@@ -22,8 +22,8 @@ import takt.api.connector.SourceReader;
 import takt.engine.plan.Start;
 
 /**
- * One lane's partitions of the source, for one attempt. All but {@link #ready} runs on the lane's
- * thread.
+ * One lane's partitions of the source, for one attempt. It runs on the lane's thread, unless a
+ * method says otherwise.
  */
 final class Feed {
   private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
@@ -64,6 +64,12 @@ final class Feed {
   boolean ready(long batch) {
     SourceReader open = reader;
     return open == null || open.ready(batch);
+  }
+
+  /** Called on the loop. */
+  boolean isAlwaysReady() {
+    SourceReader open = reader;
+    return open == null || open.isAlwaysReady();
   }
 
   Cuts read(long batch, IntFunction<RecordSink> sinks) throws IOException {

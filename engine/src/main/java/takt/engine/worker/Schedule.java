@@ -22,7 +22,7 @@ final class Schedule implements BatchRun.Listener {
    * Batches that the lanes may have begun and not finished. More would only push records out of the
    * cache.
    */
-  private static final int LIVE_OVERLAP = 6;
+  private static final int LIVE_OVERLAP = 8;
 
   private static final boolean MERGE = !"0".equals(System.getenv("TAKT_MERGE"));
 
@@ -40,6 +40,10 @@ final class Schedule implements BatchRun.Listener {
   private long plannedThrough;
   private boolean ended;
   private long timerFor = -1;
+
+  /** What the lanes made of the last batch that they finished, or -1 before the first. */
+  private long lastSizeBytes = -1;
+
   private boolean proceeding;
   private boolean again;
 
@@ -134,6 +138,7 @@ final class Schedule implements BatchRun.Listener {
 
   @Override
   public void computed(BatchRun batch, List<Feedback.Partial> partials) {
+    lastSizeBytes = batch.sizeBytes();
     if (site.program.feedsBack()) {
       feedback.exchange(
           batch.step(),
@@ -164,7 +169,7 @@ final class Schedule implements BatchRun.Listener {
         || its == null
         || next > Math.min(limit, plannedThrough)
         || computing.size() >= (travelsInConvoy() ? CONVOY_OVERLAP : LIVE_OVERLAP)
-        || !lastHasRead
+        || !(lastHasRead || mayReadAhead())
         || isFull()) {
       return;
     }
@@ -178,7 +183,7 @@ final class Schedule implements BatchRun.Listener {
         wakeIn(-lateMicros);
         return;
       }
-      if (!Arrays.stream(site.feeds).allMatch(feed -> feed.ready(next))) {
+      if (lastHasRead && !Arrays.stream(site.feeds).allMatch(feed -> feed.ready(next))) {
         return;
       }
     }
@@ -198,11 +203,24 @@ final class Schedule implements BatchRun.Listener {
     }
   }
 
-  /** The oldest batch may always run, or nothing would ever be committed. */
+  /**
+   * With later batches queued, a lane has work while it waits for a slower one. A paced job would
+   * rather finish its oldest batch first.
+   */
+  private boolean mayReadAhead() {
+    return !site.job.traits().paced()
+        && lastSizeBytes >= 0
+        && Arrays.stream(site.feeds).allMatch(Feed::isAlwaysReady);
+  }
+
+  /**
+   * The oldest batch may always run, or nothing would ever be committed. One that is not read yet
+   * counts like the last.
+   */
   private boolean isFull() {
     long sizeBytes = 0;
     for (BatchRun batch : uncommitted.values()) {
-      sizeBytes += batch.sizeBytes();
+      sizeBytes += batch.hasReadSource() ? batch.sizeBytes() : lastSizeBytes;
     }
     return site.isTooMuch(sizeBytes);
   }

@@ -68,6 +68,12 @@ record SimSource(SimLog log, LongFunction<? extends Record> decode) implements S
       this.log = log;
     }
 
+    /** Some unpaced logs do not say so, so that both ways of starting batches are run. */
+    @Override
+    public boolean isAlwaysReady() {
+      return log.kind() == SimLog.Kind.UNPACED && log.partitions() % 3 != 0;
+    }
+
     @Override
     public Cut read(long batch, Position from, RecordSink into) throws IOException {
       require(batch >= lastBatch, "batch " + batch + " was read after batch " + lastBatch);
