@@ -18,7 +18,7 @@ import takt.runtime.OutputSchema;
     sortOptions = false,
     description = "Prints a job's committed output, or its batches, as CSV.")
 public final class ReadCommand extends JobCommand {
-  private static final int MAX_THREADS = 4;
+  private static final int MAX_THREADS = 8;
 
   @Option(
       names = "--output",
