@@ -35,6 +35,12 @@ public interface Lane extends AutoCloseable {
   /** Runs a later stage on all its parcels. The caller still owns them. */
   StageResult run(Step step, int stage, List<Parcel> parcels);
 
+  /**
+   * Sorts the records of any lane's kept parcel anew, dropping those whose key group goes to {@link
+   * Routing#NOWHERE}. The caller still owns the parcel, and owns the results.
+   */
+  List<Parcel> reroute(Parcel kept, Routing routing);
+
   /** Says that batches up to this one will never be undone. */
   void committed(long batch);
 

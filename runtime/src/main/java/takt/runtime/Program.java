@@ -73,10 +73,4 @@ public interface Program {
 
   /** Makes a lane that holds no state yet. */
   Lane newLane(int keyGroups, Source source, ByteBufAllocator allocator);
-
-  /**
-   * Sorts the records of a kept parcel anew, dropping those whose key group goes to {@link
-   * Routing#NOWHERE}. The caller still owns the parcel, and owns the results.
-   */
-  List<Parcel> reroute(Parcel kept, Routing routing, ByteBufAllocator allocator);
 }

@@ -268,7 +268,7 @@ class LaneStormTest {
       for (int stage = 1; stage < STAGES; stage++) {
         List<Parcel> parcels = new ArrayList<>();
         for (Parcel kept : flights.get(batch).parcelsAfter.get(stage - 1)) {
-          parcels.addAll(program.reroute(kept, routing, allocator));
+          parcels.addAll(lanes.get(0).reroute(kept, routing));
         }
         for (int lane = 0; lane < lanes.size(); lane++) {
           StageResult result = run(lane, heirs, batch, stage, parcels);

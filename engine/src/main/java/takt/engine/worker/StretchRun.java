@@ -142,7 +142,7 @@ final class StretchRun {
         addForRebuilt(step.batch(), result.parcels(), bundles);
       }
       for (Resend.Item item : kept) {
-        List<Parcel> sifted = site.program.reroute(item.parcel(), replay.sifting, allocator);
+        List<Parcel> sifted = lane.reroute(item.parcel(), replay.sifting);
         lent.addAll(sifted);
         addForRebuilt(item.batch(), sifted, bundles);
       }

@@ -138,6 +138,11 @@ public final class JobLane implements Lane {
   }
 
   @Override
+  public List<Parcel> reroute(Parcel kept, Routing by) {
+    return router.reroute(kept, by);
+  }
+
+  @Override
   public void committed(long batch) {
     state.committed(batch);
   }

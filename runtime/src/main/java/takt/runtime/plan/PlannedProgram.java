@@ -11,9 +11,7 @@ import takt.api.connector.Source;
 import takt.runtime.Advance;
 import takt.runtime.Lane;
 import takt.runtime.OutputSchema;
-import takt.runtime.Parcel;
 import takt.runtime.Program;
-import takt.runtime.Routing;
 import takt.runtime.Step;
 import takt.runtime.codec.Shapes;
 import takt.runtime.exec.Feedback;
@@ -21,7 +19,6 @@ import takt.runtime.exec.JobLane;
 import takt.runtime.exec.Operator;
 import takt.runtime.exec.Plan;
 import takt.runtime.rows.Output;
-import takt.runtime.shuffle.Router;
 
 /** A plan, as the engine sees it. */
 final class PlannedProgram implements Program {
@@ -132,10 +129,5 @@ final class PlannedProgram implements Program {
   @Override
   public Lane newLane(int keyGroups, Source source, ByteBufAllocator allocator) {
     return new JobLane(plan, keyGroups, source, allocator, nanoClock);
-  }
-
-  @Override
-  public List<Parcel> reroute(Parcel kept, Routing routing, ByteBufAllocator allocator) {
-    return new Router(plan.edges(), allocator).reroute(kept, routing);
   }
 }

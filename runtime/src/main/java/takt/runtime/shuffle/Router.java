@@ -20,6 +20,8 @@ public final class Router {
   private final Edge[] edges;
   private final ByteBufAllocator allocator;
   private final ParcelWriter writer = new ParcelWriter();
+  private final ParcelReader reader = new ParcelReader();
+  private final Words rerouted = new Words();
   private final Buckets byLane = new Buckets();
 
   // For each record. A lane is one higher here, so that NOWHERE needs no branch.
@@ -35,10 +37,10 @@ public final class Router {
     this.allocator = allocator;
   }
 
-  /** Does {@link takt.runtime.Program#reroute}. */
+  /** Does {@link takt.runtime.Lane#reroute}. */
   public List<Parcel> reroute(Parcel kept, Routing routing) {
-    Words records = new Words();
-    ParcelReader reader = new ParcelReader();
+    Words records = rerouted;
+    records.clearAndTrim();
     reader.open(kept.bytes());
     reader.read(records);
     for (int at = 0; at < records.size; at += Envelope.words(records.array[at + 1])) {
