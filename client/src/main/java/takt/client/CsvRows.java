@@ -121,11 +121,11 @@ public final class CsvRows implements RowWriter {
    * divides them by 100 and then by 10 with a multiplication and a shift.
    */
   private static long spread(long value) {
-    long fours = (value / 10_000) | (value % 10_000) << 32;
-    long hundreds = (fours * 5243 >>> 19) & 0x0000007F0000007FL;
-    long pairs = hundreds | (fours - hundreds * 100) << 16;
-    long tens = (pairs * 103 >>> 10) & 0x000F000F000F000FL;
-    return tens | (pairs - tens * 10) << 8;
+    long fours = (value / 10_000) | ((value % 10_000) << 32);
+    long hundreds = ((fours * 5243) >>> 19) & 0x0000007F0000007FL;
+    long pairs = hundreds | ((fours - hundreds * 100) << 16);
+    long tens = ((pairs * 103) >>> 10) & 0x000F000F000F000FL;
+    return tens | ((pairs - tens * 10) << 8);
   }
 
   private void text(byte[] utf8) {
