@@ -31,7 +31,7 @@ public final class SettingsOptions {
       names = "--checkpoint",
       paramLabel = "TIME",
       converter = Milliseconds.class,
-      description = "The time between checkpoints. Default: by how long a replay would take.")
+      description = "The longest time between checkpoints. Default: by what a replay would take.")
   @Nullable Long checkpointMs;
 
   @Option(
