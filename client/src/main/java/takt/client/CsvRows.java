@@ -6,9 +6,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import takt.runtime.OutputSchema;
 import takt.runtime.RowReader;
 
@@ -19,10 +16,6 @@ import takt.runtime.RowReader;
  */
 public final class CsvRows implements RowWriter {
   private static final int MAX_DIGITS = 19;
-  private static final long EIGHT_DIGITS = 100_000_000;
-  private static final long ASCII_ZEROS = 0x3030303030303030L;
-  private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final byte[] TRUE = "true".getBytes(US_ASCII);
   private static final byte[] FALSE = "false".getBytes(US_ASCII);
   private static final byte[] EMPTY = {};
@@ -83,49 +76,23 @@ public final class CsvRows implements RowWriter {
     }
   }
 
-  /** Eight digits at a time, so that a number's length costs no loop. */
   void integer(long value) {
-    reserve(MAX_DIGITS + 1 + Long.BYTES);
+    reserve(MAX_DIGITS + 1);
     if (value < 0) {
       buffer[used++] = '-';
     }
-    // Split first, since the least long has no positive twin.
-    long high = Math.abs(value / EIGHT_DIGITS);
-    long low = Math.abs(value % EIGHT_DIGITS);
-    if (high == 0) {
-      leadingDigits(low);
-      return;
+    // Every long has a negative counterpart, but not a positive one.
+    long rest = value < 0 ? value : -value;
+    int digits = 1;
+    for (long power = -10; digits < MAX_DIGITS && rest <= power; power *= 10) {
+      digits++;
     }
-    if (high < EIGHT_DIGITS) {
-      leadingDigits(high);
-    } else {
-      leadingDigits(high / EIGHT_DIGITS);
-      putDigits(spread(high % EIGHT_DIGITS), Long.BYTES);
+    used += digits;
+    for (int at = used - 1; at >= used - digits; at--) {
+      long tens = rest / 10;
+      buffer[at] = (byte) ('0' + tens * 10 - rest);
+      rest = tens;
     }
-    putDigits(spread(low), Long.BYTES);
-  }
-
-  private void leadingDigits(long value) {
-    long digits = spread(value);
-    int zeros = Math.min(Long.BYTES - 1, Long.numberOfTrailingZeros(digits) / Byte.SIZE);
-    putDigits(digits >>> (Byte.SIZE * zeros), Long.BYTES - zeros);
-  }
-
-  private void putDigits(long digits, int count) {
-    WORDS.set(buffer, used, digits | ASCII_ZEROS);
-    used += count;
-  }
-
-  /**
-   * Gives each of eight digits a byte, the first the lowest. It halves all parts at once, and
-   * divides them by 100 and then by 10 with a multiplication and a shift.
-   */
-  private static long spread(long value) {
-    long fours = (value / 10_000) | ((value % 10_000) << 32);
-    long hundreds = ((fours * 5243) >>> 19) & 0x0000007F0000007FL;
-    long pairs = hundreds | ((fours - hundreds * 100) << 16);
-    long tens = ((pairs * 103) >>> 10) & 0x000F000F000F000FL;
-    return tens | ((pairs - tens * 10) << 8);
   }
 
   private void text(byte[] utf8) {
