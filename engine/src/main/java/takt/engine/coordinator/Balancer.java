@@ -37,7 +37,7 @@ final class Balancer {
   /** A pause makes no unpaced batch late, and the busiest lane sets the whole job's speed. */
   private static final double WORTHWHILE_UNPACED = 0.95;
 
-  private static final double WORTHWHILE_AT_ONCE = 0.75;
+  private static final double WORTHWHILE_AT_ONCE = 0.85;
   private static final long LASTING_MS = 3000;
   private static final long FIRST_PAUSE_MS = 4000;
 

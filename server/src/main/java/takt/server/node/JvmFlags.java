@@ -100,6 +100,9 @@ public final class JvmFlags {
             "-XX:MaxTenuringThreshold=2",
             "-XX:G1HeapRegionSize=4m",
             "-XX:MaxDirectMemorySize=" + ownMb * 3 / 4 + "m",
+            // Netty searches all of its nearly full chunks before it takes a new one, and kept
+            // parcels fill thousands at its usual 4 MiB. These have 16.
+            "-Dio.netty.allocator.maxOrder=11",
             "-Dio.netty.allocator.numDirectArenas=" + (cores + 1));
     if (cores == 1) {
       // The optimizing compiler wants some 15 s of the only core, and batches must not wait for it.
