@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import takt.api.connector.Cut;
 import takt.engine.job.Endpoint;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
@@ -36,6 +37,7 @@ import takt.store.BlockRef;
  */
 public final class Committer {
   private static final long STALL_REPORT_MS = 500;
+  private static final int MAX_LEAPS_AHEAD = 4;
 
   /** What the committer needs of its worker. */
   public interface Host {
@@ -72,6 +74,7 @@ public final class Committer {
   private final CheckpointPolicy policy;
   private final NavigableMap<Long, Finished> finished = new TreeMap<>();
   private final Map<Long, Ending> advances = new HashMap<>();
+  private final List<Progress.Leap> leapsAhead = new ArrayList<>();
   private long next;
   private long limit;
   private long sequence;
@@ -144,6 +147,24 @@ public final class Committer {
     return leapEnd + 1;
   }
 
+  /**
+   * Hears from a batch's first shuffle when input goes on. Workers then leap at once, so that a
+   * backlog's bursts overlap. Only jobs that feed back can have work in batches without input.
+   */
+  public void pausesAfter(long batch, long nextInput) {
+    long end = leapEnd(batch, nextInput, Progress.MAX_WINDOW + 1);
+    if (end > batch
+        && nextInput != Cut.ENDED
+        && !program.feedsBack()
+        && batch >= next
+        && leapsAhead.size() < MAX_LEAPS_AHEAD
+        && leapsAhead.stream().allMatch(leap -> leap.through() < batch)) {
+      leapsAhead.add(new Progress.Leap(batch, end));
+      limit = Math.max(limit, end + Progress.MIN_WINDOW);
+      announce();
+    }
+  }
+
   /** Takes the whole cluster's digests of a stretch of the replay. */
   public void replayed(Replayed stretch) {
     check.replayed(stretch);
@@ -206,7 +227,23 @@ public final class Committer {
     Receipt receipt = batch.receipt();
     return new Ending(
         new Advance(batch.carry(), new byte[0], 0, receipt.inputEnded()),
-        receipt.inputEnded() ? next : leapEnd(next, receipt.nextBatch(), Progress.MAX_WINDOW + 1));
+        receipt.inputEnded() ? next : leapAfterNext(receipt.nextBatch()));
+  }
+
+  /** Once workers have been told of leaps, there can be no others before those. */
+  private long leapAfterNext(long busyBatch) {
+    for (Progress.Leap leap : leapsAhead) {
+      if (leap.after() > next) {
+        return next;
+      }
+      if (leap.after() == next) {
+        if (busyBatch <= leap.through()) {
+          throw new IllegalStateException(leap + " passes over batch " + busyBatch);
+        }
+        return leap.through();
+      }
+    }
+    return leapEnd(next, busyBatch, Progress.MAX_WINDOW + 1);
   }
 
   private void append(Finished batch, Ending ending) {
@@ -263,6 +300,7 @@ public final class Committer {
     Head head = log.head();
     if (!manifests.isEmpty()) {
       Manifest last = manifests.get(manifests.size() - 1);
+      leapsAhead.removeIf(leap -> leap.through() <= head.committed());
       leapCarry = last.isRun() ? last.carry() : null;
       if (order == null && !head.ended() && policy.isDue(head.committed(), clock.millis())) {
         order =
@@ -311,6 +349,7 @@ public final class Committer {
             limit,
             head.ended(),
             leapCarry,
+            List.copyOf(leapsAhead),
             order,
             head.checkpoint().batch(),
             head.floors(job.id(), start.spent())));

@@ -1,5 +1,6 @@
 package takt.engine.commit;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import takt.engine.plan.CheckpointOrder;
 import takt.store.Floors;
@@ -11,6 +12,7 @@ import takt.store.Floors;
  *     batches that nobody ran
  * @param limit the last batch that may be started
  * @param carry after a leap, what the next batch gets
+ * @param leaps those that are decided and not yet committed
  * @param order a checkpoint that is to be taken
  * @param checkpointed the batch of the checkpoint that counts
  */
@@ -20,6 +22,7 @@ public record Progress(
     long limit,
     boolean ended,
     byte @Nullable [] carry,
+    List<Leap> leaps,
     @Nullable CheckpointOrder order,
     long checkpointed,
     Floors floors) {
@@ -27,4 +30,7 @@ public record Progress(
   public static final int MIN_WINDOW = 12;
 
   public static final int MAX_WINDOW = 256;
+
+  /** Empty batches that need not be run. Every worker has begun the batch before them. */
+  public record Leap(long after, long through) {}
 }

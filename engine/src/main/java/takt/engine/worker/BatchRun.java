@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import takt.base.Loop;
+import takt.engine.commit.Progress;
 import takt.engine.commit.Receipt;
 import takt.engine.job.Endpoint;
 import takt.engine.log.Holdup;
@@ -36,6 +37,9 @@ final class BatchRun {
      * @param nextInput the first later batch that may have input on this worker
      */
     void read(BatchRun batch, long nextInput);
+
+    /** No worker has input for a long run of batches after this one, until {@code nextInput}. */
+    void pausesAfter(BatchRun batch, long nextInput);
 
     /** The lanes are done with the batch. */
     void computed(BatchRun batch, List<Feedback.Partial> partials);
@@ -154,12 +158,17 @@ final class BatchRun {
   }
 
   private void shuffle(int stage, List<Parcel> parcels) {
+    boolean pauses = stage == 0 && sums.nextInput() > step.batch() + Progress.MAX_WINDOW;
     Shuffle.exchange(
         site.mail,
         step.batch(),
         stage + 1,
         parcels,
+        pauses ? sums.nextInput() : 0,
         delivery -> {
+          if (delivery.least() > 0) {
+            listener.pausesAfter(this, delivery.least());
+          }
           sums.shuffled(delivery);
           input = delivery.parcels();
           listener.advanced();

@@ -75,15 +75,22 @@ final class Schedule implements BatchRun.Listener {
   void progress(Progress news) {
     limit = news.limit();
     ended |= news.ended();
-    Map<Long, BatchRun> done = uncommitted.headMap(news.done(), true);
-    computing.removeIf(batch -> batch.step().batch() <= news.done());
-    done.values().forEach(BatchRun::release);
-    done.clear();
+    drop(uncommitted.headMap(news.done(), true));
+    for (Progress.Leap leap : news.leaps()) {
+      drop(uncommitted.subMap(leap.after(), false, leap.through(), true));
+      next = Math.max(next, leap.through() + 1);
+    }
     if (news.carry() != null && news.done() >= next) {
       next = news.done() + 1;
       carry = news.carry();
     }
     advanced();
+  }
+
+  private void drop(Map<Long, BatchRun> batches) {
+    computing.removeIf(batch -> batches.containsKey(batch.step().batch()));
+    batches.values().forEach(BatchRun::release);
+    batches.clear();
   }
 
   /** Whether this worker has anything that waits on the committer. */
@@ -134,6 +141,13 @@ final class Schedule implements BatchRun.Listener {
   @Override
   public void read(BatchRun batch, long nextInput) {
     feedback.read(batch.step(), nextInput);
+  }
+
+  @Override
+  public void pausesAfter(BatchRun batch, long nextInput) {
+    if (committer != null) {
+      committer.pausesAfter(batch.step().batch(), nextInput);
+    }
   }
 
   @Override

@@ -173,6 +173,7 @@ final class StretchRun {
           lastBatch(),
           stage + 1,
           parts.get(stage).stream().flatMap(part -> part.bundles().stream()).toList(),
+          0,
           delivery -> {
             input = delivery.parcels();
             replay.proceed();

@@ -81,7 +81,14 @@ final class Runs {
 
   static Run submit(
       Trial trial, Workload workload, SimLog.Kind kind, Traffic traffic, Settings settings) {
-    SimLog log = new SimLog(trial.sim(), kind, traffic, settings.intervalMs(), 7);
+    return submit(
+        trial,
+        workload,
+        new SimLog(trial.sim(), kind, traffic, settings.intervalMs(), 7),
+        settings);
+  }
+
+  static Run submit(Trial trial, Workload workload, SimLog log, Settings settings) {
     Owner owner =
         trial.submit(new SimJob("job" + trial.owners().size(), workload, log, settings, 0));
     List<Ledger.Commit> commits = new ArrayList<>();

@@ -74,6 +74,21 @@ class SchedulingTest {
     run.trial().audit();
   }
 
+  /** On these slow cores, a burst takes about 85 ms from its start to its commit. */
+  @Test
+  void aBacklogOfBurstsIsRunWithoutWaitingForEachOnesCommit() {
+    Trial trial = Runs.cluster(1, 5);
+    trial.sim().setTaskTime(3_000);
+    Traffic busy = Traffic.steady(4, 120, 1);
+    Traffic sparse = busy.withPauses(3, 1_000_000);
+    SimLog log = new SimLog(trial.sim(), SimLog.Kind.PACED, sparse, 100, 7);
+    log.setBacklog(sparse.lastBatch() + 1);
+    Run run = Runs.submit(trial, new Fraud(500), log, Settings.DEFAULT).finish();
+    long tookMs =
+        run.commits().get(run.commits().size() - 1).unixMs() - run.commits().get(0).unixMs();
+    assertThat(tookMs / 40).as("the time for each burst").isLessThan(60);
+  }
+
   private static List<Long> digests(
       Workload workload, int workers, Shuffling shuffling, int group) {
     Settings settings = Runs.settings(group, AUTOMATIC, shuffling);
