@@ -25,7 +25,7 @@ import takt.sim.world.Simulation;
  */
 public final class Drill {
   /** From the last worker's arrival to the job's start. */
-  private static final long IDLE_MS = 10_000;
+  private static final long IDLE_MS = 15_000;
 
   private static final long MESSAGE_MICROS = 400;
   private static final double SLOW_SHARE = 0.01;

@@ -90,6 +90,7 @@ public final class Scenario {
     int spare = undamaged ? Math.min(shape.copies(), holders.size()) - 1 : 0;
     for (int i = 0; i < spare; i++) {
       Node worker = Pick.from(random, holders);
+      holders.remove(worker);
       sim.log("wipe " + worker);
       worker.machine().disk().wipe();
     }

@@ -1,11 +1,14 @@
 package takt.sim.scenario;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalDouble;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
+import takt.engine.coordinator.Admin;
 import takt.engine.job.Settings;
 import takt.sim.check.Ledger;
 import takt.sim.check.Violation;
@@ -31,6 +34,7 @@ public final class Soak {
    *
    * @param heapBytes of the whole JVM, after a collection at the round's end
    * @param takeoverMs from the leader's death until its successor plans the job
+   * @param adoptionMs the part of that after the election, which alone depends on what is stored
    */
   public record Usage(
       long batch,
@@ -38,7 +42,8 @@ public final class Soak {
       long bufferBytes,
       long diskBytes,
       long metastoreBytes,
-      long takeoverMs) {}
+      long takeoverMs,
+      long adoptionMs) {}
 
   private final Simulation sim;
   private final long batches;
@@ -76,18 +81,23 @@ public final class Soak {
       rounds.add(round(ledger, round * (batches - 200) / ROUNDS, cluster.workers().get(round % 3)));
       report.accept(rounds.get(round - 1));
     }
-    requireFlat("heap", rounds, Usage::heapBytes);
-    requireFlat("buffers", rounds, Usage::bufferBytes);
-    requireFlat("disks", rounds, Usage::diskBytes);
-    requireFlat("metastore", rounds, Usage::metastoreBytes);
-    requireFlat("takeover", rounds, Usage::takeoverMs);
+    requireFlat("heap", rounds, Usage::heapBytes, Soak::most);
+    requireFlat("buffers", rounds, Usage::bufferBytes, Soak::most);
+    requireFlat("disks", rounds, Usage::diskBytes, Soak::most);
+    requireFlat("metastore", rounds, Usage::metastoreBytes, Soak::most);
+    requireFlat("takeover", rounds, Usage::takeoverMs, Soak::most);
+    requireFlat("successor's work", rounds, Usage::adoptionMs, LongStream::average);
     trial.finish(Trial.PATIENCE_MS);
     trial.audit();
     trial.cleanUp();
   }
 
   private Usage round(Ledger ledger, long untilBatch, Node victim) {
-    long takeoverMs = takeOver(ledger);
+    trial.await(() -> ledger.head().committed() >= 0, 10_000, () -> "the job did not start");
+    long killedMs = sim.millis();
+    long electedMs = takeOver();
+    long takeoverMs = sim.millis() - killedMs;
+    long adoptionMs = sim.millis() - electedMs;
     victim.machine().kill();
     sim.after(5_000, victim::start);
     long bufferBytes = 0;
@@ -109,37 +119,57 @@ public final class Soak {
     }
     System.gc();
     long heapBytes = Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
-    return new Usage(untilBatch, heapBytes, bufferBytes, diskBytes, metastoreBytes, takeoverMs);
+    return new Usage(
+        untilBatch, heapBytes, bufferBytes, diskBytes, metastoreBytes, takeoverMs, adoptionMs);
   }
 
-  private long takeOver(Ledger ledger) {
-    trial.await(() -> ledger.head().committed() >= 0, 10_000, () -> "the job did not start");
+  /** Kills the leader, and returns when its successor was elected. That one now plans the job. */
+  private long takeOver() {
     Node leader = Objects.requireNonNull(cluster.leader());
-
     long epoch = cluster.epoch();
-    long startMs = sim.millis();
     leader.machine().kill();
-    trial.awaitInsight(
-        insight ->
-            insight.epoch() > epoch
-                && insight.jobs().stream().noneMatch(job -> job.committer().isEmpty()),
-        10_000,
-        "no takeover");
+    Violation.unless(sim.runUntil(() -> cluster.epoch() > epoch, 10_000), () -> "no election");
+    long electedMs = sim.millis();
+    boolean[] plans = {false};
+    while (!plans[0]) {
+      Violation.unless(sim.millis() < electedMs + 10_000, () -> "no takeover");
+      cluster.ask(
+          Admin::insight,
+          (insight, failure) ->
+              plans[0] |=
+                  insight != null
+                      && insight.epoch() > epoch
+                      && insight.jobs().stream().anyMatch(job -> !job.committer().isEmpty()));
+      sim.runFor(1);
+    }
     leader.start();
-    return sim.millis() - startMs;
+    return electedMs;
   }
 
   private long sum(ToLongFunction<Node> measure) {
     return cluster.nodes().stream().mapToLong(measure).sum();
   }
 
-  /** Steady growth from nothing would make the last third twice as large as the first half. */
-  private static void requireFlat(String what, List<Usage> rounds, ToLongFunction<Usage> measure) {
-    Comparator<Usage> bySize = Comparator.comparingLong(measure);
-    Usage early = rounds.subList(0, ROUNDS / 2).stream().max(bySize).orElseThrow();
-    Usage last = rounds.subList(2 * ROUNDS / 3, ROUNDS).stream().max(bySize).orElseThrow();
+  /**
+   * Steady growth from nothing would make the last third twice as large as the first half. The
+   * first round is no yardstick, since it strikes a cluster that is still starting.
+   */
+  private static void requireFlat(
+      String what,
+      List<Usage> rounds,
+      ToLongFunction<Usage> measure,
+      Function<LongStream, OptionalDouble> summary) {
+    double early =
+        summary.apply(rounds.subList(1, ROUNDS / 2).stream().mapToLong(measure)).orElseThrow();
+    double last =
+        summary
+            .apply(rounds.subList(2 * ROUNDS / 3, ROUNDS).stream().mapToLong(measure))
+            .orElseThrow();
     Violation.unless(
-        measure.applyAsLong(last) <= 1.25 * measure.applyAsLong(early),
-        () -> "the " + what + " grew from " + early + " to " + last);
+        last <= 1.25 * early, () -> "the " + what + " grew from " + early + " to " + last);
+  }
+
+  private static OptionalDouble most(LongStream values) {
+    return values.asDoubleStream().max();
   }
 }

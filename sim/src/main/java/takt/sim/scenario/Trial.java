@@ -129,7 +129,7 @@ public final class Trial {
   }
 
   /** Runs until what a leader says passes a test. */
-  public void awaitInsight(Predicate<Insight> test, long limitMs, String otherwise) {
+  private void awaitInsight(Predicate<Insight> test, long limitMs, String otherwise) {
     boolean[] passed = {false};
     await(
         () -> {
