@@ -46,16 +46,14 @@ final class Detours {
     return via(peer, random.nextInt(4 * routes.size()), third -> true);
   }
 
-  /** It need have no part in the attempt. One that is down may be kept out only for its disk. */
+  /** It need have no part in the attempt. */
   private @Nullable String anyBut(int peerSeat) {
     Roster now = roster.get();
-    int[] seats = thirds(now.seats(Roster.Standing::answers), peerSeat);
-    seats = seats.length > 0 ? seats : thirds(now.seats(s -> s == Roster.Standing.DOWN), peerSeat);
-    return seats.length == 0 ? null : now.member(seats[random.nextInt(seats.length)]).address();
-  }
-
-  private int[] thirds(int[] seats, int peerSeat) {
     int ownSeat = routes.seat(routes.self());
-    return Arrays.stream(seats).filter(seat -> seat != ownSeat && seat != peerSeat).toArray();
+    int[] seats =
+        Arrays.stream(now.seats(Roster.Standing::answers))
+            .filter(seat -> seat != ownSeat && seat != peerSeat)
+            .toArray();
+    return seats.length == 0 ? null : now.member(seats[random.nextInt(seats.length)]).address();
   }
 }

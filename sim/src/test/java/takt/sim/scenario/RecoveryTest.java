@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -26,6 +27,7 @@ import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;
 import takt.sim.workload.Refit;
 import takt.sim.world.SimMachine;
+import takt.sim.world.Simulation;
 
 /** Times are simulated, so they show what the protocol waits for, and not what the CPU costs. */
 class RecoveryTest {
@@ -176,6 +178,47 @@ class RecoveryTest {
     assertThat(run.ledger().head().writtenBy()).isEqualTo(fence);
   }
 
+  /** Such a job cannot keep its schedule, so the seeds leave it out. It must still be right. */
+  @Test
+  void groupsOfOneOnANetworkTooSlowForThemGiveTheRightOutputThroughFaults() {
+    Trial trial = Runs.cluster(1, 4);
+    trial.sim().network().setLatency(50, 5_000);
+    Settings settings = new Settings(4, 1, AUTOMATIC, 500, Settings.DAY_MS, Shuffling.GRID, true);
+    Run run = Runs.paced(trial, new Fraud(500), Traffic.steady(4, 150, 1), settings).until(50);
+    worker(run, 1).kill();
+    leader(run.until(100)).freeze();
+    assertThat(run.finish().manifests()).hasSize(150);
+    trial.audit();
+  }
+
+  /** No fault of the seeds makes one step take over 2 s. */
+  @Test
+  void aLaneThatIsBusyForHalfAMinuteEvictsNobody() {
+    Trial trial = Runs.cluster(1, 4);
+    boolean[] stuck = {false};
+    trial
+        .cluster()
+        .loader()
+        .wrapPrograms(
+            program ->
+                Spy.onLanes(
+                    program,
+                    (call, args) -> {
+                      if (call.equals("run") && stuck[0]) {
+                        stuck[0] = false;
+                        IntStream.range(0, 30).forEach(second -> Simulation.spend(1_000_000_000));
+                      }
+                      return true;
+                    }));
+    Run run =
+        Runs.paced(trial, new Fraud(500), Traffic.steady(4, 40, 3), Settings.DEFAULT).until(20);
+    long faultMs = run.sim().unixMs();
+    long roster = trial.cluster().roster().version();
+    stuck[0] = true;
+    assertThat(run.finish().catchUpMs(faultMs)).isBetween(30_000L, 32_000L);
+    assertThat(trial.cluster().roster().version()).isEqualTo(roster);
+  }
+
   @Test
   void aWorkerThatReturnsWithAnEmptyDiskGetsWorkAndCopiesAgain() {
     Run run =
@@ -275,6 +318,18 @@ class RecoveryTest {
     worker(run, 1).kill();
     assertThatThrownBy(run::finish)
         .hasMessageContainingAll("failed", "stage 1", "moods", "is not deterministic");
+  }
+
+  @Test
+  void aBatchTooLargeForTheCommitLogFailsItsJobAndNoWorker() {
+    Run run =
+        Runs.submit(
+            Runs.cluster(1, 1),
+            new Wordy(),
+            SimLog.Kind.UNPACED,
+            Traffic.steady(1, 1, 1),
+            Settings.DEFAULT);
+    assertThatThrownBy(run::finish).hasMessageContainingAll("failed", "KB in the commit log");
   }
 
   @Test

@@ -1,0 +1,105 @@
+package takt.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static takt.engine.job.Settings.AUTOMATIC;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import takt.base.Post;
+import takt.engine.job.Settings;
+import takt.engine.job.Settings.Shuffling;
+import takt.engine.shuffle.Frame;
+import takt.sim.input.SimLog;
+import takt.sim.input.Traffic;
+import takt.sim.scenario.Runs.Run;
+import takt.sim.workload.Fraud;
+import takt.sim.world.SimMachine;
+import takt.sim.world.Simulation;
+
+/** What the shuffle does about links that are dead or new, and machines that messages keep busy. */
+class LinksTest {
+  private static final Settings GRID = Runs.settings(AUTOMATIC, AUTOMATIC, Shuffling.GRID);
+
+  @Test
+  void aWorkerWithNoPartInTheAttemptCarriesFramesAroundADeadLink() {
+    Trial trial = Runs.cluster(1, 2);
+    Run run = Runs.paced(trial, new Fraud(500), Traffic.steady(4, 45, 3), GRID).until(20);
+    trial
+        .cluster()
+        .loader()
+        .wrapPrograms(
+            slowToLoad -> {
+              IntStream.range(0, 30).forEach(second -> Simulation.spend(1_000_000_000));
+              return slowToLoad;
+            });
+    trial.addWorker();
+    run.sim().runFor(100);
+    long faultMs = run.sim().unixMs();
+    run.sim().network().cut(worker(trial, 0), worker(trial, 1));
+    assertThat(run.finish().catchUpMs(faultMs)).isZero();
+    assertThat(run.ledger().head().writtenBy().attempt()).as("all in the first attempt").isOne();
+  }
+
+  @Test
+  void aGridsLinksAreOpenBeforeTheFirstJob() {
+    Simulation sim = new Simulation(1);
+    sim.network().makeLinksCold();
+    Trial trial = new Trial(sim, Shape.of(25));
+    sim.runFor(5_000);
+    int before = sim.network().pathsUsed();
+    Runs.paced(trial, new Fraud(500), Traffic.steady(4, 2, 3), Settings.DEFAULT).until(1);
+    assertThat(sim.network().pathsUsed() - before)
+        .as("new links, the reader's among them")
+        .isLessThanOrEqualTo(25);
+  }
+
+  @Test
+  void aWorkerThatIsMerelySlowIsNotAskedForItsFrames() {
+    Trial trial = Runs.cluster(1, 9);
+    worker(trial, 4).slowDown(20);
+    SimLog log = new SimLog(trial.sim(), SimLog.Kind.PACED, Traffic.steady(9, 40, 1), 100, 7);
+    log.setCost(2_000_000);
+    Run run = Runs.submit(trial, new Fraud(500), log, GRID).until(9);
+    long[] detours = {0};
+    run.sim()
+        .network()
+        .tap(
+            (from, to, message) ->
+                detours[0] += is(Post.class.getName() + "$PassOn", message) ? 1 : 0);
+    run.finish();
+    assertThat(run.commits().subList(10, 40))
+        .allSatisfy(commit -> assertThat(Run.latencyMs(commit)).isGreaterThan(140));
+    assertThat(detours[0]).as("messages by detours in 30 batches").isZero();
+  }
+
+  @Test
+  void theFramesOfABacklogSharePackets() {
+    Trial trial = Runs.cluster(1, 9);
+    SimLog log = new SimLog(trial.sim(), SimLog.Kind.PACED, Traffic.steady(9, 60, 1), 100, 7);
+    log.setBacklog(60);
+    List<String> frames = new ArrayList<>();
+    trial
+        .sim()
+        .network()
+        .tap(
+            (from, to, message) -> {
+              if (is(Frame.class.getName(), message)) {
+                frames.add(from + " to " + to + " at " + trial.sim().nanos());
+              }
+            });
+    Runs.submit(trial, new Fraud(500), log, GRID).finish();
+    assertThat(frames.size()).isGreaterThan(3 * Set.copyOf(frames).size());
+  }
+
+  private static boolean is(String type, byte[] message) {
+    return ByteBuffer.wrap(message).getInt() == type.hashCode();
+  }
+
+  private static SimMachine worker(Trial trial, int index) {
+    return trial.cluster().workers().get(index).machine();
+  }
+}
