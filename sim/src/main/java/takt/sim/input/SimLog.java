@@ -24,6 +24,9 @@ public final class SimLog {
     LIVE
   }
 
+  /** A cost that is chosen for the average record must not make one burst last for minutes. */
+  private static final long LONGEST_CALM_READ_NANOS = 2_000_000_000;
+
   final Simulation sim;
   final Traffic traffic;
   final long intervalMs;
@@ -32,6 +35,7 @@ public final class SimLog {
   private int partitions;
   private long costNanos = 2_000;
   private long overloadNanos;
+  private long overloadUntilNanos;
   private long backlog;
   private long changes;
   private boolean flaky;
@@ -83,7 +87,13 @@ public final class SimLog {
 
   /** Adds to that for a while. */
   public void setOverload(long nanos) {
+    setOverload(nanos, Long.MAX_VALUE / 1_000_000);
+  }
+
+  /** A read is priced when it begins, so the end of the overload must be known by then. */
+  public void setOverload(long nanos, long untilMs) {
     overloadNanos = nanos;
+    overloadUntilNanos = untilMs * 1_000_000;
   }
 
   /** Has the log fail to open, and a live log's reads fail or hang, now and then. */
@@ -108,8 +118,11 @@ public final class SimLog {
     return backlog * intervalMs;
   }
 
-  long costNanos() {
-    return costNanos + overloadNanos;
+  /** What the running task takes to read this many records. */
+  long costNanos(long records) {
+    long leftNanos = Math.max(0, overloadUntilNanos - Simulation.strandNanos());
+    return Math.min(LONGEST_CALM_READ_NANOS, records * costNanos)
+        + Math.min(leftNanos, records * overloadNanos);
   }
 
   boolean isFlaky() {

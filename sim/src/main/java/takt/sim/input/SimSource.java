@@ -119,7 +119,7 @@ record SimSource(SimLog log, LongFunction<? extends Record> decode) implements S
         bytes.putLong(0, log.record(from.partition(), offset));
         into.accept(offset, bytes.array(), 0, Long.BYTES);
       }
-      Simulation.spend((end - from.offset()) * log.costNanos());
+      Simulation.spend(log.costNanos(end - from.offset()));
     }
 
     private static void require(boolean holds, String otherwise) {

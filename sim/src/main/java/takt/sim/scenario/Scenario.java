@@ -56,7 +56,7 @@ public final class Scenario {
     for (int left = Pick.of(random, 1, 1, 1, 1, 2, 3); left > 0; left--) {
       trial.submit(jobs.next("j" + left)).ledger().allowClockError(clockErrorMs);
     }
-    Storm storm = new Storm(trial, faults, Pick.scaled(random, 100, 3_000));
+    Storm storm = new Storm(trial, faults, Pick.scaled(random, 100, 3_000), sim.millis() + stormMs);
     sim.runFor(stormMs);
     Runnable mend = storm.end();
     trial.catchUp(CATCH_UP_MS);

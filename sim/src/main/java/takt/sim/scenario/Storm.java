@@ -36,6 +36,7 @@ final class Storm {
   private final RandomGenerator random;
   private final List<Fault> faults;
   private final long meanGapMs;
+  private final long endMs;
   private final Set<Runnable> undos = new LinkedHashSet<>();
   private final List<Node> retired = new ArrayList<>();
   private final List<SimDisk.Snapshot> oldDisks = new ArrayList<>();
@@ -46,7 +47,8 @@ final class Storm {
   private boolean aiming;
   private boolean over;
 
-  Storm(Trial trial, List<Fault> faults, long meanGapMs) {
+  Storm(Trial trial, List<Fault> faults, long meanGapMs, long endMs) {
+    this.endMs = endMs;
     this.trial = trial;
     this.faults = faults;
     this.meanGapMs = meanGapMs;
@@ -163,9 +165,7 @@ final class Storm {
               () -> network.setStraggling(Pick.of(random, 0.002, 0.05)),
               () -> network.setStraggling(0));
       case SLOW_WORKER ->
-          during(
-              () -> worker.machine().slowDown((double) factor()),
-              () -> worker.machine().slowDown(1));
+          worker.machine().slowDown((double) factor(), later(() -> worker.machine().slowDown(1)));
       case SLOW_DISK -> during(() -> disk.slowDown((double) factor()), () -> disk.slowDown(1));
       case HUNG_DISK -> hang(worker);
       case FULL_DISK -> fill(worker);
@@ -190,9 +190,8 @@ final class Storm {
       case CANCEL -> during(() -> owner.wish(Owner.Wish.CANCEL), () -> owner.wish(Owner.Wish.RUN));
       case UPGRADE -> owner.upgrade();
       case OVERLOAD ->
-          during(
-              () -> log.setOverload(Math.min(100, log.intervalMs()) * 1_000_000),
-              () -> log.setOverload(0));
+          log.setOverload(
+              Math.min(100, log.intervalMs()) * 1_000_000, later(() -> log.setOverload(0)));
       case FLAKY_LOG -> during(() -> log.setFlaky(true), () -> log.setFlaky(false));
       case ADD_PARTITIONS -> log.addPartitions(1 + random.nextInt(3));
     }
@@ -304,9 +303,12 @@ final class Storm {
     later(undo);
   }
 
-  private void later(Runnable undo) {
+  /** Returns the time by which the fault is undone. */
+  private long later(Runnable undo) {
+    long durationMs = durationMs();
     undos.add(undo);
-    sim.after(durationMs(), () -> undo(undo));
+    sim.after(durationMs, () -> undo(undo));
+    return Math.min(endMs, sim.millis() + durationMs);
   }
 
   private void undo(Runnable undo) {

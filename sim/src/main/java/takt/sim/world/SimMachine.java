@@ -11,6 +11,7 @@ public final class SimMachine {
   private boolean powered = true;
   private long skewMicros;
   private double slowdown = 1;
+  private long slowUntilNanos;
 
   final int index;
 
@@ -88,6 +89,12 @@ public final class SimMachine {
 
   /** Makes strands, and messages if they have a cost, take this many times as long; 1 is normal. */
   public void slowDown(double factor) {
+    slowDown(factor, Long.MAX_VALUE / Simulation.MS);
+  }
+
+  /** A task is priced when it begins, so the end of its slowness must be known by then. */
+  public void slowDown(double factor, long untilMs) {
+    slowUntilNanos = untilMs * Simulation.MS;
     sim.log(address + " computes at 1/" + factor + " of its speed");
     slowdown = factor;
   }
@@ -105,8 +112,11 @@ public final class SimMachine {
     return skewMicros;
   }
 
-  double slowdown() {
-    return slowdown;
+  /** How long some work takes that begins at a true time. */
+  long nanosFor(long workNanos, long fromNanos) {
+    long slowNanos =
+        Math.min((long) (workNanos * slowdown), Math.max(0, slowUntilNanos - fromNanos));
+    return slowNanos + Math.max(0, workNanos - (long) Math.ceil(slowNanos / slowdown));
   }
 
   private void stop(boolean resets) {

@@ -151,7 +151,7 @@ final class SimPort implements Network {
     /** A message that shares its packet with an earlier one costs a tenth. */
     private long charge(SimProcess end, long lastTurn) {
       long nanos = network.packetNanos / (lastTurn == end.core.turn() ? 10 : 1);
-      return end.core.spend((long) (nanos * end.machine().slowdown()));
+      return end.core.spend(end.machine().nanosFor(nanos, sim.nanos()));
     }
 
     private boolean passes() {

@@ -9,9 +9,6 @@ import takt.base.Strand;
  * computing or waiting for the disk delays what it hands back, and the next task.
  */
 final class SimStrand implements Strand {
-  /** A step is priced when it begins, so without a limit a slowdown would outlast its end. */
-  private static final long LONGEST_STEP_NANOS = 2_000 * Simulation.MS;
-
   private final Simulation sim;
   private final SimProcess process;
   private final RandomGenerator random;
@@ -57,8 +54,7 @@ final class SimStrand implements Strand {
   }
 
   void compute(long durationNanos) {
-    long stepNanos =
-        Math.min(LONGEST_STEP_NANOS, (long) (durationNanos * process.machine().slowdown()));
+    long stepNanos = process.machine().nanosFor(durationNanos, nanos);
     nanos += stepNanos;
     if (sim.network().packetNanos > 0) {
       process.core.spend(stepNanos);

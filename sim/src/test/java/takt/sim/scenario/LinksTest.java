@@ -7,7 +7,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import takt.base.Post;
 import takt.engine.job.Settings;
@@ -33,7 +32,7 @@ class LinksTest {
         .loader()
         .wrapPrograms(
             slowToLoad -> {
-              IntStream.range(0, 30).forEach(second -> Simulation.spend(1_000_000_000));
+              Simulation.spend(30_000_000_000L);
               return slowToLoad;
             });
     trial.addWorker();

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -191,7 +190,6 @@ class RecoveryTest {
     trial.audit();
   }
 
-  /** No fault of the seeds makes one step take over 2 s. */
   @Test
   void aLaneThatIsBusyForHalfAMinuteEvictsNobody() {
     Trial trial = Runs.cluster(1, 4);
@@ -206,7 +204,7 @@ class RecoveryTest {
                     (call, args) -> {
                       if (call.equals("run") && stuck[0]) {
                         stuck[0] = false;
-                        IntStream.range(0, 30).forEach(second -> Simulation.spend(1_000_000_000));
+                        Simulation.spend(30_000_000_000L);
                       }
                       return true;
                     }));
