@@ -9,6 +9,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 final class TextCodec extends Codec {
   static final TextCodec INSTANCE = new TextCodec();
   private static final int HEADER_BYTES = 4;
+  private static final long EACH_BYTE = 0x0101010101010101L;
 
   private TextCodec() {
     super(new Type.Text());
@@ -22,33 +23,63 @@ final class TextCodec extends Codec {
   public void write(Object value, Words out) {
     String text = (String) value;
     int start = out.size;
-    if (pack(text, Byte.SIZE, out) > 0xFF) {
+    // A char that does not fit in a byte becomes a question mark.
+    if (packNarrow(text.getBytes(ISO_8859_1), out) && isWide(text)) {
       out.size = start;
-      pack(text, Character.SIZE, out);
+      packWide(text, out);
     }
   }
 
-  /** Returns all the chars' bits together. */
-  private static int pack(String text, int bits, Words out) {
-    int length = text.length();
-    int at = out.extend(words(length, bits / 8));
+  /** Returns whether there may be a question mark among the bytes. */
+  private static boolean packNarrow(byte[] chars, Words out) {
+    int words = words(chars.length, 1);
+    int at = out.extend(words);
     long[] array = out.array;
-    long word = 2L * length + bits / Character.SIZE;
-    int used = 8 * HEADER_BYTES;
-    int seen = 0;
-    for (int i = 0; i < length; i++) {
-      if (used == Long.SIZE) {
-        array[at++] = word;
-        word = 0;
-        used = 0;
-      }
-      char next = text.charAt(i);
-      seen |= next;
-      word |= (long) next << used;
-      used += bits;
+    long word = eight(chars, 0) << (8 * HEADER_BYTES);
+    long marks = questionMarks(word);
+    array[at] = word | 2L * chars.length;
+    for (int i = 1; i < words; i++) {
+      word = eight(chars, 8 * i - HEADER_BYTES);
+      marks |= questionMarks(word);
+      array[at + i] = word;
     }
-    array[at] = word;
-    return seen;
+    return marks != 0;
+  }
+
+  /** The bytes from one on, with zeros past the end. */
+  private static long eight(byte[] bytes, int start) {
+    if (bytes.length >= Long.BYTES) {
+      int from = Math.min(start, bytes.length - Long.BYTES);
+      return (long) ByteWriter.LONGS.get(bytes, from) >>> (8 * (start - from));
+    }
+    long word = 0;
+    for (int i = bytes.length - 1; i >= start; i--) {
+      word = word << 8 | (bytes[i] & 0xFF);
+    }
+    return word;
+  }
+
+  /** Zero unless one of a word's bytes is one. */
+  private static long questionMarks(long word) {
+    long zeroed = word ^ ('?' * EACH_BYTE);
+    return (zeroed - EACH_BYTE) & ~zeroed & (EACH_BYTE << 7);
+  }
+
+  private static boolean isWide(String text) {
+    int all = 0;
+    for (int i = 0; i < text.length(); i++) {
+      all |= text.charAt(i);
+    }
+    return all > 0xFF;
+  }
+
+  private static void packWide(String text, Words out) {
+    int at = out.addZeros(words(text.length(), 2));
+    long[] array = out.array;
+    array[at] = 2L * text.length() + 1;
+    for (int i = 0; i < text.length(); i++) {
+      array[at + (i + 2) / 4] |= (long) text.charAt(i) << (16 * (i + 2));
+    }
   }
 
   @Override

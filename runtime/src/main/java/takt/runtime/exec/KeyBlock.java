@@ -8,32 +8,53 @@ import takt.runtime.state.Prefetcher;
 
 /** The keys of some arrived records, whose entries are fetched all together before any is used. */
 public final class KeyBlock {
-  public final long[] hashes = new long[Prefetcher.BLOCK];
-
-  /** What to pass to {@link KeyedStore#find}. */
-  public final int[] guesses = new int[Prefetcher.BLOCK];
-
+  private final long[] hashes = new long[Prefetcher.BLOCK];
+  private final int[] guesses = new int[Prefetcher.BLOCK];
   private final Edge edge;
   private final Prefetcher prefetcher;
+  private final Prefetcher.Admitter admitter;
 
   /**
    * @param edge any of those that the records come by
    */
   public KeyBlock(Stage stage, Edge edge, KeyedStore store) {
     this.edge = edge;
-    prefetcher = new Prefetcher(store, stage::admit);
+    prefetcher = store.prefetcher;
+    admitter = stage::admit;
   }
 
-  /** Turns to the records from one on, and returns how many it took. */
+  /**
+   * Fetches for the next few records, and returns where they end.
+   *
+   * @param first zero, or what the call before returned
+   */
   public int load(Arrivals arrivals, int first) {
-    int count = Math.min(hashes.length, arrivals.count() - first);
+    int left = arrivals.count() - first;
+    if (first % Prefetcher.BLOCK == 0) {
+      int count = Math.min(Prefetcher.BLOCK, left);
+      tightHash(arrivals, first, count);
+      prefetcher.guess(hashes, guesses, count, admitter);
+    }
+    int count = Math.min(Prefetcher.ENTRY_BLOCK, left);
+    prefetcher.fetch(guesses, first % Prefetcher.BLOCK, count);
+    return first + count;
+  }
+
+  private void tightHash(Arrivals arrivals, int first, int count) {
     long[] words = arrivals.words();
     for (int i = 0; i < count; i++) {
       int start = arrivals.start(first + i);
       int key = edge.keyAt(start, words[start + 1]);
       hashes[i] = Hashes.ofKey(words, key, edge.keyWords(words, key));
     }
-    prefetcher.fetch(hashes, guesses, count);
-    return count;
+  }
+
+  public long hash(int record) {
+    return hashes[record & (Prefetcher.BLOCK - 1)];
+  }
+
+  /** What to pass to {@link KeyedStore#find}. */
+  public int guess(int record) {
+    return guesses[record & (Prefetcher.BLOCK - 1)];
   }
 }

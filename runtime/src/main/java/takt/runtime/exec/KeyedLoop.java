@@ -44,11 +44,10 @@ public final class KeyedLoop implements Operator.Task {
 
   private void processAll(Arrivals arrivals) {
     long[] words = arrivals.words();
-    for (int first = 0; first < arrivals.count(); ) {
-      int count = block.load(arrivals, first);
+    for (int i = 0; i < arrivals.count(); ) {
       long digest = 0;
-      for (int i = 0; i < count; i++) {
-        digest += process(words, arrivals.start(first++), block.hashes[i], block.guesses[i]);
+      for (int end = block.load(arrivals, i); i < end; i++) {
+        digest += process(words, arrivals.start(i), block.hash(i), block.guess(i));
       }
       stage.addWork(digest);
       stage.drainFullTapes();

@@ -94,14 +94,12 @@ final class Cell {
     return Arena.rounded(length(reference));
   }
 
-  /** The address of the first (0) or last (1) word that lies outside an entry, or zero for none. */
-  int outside(int entryAddress, int end) {
-    long reference =
-        entryAddress == 0 ? 0 : arena.slab(entryAddress)[Arena.place(entryAddress) + offset];
-    return (int) reference + end * Math.max(0, length(reference) - 1);
+  /** The length and address of what lies outside an entry, or zero if there is no entry. */
+  long reference(int entryAddress) {
+    return entryAddress == 0 ? 0 : arena.slab(entryAddress)[Arena.place(entryAddress) + offset];
   }
 
-  private static int length(long reference) {
+  static int length(long reference) {
     return (int) (reference >>> 32);
   }
 }

@@ -30,10 +30,12 @@ public final class KeyedStore implements Store {
   private final UndoLog undo;
   private final Sweeper sweeper;
   private final ArrayDeque<Segment> spareSegments = new ArrayDeque<>();
+  public final Prefetcher prefetcher = new Prefetcher(this);
   final KeyHash keyHash;
   final Arena arena;
   final Packer packer = new Packer();
   final ByteWriter packing = new ByteWriter();
+  final int[] wanted = new int[Prefetcher.ENTRY_BLOCK];
   final Cell keys;
   final Cell values;
   final @Nullable Table[] tables;

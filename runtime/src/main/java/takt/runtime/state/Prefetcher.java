@@ -16,6 +16,11 @@ import takt.runtime.codec.Hashes;
 public final class Prefetcher {
   public static final int BLOCK = 1024;
 
+  /** Entries are fetched for fewer keys, or the first would leave the cache before their use. */
+  public static final int ENTRY_BLOCK = 256;
+
+  private static final int LINE_WORDS = 8;
+
   /** Two reads this far apart leave out no cache line of an entry whose size is even. */
   private static final int MAX_GAP_WORDS = 9;
 
@@ -25,7 +30,6 @@ public final class Prefetcher {
   }
 
   private final KeyedStore store;
-  private final Admitter admitter;
   private final Buckets buckets = new Buckets();
   private final int[] arrays = new int[BLOCK];
   private final int[] places = new int[BLOCK];
@@ -34,15 +38,16 @@ public final class Prefetcher {
   @SuppressWarnings("UnusedVariable")
   private long touched;
 
-  public Prefetcher(KeyedStore store, Admitter admitter) {
+  Prefetcher(KeyedStore store) {
     this.store = store;
-    this.admitter = admitter;
   }
 
   /**
+   * Reads the index for up to {@link #BLOCK} keys.
+   *
    * @param guesses gets for each key what to pass to {@link KeyedStore#find}
    */
-  public void fetch(long[] hashes, int[] guesses, int count) {
+  public void guess(long[] hashes, int[] guesses, int count, Admitter admitter) {
     int groups = store.tables.length;
     for (int i = 0; i < count; i++) {
       arrays[i] = Hashes.group(hashes[i], groups);
@@ -55,9 +60,18 @@ public final class Prefetcher {
     }
     tightTouchSlots();
     tightGuess(guesses, count);
-    touchEntries(guesses, count);
-    touchOutside(store.keys, guesses, count);
-    touchOutside(store.values, guesses, count);
+  }
+
+  /** Reads the entries of up to {@link #ENTRY_BLOCK} of those keys. */
+  public void fetch(int[] guesses, int first, int count) {
+    touchEntries(guesses, first, count);
+    fetchOutside(guesses, first, count);
+  }
+
+  /** For entries that are in the cache. */
+  void fetchOutside(int[] guesses, int first, int count) {
+    touchOutside(store.keys, guesses, first, count);
+    touchOutside(store.values, guesses, first, count);
   }
 
   private void tightGuess(int[] guesses, int count) {
@@ -81,26 +95,33 @@ public final class Prefetcher {
     touched += sum;
   }
 
-  private void touchEntries(int[] guesses, int count) {
+  private void touchEntries(int[] guesses, int first, int count) {
     for (int i = 0; i < count; i++) {
-      aim(i, guesses[i]);
+      aim(i, guesses[first + i]);
     }
     buckets.sort(arrays, places, count, store.arena.slabCount());
     int last = Math.min(Arena.ZERO_WORDS, store.values.end()) - 1;
-    for (int first = 0; first <= last; first += 2 * MAX_GAP_WORDS - 1) {
-      tightTouch(first, Math.min(last, first + MAX_GAP_WORDS));
+    for (int word = 0; word <= last; word += 2 * MAX_GAP_WORDS - 1) {
+      tightTouch(word, Math.min(last, word + MAX_GAP_WORDS));
     }
   }
 
-  /** Reads both ends of what a cell has outside its entries. */
-  private void touchOutside(Cell cell, int[] guesses, int count) {
-    for (int end = 0; !cell.inline && end < 2; end++) {
-      for (int i = 0; i < count; i++) {
-        aim(i, cell.outside(guesses[i], end));
-      }
-      buckets.sort(arrays, places, count, store.arena.slabCount());
-      tightTouch(0, 0);
+  /** Reads the first two or three lines of what a cell has outside its entries. */
+  private void touchOutside(Cell cell, int[] guesses, int first, int count) {
+    if (cell.inline) {
+      return;
     }
+    int touches = 0;
+    for (int i = 0; i < count; i++) {
+      long reference = cell.reference(guesses[first + i]);
+      int last = Math.max(0, Math.min(2 * LINE_WORDS, Cell.length(reference) - 1));
+      aim(touches++, (int) reference);
+      aim(touches++, (int) reference + last);
+      aim(touches, (int) reference + last / 2);
+      touches += last > LINE_WORDS ? 1 : 0;
+    }
+    buckets.sort(arrays, places, touches, store.arena.slabCount());
+    tightTouch(0, 0);
   }
 
   private void aim(int i, int address) {

@@ -1,5 +1,7 @@
 package takt.runtime.state;
 
+import static takt.runtime.state.KeyedStore.ABSENT;
+
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 import takt.runtime.codec.ByteWriter;
@@ -34,18 +36,37 @@ final class TableSaver implements Store.Saver {
 
   /** Called before a batch first writes an entry. */
   void beforeWrite(long writer, long[] slab, int entry) {
-    if (writer > batch) {
-      keepIfWanted(slab, entry);
+    if (writer > batch && isWanted(slab[entry])) {
+      keep(slab, entry);
     }
   }
 
-  private void keepIfWanted(long[] slab, int entry) {
-    long stamp = slab[entry];
+  private boolean isWanted(long stamp) {
     long written = KeyedStore.batchOf(stamp);
-    boolean cleared = KeyedStore.isCleared(stamp);
-    if (stamp == Table.FREE || written <= since || written > batch || (cleared && !tombstones)) {
-      return;
+    return stamp != Table.FREE
+        && written > since
+        && written <= batch
+        && (tombstones || !KeyedStore.isCleared(stamp));
+  }
+
+  /** Scans some entries, or until a segment is full. It fetches them before it copies any. */
+  private void keepNext(Table table, int entries) {
+    int[] wanted = store.wanted;
+    for (int i = 0; i < entries; i++) {
+      int address = table.entry(scanned + i);
+      wanted[i] = isWanted(store.arena.slab(address)[Arena.place(address)]) ? address : ABSENT;
     }
+    store.prefetcher.fetchOutside(wanted, 0, entries);
+    for (int i = 0; i < entries && packed.isEmpty(); i++, scanned++) {
+      if (wanted[i] != ABSENT) {
+        keep(store.arena.slab(wanted[i]), Arena.place(wanted[i]));
+      }
+    }
+  }
+
+  private void keep(long[] slab, int entry) {
+    long written = KeyedStore.batchOf(slab[entry]);
+    boolean cleared = KeyedStore.isCleared(slab[entry]);
     if (open == null) {
       open = store.newSegment();
     }
@@ -71,9 +92,8 @@ final class TableSaver implements Store.Saver {
     }
     if (table != null && table.newestBatch > since && scanned < table.carved) {
       int end = Math.min(table.carved, scanned + SCAN_ENTRIES);
-      for (; scanned < end && packed.isEmpty(); scanned++) {
-        int address = table.entry(scanned);
-        keepIfWanted(store.arena.slab(address), Arena.place(address));
+      while (scanned < end && packed.isEmpty()) {
+        keepNext(table, Math.min(end - scanned, Prefetcher.ENTRY_BLOCK));
       }
       return true;
     }

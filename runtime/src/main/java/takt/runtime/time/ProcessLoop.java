@@ -82,10 +82,9 @@ public final class ProcessLoop extends Relay
 
   private void processAll(Arrivals arrivals) {
     long[] words = arrivals.words();
-    for (int done = 0; done < arrivals.count(); ) {
-      int count = block.load(arrivals, done);
-      for (int i = 0; i < count; i++) {
-        process(words, arrivals.start(done++), block.hashes[i], block.guesses[i]);
+    for (int i = 0; i < arrivals.count(); ) {
+      for (int end = block.load(arrivals, i); i < end; i++) {
+        process(words, arrivals.start(i), block.hash(i), block.guess(i));
       }
       stage.drainFullTapes();
     }
