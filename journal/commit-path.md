@@ -29,8 +29,8 @@ the reader had it about 15 ms later.
 ## Output is fsynced before the commit
 
 The other design commits first and makes lost output again from lineage. It holds only while the input and a checkpoint
-before that batch exist, and a reader that has seen a batch could then wait for a rebuild to see it again. We did not
-build it.
+before that batch exist, and a reader that has seen a batch could then wait for a rebuild to see it again. [It would
+gain 13 ms](latency-trade-offs.md#fsync-of-output-before-the-commit).
 
 ## Wrong guesses
 

@@ -26,8 +26,15 @@ properly within 1 MiB.
 
 Jackson's streaming parser reads each record. Matching each key against the expected next one
 (6f94a89) took the best of twelve passes from 519 to 502 ns on Java 17 and from 966 to 800 ns on 25,
-which is inside the noise. JSON stays at one to two million records a second a core. No other library
-was measured.
+which is inside the noise. No other library was measured.
+
+## Plain records skip the parsers
+
+Both parsers cost more than the fraud job itself, mostly to turn bytes into characters and to start on a record. Most
+records need none of that: flat, in ASCII, with numbers as JSON writes them. `PlainText` reads those from their bytes, and
+gives any other record to the parser, so every complaint is still the parser's. A seeded test holds the two to the same
+values and messages on damaged records. With record ends also found eight bytes at a time (a81f2e4), the fraud job went
+from 8.6 to 10.0 million records a second over CSV, and from 5.2 to 8.8 over JSON. Those are single runs, not made in turn.
 
 ## Strict numbers
 

@@ -57,6 +57,14 @@ and by our reckoning that slow run lasted long enough to have both. Part of each
 reads. A lane now frees the load's keyed state once an iteration is committed (0dd7450): state fell from 202 to 109 MiB,
 and stored bytes from 185-233 to 78-123 MiB.
 
+## A load of many small batches
+
+`profiles/refit.json`, 10,000 batches of 100 records, loaded at 55 to 80 batches a second on a busy machine. We suspected
+the 40 ms between an iterative job's commits. But that bounds nothing, since the window grows to 256 batches. The load's
+batches ran one at a time like iterations, each a chain of some ten hand-offs between threads, only to hear that the
+load goes on. A worker that has input for the next batch knows that, so they now overlap (78483a3). The busy machine
+then did 90 to 220 a second, and an idle one the whole job in 8.3 s from the submit. The old build was not timed there.
+
 ## What is left
 
 - The refit of 100M records gained nothing: 101 ms an iteration before and 110 after, in one run each.

@@ -1,25 +1,26 @@
 # Latency against durability, recovery and throughput
 
-Unless a section says otherwise: the fraud job at 2 million events a second with 10 million cards, on 4 workers of 2
-cores with three copies, Java 25, at 35b7c9f. Each row is one run on a shared machine, at a load average near 30.
+Unless a section says otherwise: the fraud job on 16 vCPUs of a 32-vCPU VM that ran nothing else, Java 25, and one run
+for each row. Times are in milliseconds.
 
 ## Fsync of output before the commit
 
-Output could be committed from memory, and made again from lineage after a power loss. The most that this can gain is
-what a job with no stored output gains:
+Output could be committed from memory, and made again from lineage after a power loss. 382acbb leaves the fsync out and
+still sends the copies (`-Dtakt.noOutputFsync=true`). At 4 million events a second on 8 workers with all defaults, for 22 s:
 
-| Sink | p50 | p99 | worst |
-| --- | --- | --- | --- |
-| `store`: sent to three workers, fsynced on two | 95 ms | 161 ms | 183 ms |
-| `discard`: neither sent nor written | 84 ms | 136 ms | 157 ms |
+| Output is | p50 | p99 | p99.9 | worst |
+| --- | --- | --- | --- | --- |
+| fsynced on two workers | 116 | 182 | 227 | 246 |
+| only written there | 112 | 169 | 209 | 230 |
 
-That is 11 ms at the median and 25 ms at p99, and a part of it is the sending, which would stay. In return, output that
-a reader was shown would survive a power loss only while the input is still there and the user's code is deterministic.
-Today a breach of either stops the job and loses nothing. That weakens a promise, so it was not built.
+For 4 ms at the median and 13 at p99, output that a reader was shown would survive a power loss only while the input is
+still there and the user's code is deterministic. Today a breach of either stops the job and loses nothing. That weakens
+a promise, so the fsync stays, and the half that would make lost output again was not built.
 
 ## How often to checkpoint
 
-The busiest worker was killed just before a checkpoint counted.
+At 35b7c9f, with 2 million events a second and 10 million cards on 4 workers of 2 cores, at a load average near 30, the
+busiest worker was killed just before a checkpoint counted.
 
 | `--checkpoint` | p99 outside the fault | catch-up | worst latency |
 | --- | --- | --- | --- |
@@ -33,16 +34,46 @@ take. At 4 million events a second on 16 cores it chose 5 to 10 s, at 9b4da10.
 
 ## Sending while the batch is open
 
-Workers could read, parse and send a batch's records as they arrive, leaving only the keyed stages for its close. We
-did not build it. A keyed stage needs the whole batch to order it, so only the first stage and its shuffle can move.
-That stage is 110 of a lane's 850 ns an event, and the synthetic log adds 30: 3.5 ms for a lane's 25,000 events, of a
-p50 near 120 ms. Against that, each neighbour would get several frames a batch in place of one, and on many machines it
-is messages that cost. A source that is slow to decode, such as JSON, would gain more.
+A keyed stage needs the whole batch to order it, so only the first stage and its shuffle can move ahead of the close.
+6ad0f93 runs that stage in four pieces, each as soon as its quarter of the interval is over, and either sends each piece
+at once or holds all until the close. The slow source prints each record as JSON and has Jackson parse it. Each run
+had 4 workers, one copy and `discard`, and was measured for 15 s, with another of them on the other 16 vCPUs.
 
-## How many batches overlap
+| First stage | Binary, 4 million a second: p50, p99, cores | Slow source, 2 million: p50, p99, cores |
+| --- | --- | --- |
+| at the close | 104, 158, 3.15 | 119, 173, 5.33 |
+| in pieces, sent at the close | 105, 160, 3.85 | 103, 161, 5.65 |
+| in pieces, each sent at once | 98, 153, 3.70 | 100, 158, 5.63 |
 
-With three batches under way, a worker's lanes idle at each shuffle behind the lane that has the hottest merchant. Flat
-out on 4 workers and 16 cores, with 20 million cards, workers used 13.0 cores; with six batches, 14.0 (cdc12ad). The
-rates were 8.8 and 11.1 million events a second, but the host took more time from the first run, so only a part of that
-is the gain. A job that keeps up has one batch under way and is not affected. We had feared for the cache, but batches
-of a quarter the size were no faster: 15.6 against 15.2 million.
+Early sending gains 5 ms on the fraud job for a sixth more CPU, and 15 ms on a source that is made to be slow. It also
+makes the first shuffle four frames in place of one, and on many machines frames are what saturates a worker. Holding
+the pieces gets most of the slow source's gain with no more frames, but every source would have to cut a batch that is
+still open. We kept the close (8efde52), and made [decoding](decoding.md) quicker instead.
+
+## Keeping the cores busy
+
+Flat out on 4 workers, 2.0 of 16 cores were idle, and the lanes were 64 to 93% busy. One merchant has 8% of all events,
+and its lane sets the pace. The first move of key groups came after 30 s, since none was made during a checkpoint.
+
+| Option | Million a second, against the plain build beside it | Workers' cores | Kept? |
+| --- | --- | --- | --- |
+| six batches under way for three (cdc12ad; a busy machine, in turn) | 11.1 against 8.8 | 14.0 against 13.0 | yes |
+| a batch is queued before the one before is read | 8.3 against 8.0 | 9.7 against 9.4 | yes |
+| that, and ten under way | 12.2 against 11.2 | 12.5 against 11.3 | with eight |
+| 32 lanes on the 16 cores (a busy machine, in turn) | 8.4 against 9.0 | 10.0 against 10.0 | no |
+
+The host took up to a third of the VM's time in all of these, so they show a direction and no more. With the queue, and
+moves that come sooner and even lanes to 3% (1f08894), lanes were 60 to 73% busy and 1.2 cores idle. A paced job does not
+queue: it is better off finishing its oldest batch.
+
+**A move is dear when the job is busy.** At 15 million a second, moving 9 key groups paused output for 0.6 s and made 33
+batches late. So a paced job is balanced early, while a cold start's backlog makes it late anyway.
+
+What is left beside the lanes, at 17 million a second: the workers' loops take 1.4 cores, half of it the kernel's copies
+of 42 bytes an event; the compiler 0.6, half a minute after the start; the collector 0.2 to 0.4; and all other nodes 0.4.
+
+## Wrong guesses
+
+- **That more lanes than cores would let the kernel do the balancing.** As much was idle as before.
+- **That large batches fall out of the cache.** Batches of a quarter the size were no faster: 15.6 against 15.2 million.
+- **That asks resend large frames when lanes are slow.** The bytes on the sockets were those of one copy.

@@ -31,6 +31,7 @@ the row that it is compared to.
 
 The first was a wrong guess. A profile did show the time in the digits, but most of the numbers are
 short, and the word's chain of multiplications is as long for one digit as for eight. It was removed.
+A second try (032dcdd), timed alone, took 55 to 79 ns a decision against 36 to 67.
 The threads stayed. They had few idle cores to use, so the gain on a quiet machine is not known.
 
 ## A submit whose answer is lost

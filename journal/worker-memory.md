@@ -40,10 +40,30 @@ report of three runs, in nanoseconds an event.
 | `InlineSmallCode=6000`, `FreqInlineSize=500` | 920, 849, 828 | 800, 961, 1027 |
 
 Reports within one run differ by 10%, and the best row's earlier reports were no better than the first row's. So the
-launcher passes no compiler flag, which would also slow users' numeric loops. It stays with G1, whose pauses do not grow
-with the state: the parallel collector would copy the state's slabs. ZGC and Shenandoah were not measured. Huge pages
+launcher passes no compiler flag, which would also slow users' numeric loops. Huge pages
 stay because a chain of dependent reads over 256 MB took 241 ns a step with them and 466 ns without, though lanes, which
 overlap their misses, showed no gain.
+
+## Collectors
+
+On the cluster at 382acbb: 4 workers, 20 million cards, one copy and `discard`. Only the workers' collector was changed,
+not their other flags. Two runs at a time shared a 32-vCPU VM, and each row is one run of 20 s.
+
+| 8 million events a second | p50 | p99 | worst | Workers' cores | Resident |
+| --- | --- | --- | --- | --- | --- |
+| G1 | 134 ms | 191 ms | 228 ms | 7.4 | 11.9 GiB |
+| parallel | 138 ms | 207 ms | 314 ms | 7.7 | 11.5 GiB |
+| Shenandoah | 181 ms | 414 ms | 500 ms | 11.4 | 28.7 GiB |
+| ZGC | 181 ms | 600 ms | 674 ms | 10.3 | 46.4 GiB |
+
+Unpaced, the parallel collector did 14.1 million a second and G1, in a later run with the VM to itself, 15.0. Shenandoah
+did 6.7 million in 68 GiB. ZGC, beside it, came to a halt, probably as the two had used up the VM's memory. Both spread
+garbage over the whole heap, and pay for every first touch; we did not try them with a small heap. G1 stays.
+
+## Netty's chunks
+
+At 15 million events a second, lanes spent 4% of their time in Netty's allocator. Before it takes a new chunk it searches
+all that are nearly full, and kept parcels fill thousands. Workers now use chunks of 16 MiB in place of 4.
 
 ## Wrong guesses
 
