@@ -2,6 +2,7 @@ package takt.engine.worker;
 
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import takt.base.Loop;
@@ -102,11 +103,9 @@ final class BatchRun {
     int stage = stagesStarted++;
     long startedMs = scope.millis();
     Runnable one = Countdown.of(phase.lanes().length + 1, () -> stageDone(stage, startedMs));
+    List<List<Parcel>> byLane = byLane(parcels);
     for (int index : phase.lanes()) {
-      List<Parcel> its =
-          site.lanes.count() == 1
-              ? parcels
-              : parcels.stream().filter(parcel -> site.local(parcel.lane()) == index).toList();
+      List<Parcel> its = byLane.get(index);
       site.lanes.run(
           index,
           scope,
@@ -128,6 +127,17 @@ final class BatchRun {
   void release() {
     scope.close();
     sums.release();
+  }
+
+  private List<List<Parcel>> byLane(List<Parcel> parcels) {
+    List<List<Parcel>> byLane = new ArrayList<>();
+    for (int index = 0; index < site.lanes.count(); index++) {
+      byLane.add(new ArrayList<>());
+    }
+    for (Parcel parcel : parcels) {
+      byLane.get(site.local(parcel.lane())).add(parcel);
+    }
+    return byLane;
   }
 
   /** Runs on the lane's thread. */
