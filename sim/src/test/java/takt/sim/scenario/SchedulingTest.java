@@ -89,6 +89,20 @@ class SchedulingTest {
     assertThat(tookMs / 40).as("the time for each burst").isLessThan(60);
   }
 
+  /** Four of the six workers have no partition, so they must hear how far the load goes. */
+  @Test
+  void theBatchesOfAnIterativeJobsLoadOverlap() {
+    Trial trial = Runs.cluster(1, 6);
+    Traffic traffic = Traffic.steady(2, 600, 1);
+    List<Manifest> batches =
+        Runs.submit(trial, new Refit(2, 2), SimLog.Kind.UNPACED, traffic, Settings.DEFAULT)
+            .finish()
+            .manifests();
+    assertThat(batches.get(599).closedAtMs() - batches.get(299).closedAtMs())
+        .as("simulated milliseconds for 300 batches, which take 1,165 one at a time")
+        .isLessThan(600);
+  }
+
   private static List<Long> digests(
       Workload workload, int workers, Shuffling shuffling, int group) {
     Settings settings = Runs.settings(group, AUTOMATIC, shuffling);
