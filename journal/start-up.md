@@ -19,6 +19,16 @@ and 50 MB.
   the running threads, but a separate dump from the class list crashed in the same place. Leaving lambdas out of
   the list avoids it.
 
+**Linking ahead.** On Java 25 the archive also holds lambdas and is linked ahead (`-XX:+AOTClassLinking`); older JVMs
+refuse the flag and get the plain archive. Three runs each in turn, with 4 workers on 16 cores of a busy machine:
+
+| Archive | `cluster up` | From `submit` to the first commit | A worker's memory |
+| --- | --- | --- | --- |
+| plain | 3.1, 3.2, 3.3 s | 2.3, 2.3, 2.2 s | 146 to 157 MiB |
+| linked | 3.0, 2.8, 2.7 s | 1.9, 1.7, 1.9 s | 148 to 149 MiB |
+
+Keeping the lambdas without linking saved 4% of the rehearsal's CPU time, where linking saved 28%.
+
 An idle worker without the archive held 105 to 110 MB and used 1.5% of a core, among 20.
 
 **Knowing a node's process.** A process id alone may be reused, and a start time shifts with the clock. A node's
