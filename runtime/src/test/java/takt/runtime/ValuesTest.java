@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -134,6 +136,29 @@ class ValuesTest {
       Words again = new Words();
       Trees.fromJson("value", described, json, again);
       assertThat(Arrays.copyOf(again.array, again.size)).isEqualTo(words);
+    }
+  }
+
+  @Test
+  void textIsEncodedAsTheFormatSays() {
+    Codec codec = new Codecs().of(String.class);
+    String alphabet = "a?>@\0\u00bf\u00ff\u0100\u013f\ud83d\ude00";
+    for (int i = 0; i < 5000; i++) {
+      char[] chars = new char[random.nextInt(30)];
+      int kinds = 1 + random.nextInt(alphabet.length());
+      for (int at = 0; at < chars.length; at++) {
+        chars[at] = random.nextInt(4) > 0 ? 'x' : alphabet.charAt(random.nextInt(kinds));
+      }
+      String text = new String(chars);
+      boolean wide = text.chars().anyMatch(c -> c > 0xFF);
+      long[] words = new long[(4 + chars.length * (wide ? 2 : 1) + 7) / 8];
+      ByteBuffer bytes = ByteBuffer.allocate(8 * words.length).order(ByteOrder.LITTLE_ENDIAN);
+      bytes.putInt(2 * chars.length + (wide ? 1 : 0));
+      for (char c : chars) {
+        bytes = wide ? bytes.putChar(c) : bytes.put((byte) c);
+      }
+      bytes.rewind().asLongBuffer().get(words);
+      assertThat(encode(codec, text)).isEqualTo(words);
     }
   }
 

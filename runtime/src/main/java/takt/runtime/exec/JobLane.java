@@ -40,6 +40,9 @@ public final class JobLane implements Lane {
   /** Parcels that wait until the stage before their own has run here. */
   private final Map<Address, List<Parcel>> held = new HashMap<>();
 
+  /** Where the records go that the router holds. It holds none between stages. */
+  private @Nullable Address routedTo;
+
   private @Nullable SourceFeed sourceFeed;
   private Routing routing = new Routing(new int[] {Routing.NOWHERE}, 0);
 
@@ -108,6 +111,9 @@ public final class JobLane implements Lane {
 
   private StageResult runStage(Step step, int stage, Stage.Feed feed, List<Parcel> parcels)
       throws IOException {
+    // What failed before may have left records there.
+    router.clear();
+    routedTo = null;
     try {
       return phases.get(plan.feedback().phase(step.carry())).get(stage).run(step, feed, parcels);
     } catch (Throwable failure) {
@@ -118,8 +124,19 @@ public final class JobLane implements Lane {
 
   /** Returns the records' digest. */
   long send(long batch, int stage, Words records) {
-    List<Parcel> parcels = held.computeIfAbsent(new Address(batch, stage), a -> new ArrayList<>());
-    return router.route(records, routing, parcels);
+    Address address = new Address(batch, stage);
+    if (router.isFull() || !address.equals(routedTo)) {
+      flushRouter();
+    }
+    routedTo = address;
+    return router.add(records, routing);
+  }
+
+  void flushRouter() {
+    if (routedTo != null) {
+      router.flush(held.computeIfAbsent(routedTo, address -> new ArrayList<>()));
+      routedTo = null;
+    }
   }
 
   List<Parcel> takeParcels(long batch, int stage) {

@@ -186,6 +186,7 @@ public final class Stage {
     tapes.forEach(Tape::drain);
     endings.forEach(Runnable::run);
     byte[] part = partial(step);
+    lane.flushRouter();
     busyNanos += lane.nanoTime() - startNanos;
     return new StageResult(
         lane.takeParcels(step.batch(), depth + 1),

@@ -1,5 +1,6 @@
 package takt.runtime.shuffle;
 
+import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
 import takt.runtime.JobFailedException;
@@ -10,13 +11,13 @@ import takt.runtime.codec.Words;
 public final class Inbox {
   private static final long MAX_BYTES = 8L << 30;
 
-  /** Smaller parcels cost more to put in order than {@link Stretches} save. */
-  private static final int LEAST_MEAN_PARCEL_WORDS = 64;
+  /** Smaller sheets cost more to put in order than {@link Stretches} save. */
+  private static final int LEAST_MEAN_SHEET_WORDS = 64;
 
   private final Edge[] edges;
   private final Words words = new Words();
   private final List<Arrivals> arrivals = new ArrayList<>();
-  private final ParcelReader reader = new ParcelReader();
+  private final SheetReader reader = new SheetReader();
   private final Stretches stretches = new Stretches();
   private final OriginSorter sorter = new OriginSorter();
   private int stage;
@@ -35,28 +36,32 @@ public final class Inbox {
       arrivals.add(new Arrivals(this, words));
     }
     clear();
+    List<ByteBuf> sheets = new ArrayList<>(parcels.size());
+    for (Parcel parcel : parcels) {
+      ParcelFormat.addSheets(parcel.bytes(), sheets);
+    }
     long total = 0;
     boolean inOrder = true;
-    for (Parcel parcel : parcels) {
-      total += ParcelReader.words(parcel.bytes());
-      inOrder &= ParcelReader.isInOrder(parcel.bytes());
+    for (ByteBuf sheet : sheets) {
+      total += SheetReader.words(sheet);
+      inOrder &= SheetReader.isInOrder(sheet);
     }
     if (Long.BYTES * total > MAX_BYTES) {
       throw new JobFailedException(
           "One batch sends %d bytes to one thread, and the limit is 8 GB. Use smaller batches."
               .formatted(Long.BYTES * total));
     }
-    boolean large = total > Math.max(Stretches.WORDS, LEAST_MEAN_PARCEL_WORDS * parcels.size());
+    boolean large = total > Math.max(Stretches.WORDS, LEAST_MEAN_SHEET_WORDS * sheets.size());
     // One operator runs after another, so several would each have to unpack every stretch.
     if (large && inOrder && operators == 1) {
-      stretches.reset(parcels);
+      stretches.reset(sheets);
       return;
     }
     stretches.reset(List.of());
     words.extend((int) total);
     words.clear();
-    for (Parcel parcel : parcels) {
-      reader.open(parcel.bytes());
+    for (ByteBuf sheet : sheets) {
+      reader.open(sheet);
       reader.read(words);
       deal();
     }

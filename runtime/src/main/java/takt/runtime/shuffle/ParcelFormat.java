@@ -1,12 +1,17 @@
 package takt.runtime.shuffle;
 
+import io.netty.buffer.ByteBuf;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.List;
 
 /**
  * The bytes of a parcel of {@linkplain Envelope records}. Parcels cross sockets and are kept until
  * the next checkpoint, so they leave out what is the same in all their records.
+ *
+ * <p>A parcel is one or more <em>sheets</em>, each led by its size in bytes as an int32. A sheet
+ * is:
  *
  * <pre>
  * int32    the number of words, above the flags IN_ORDER and IN_COLUMNS
@@ -30,7 +35,7 @@ final class ParcelFormat {
   static final int FLAG_BITS = 2;
   static final int MAX_COLUMNS = 127;
 
-  /** Equal words take no bytes, so only this bounds the memory that a parcel can ask for. */
+  /** Equal words take no bytes, so only this bounds the memory that a sheet can ask for. */
   static final int MAX_COLUMN_WORDS = 1 << 18;
 
   /** The column of a record's key, unless it has a path. A key is mostly in the value too. */
@@ -49,9 +54,17 @@ final class ParcelFormat {
     return widthBytes == 0 ? 0 : -1L >>> (Long.SIZE - Byte.SIZE * widthBytes);
   }
 
-  /** Gives an array of at least this size, and lets go of a large one that is mostly idle. */
-  static byte[] room(byte[] bytes, int needed, int keptBytes) {
-    boolean fits = bytes.length >= needed && bytes.length <= Math.max(keptBytes, 8L * needed);
-    return fits ? bytes : new byte[(int) Math.min(Integer.MAX_VALUE - 8, needed + needed / 4L)];
+  /** Adds views of a parcel's sheets to a list. */
+  static void addSheets(ByteBuf parcel, List<ByteBuf> into) {
+    int at = parcel.readerIndex();
+    do {
+      int room = parcel.writerIndex() - at - Integer.BYTES;
+      int size = room < 0 ? -1 : parcel.getIntLE(at);
+      if (size < 0 || size > room) {
+        throw Envelope.damaged("a sheet's size is impossible");
+      }
+      into.add(parcel.slice(at + Integer.BYTES, size));
+      at += Integer.BYTES + size;
+    } while (at < parcel.writerIndex());
   }
 }

@@ -13,14 +13,13 @@ import takt.runtime.codec.WordLoops;
 import takt.runtime.codec.Words;
 
 /**
- * Sorts records by the lane that they go to. The parcels of one call are slices of one buffer, and
- * the work does not grow with the number of lanes that get nothing.
+ * Sorts records by the lane that they go to, and holds them until it is flushed. The work does not
+ * grow with the number of lanes that get nothing.
  */
 public final class Router {
   private final Edge[] edges;
-  private final ByteBufAllocator allocator;
-  private final ParcelWriter writer = new ParcelWriter();
-  private final ParcelReader reader = new ParcelReader();
+  private final Outbox outbox;
+  private final SheetReader reader = new SheetReader();
   private final Words rerouted = new Words();
   private final Buckets byLane = new Buckets();
 
@@ -34,25 +33,45 @@ public final class Router {
 
   public Router(Edge[] edges, ByteBufAllocator allocator) {
     this.edges = edges;
-    this.allocator = allocator;
+    outbox = new Outbox(allocator);
   }
 
   /** Does {@link takt.runtime.Lane#reroute}. */
   public List<Parcel> reroute(Parcel kept, Routing routing) {
-    Words records = rerouted;
-    records.clearAndTrim();
-    reader.open(kept.bytes());
-    reader.read(records);
-    for (int at = 0; at < records.size; at += Envelope.words(records.array[at + 1])) {
-      Envelope.check(records.array, at, records.size, edges);
+    List<ByteBuf> sheets = new ArrayList<>();
+    ParcelFormat.addSheets(kept.bytes(), sheets);
+    clear();
+    for (ByteBuf sheet : sheets) {
+      rerouted.clearAndTrim();
+      reader.open(sheet);
+      reader.read(rerouted);
+      for (int at = 0; at < rerouted.size; at += Envelope.words(rerouted.array[at + 1])) {
+        Envelope.check(rerouted.array, at, rerouted.size, edges);
+      }
+      add(rerouted, routing);
     }
     List<Parcel> parcels = new ArrayList<>();
-    route(records, routing, parcels);
+    flush(parcels);
     return parcels;
   }
 
-  /** Adds parcels to the list, and returns the digest of all records, wherever they go. */
-  public long route(Words records, Routing routing, List<Parcel> into) {
+  /** Whether it holds enough for parcels of a good size. */
+  public boolean isFull() {
+    return outbox.isFull();
+  }
+
+  /** Adds to the list one parcel for each lane that has got records since the last time. */
+  public void flush(List<Parcel> into) {
+    outbox.flush(into);
+  }
+
+  /** Forgets the records that it holds. */
+  public void clear() {
+    outbox.clear();
+  }
+
+  /** Takes records, and returns the digest of all, wherever they go. */
+  public long add(Words records, Routing routing) {
     if (records.size == 0) {
       return 0;
     }
@@ -68,8 +87,10 @@ public final class Router {
     tightFindLanes(routing.laneOfGroup());
     long digest = WordLoops.of(commonLength).tightSum(hashes, words, starts, count, records.size);
     byLane.sort(lanes, starts, count, routing.lanes() + 1);
-    writer.begin(records.size, byLane.size(), commonLength, inOrder);
-    cut(words, into);
+    outbox.writer.begin(records.size, byLane.size(), commonLength, inOrder);
+    for (int i = 1 - Math.min(1, byLane.key(0)); i < byLane.size(); i++) {
+      outbox.add(byLane.key(i) - 1, words, byLane.numbers(), byLane.start(i), byLane.end(i));
+    }
     return digest;
   }
 
@@ -110,19 +131,5 @@ public final class Router {
     for (int i = 0; i < count; i++) {
       lanes[i] = laneOfGroup[Hashes.group(hashes[i], laneOfGroup.length)] + 1;
     }
-  }
-
-  private void cut(long[] words, List<Parcel> into) {
-    int first = 1 - Math.min(1, byLane.key(0));
-    int[] ends = new int[byLane.size() + 1];
-    for (int i = first; i < byLane.size(); i++) {
-      ends[i + 1] = writer.write(words, byLane.numbers(), byLane.start(i), byLane.end(i));
-    }
-    ByteBuf all = allocator.buffer(ends[byLane.size()], ends[byLane.size()]);
-    writer.copyTo(all);
-    for (int i = first; i < byLane.size(); i++) {
-      into.add(new Parcel(byLane.key(i) - 1, all.slice(ends[i], ends[i + 1] - ends[i]).retain()));
-    }
-    all.release();
   }
 }

@@ -6,41 +6,40 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
-import takt.runtime.Parcel;
 import takt.runtime.codec.Words;
 
 /**
- * Unpacks parcels that are each in order, one <em>stretch</em> of origins at a time. A stretch is
+ * Unpacks sheets that are each in order, one <em>stretch</em> of origins at a time. A stretch is
  * small enough to stay in the core's own cache while it is sorted and used; a batch is not.
  */
 final class Stretches {
-  /** A stretch ends where a parcel begins, once the parcels that began in it hold this much. */
+  /** A stretch ends where a sheet begins, once the sheets that began in it hold this much. */
   static final int WORDS = 1 << 14;
 
   private static final int MAX_SPARE_READERS = 64;
 
   private record Unopened(Origin first, ByteBuf bytes) {}
 
-  private record Begun(Origin next, ParcelReader reader) {}
+  private record Begun(Origin next, SheetReader reader) {}
 
-  private final List<Unopened> parcels = new ArrayList<>();
+  private final List<Unopened> sheets = new ArrayList<>();
   private final PriorityQueue<Begun> begun = new PriorityQueue<>(Comparator.comparing(Begun::next));
-  private final ArrayDeque<ParcelReader> spare = new ArrayDeque<>();
+  private final ArrayDeque<SheetReader> spare = new ArrayDeque<>();
   private int opened;
 
-  /** Forgets what is left of earlier parcels. These must stay valid until they are read. */
-  void reset(List<Parcel> given) {
-    parcels.clear();
+  /** Forgets what is left of earlier sheets. These must stay valid until they are read. */
+  void reset(List<ByteBuf> given) {
+    sheets.clear();
     begun.clear();
     opened = 0;
-    for (Parcel parcel : given) {
-      parcels.add(new Unopened(ParcelReader.firstOrigin(parcel.bytes()), parcel.bytes()));
+    for (ByteBuf sheet : given) {
+      sheets.add(new Unopened(SheetReader.firstOrigin(sheet), sheet));
     }
-    parcels.sort(Comparator.comparing(Unopened::first));
+    sheets.sort(Comparator.comparing(Unopened::first));
   }
 
   boolean hasMore() {
-    return opened < parcels.size();
+    return opened < sheets.size();
   }
 
   /**
@@ -51,22 +50,22 @@ final class Stretches {
    */
   void read(Words into, Runnable onPiece) {
     int last = opened;
-    for (long words = 0; last < parcels.size() && (words < WORDS || startsAsBefore(last)); last++) {
-      words += ParcelReader.words(parcels.get(last).bytes());
+    for (long words = 0; last < sheets.size() && (words < WORDS || startsAsBefore(last)); last++) {
+      words += SheetReader.words(sheets.get(last).bytes());
     }
-    Origin bound = last < parcels.size() ? parcels.get(last).first() : Origin.END;
+    Origin bound = last < sheets.size() ? sheets.get(last).first() : Origin.END;
     for (; opened < last; opened++) {
-      readBegun(parcels.get(opened).first(), bound, into, onPiece);
-      ParcelReader reader = spare.isEmpty() ? new ParcelReader() : spare.pop();
-      reader.open(parcels.get(opened).bytes());
+      readBegun(sheets.get(opened).first(), bound, into, onPiece);
+      SheetReader reader = spare.isEmpty() ? new SheetReader() : spare.pop();
+      reader.open(sheets.get(opened).bytes());
       readPiece(reader, bound, into, onPiece);
     }
     readBegun(bound, bound, into, onPiece);
   }
 
   /** Records of one origin must lie in one stretch, to be ordered by their paths. */
-  private boolean startsAsBefore(int parcel) {
-    return parcels.get(parcel).first().equals(parcels.get(parcel - 1).first());
+  private boolean startsAsBefore(int sheet) {
+    return sheets.get(sheet).first().equals(sheets.get(sheet - 1).first());
   }
 
   private void readBegun(Origin startingBelow, Origin bound, Words into, Runnable onPiece) {
@@ -75,7 +74,7 @@ final class Stretches {
     }
   }
 
-  private void readPiece(ParcelReader reader, Origin bound, Words into, Runnable onPiece) {
+  private void readPiece(SheetReader reader, Origin bound, Words into, Runnable onPiece) {
     reader.readBelow(bound, into);
     onPiece.run();
     if (reader.hasMore()) {

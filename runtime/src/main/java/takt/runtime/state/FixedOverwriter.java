@@ -31,13 +31,14 @@ final class FixedOverwriter extends Overwriter {
       UndoLog undo = store.copies;
       long[] page = undo.page;
       int at = undo.size;
-      if (old <= store.savedStamp
+      int group = Hashes.group(hash, store.savers.length);
+      if ((old <= store.savedStamp && (old == Table.FREE || store.savers[group] != null))
           || old > store.liveStamp
           || at > page.length - (UndoLog.HEADER_WORDS + WORDS)) {
         return store.write(hash, address, value);
       }
       undo.size = at + UndoLog.HEADER_WORDS + WORDS;
-      UndoLog.lead(page, at, Hashes.group(hash, store.tables.length), address, old, WORDS);
+      UndoLog.lead(page, at, group, address, old, WORDS);
       for (int i = 0; i < WORDS; i++) {
         page[at + UndoLog.HEADER_WORDS + i] = slab[start + i];
       }

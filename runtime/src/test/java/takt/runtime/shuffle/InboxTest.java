@@ -57,7 +57,7 @@ class InboxTest {
       try {
         inbox.load(parcels, 1, 1);
         for (int turns = 0; inbox.arrivals(0).next(); turns++) {
-          assertThat(turns).isLessThan(parcels.size());
+          assertThat(turns).isLessThan(4000);
         }
       } catch (DamagedDataException e) {
         reported++;
@@ -109,8 +109,11 @@ class InboxTest {
       for (int i = 0; i < share.size(); i++) {
         tape.add(share.get(i), 0, share.get(i).length);
         if (i == share.size() - 1 || random.nextInt(150) == 0) {
-          router.route(tape, new Routing(new int[1], 1), parcels);
+          router.add(tape, new Routing(new int[1], 1));
           tape.clear();
+          if (i == share.size() - 1 || random.nextInt(3) == 0) {
+            router.flush(parcels);
+          }
         }
       }
     }

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import takt.runtime.DamagedDataException;
@@ -13,8 +15,8 @@ import takt.runtime.codec.Words;
 
 class ParcelFormatTest {
   private final SplittableRandom random = new SplittableRandom(1);
-  private final ParcelWriter writer = new ParcelWriter();
-  private final ParcelReader reader = new ParcelReader();
+  private final SheetWriter writer = new SheetWriter();
+  private final SheetReader reader = new SheetReader();
 
   @Test
   void recordsComeBackWhicheverBitsVary() {
@@ -22,7 +24,7 @@ class ParcelFormatTest {
       int length = random.nextInt(3, round % 50 == 0 ? 200 : 12);
       long[] words = records(random.nextInt(1, 40), length);
       Words read = new Words();
-      reader.open(write(words, length));
+      open(write(words, length));
       reader.read(read);
       assertThat(Arrays.copyOf(read.array, read.size)).isEqualTo(words);
     }
@@ -45,9 +47,18 @@ class ParcelFormatTest {
       ByteBuf whole = write(records(count, 5), 5);
       for (int size = 0; size < whole.readableBytes(); size++) {
         ByteBuf cut = whole.slice(0, size);
-        assertThatThrownBy(() -> reader.open(cut)).isInstanceOf(DamagedDataException.class);
+        ByteBuf cutSheet = whole.slice(Integer.BYTES, Math.max(0, size - Integer.BYTES));
+        assertThatThrownBy(() -> reader.open(cutSheet)).isInstanceOf(DamagedDataException.class);
+        assertThatThrownBy(() -> open(cut)).isInstanceOf(DamagedDataException.class);
       }
     }
+  }
+
+  private void open(ByteBuf parcel) {
+    List<ByteBuf> sheets = new ArrayList<>();
+    ParcelFormat.addSheets(parcel, sheets);
+    assertThat(sheets).hasSize(1);
+    reader.open(sheets.get(0));
   }
 
   private long[] records(int count, int length) {
@@ -71,9 +82,11 @@ class ParcelFormatTest {
   private ByteBuf write(long[] words, int length) {
     int[] starts = new int[words.length / length];
     Arrays.setAll(starts, i -> i * length);
+    writer.clear();
     writer.begin(words.length, 1, length, false);
-    ByteBuf parcel = Unpooled.buffer(writer.write(words, starts, 0, starts.length));
-    writer.copyTo(parcel);
+    writer.write(words, starts, 0, starts.length);
+    ByteBuf parcel = Unpooled.buffer();
+    writer.copySheet(0, parcel);
     return parcel;
   }
 }

@@ -4,18 +4,24 @@ import static takt.runtime.shuffle.ParcelFormat.KEY;
 import static takt.runtime.shuffle.ParcelFormat.LONGS;
 
 import io.netty.buffer.ByteBuf;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
-/** Writes parcels in the {@link ParcelFormat}, one after another. For one thread. */
-final class ParcelWriter {
+/** Writes sheets in the {@link ParcelFormat}, one after another. For one thread. */
+final class SheetWriter {
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+
   /** With fewer records, the columns' headers cost more than they save. */
   private static final int MIN_COLUMN_RECORDS = 6;
 
   private static final int KEPT_BYTES = 4 << 20;
 
   /**
-   * For each column, the bits that have varied in any parcel since {@link #begin}. The next
-   * parcel's mostly lie among them, and then one pass over its column is enough.
+   * For each column, the bits that have varied in any sheet since {@link #begin}. The next sheet's
+   * mostly lie among them, and then one pass over its column is enough.
    */
   private final long[] varied = new long[ParcelFormat.MAX_COLUMNS];
 
@@ -25,27 +31,27 @@ final class ParcelWriter {
   private boolean inOrder;
 
   /**
-   * Starts anew, with room for parcels that hold so much in all.
+   * Makes room for more sheets, which hold so much in all.
    *
    * @param length the words in each record, or zero if they may differ
    * @param inOrder see {@link ParcelFormat#IN_ORDER}
    */
-  void begin(int words, int parcels, int length, boolean inOrder) {
-    size = 0;
+  void begin(int words, int sheets, int length, boolean inOrder) {
     this.length = length <= ParcelFormat.MAX_COLUMNS ? length : 0;
     this.inOrder = inOrder;
     Arrays.fill(varied, 0, this.length, 0);
     // Columns add under a third to what they pack, and a write may reach a word past its end.
-    int needed = Math.toIntExact(11L * words + 16L * (parcels + 1));
-    bytes = ParcelFormat.room(bytes, needed, KEPT_BYTES);
+    long needed = size + 11L * words + 16L * (sheets + 1);
+    if (bytes.length < needed) {
+      bytes = Arrays.copyOf(bytes, Math.toIntExact(needed + needed / 4));
+    }
   }
 
   /**
-   * Appends a parcel of the records that start at {@code starts[from]} to {@code starts[to - 1]}.
-   *
-   * @return the bytes written since {@link #begin}
+   * Appends a sheet of the records that start at {@code starts[from]} to {@code starts[to - 1]}.
    */
-  int write(long[] words, int[] starts, int from, int to) {
+  void write(long[] words, int[] starts, int from, int to) {
+    size += Integer.BYTES;
     int head = size;
     int count = length * (to - from);
     int flags = inOrder ? ParcelFormat.IN_ORDER : 0;
@@ -60,11 +66,8 @@ final class ParcelWriter {
         writeColumn(words, starts, from, to, column, head + ParcelFormat.columnHeader(column));
       }
     }
-    int header = count << ParcelFormat.FLAG_BITS | flags;
-    for (int i = 0; i < Integer.BYTES; i++) {
-      bytes[head + i] = (byte) (header >>> (Byte.SIZE * i));
-    }
-    return size;
+    INTS.set(bytes, head - Integer.BYTES, size - head);
+    INTS.set(bytes, head, count << ParcelFormat.FLAG_BITS | flags);
   }
 
   private int writePlain(long[] words, int[] starts, int from, int to) {
@@ -123,8 +126,20 @@ final class ParcelWriter {
     return i == to;
   }
 
-  /** Copies all that was written since {@link #begin}. */
-  void copyTo(ByteBuf target) {
-    target.writeBytes(bytes, 0, size);
+  int size() {
+    return size;
+  }
+
+  /** Copies the sheet that was written at this {@link #size}, led by its own. */
+  void copySheet(int start, ByteBuf target) {
+    target.writeBytes(bytes, start, Integer.BYTES + (int) INTS.get(bytes, start));
+  }
+
+  /** Forgets all sheets, and lets go of a large array that they left mostly idle. */
+  void clear() {
+    if (bytes.length > Math.max(KEPT_BYTES, 32L * size)) {
+      bytes = new byte[0];
+    }
+    size = 0;
   }
 }

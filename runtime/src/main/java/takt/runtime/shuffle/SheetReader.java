@@ -8,66 +8,68 @@ import io.netty.buffer.ByteBuf;
 import takt.runtime.codec.Words;
 
 /**
- * Reads one parcel at a time in the {@link ParcelFormat}: all at once, or in parts if it is in
+ * Reads one sheet at a time in the {@link ParcelFormat}: all at once, or in parts if it is in
  * order. The caller must check the records that it gets. For one thread.
  */
-final class ParcelReader {
+final class SheetReader {
   private static final int KEPT_BYTES = 512 << 10;
 
   private byte[] bytes = {};
 
-  /** The words in each record, or zero if the parcel is plain. */
+  /** The words in each record, or zero if the sheet is plain. */
   private int length;
 
-  /** These two count records if the parcel has columns, and else words. */
+  /** These two count records if the sheet has columns, and else words. */
   private int next;
 
   private int end;
 
-  /** The number of words that a parcel holds. */
-  static int words(ByteBuf parcel) {
-    if (parcel.readableBytes() < Integer.BYTES) {
+  /** The number of words that a sheet holds. */
+  static int words(ByteBuf sheet) {
+    if (sheet.readableBytes() < Integer.BYTES) {
       throw Envelope.damaged("it has no header");
     }
-    int words = header(parcel) >>> ParcelFormat.FLAG_BITS;
+    int words = header(sheet) >>> ParcelFormat.FLAG_BITS;
     require(
-        has(parcel, ParcelFormat.IN_COLUMNS)
-            ? words <= ParcelFormat.MAX_COLUMN_WORDS && parcel.readableBytes() > columnHeader(KEY)
-            : parcel.readableBytes() == Integer.BYTES + (long) Long.BYTES * words);
+        has(sheet, ParcelFormat.IN_COLUMNS)
+            ? words <= ParcelFormat.MAX_COLUMN_WORDS && sheet.readableBytes() > columnHeader(KEY)
+            : sheet.readableBytes() == Integer.BYTES + (long) Long.BYTES * words);
     require(words > KEY);
     return words;
   }
 
-  /** For a parcel that has passed {@link #words}, like the next. */
-  static boolean isInOrder(ByteBuf parcel) {
-    return has(parcel, ParcelFormat.IN_ORDER);
+  /** For a sheet that has passed {@link #words}, like the next. */
+  static boolean isInOrder(ByteBuf sheet) {
+    return has(sheet, ParcelFormat.IN_ORDER);
   }
 
-  static Origin firstOrigin(ByteBuf parcel) {
-    return Origin.of(firstWord(parcel, 0), firstWord(parcel, 1));
+  static Origin firstOrigin(ByteBuf sheet) {
+    return Origin.of(firstWord(sheet, 0), firstWord(sheet, 1));
   }
 
-  private static long firstWord(ByteBuf parcel, int word) {
-    boolean columns = has(parcel, ParcelFormat.IN_COLUMNS);
+  private static long firstWord(ByteBuf sheet, int word) {
+    boolean columns = has(sheet, ParcelFormat.IN_COLUMNS);
     int at = columns ? columnHeader(word) + 2 : Integer.BYTES + Long.BYTES * word;
-    return parcel.getLongLE(parcel.readerIndex() + at);
+    return sheet.getLongLE(sheet.readerIndex() + at);
   }
 
-  private static boolean has(ByteBuf parcel, int flag) {
-    return (header(parcel) & flag) != 0;
+  private static boolean has(ByteBuf sheet, int flag) {
+    return (header(sheet) & flag) != 0;
   }
 
-  private static int header(ByteBuf parcel) {
-    return parcel.getIntLE(parcel.readerIndex());
+  private static int header(ByteBuf sheet) {
+    return sheet.getIntLE(sheet.readerIndex());
   }
 
-  /** Turns to the start of a parcel, and copies it. */
-  void open(ByteBuf parcel) {
-    int words = words(parcel);
-    int size = parcel.readableBytes();
+  /** Turns to the start of a sheet, and copies it. */
+  void open(ByteBuf sheet) {
+    int words = words(sheet);
+    int size = sheet.readableBytes();
     // The last word of a column, or the header of a record that is cut short, lies past the end.
-    bytes = ParcelFormat.room(bytes, size + Long.BYTES, KEPT_BYTES);
-    parcel.getBytes(parcel.readerIndex(), bytes, 0, size);
+    if (bytes.length < size + Long.BYTES || bytes.length > Math.max(KEPT_BYTES, 8L * size)) {
+      bytes = new byte[Math.addExact(size, size / 4 + Long.BYTES)];
+    }
+    sheet.getBytes(sheet.readerIndex(), bytes, 0, size);
     next = 0;
     end = words;
     length = 0;
