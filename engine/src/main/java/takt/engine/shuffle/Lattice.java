@@ -16,8 +16,7 @@ final class Lattice {
   static final int MAX_HOPS = 4;
 
   /** Each hop forwards all bytes again, which pays only where it saves many messages. */
-  private static final int LONGEST_LINE =
-      Integer.parseInt(System.getenv().getOrDefault("TAKT_LINE", "8"));
+  private static final int LONGEST_LINE = 8;
 
   private final int[] places;
   private final int[] rankAt;

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -17,7 +16,6 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import takt.base.Fence;
-import takt.base.Loop;
 import takt.base.Network;
 import takt.base.Post;
 import takt.base.Roster;
@@ -39,17 +37,10 @@ import takt.runtime.Parcel;
 public final class Mail {
   static final byte[] NO_BODY = new byte[0];
 
-  private static final boolean TWO_PATHS = System.getenv("TAKT_TWO_PATHS") != null;
   private static final long TICK_MS = 8;
   private static final long NEEDS_ANSWER_MS = 150;
-  private static final long STALL_MS = 100;
-  private static final long WAY_MS = 10;
-  private static final long LONGEST_HOLD_MS = 150;
-  private static final long HELD_BYTES = 32 << 10;
   private static final int KEYS_AN_ASK = 16;
   private static final int WITNESSES = 2;
-  private static final long BOTH_WAYS_BYTES = 256 << 10;
-  private static final long SLOW_LINK_BYTES_A_MS = 20_000;
 
   /** Hears of peers that do not answer. */
   public interface Doubts {
@@ -66,25 +57,6 @@ public final class Mail {
    */
   public record Arrived(Collection<Frame> frames, Holdup slowest) {}
 
-  /** A frame that may be asked for again. */
-  private static final class Sent {
-    final Frame frame;
-    long patienceMs;
-    long atMs;
-
-    Sent(Frame frame, long nowMs) {
-      this.frame = frame;
-      patienceMs = WAY_MS + frame.sizeBytes() / SLOW_LINK_BYTES_A_MS;
-      atMs = nowMs;
-    }
-
-    /** An ask that was itself slow may have crossed the frame. The two clocks may also differ. */
-    boolean isMissedBy(Frame.Ask ask, long nowMs) {
-      return nowMs - atMs >= patienceMs
-          && (ask.atMs() - frame.sentAtMs() >= WAY_MS || nowMs - atMs >= STALL_MS);
-    }
-  }
-
   private final Scope scope;
   private final Post post;
   private final ClusterClock clock;
@@ -92,17 +64,14 @@ public final class Mail {
   private final Fence fence;
   private final Routes routes;
   private final Peer[] peers;
+  private final Outbox outbox;
   private final Detours detours;
   private final Doubts doubts;
-  private final NavigableMap<Long, Map<Integer, Sent>> sent = new TreeMap<>();
   private final NavigableMap<Long, Wait> waits = new TreeMap<>();
-  private final List<Runnable> held = new ArrayList<>();
   private Consumer<byte[]> onNews = body -> {};
   private long forgottenBatches = Keys.NEWS;
   private long forgottenCheckpoints = Keys.FIRST_CHECKPOINT - 1;
   private boolean ticking;
-  private boolean holding;
-  private Loop.Timer holdLimit = Loop.Timer.NONE;
 
   public Mail(
       Scope scope,
@@ -122,6 +91,7 @@ public final class Mail {
     detours = new Detours(routes, roster, scope.world().random());
     peers = new Peer[routes.size()];
     Arrays.setAll(peers, rank -> new Peer(roster.get().member(routes.seat(rank)).address()));
+    outbox = new Outbox(scope, post, peers);
     for (int rank : routes.peers()) {
       scope.world().network().connect(peers[rank].address);
     }
@@ -145,13 +115,8 @@ public final class Mail {
               + (sizeBytes >> 20)
               + " MiB from one worker to another, and the limit is 1023 MiB; use a shorter batch interval or more workers");
     }
-    if (holding && key != Keys.NEWS && sizeBytes <= HELD_BYTES) {
-      if (held.isEmpty()) {
-        holdLimit = scope.after(LONGEST_HOLD_MS, this::sendHeld);
-      }
-      held.add(() -> dispatch(rank, frame, sizeBytes));
-    } else {
-      dispatch(rank, frame, sizeBytes);
+    if (!isForgotten(key)) {
+      outbox.send(rank, frame);
     }
   }
 
@@ -160,34 +125,7 @@ public final class Mail {
    * so that all for one peer share a packet.
    */
   public void hold(boolean on) {
-    holding = on;
-    if (!on) {
-      sendHeld();
-    }
-  }
-
-  private void sendHeld() {
-    holdLimit.cancel();
-    held.forEach(Runnable::run);
-    held.clear();
-  }
-
-  private void dispatch(int rank, Frame frame, long sizeBytes) {
-    long key = frame.key();
-    if (isForgotten(key)) {
-      return;
-    }
-    sent.computeIfAbsent(key, k -> new HashMap<>()).put(rank, new Sent(frame, scope.millis()));
-    post.send(peers[rank].address, frame);
-    Post.Route detour = peers[rank].detour(key, scope.millis());
-    if (detour == null && routes.size() > 2 && TWO_PATHS) {
-      detour =
-          new Post.Route(
-              peers[rank].address, detours.via(rank, (int) (key >> 13 & 0xffff), third -> true));
-    }
-    if (detour != null && sizeBytes <= BOTH_WAYS_BYTES) {
-      post.send(detour, frame.forDetour());
-    }
+    outbox.hold(on);
   }
 
   /** Calls back, perhaps at once, when each of the senders' frames for the key has come. */
@@ -216,7 +154,7 @@ public final class Mail {
     if (wait.add(frame, scope.millis())) {
       Parcels.retain(frame.parcels());
       long tookMs = clock.millis() - frame.sentAtMs();
-      boolean linkWasLate = frame.detoured() || tookMs >= STALL_MS;
+      boolean linkWasLate = frame.detoured() || tookMs >= Outbox.STALL_MS;
       peers[frame.sender()].lagged(wait.lagMs(scope.millis()) - (linkWasLate ? tookMs : 0));
       wait.slowest =
           wait.slowest.max(
@@ -230,24 +168,8 @@ public final class Mail {
     }
   }
 
-  /** Sends again what was asked for and has had time to arrive, the way the ask came. */
   public void receive(Post.Route from, Frame.Ask ask) {
-    Peer peer = peers[ask.asker()];
-    long nowMs = scope.millis();
-    boolean missed = false;
-    for (long key : ask.keys()) {
-      Sent old = sent.getOrDefault(key, Map.of()).get(ask.asker());
-      if (old != null && old.isMissedBy(ask, nowMs)) {
-        old.atMs = nowMs;
-        if (old.frame.sizeBytes() > BOTH_WAYS_BYTES) {
-          old.patienceMs = Math.min(2 * old.patienceMs, Math.max(old.patienceMs, 2000));
-        }
-        post.send(from, from.via() == null ? old.frame : old.frame.forDetour());
-        peer.missed(key, from, nowMs);
-        missed |= key != Keys.NEWS;
-      }
-    }
-    if (missed && from.via() != null) {
+    if (outbox.resend(from, ask) && from.via() != null) {
       askBack(from, ask.asker());
     }
   }
@@ -275,14 +197,13 @@ public final class Mail {
       forgottenCheckpoints = Math.max(forgottenCheckpoints, key);
     }
     if (key >= first) {
-      sent.subMap(first, true, key, true).clear();
+      outbox.forget(first, key);
       drop(waits.subMap(first, true, key, true));
     }
   }
 
   public void close() {
-    sent.clear();
-    held.clear();
+    outbox.forget(Keys.NEWS, Long.MAX_VALUE);
     drop(waits);
   }
 

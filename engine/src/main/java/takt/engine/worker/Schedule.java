@@ -24,8 +24,7 @@ final class Schedule implements BatchRun.Listener {
    */
   private static final int LIVE_OVERLAP = 8;
 
-  private static final boolean MERGE = !"0".equals(System.getenv("TAKT_MERGE"));
-
+  /** The same while their frames travel together. */
   private static final int CONVOY_OVERLAP = Progress.MIN_WINDOW;
 
   private final Site site;
@@ -130,8 +129,7 @@ final class Schedule implements BatchRun.Listener {
    * in a grid with a backlog, where the cost of messages decides how soon it is gone.
    */
   private boolean travelsInConvoy() {
-    return MERGE
-        && site.mail.routes().isRouted()
+    return site.mail.routes().isRouted()
         && site.job.traits().paced()
         && !site.program.feedsBack()
         && !computing.isEmpty()

@@ -43,6 +43,46 @@ class LinksTest {
     assertThat(run.ledger().head().writtenBy().attempt()).as("all in the first attempt").isOne();
   }
 
+  /** The cut outlasts the batches that a worker may run without news. */
+  @Test
+  void receiptsNewsAndReadersGetAroundTheCommittersDeadLinks() {
+    Trial trial = Runs.cluster(1, 9);
+    Run run = Runs.paced(trial, new Fraud(500), Traffic.steady(9, 60, 3), GRID).until(10);
+    SimMachine committer = committer(run);
+    List<SimMachine> cutOff = new ArrayList<>();
+    trial
+        .sim()
+        .network()
+        .tap(
+            (from, to, message) -> {
+              if (from.equals(committer)
+                  && is(Frame.class.getName(), message)
+                  && cutOff.isEmpty()) {
+                cutOff.addAll(
+                    trial.sim().machines().stream()
+                        .filter(m -> m.address().equals(to) || m.address().startsWith("r-"))
+                        .toList());
+                trial.sim().network().cut(List.of(committer), cutOff);
+              }
+            });
+    long faultMs = run.sim().unixMs();
+    assertThat(run.until(59).catchUpMs(faultMs)).isZero();
+    assertThat(cutOff).as("a child in the tree, and the reader").hasSize(2);
+    trial.finish(500);
+  }
+
+  @Test
+  void aStalledLinkToTheMetastoreDelaysCommitsAndStartsNoRecovery() {
+    Trial trial = Runs.cluster(1, 4);
+    Run run = Runs.paced(trial, new Fraud(500), Traffic.steady(4, 60, 3), GRID).until(10);
+    SimMachine committer = committer(run);
+    long faultMs = run.sim().unixMs();
+    run.sim().metastore().setReachable(committer, false);
+    run.sim().after(600, run.sim().metastore()::heal);
+    assertThat(run.finish().catchUpMs(faultMs)).isBetween(600L, 2_500L);
+    assertThat(run.ledger().head().writtenBy().attempt()).isOne();
+  }
+
   @Test
   void aGridsLinksAreOpenBeforeTheFirstJob() {
     Simulation sim = new Simulation(1);
@@ -92,6 +132,13 @@ class LinksTest {
             });
     Runs.submit(trial, new Fraud(500), log, GRID).finish();
     assertThat(frames.size()).isGreaterThan(3 * Set.copyOf(frames).size());
+  }
+
+  private static SimMachine committer(Run run) {
+    List<SimMachine> writers = new ArrayList<>();
+    run.sim().metastore().observe((writer, changes) -> writers.add(writer.machine()));
+    run.until(run.ledger().head().committed() + 1);
+    return writers.stream().filter(m -> m.address().startsWith("w")).findFirst().orElseThrow();
   }
 
   private static boolean is(String type, byte[] message) {

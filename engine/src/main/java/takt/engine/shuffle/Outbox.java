@@ -1,0 +1,121 @@
+package takt.engine.shuffle;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import takt.base.Loop;
+import takt.base.Post;
+import takt.engine.meta.Scope;
+
+/**
+ * The frames that a worker has made: those that wait for company, and those that may be asked for.
+ */
+final class Outbox {
+  /** A frame that takes this long has met a stalled link, and not just a busy machine. */
+  static final long STALL_MS = 100;
+
+  private static final long WAY_MS = 10;
+  private static final long SLOW_LINK_BYTES_A_MS = 20_000;
+  private static final long BOTH_WAYS_BYTES = 256 << 10;
+  private static final long HELD_BYTES = 32 << 10;
+  private static final long LONGEST_HOLD_MS = 150;
+
+  private record Held(int rank, Frame frame) {}
+
+  private static final class Sent {
+    final Frame frame;
+    long patienceMs;
+    long atMs;
+
+    Sent(Frame frame, long nowMs) {
+      this.frame = frame;
+      patienceMs = WAY_MS + frame.sizeBytes() / SLOW_LINK_BYTES_A_MS;
+      atMs = nowMs;
+    }
+
+    /** An ask that was itself slow may have crossed the frame. The two clocks may also differ. */
+    boolean isMissedBy(Frame.Ask ask, long nowMs) {
+      return nowMs - atMs >= patienceMs
+          && (ask.atMs() - frame.sentAtMs() >= WAY_MS || nowMs - atMs >= STALL_MS);
+    }
+  }
+
+  private final Scope scope;
+  private final Post post;
+  private final Peer[] peers;
+  private final NavigableMap<Long, Map<Integer, Sent>> sent = new TreeMap<>();
+  private final List<Held> held = new ArrayList<>();
+  private boolean holding;
+  private Loop.Timer holdLimit = Loop.Timer.NONE;
+
+  Outbox(Scope scope, Post post, Peer[] peers) {
+    this.scope = scope;
+    this.post = post;
+    this.peers = peers;
+  }
+
+  void send(int rank, Frame frame) {
+    if (!holding || frame.key() == Keys.NEWS || frame.sizeBytes() > HELD_BYTES) {
+      dispatch(rank, frame);
+      return;
+    }
+    if (held.isEmpty()) {
+      holdLimit = scope.after(LONGEST_HOLD_MS, this::sendHeld);
+    }
+    held.add(new Held(rank, frame));
+  }
+
+  void hold(boolean on) {
+    holding = on;
+    if (!on) {
+      sendHeld();
+    }
+  }
+
+  /**
+   * Sends again what was asked for and has had time to arrive, the way the ask came.
+   *
+   * @return whether that was anything but news
+   */
+  boolean resend(Post.Route way, Frame.Ask ask) {
+    long nowMs = scope.millis();
+    boolean missed = false;
+    for (long key : ask.keys()) {
+      Sent old = sent.getOrDefault(key, Map.of()).get(ask.asker());
+      if (old != null && old.isMissedBy(ask, nowMs)) {
+        old.atMs = nowMs;
+        if (old.frame.sizeBytes() > BOTH_WAYS_BYTES) {
+          old.patienceMs = Math.min(2 * old.patienceMs, Math.max(old.patienceMs, 2000));
+        }
+        post.send(way, way.via() == null ? old.frame : old.frame.forDetour());
+        peers[ask.asker()].missed(key, way, nowMs);
+        missed |= key != Keys.NEWS;
+      }
+    }
+    return missed;
+  }
+
+  void forget(long firstKey, long lastKey) {
+    sent.subMap(firstKey, true, lastKey, true).clear();
+    held.removeIf(each -> firstKey <= each.frame().key() && each.frame().key() <= lastKey);
+  }
+
+  private void sendHeld() {
+    holdLimit.cancel();
+    held.forEach(each -> dispatch(each.rank(), each.frame()));
+    held.clear();
+  }
+
+  private void dispatch(int rank, Frame frame) {
+    long nowMs = scope.millis();
+    sent.computeIfAbsent(frame.key(), key -> new HashMap<>()).put(rank, new Sent(frame, nowMs));
+    post.send(peers[rank].address, frame);
+    Post.Route detour = peers[rank].detour(frame.key(), nowMs);
+    if (detour != null && frame.sizeBytes() <= BOTH_WAYS_BYTES) {
+      post.send(detour, frame.forDetour());
+    }
+  }
+}
