@@ -55,7 +55,7 @@ class DamageTest {
       int batchBytes = whole.length / BATCHES;
       assertThat(left).isEqualTo(Arrays.copyOf(whole, left.length));
       assertThat(left.length).isGreaterThan(Arrays.mismatch(whole, damaged) - 2 * batchBytes);
-      assertThat(LogEnd.of(segment.getParent()).offset()).isEqualTo(left.length / batchBytes * 2);
+      assertThat(LogEnd.of(segment.getParent()).offset()).isEqualTo(left.length / batchBytes * 2L);
     }
   }
 
@@ -140,7 +140,7 @@ class DamageTest {
     Files.writeString(log.resolve("leader-epoch-checkpoint"), "0\n1\n" + EPOCH + " 0\n");
     for (int index = 0; index < BATCHES; index++) {
       Path file = log.resolve("%020d.log".formatted(2 * (index - index % batchesAFile)));
-      Files.write(file, batch(2 * index, text), CREATE, APPEND);
+      Files.write(file, batch(2L * index, text), CREATE, APPEND);
     }
     return folder;
   }
