@@ -23,6 +23,7 @@ public interface Lane extends AutoCloseable {
    * has not seen starts empty. Called only when no batch is half run.
    *
    * @param replaying whether the coming batches are committed already, so that they need no undo
+   *     and their rows are only digested
    */
   void assign(BitSet groups, Routing routing, boolean replaying);
 

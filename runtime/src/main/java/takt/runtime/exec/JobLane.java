@@ -30,7 +30,6 @@ public final class JobLane implements Lane {
   final ByteBufAllocator allocator;
   LaneState state;
   Inbox inbox;
-  boolean keepsRows = true;
 
   private final Plan plan;
   private final LongSupplier nanoClock;
@@ -43,6 +42,7 @@ public final class JobLane implements Lane {
   /** Where the records go that the router holds. It holds none between stages. */
   private @Nullable Address routedTo;
 
+  private boolean keepsRows = true;
   private @Nullable SourceFeed sourceFeed;
   private Routing routing = new Routing(new int[] {Routing.NOWHERE}, 0);
 
@@ -148,6 +148,10 @@ public final class JobLane implements Lane {
     for (Address address : held.keySet().stream().filter(which).toList()) {
       takeParcels(address.batch(), address.stage()).forEach(parcel -> parcel.bytes().release());
     }
+  }
+
+  boolean wantsRows() {
+    return keepsRows && !state.isReplaying();
   }
 
   long nanoTime() {

@@ -93,7 +93,7 @@ public final class Stage {
     return tape(
         words -> {
           long batch = feedback.shownBatch(frame.step());
-          outputDigest += writer.write(batch, words, lane.keepsRows ? rows : null);
+          outputDigest += writer.write(batch, words, lane.wantsRows() ? rows : null);
         });
   }
 

@@ -156,7 +156,7 @@ final class SheetReader {
       if (width == ParcelFormat.AS_KEY) {
         tightCopyKey(into.array, start, count, column);
       } else {
-        tightReadColumn(columnHeader(column), at + next * width, into.array, start + column, count);
+        readColumn(columnHeader(column), at + next * width, into.array, start + column, count);
         at += end * width;
       }
     }
@@ -177,7 +177,31 @@ final class SheetReader {
     }
   }
 
-  private void tightReadColumn(int head, int from, long[] words, int start, int records) {
+  private void readColumn(int head, int from, long[] words, int start, int records) {
+    long first = (long) LONGS.get(bytes, head + 2);
+    if (bytes[head] == 0) {
+      tightFill(first, words, start, records);
+    } else if (bytes[head] == Long.BYTES) {
+      tightReadWhole(first, from, words, start, records);
+    } else {
+      tightReadNarrow(head, from, words, start, records);
+    }
+  }
+
+  private void tightFill(long first, long[] words, int start, int records) {
+    for (int i = 0, word = start, stride = length; i < records; i++, word += stride) {
+      words[word] = first;
+    }
+  }
+
+  private void tightReadWhole(long first, int from, long[] words, int start, int records) {
+    byte[] in = bytes;
+    for (int i = 0, word = start, stride = length; i < records; i++, word += stride) {
+      words[word] = first ^ (long) LONGS.get(in, from + Long.BYTES * i);
+    }
+  }
+
+  private void tightReadNarrow(int head, int from, long[] words, int start, int records) {
     byte[] in = bytes;
     int width = in[head];
     int shift = in[head + 1];

@@ -97,11 +97,35 @@ final class SheetWriter {
     do {
       shift = Long.numberOfTrailingZeros(varied[column]) % Long.SIZE;
       width = (Long.SIZE - Long.numberOfLeadingZeros(varied[column] >>> shift) + 7) / Byte.SIZE;
-      varied[column] |= tightPut(words, starts, from, to, column, shift, width);
+      if (width == Long.BYTES) {
+        shift = 0;
+        tightPutWhole(words, starts, from, to, column);
+      } else if (width == 0) {
+        varied[column] = tightVarying(words, starts, from, to, column);
+      } else {
+        varied[column] |= tightPut(words, starts, from, to, column, shift, width);
+      }
     } while ((varied[column] & ~(ParcelFormat.mask(width) << shift)) != 0);
     bytes[head] = (byte) width;
     bytes[head + 1] = (byte) shift;
     size += width * (to - from);
+  }
+
+  private static long tightVarying(long[] words, int[] starts, int from, int to, int column) {
+    long first = words[starts[from] + column];
+    long varying = 0;
+    for (int i = from; i < to; i++) {
+      varying |= words[starts[i] + column] ^ first;
+    }
+    return varying;
+  }
+
+  private void tightPutWhole(long[] words, int[] starts, int from, int to, int column) {
+    byte[] out = bytes;
+    long first = words[starts[from] + column];
+    for (int i = from, at = size; i < to; i++, at += Long.BYTES) {
+      LONGS.set(out, at, words[starts[i] + column] ^ first);
+    }
   }
 
   /** Writes a column past {@link #size}, and returns the bits that vary in it. */
