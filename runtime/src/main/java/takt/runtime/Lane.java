@@ -37,10 +37,11 @@ public interface Lane extends AutoCloseable {
   StageResult run(Step step, int stage, List<Parcel> parcels);
 
   /**
-   * Sorts the records of any lane's kept parcel anew, dropping those whose key group goes to {@link
-   * Routing#NOWHERE}. The caller still owns the parcel, and owns the results.
+   * Sorts anew the records of kept parcels, which any lanes made in one stage of one batch. It
+   * drops those whose key group goes to {@link Routing#NOWHERE}. The caller still owns the parcels,
+   * and owns the results.
    */
-  List<Parcel> reroute(Parcel kept, Routing routing);
+  List<Parcel> reroute(List<Parcel> kept, Routing routing);
 
   /** Says that batches up to this one will never be undone. */
   void committed(long batch);

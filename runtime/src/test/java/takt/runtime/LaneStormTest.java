@@ -266,10 +266,8 @@ class LaneStormTest {
     }
     for (long batch = countedBatch + 1; batch <= committed; batch++) {
       for (int stage = 1; stage < STAGES; stage++) {
-        List<Parcel> parcels = new ArrayList<>();
-        for (Parcel kept : flights.get(batch).parcelsAfter.get(stage - 1)) {
-          parcels.addAll(lanes.get(0).reroute(kept, routing));
-        }
+        List<Parcel> parcels =
+            lanes.get(0).reroute(flights.get(batch).parcelsAfter.get(stage - 1), routing);
         for (int lane = 0; lane < lanes.size(); lane++) {
           StageResult result = run(lane, heirs, batch, stage, parcels);
           result.rows().release();

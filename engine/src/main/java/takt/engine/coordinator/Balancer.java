@@ -49,6 +49,9 @@ final class Balancer {
 
   private static final long LONGEST_PAUSE_MS = 120_000;
 
+  /** How long a worker that is ready waits for others that are still warming up. */
+  private static final long COMPANY_MS = 5000;
+
   /** When the review is made. */
   record Moment(long nowMs, long attemptAgeMs) {}
 
@@ -69,6 +72,7 @@ final class Balancer {
   private long pauseMs = FIRST_PAUSE_MS;
   private long movedAtMs;
   private long reviewedAtMs;
+  private long nobodyWaitedAtMs;
 
   Balancer(Term term, Crew crew, JobRecord job) {
     pairs = new Pairs(job.traits().onSchedule() && job.spec().settings().partialRecovery());
@@ -78,6 +82,7 @@ final class Balancer {
     this.crew = crew;
     movedAtMs = term.scope().millis();
     reviewedAtMs = movedAtMs;
+    nobodyWaitedAtMs = movedAtMs;
   }
 
   /**
@@ -87,12 +92,17 @@ final class Balancer {
    */
   @Nullable Wish admit(Layout layout, boolean withWork) {
     Roster roster = term.roster();
-    int[] comers =
+    int[] outside =
         Arrays.stream(roster.seats(s -> s == Roster.Standing.UP))
             .filter(seat -> Arrays.binarySearch(layout.seats(), seat) < 0)
-            .filter(seat -> crew.sessionOn(seat) != 0)
             .toArray();
+    int[] comers = Arrays.stream(outside).filter(seat -> crew.sessionOn(seat) != 0).toArray();
+    long nowMs = term.scope().millis();
     if (comers.length == 0) {
+      nobodyWaitedAtMs = nowMs;
+      return null;
+    }
+    if (withWork && comers.length < outside.length && nowMs - nobodyWaitedAtMs < COMPANY_MS) {
       return null;
     }
     String reason =

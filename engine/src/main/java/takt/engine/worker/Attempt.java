@@ -209,6 +209,12 @@ final class Attempt implements Committer.Host {
   private void begin() {
     Start.Rebuild rebuild = site.start.rebuild();
     if (rebuild == null) {
+      if (!site.start.moves().isEmpty()) {
+        LOG.info(
+            "Job {} moved key groups in {} ms",
+            site.job.spec().name(),
+            site.scope.millis() - startedMs);
+      }
       schedule.begin();
     } else {
       long loadedMs = site.scope.millis();

@@ -17,8 +17,8 @@ import takt.runtime.Routing;
  * now rebuilt. It holds its own references, so that the cap cannot take them away midway.
  */
 final class Resend {
-  /** A kept parcel, and its batch. */
-  record Item(long batch, Parcel parcel) {}
+  /** The parcels that one run made in one stage of a batch. */
+  record Item(long batch, List<Parcel> parcels) {}
 
   private final NavigableMap<Long, List<Kept.Batch>> batches = new TreeMap<>();
 
@@ -55,8 +55,7 @@ final class Resend {
     forEach(
         firstBatch,
         lastBatch,
-        (batch, kept) ->
-            kept.parcels().get(madeInStage).forEach(p -> items.add(new Item(batch, p))));
+        (batch, kept) -> items.add(new Item(batch, kept.parcels().get(madeInStage))));
     return items;
   }
 

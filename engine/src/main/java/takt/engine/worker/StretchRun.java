@@ -96,7 +96,8 @@ final class StretchRun {
       site.lanes.run(
           index,
           scope,
-          Stream.concat(its.stream(), kept.stream().map(Resend.Item::parcel)).toList(),
+          Stream.concat(its.stream(), kept.stream().flatMap(item -> item.parcels().stream()))
+              .toList(),
           lane -> compute(lane, index, stage, its, kept),
           part -> {
             parts.get(stage).add(part);
@@ -115,9 +116,9 @@ final class StretchRun {
 
   /** All lanes share the sifting of kept parcels. */
   private List<Resend.Item> keptShare(int stage, int lane) {
-    List<Resend.Item> all = replay.resend.parcels(stretch.firstBatch(), lastBatch(), stage);
-    int lanes = site.lanes.count();
-    return all.subList(lane * all.size() / lanes, (lane + 1) * all.size() / lanes);
+    return replay.resend.parcels(stretch.firstBatch(), lastBatch(), stage).stream()
+        .filter(item -> item.batch() % site.lanes.count() == lane)
+        .toList();
   }
 
   /** Runs on the lane's thread. */
@@ -142,7 +143,7 @@ final class StretchRun {
         addForRebuilt(step.batch(), result.parcels(), bundles);
       }
       for (Resend.Item item : kept) {
-        List<Parcel> sifted = lane.reroute(item.parcel(), replay.sifting);
+        List<Parcel> sifted = lane.reroute(item.parcels(), replay.sifting);
         lent.addAll(sifted);
         addForRebuilt(item.batch(), sifted, bundles);
       }

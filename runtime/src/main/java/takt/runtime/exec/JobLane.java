@@ -159,7 +159,7 @@ public final class JobLane implements Lane {
   }
 
   @Override
-  public List<Parcel> reroute(Parcel kept, Routing by) {
+  public List<Parcel> reroute(List<Parcel> kept, Routing by) {
     return router.reroute(kept, by);
   }
 

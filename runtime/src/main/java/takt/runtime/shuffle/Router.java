@@ -3,6 +3,7 @@ package takt.runtime.shuffle;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import takt.runtime.Parcel;
 import takt.runtime.Routing;
@@ -17,6 +18,8 @@ import takt.runtime.codec.Words;
  * grow with the number of lanes that get nothing.
  */
 public final class Router {
+  private static final int JOINED_WORDS = 1 << 15;
+
   private final Edge[] edges;
   private final Outbox outbox;
   private final SheetReader reader = new SheetReader();
@@ -36,23 +39,43 @@ public final class Router {
     outbox = new Outbox(allocator);
   }
 
-  /** Does {@link takt.runtime.Lane#reroute}. */
-  public List<Parcel> reroute(Parcel kept, Routing routing) {
+  /**
+   * Does {@link takt.runtime.Lane#reroute}. Sheets that follow each other in order are joined,
+   * since splitting each alone would leave too few records to be worth a sheet.
+   */
+  public List<Parcel> reroute(List<Parcel> kept, Routing routing) {
     List<ByteBuf> sheets = new ArrayList<>();
-    ParcelFormat.addSheets(kept.bytes(), sheets);
+    kept.stream()
+        .sorted(Comparator.comparingInt(Parcel::lane))
+        .forEach(parcel -> ParcelFormat.addSheets(parcel.bytes(), sheets));
     clear();
+    rerouted.clearAndTrim();
+    Origin last = Origin.END;
     for (ByteBuf sheet : sheets) {
-      rerouted.clearAndTrim();
       reader.open(sheet);
-      reader.read(rerouted);
-      for (int at = 0; at < rerouted.size; at += Envelope.words(rerouted.array[at + 1])) {
-        Envelope.check(rerouted.array, at, rerouted.size, edges);
+      if (rerouted.size >= JOINED_WORDS || reader.nextOrigin().compareTo(last) < 0) {
+        add(rerouted, routing);
+        rerouted.clear();
       }
-      add(rerouted, routing);
+      int start = rerouted.size;
+      reader.read(rerouted);
+      int end = tightCheck(rerouted, start);
+      last = Origin.of(rerouted.array[end], rerouted.array[end + 1]);
     }
+    add(rerouted, routing);
     List<Parcel> parcels = new ArrayList<>();
     flush(parcels);
     return parcels;
+  }
+
+  /** Checks the records from a place on, and returns where the last one starts. */
+  private int tightCheck(Words records, int start) {
+    int last = start;
+    for (int at = start; at < records.size; at += Envelope.words(records.array[at + 1])) {
+      Envelope.check(records.array, at, records.size, edges);
+      last = at;
+    }
+    return last;
   }
 
   /** Whether it holds enough for parcels of a good size. */
