@@ -57,6 +57,7 @@ final class Balancer {
 
   private final Term term;
   private final Crew crew;
+  private final boolean onSchedule;
 
   /** Whether some lanes had far too few groups, and do not have their share yet. */
   private boolean filling;
@@ -75,7 +76,8 @@ final class Balancer {
   private long nobodyWaitedAtMs;
 
   Balancer(Term term, Crew crew, JobRecord job) {
-    pairs = new Pairs(job.traits().onSchedule() && job.spec().settings().partialRecovery());
+    onSchedule = job.traits().onSchedule();
+    pairs = new Pairs(onSchedule && job.spec().settings().partialRecovery());
     weights = new long[job.spec().settings().keyGroups()];
     Arrays.fill(weights, 1);
     this.term = term;
@@ -114,7 +116,8 @@ final class Balancer {
       return new Wish(reason);
     }
     LaneLoads loads = new LaneLoads(roster, layout, comers, crew, pairs.copy());
-    Map<Integer, Integer> moves = loads.fillLanesBelow(NEARLY_EMPTY, term.office().blocks());
+    Map<Integer, Integer> moves =
+        loads.fillLanesBelow(NEARLY_EMPTY, onSchedule, term.office().blocks());
     pairs = loads.pairs();
     filling = true;
     return new Wish(reason, moves, -1);
@@ -141,7 +144,7 @@ final class Balancer {
         !job.traits().paced() || loads.meanMicrosASecond() >= FELT_MICROS_A_SECOND;
     double part = filling && evenMatters ? NEARLY_EVEN : NEARLY_EMPTY;
     filling = loads.hasLaneBelow(part);
-    Map<Integer, Integer> moves = loads.fillLanesBelow(part, term.office().blocks());
+    Map<Integer, Integer> moves = loads.fillLanesBelow(part, onSchedule, term.office().blocks());
     Wish wish =
         moves.isEmpty()
             ? relieveBusiestLane(job, loads, moment)

@@ -22,6 +22,14 @@ final class LaneLoads {
   /** What one lane may give, or take, in one attempt, so that the pause stays short. */
   private static final long MOVED_BYTES = 24 << 20;
 
+  /**
+   * The same where no batch should be late by it. An attempt costs more on more workers, so there a
+   * longer pause is better than many.
+   */
+  private static final long GENTLE_BYTES = 6 << 20;
+
+  private static final long GENTLE_BYTES_A_WORKER = 128 << 10;
+
   /** One lane and its groups. */
   private static final class Share {
     final int lane;
@@ -121,7 +129,9 @@ final class LaneLoads {
    * Has each such lane take half the gap to the fullest lane that it may trade with, and first the
    * groups whose checkpoints are near.
    */
-  Map<Integer, Integer> fillLanesBelow(double part, Blocks blocks) {
+  Map<Integer, Integer> fillLanesBelow(double part, boolean gently, Blocks blocks) {
+    long gentleBytes = GENTLE_BYTES + GENTLE_BYTES_A_WORKER * layout.seats().length;
+    long mostBytes = gently ? Math.min(gentleBytes, MOVED_BYTES) : MOVED_BYTES;
     for (Share to : lanesBelow(part)) {
       int seat = layout.seatOfLane(to.lane);
       IntPredicate near =
@@ -131,19 +141,20 @@ final class LaneLoads {
           .max(
               Comparator.<Share>comparingInt(from -> from.groups.size())
                   .thenComparingLong(from -> from.groups.stream().filter(near::test).count()))
-          .ifPresent(from -> fill(to, from, near));
+          .ifPresent(from -> fill(to, from, near, mostBytes));
     }
     return moves;
   }
 
-  private void fill(Share to, Share from, IntPredicate near) {
+  private void fill(Share to, Share from, IntPredicate near, long mostBytes) {
     List<Integer> offered =
         from.groups.stream()
             .filter(group -> !moves.containsKey(group))
             .sorted(Comparator.comparing(group -> !near.test(group)))
             .toList();
     for (int group : offered) {
-      if (from.groups.size() > to.groups.size() + 1 && hasRoom(to) && hasRoom(from)) {
+      if (from.groups.size() > to.groups.size() + 1
+          && Math.max(from.movedBytes, to.movedBytes) < mostBytes) {
         move(group, from, to);
       }
     }
