@@ -58,7 +58,7 @@ public interface Lane extends AutoCloseable {
   void beginCheckpoint(long batch, long sinceBatch);
 
   /**
-   * Does a few milliseconds of the checkpoint, once every stage has run its batch. Later batches
+   * Does about a millisecond of the checkpoint, once every stage has run its batch. Later batches
    * may run between calls. Chunks are about 1 MB at most, and a group with nothing to store has
    * none.
    *

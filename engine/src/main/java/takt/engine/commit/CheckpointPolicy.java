@@ -18,7 +18,7 @@ final class CheckpointPolicy {
   private static final long UNPACED_AGE_MS = 10_000;
 
   /** What a replay of the busiest lanes may take when the next checkpoint is ordered. */
-  private static final long REPLAY_BUDGET_MICROS = 2_000_000;
+  private static final long REPLAY_BUDGET_MICROS = 1_250_000;
 
   /**
    * The same where the user has set the time. With what is run while the next checkpoint is
@@ -27,12 +27,14 @@ final class CheckpointPolicy {
   private static final long REPLAY_LIMIT_MICROS = 4_000_000;
 
   private static final long BACKLOG_MS = 500;
+  private static final int SMOOTHED_BATCHES = 16;
   private static final int MAX_LAYERS = 8;
 
   private final JobRecord job;
   private long lastBatch;
   private long lastAtMs;
   private long batchMicros;
+  private int measured;
   private boolean keptHalfFull;
 
   /**
@@ -45,7 +47,8 @@ final class CheckpointPolicy {
   }
 
   void ran(Receipt receipt) {
-    batchMicros += (receipt.busyMicros() - batchMicros) / 16;
+    measured = Math.min(measured + 1, SMOOTHED_BATCHES);
+    batchMicros += (receipt.busyMicros() - batchMicros) / measured;
     keptHalfFull = receipt.keptHalfFull();
   }
 

@@ -1,8 +1,9 @@
 package takt.engine.coordinator;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import takt.engine.log.Checkpoint;
 import takt.engine.log.Head;
@@ -18,7 +19,10 @@ final class History {
   private final LogReader log;
   private final Head head;
   private final Checkpoint.Index[] indexes;
-  private final List<Manifest> manifests = new ArrayList<>();
+
+  /** Each page's manifests and the tail's, by the first batch that is wanted of them. */
+  private final NavigableMap<Long, List<Manifest>> parts = new TreeMap<>();
+
   private final Runnable arrived;
   private BiConsumer<List<Checkpoint.Index>, List<Manifest>> done = (unused, alsoUnused) -> {};
   private boolean reading;
@@ -27,8 +31,18 @@ final class History {
     this.log = log;
     this.head = head;
     indexes = new Checkpoint.Index[head.checkpoint().layers().size()];
+    long first = Math.max(0, head.checkpoint().batch());
+    parts.put(first, List.of());
+    head.pages().stream()
+        .filter(page -> page.lastBatch() >= first)
+        .forEach(page -> parts.put(page.lastBatch() + 1, List.of()));
     arrived =
-        Countdown.of(indexes.length + 2, () -> done.accept(Arrays.asList(indexes), manifests));
+        Countdown.of(
+            indexes.length + parts.size() + 1,
+            () ->
+                done.accept(
+                    Arrays.asList(indexes),
+                    parts.values().stream().flatMap(List::stream).toList()));
   }
 
   void read() {
@@ -46,14 +60,17 @@ final class History {
             arrived.run();
           });
     }
-    log.readAll(
-        head,
-        Math.max(0, head.checkpoint().batch()),
-        head.committed(),
-        all -> {
-          manifests.addAll(all);
-          arrived.run();
-        });
+    for (long first : List.copyOf(parts.keySet())) {
+      Long next = parts.higherKey(first);
+      log.readAll(
+          head,
+          first,
+          next == null ? head.committed() : next - 1,
+          manifests -> {
+            parts.put(first, manifests);
+            arrived.run();
+          });
+    }
   }
 
   /** May be called once. */

@@ -4,6 +4,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import takt.base.Grid;
@@ -20,6 +23,9 @@ import takt.store.Blocks;
  * their checkpoint.
  */
 final class Placement {
+  /** A group is hot if it weighs this many times a lane's mean. */
+  private static final int HOT = 2;
+
   private final Roster roster;
   private final int laneStride;
   private final int[] laneOfGroup;
@@ -97,6 +103,7 @@ final class Placement {
       List<Integer> groups, long[] weights, int[] takers, Blocks blocks, int partitions) {
     int[] everyLane = Arrays.stream(takers).flatMap(this::lanesOf).toArray();
     long[] taken = new long[roster.members().size() * laneStride];
+    long hot = Math.max(1, HOT * Arrays.stream(weights).sum() / everyLane.length);
     int reading = (int) groups.stream().filter(group -> group < partitions).count();
     for (List<Integer> some :
         List.of(groups.subList(0, reading), groups.subList(reading, groups.size()))) {
@@ -110,11 +117,33 @@ final class Placement {
                 .flatMap(this::lanesOf)
                 .filter(lane -> taken[lane] == 0 || taken[lane] + weights[group] <= share)
                 .toArray();
-        int lane = emptiest(orElse(near, everyLane), taken);
+        int lane =
+            emptiest(
+                weights[group] > hot
+                    ? fastestFirst(everyLane, groups, weights)
+                    : orElse(near, everyLane),
+                taken);
         taken[lane] += weights[group];
         laneOfGroup[group] = lane;
       }
     }
+  }
+
+  /** A hot group's replay is one lane's work, and the best guide is what its own groups cost it. */
+  private int[] fastestFirst(int[] lanes, List<Integer> homeless, long[] weights) {
+    Set<Integer> unplaced = Set.copyOf(homeless);
+    Map<Integer, Double> meanWeights =
+        IntStream.range(0, laneOfGroup.length)
+            .boxed()
+            .filter(group -> !unplaced.contains(group))
+            .collect(
+                Collectors.groupingBy(
+                    g -> laneOfGroup[g], Collectors.averagingLong(g -> weights[g])));
+    return Arrays.stream(lanes)
+        .boxed()
+        .sorted(Comparator.comparing(lane -> meanWeights.getOrDefault(lane, Double.MAX_VALUE)))
+        .mapToInt(lane -> lane)
+        .toArray();
   }
 
   private static int emptiest(int[] lanes, long[] taken) {

@@ -37,9 +37,9 @@ final class CheckpointTaker {
   /** Chunks that may be on their way to their holders before the next slice waits. */
   private static final long OPEN_BYTES = 2 << 20;
 
-  private static final long MIN_BYTES_A_MS = 2000;
-  private static final long LAG_MS_A_STEP = 500;
-  private static final long MAX_STEPS = 3;
+  private static final long MIN_BYTES_A_MS = 300;
+  private static final long LAG_MS_A_STEP = 100;
+  private static final long MAX_STEPS = 12;
 
   /** While the job is behind its schedule, writing slows to a pace that would take this long. */
   private static final long GIVING_WAY_SPREAD_MS = 40_000;
@@ -56,6 +56,7 @@ final class CheckpointTaker {
   private final Scope scope;
   private final Lanes lanes;
   private final CheckpointOrder order;
+  private final long lastDeltaBytes;
 
   /** Those whose chunks are this worker's to store. */
   private final BitSet groups = new BitSet();
@@ -67,13 +68,20 @@ final class CheckpointTaker {
   private int lanesLeft;
   private int chunks;
   private long expectedBytes;
+  private long writtenBytes;
 
   /** When the pace allows the next slice. */
   private double dueMs;
 
   private Loop.Timer rest = Loop.Timer.NONE;
 
-  CheckpointTaker(Scope scope, Lanes lanes, CheckpointOrder order) {
+  /**
+   * @param before this worker's last, whose size tells that of a delta
+   */
+  CheckpointTaker(
+      Scope scope, Lanes lanes, CheckpointOrder order, @Nullable CheckpointTaker before) {
+    lastDeltaBytes =
+        before == null ? 0 : before.isDelta() ? before.writtenBytes : before.lastDeltaBytes;
     this.scope = scope;
     this.lanes = lanes;
     this.order = order;
@@ -133,10 +141,17 @@ final class CheckpointTaker {
     dueMs = scope.millis();
     // Stored state takes about a third of the room of its tables.
     expectedBytes = Arrays.stream(site.holdings.load().stateBytes()).sum() / 3;
+    if (isDelta() && lastDeltaBytes > 0) {
+      expectedBytes = Math.min(expectedBytes, 2 * lastDeltaBytes);
+    }
     lanesLeft = lanes.count();
     idleLanes.clear();
     IntStream.range(0, lanesLeft).forEach(idleLanes::add);
     proceed();
+  }
+
+  private boolean isDelta() {
+    return order.sinceBatch() >= 0;
   }
 
   private void proceed() {
@@ -159,7 +174,8 @@ final class CheckpointTaker {
       return;
     }
     // A slice queues behind a busy lane's batches, so a checkpoint that lags takes larger ones.
-    long steps = Math.min(MAX_STEPS, 1 - aheadMs / LAG_MS_A_STEP);
+    long steps =
+        order.spreadMs() == 0 ? MAX_STEPS : Math.min(MAX_STEPS, 1 - aheadMs / LAG_MS_A_STEP);
     while (!idleLanes.isEmpty()) {
       int index = idleLanes.remove();
       lanes.run(
@@ -216,6 +232,7 @@ final class CheckpointTaker {
       return;
     }
     int sizeBytes = chunk.bytes().readableBytes();
+    writtenBytes += sizeBytes;
     BlockId id = site.blockId(BlockId.Kind.CHECKPOINT, order.batch(), group, chunks++);
     Runnable copied =
         () -> {

@@ -73,7 +73,7 @@ final class Holdings {
     CheckpointTaker taker = checkpoint;
     if (taker == null || !taker.order().equals(order)) {
       abandonCheckpoint();
-      taker = new CheckpointTaker(scope.child(), lanes, order);
+      taker = new CheckpointTaker(scope.child(), lanes, order, taker);
       checkpoint = taker;
       kept.checkpointOrdered(order.batch());
     }

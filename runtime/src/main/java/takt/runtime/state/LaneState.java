@@ -14,7 +14,7 @@ import takt.runtime.codec.Type;
 
 /** All the stores of one lane. Methods without a comment are those of {@link Lane}. */
 public final class LaneState {
-  private static final int SAVER_STEPS_PER_CALL = 64;
+  private static final int SAVER_STEPS_PER_CALL = 16;
 
   private record Saving(int group, Store store, Store.Saver saver) {}
 
