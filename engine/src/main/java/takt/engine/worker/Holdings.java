@@ -40,7 +40,10 @@ final class Holdings {
     this.scope = scope;
     this.code = code;
     lanes = new Lanes(node.world(), spec, code, node.config().lanes(), onFailure);
-    kept = new Kept(spec.settings().partialRecovery() ? node.config().keptBytes() : -1);
+    kept =
+        new Kept(
+            spec.settings().partialRecovery() ? node.config().keptBytes() : -1,
+            node.world().allocator());
     meter = new LoadMeter(scope, lanes, spec.settings().keyGroups());
     present = new BitSet[lanes.count()];
     Arrays.setAll(present, lane -> new BitSet());

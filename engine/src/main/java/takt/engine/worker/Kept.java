@@ -1,5 +1,6 @@
 package takt.engine.worker;
 
+import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -9,7 +10,6 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import takt.engine.log.Digests;
 import takt.engine.plan.Control;
-import takt.engine.shuffle.Parcels;
 import takt.runtime.Parcel;
 import takt.runtime.Routing;
 
@@ -21,19 +21,17 @@ import takt.runtime.Routing;
  * checkpoint under way. If that is not enough, everything goes until the next is ordered.
  */
 final class Kept {
-  /** What a parcel costs beside its bytes. */
-  private static final int PARCEL_BYTES = 128;
-
   /**
    * What some key groups did in one batch.
    *
    * @param parcels by the stage that made them
    */
-  record Batch(List<List<Parcel>> parcels, Digests digests) {
+  record Batch(List<List<Parcel>> parcels, Digests digests) {}
+
+  /** A {@link Batch} as it is kept. */
+  record Held(List<KeptParcels> parcels, Digests digests) {
     long sizeBytes() {
-      return parcels.stream()
-          .mapToLong(some -> Parcels.sizeBytes(some) + (long) PARCEL_BYTES * (some.size() + 1))
-          .sum();
+      return parcels.stream().mapToLong(KeptParcels::sizeBytes).sum();
     }
   }
 
@@ -45,7 +43,7 @@ final class Kept {
     final long id;
     final int[] groups;
     final Routing routing;
-    final NavigableMap<Long, Batch> batches = new TreeMap<>();
+    final NavigableMap<Long, Held> batches = new TreeMap<>();
     long firstBatch;
     long lastBatch;
     boolean confirmed;
@@ -60,6 +58,7 @@ final class Kept {
   }
 
   private final long capBytes;
+  private final ByteBufAllocator allocator;
   private final List<Run> runs = new ArrayList<>();
   private long nextId;
   private long sizeBytes;
@@ -67,7 +66,8 @@ final class Kept {
   private long ordered = -1;
 
   /** A negative cap keeps nothing. */
-  Kept(long capBytes) {
+  Kept(long capBytes, ByteBufAllocator allocator) {
+    this.allocator = allocator;
     this.capBytes = capBytes;
     keepAfter = capBytes < 0 ? Long.MAX_VALUE : -1;
   }
@@ -98,15 +98,18 @@ final class Kept {
     dropThrough(run, number);
   }
 
-  /** Retains a batch's parcels, if there is room. */
+  /** Keeps a batch's parcels, if there is room. */
   void add(Run run, long number, Batch batch) {
     if (number <= keepAfter || number < run.firstBatch) {
       skip(run, number);
       return;
     }
-    batch.parcels().forEach(Parcels::retain);
-    run.batches.put(number, batch);
-    sizeBytes += batch.sizeBytes();
+    Held held =
+        new Held(
+            batch.parcels().stream().map(some -> new KeptParcels(some, allocator)).toList(),
+            batch.digests());
+    run.batches.put(number, held);
+    sizeBytes += held.sizeBytes();
     if (sizeBytes > capBytes) {
       runs.forEach(each -> dropThrough(each, ordered));
     }
@@ -168,10 +171,10 @@ final class Kept {
     runs.removeIf(test);
   }
 
-  private void drop(Map<Long, Batch> batches) {
-    for (Batch batch : batches.values()) {
+  private void drop(Map<Long, Held> batches) {
+    for (Held batch : batches.values()) {
       sizeBytes -= batch.sizeBytes();
-      batch.parcels().forEach(Parcels::release);
+      batch.parcels().forEach(KeptParcels::release);
     }
     batches.clear();
   }

@@ -30,8 +30,7 @@ final class Resend {
           .forEach(
               (number, batch) -> {
                 List<List<Parcel>> wanted =
-                    batch.parcels().stream().map(some -> only(lanes, some)).toList();
-                wanted.forEach(Parcels::retain);
+                    batch.parcels().stream().map(some -> some.retainFor(lanes)).toList();
                 batches
                     .computeIfAbsent(number, n -> new ArrayList<>())
                     .add(new Kept.Batch(wanted, batch.digests()));
@@ -44,10 +43,6 @@ final class Resend {
     BitSet lanes = new BitSet();
     groups.stream().forEach(group -> lanes.set(routing.laneOfGroup()[group]));
     return lanes;
-  }
-
-  private static List<Parcel> only(BitSet lanes, List<Parcel> parcels) {
-    return parcels.stream().filter(parcel -> lanes.get(parcel.lane())).toList();
   }
 
   List<Item> parcels(long firstBatch, long lastBatch, int madeInStage) {

@@ -1,0 +1,69 @@
+package takt.engine.worker;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import takt.engine.shuffle.Parcels;
+import takt.runtime.Parcel;
+
+/**
+ * What one stage of one batch sent, held in few objects. On a large cluster that is hundreds of
+ * tiny parcels. The collector would copy their objects in pauses that all workers wait for, so they
+ * are joined in one buffer: the lane (int32), a length (int32), and that many bytes.
+ */
+final class KeptParcels {
+  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+  private static final int JOIN_BELOW_MEAN_BYTES = 2048;
+
+  /** What a buffer costs beside its bytes. */
+  private static final int BUFFER_BYTES = 128;
+
+  private final List<Parcel> large;
+  private final ByteBuf joined;
+
+  /** Copies or retains the parcels: all alike, since they are slices of the same buffers. */
+  KeptParcels(List<Parcel> parcels, ByteBufAllocator allocator) {
+    long bytes = Parcels.sizeBytes(parcels);
+    if (bytes >= (long) JOIN_BELOW_MEAN_BYTES * parcels.size()) {
+      large = List.copyOf(parcels);
+      Parcels.retain(large);
+      joined = Unpooled.EMPTY_BUFFER;
+      return;
+    }
+    large = List.of();
+    joined = allocator.buffer(Math.toIntExact(bytes + (long) HEADER_BYTES * parcels.size()));
+    for (Parcel parcel : parcels) {
+      ByteBuf its = parcel.bytes();
+      joined.writeInt(parcel.lane()).writeInt(its.readableBytes());
+      joined.writeBytes(its, its.readerIndex(), its.readableBytes());
+    }
+  }
+
+  long sizeBytes() {
+    return joined.readableBytes() + Parcels.sizeBytes(large) + BUFFER_BYTES * (large.size() + 1L);
+  }
+
+  /** The parcels for some lanes, which the caller must release. */
+  List<Parcel> retainFor(BitSet lanes) {
+    List<Parcel> wanted = new ArrayList<>();
+    large.stream().filter(parcel -> lanes.get(parcel.lane())).forEach(wanted::add);
+    for (int at = 0; at < joined.writerIndex(); ) {
+      int lane = joined.getInt(at);
+      int length = joined.getInt(at + Integer.BYTES);
+      if (lanes.get(lane)) {
+        wanted.add(new Parcel(lane, joined.slice(at + HEADER_BYTES, length)));
+      }
+      at += HEADER_BYTES + length;
+    }
+    Parcels.retain(wanted);
+    return wanted;
+  }
+
+  void release() {
+    joined.release();
+    Parcels.release(large);
+  }
+}
