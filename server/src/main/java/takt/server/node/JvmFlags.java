@@ -31,6 +31,12 @@ public final class JvmFlags {
 
   private static final long YOUNG_MB_A_CORE = 24;
 
+  /**
+   * Workers of one core come in hundreds, and each hop of a shuffle waits for any that is paused.
+   * They take more memory so as to collect seldom.
+   */
+  private static final long LONE_YOUNG_MB = 192;
+
   private JvmFlags() {}
 
   /**
@@ -85,7 +91,7 @@ public final class JvmFlags {
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
     long ownMb = Math.max(LEAST_SHARE_MB, (long) (machineMb * 0.8 * share));
     long heapMb = Math.min(MOST_HEAP_MB, ownMb * 3 / 4);
-    long youngMb = Math.min(heapMb / 8, 16 + YOUNG_MB_A_CORE * cores);
+    long youngMb = Math.min(heapMb / 8, cores == 1 ? LONE_YOUNG_MB : 16 + YOUNG_MB_A_CORE * cores);
     List<String> flags =
         shortPauses(
             Math.min(cores, 8),

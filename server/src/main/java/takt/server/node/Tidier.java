@@ -21,7 +21,11 @@ final class Tidier {
   /** Looks that must find no job, since the next one often follows at once. */
   private static final int IDLE_LOOKS = 3;
 
+  /** An idle worker would otherwise touch all of its young generation in the end. */
+  private static final long IDLE_GARBAGE_BYTES = 24 << 20;
+
   private final BooleanSupplier hasJobs;
+  private long tidyBytes;
   private long idleLooks = IDLE_LOOKS;
 
   private Tidier(BooleanSupplier hasJobs) {
@@ -35,12 +39,18 @@ final class Tidier {
             new Tidier(hasJobs)::maybeTidy, PERIOD_S, PERIOD_S, TimeUnit.SECONDS);
   }
 
+  private static long usedBytes() {
+    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+  }
+
   private void maybeTidy() {
     idleLooks = hasJobs.getAsBoolean() ? 0 : idleLooks + 1;
-    if (idleLooks != IDLE_LOOKS) {
+    boolean littered = idleLooks > IDLE_LOOKS && usedBytes() > tidyBytes + IDLE_GARBAGE_BYTES;
+    if (idleLooks != IDLE_LOOKS && !littered) {
       return;
     }
     System.gc();
+    tidyBytes = usedBytes();
     try {
       ManagementFactory.getPlatformMBeanServer()
           .invoke(
