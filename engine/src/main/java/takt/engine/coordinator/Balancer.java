@@ -28,9 +28,6 @@ final class Balancer {
 
   private static final double NEARLY_EVEN = 0.8;
 
-  /** Above this, a paced job is about to fall behind. */
-  private static final long URGENT_MICROS_A_SECOND = 850_000;
-
   /** The share of the busiest lane's load that may be left after a move that is worth its pause. */
   private static final double WORTHWHILE = 0.88;
 
@@ -115,7 +112,7 @@ final class Balancer {
     if (!withWork) {
       return new Wish(reason);
     }
-    LaneLoads loads = new LaneLoads(roster, layout, comers, crew, pairs.copy());
+    LaneLoads loads = new LaneLoads(roster, layout, comers, crew::loadOn, pairs.copy());
     Map<Integer, Integer> moves =
         loads.fillLanesBelow(NEARLY_EMPTY, onSchedule, term.office().blocks());
     pairs = loads.pairs();
@@ -130,7 +127,7 @@ final class Balancer {
       return null;
     }
     reviewedAtMs = moment.nowMs();
-    LaneLoads loads = new LaneLoads(roster, layout, new int[0], crew, pairs.copy());
+    LaneLoads loads = new LaneLoads(roster, layout, new int[0], crew::loadOn, pairs.copy());
     weights = loads.weights();
     if (loads.takers() == 0) {
       return null;
@@ -191,7 +188,9 @@ final class Balancer {
     boolean lasting =
         Math.min(moment.attemptAgeMs(), moment.nowMs() - overloadedSinceMs) >= measuredMs;
     boolean urgent =
-        job.traits().paced() && busiest >= URGENT_MICROS_A_SECOND && left <= WORTHWHILE_AT_ONCE;
+        job.traits().paced()
+            && busiest >= LaneLoads.SATURATED_MICROS_A_SECOND
+            && left <= WORTHWHILE_AT_ONCE;
     long restedMs = moment.nowMs() - movedAtMs;
     long dueMs = job.traits().paced() ? Math.max(pauseMs, PACED_PAUSE_MS) : pauseMs;
     if (!lasting || (!urgent && restedMs < dueMs)) {

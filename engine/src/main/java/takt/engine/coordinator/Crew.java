@@ -32,6 +32,11 @@ record Crew(Term term, Supplier<JobSpec> spec) {
     return state != null && state.revision() == spec.get().code().revision() ? state : null;
   }
 
+  Heartbeat.Load loadOn(int seat) {
+    Heartbeat.Job state = stateOn(seat);
+    return state == null ? Heartbeat.Load.NONE : state.load();
+  }
+
   /** A worker's session of the job, or 0 if it cannot take part. */
   long sessionOn(int seat) {
     Heartbeat.Job state = stateOn(seat);

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import takt.base.Roster;
@@ -30,6 +31,15 @@ final class LaneLoads {
 
   private static final long GENTLE_BYTES_A_WORKER = 128 << 10;
 
+  /** Above this, a lane holds its job back, or soon will. */
+  static final long SATURATED_MICROS_A_SECOND = 850_000;
+
+  /**
+   * The busiest such lane is worth a longer pause. One with a hot key must give all its other
+   * groups away, and no small step toward that would gain enough to be taken.
+   */
+  private static final long MOVED_BYTES_WHEN_SATURATED = 160 << 20;
+
   /** One lane and its groups. */
   private static final class Share {
     final int lane;
@@ -37,6 +47,7 @@ final class LaneLoads {
     final List<Integer> groups = new ArrayList<>();
     long micros;
     long movedBytes;
+    long mostBytes = MOVED_BYTES;
 
     Share(int lane, boolean leaving) {
       this.lane = lane;
@@ -61,7 +72,8 @@ final class LaneLoads {
   /**
    * @param comers seats that are about to join the layout
    */
-  LaneLoads(Roster roster, Layout layout, int[] comers, Crew crew, Pairs pairs) {
+  LaneLoads(
+      Roster roster, Layout layout, int[] comers, IntFunction<Heartbeat.Load> loadOn, Pairs pairs) {
     this.pairs = pairs;
     this.layout = layout;
     micros = new long[layout.laneOfGroup().length];
@@ -73,8 +85,7 @@ final class LaneLoads {
           .map(i -> seat * layout.laneStride() + i)
           .forEach(
               lane -> shares.put(lane, new Share(lane, member.standing() != Roster.Standing.UP)));
-      Heartbeat.Job state = crew.stateOn(seat);
-      Heartbeat.Load load = state == null ? Heartbeat.Load.NONE : state.load();
+      Heartbeat.Load load = loadOn.apply(seat);
       for (int i = 0; i < load.groups().length; i++) {
         int group = load.groups()[i];
         micros[group] = Math.max(micros[group], load.microsPerSecond()[i]);
@@ -191,6 +202,9 @@ final class LaneLoads {
   Map<Integer, Integer> even(long calmMicros) {
     List<Share> open = new ArrayList<>(takers);
     long mean = takers.stream().mapToLong(this::weight).sum() / takers.size();
+    if (busiestMicrosASecond() >= SATURATED_MICROS_A_SECOND) {
+      requireNonNull(shares.get(busiestLane())).mostBytes = MOVED_BYTES_WHEN_SATURATED;
+    }
     long enough = Math.max(calmMicros, mean * 33 / 32);
     while (open.size() > 1) {
       Share from = Collections.max(open, Comparator.comparingLong(this::weight));
@@ -222,7 +236,7 @@ final class LaneLoads {
   }
 
   private static boolean hasRoom(Share share) {
-    return share.movedBytes < MOVED_BYTES;
+    return share.movedBytes < share.mostBytes;
   }
 
   private void move(int group, Share from, Share to) {

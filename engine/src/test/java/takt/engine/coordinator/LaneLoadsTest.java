@@ -1,0 +1,51 @@
+package takt.engine.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.BitSet;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import takt.base.Roster;
+import takt.engine.plan.Heartbeat;
+import takt.engine.plan.Layout;
+
+/** Four workers of four lanes. Each lane has 32 groups of 4 MiB, and is 29% busy with them. */
+class LaneLoadsTest {
+  private static final int LANES = 16;
+  private static final int GROUPS = 512;
+  private static final int HOT_GROUP = 0;
+
+  @Test
+  void aKeyThatSaturatesItsLaneGetsTheLaneToItselfInOneMove() {
+    assertThat(moves(630_000).keySet())
+        .containsExactlyElementsOf(IntStream.range(1, 32).mapToObj(i -> i * LANES).toList());
+  }
+
+  @Test
+  void aLaneWithTimeToSpareGivesAwayOnlyWhatAShortPauseAllows() {
+    assertThat(moves(300_000)).hasSize(6).doesNotContainKey(HOT_GROUP);
+  }
+
+  private static Map<Integer, Integer> moves(long hotMicrosASecond) {
+    int[] seats = {0, 1, 2, 3};
+    Roster roster =
+        new Roster(
+            1,
+            3,
+            IntStream.of(seats)
+                .mapToObj(i -> new Roster.Member("w" + i, "a" + i, "h", 4, 1, Roster.Standing.UP))
+                .toList());
+    int[] laneOfGroup = IntStream.range(0, GROUPS).map(group -> group % LANES).toArray();
+    Layout layout = new Layout(seats, seats, 4, 0, 4, laneOfGroup, new BitSet());
+    Heartbeat.Load all =
+        new Heartbeat.Load(
+            IntStream.range(0, GROUPS).toArray(),
+            IntStream.range(0, GROUPS)
+                .mapToLong(group -> group == HOT_GROUP ? hotMicrosASecond : 9_000)
+                .toArray(),
+            IntStream.range(0, GROUPS).mapToLong(group -> 4 << 20).toArray(),
+            0);
+    return new LaneLoads(roster, layout, new int[0], seat -> all, new Pairs(true)).even(0);
+  }
+}
