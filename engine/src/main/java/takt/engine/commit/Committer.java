@@ -312,7 +312,7 @@ public final class Committer {
               limit,
               head.committed()
                   + Math.max(
-                      Progress.MIN_WINDOW,
+                      leastWindow(),
                       Math.min(Progress.MAX_WINDOW, writesAhead() * manifests.size())));
     }
     announce();
@@ -322,6 +322,11 @@ public final class Committer {
       reportedThrough = host.groupEnd();
       host.report();
     }
+  }
+
+  /** An unpaced job queues most of the usual window on its lanes, and commits lag behind those. */
+  private int leastWindow() {
+    return job.traits().paced() ? Progress.MIN_WINDOW : 2 * Progress.MIN_WINDOW;
   }
 
   /**
