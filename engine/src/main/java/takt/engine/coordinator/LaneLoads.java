@@ -40,6 +40,9 @@ final class LaneLoads {
    */
   private static final long MOVED_BYTES_WHEN_SATURATED = 160 << 20;
 
+  /** All that one worker gives another travels in one frame, which must stay below 1 GiB. */
+  private static final long MOVED_BYTES_A_WORKER = 400 << 20;
+
   /** One lane and its groups. */
   private static final class Share {
     final int lane;
@@ -61,6 +64,7 @@ final class LaneLoads {
   private final long[] stateBytes;
   private final Map<Integer, Share> shares = new TreeMap<>();
   private final List<Share> takers;
+  private final long[] movedBytesBySeat;
   private final Map<Integer, Integer> moves = new TreeMap<>();
 
   /**
@@ -78,6 +82,7 @@ final class LaneLoads {
     this.layout = layout;
     micros = new long[layout.laneOfGroup().length];
     stateBytes = new long[micros.length];
+    movedBytesBySeat = new long[roster.members().size()];
     for (int seat :
         IntStream.concat(Arrays.stream(layout.seats()), Arrays.stream(comers)).toArray()) {
       Roster.Member member = roster.member(seat);
@@ -165,7 +170,8 @@ final class LaneLoads {
             .toList();
     for (int group : offered) {
       if (from.groups.size() > to.groups.size() + 1
-          && Math.max(from.movedBytes, to.movedBytes) < mostBytes) {
+          && Math.max(from.movedBytes, to.movedBytes) < mostBytes
+          && hasRoom(from)) {
         move(group, from, to);
       }
     }
@@ -235,8 +241,9 @@ final class LaneLoads {
     return pairs.allow(layout.seatOfLane(one.lane), layout.seatOfLane(other.lane));
   }
 
-  private static boolean hasRoom(Share share) {
-    return share.movedBytes < share.mostBytes;
+  private boolean hasRoom(Share share) {
+    return share.movedBytes < share.mostBytes
+        && movedBytesBySeat[layout.seatOfLane(share.lane)] < MOVED_BYTES_A_WORKER;
   }
 
   private void move(int group, Share from, Share to) {
@@ -246,6 +253,7 @@ final class LaneLoads {
     to.micros += micros[group];
     from.movedBytes += stateBytes[group];
     to.movedBytes += stateBytes[group];
+    movedBytesBySeat[layout.seatOfLane(from.lane)] += stateBytes[group];
     moves.put(group, to.lane);
     pairs.add(layout.seatOfLane(from.lane), layout.seatOfLane(to.lane));
   }

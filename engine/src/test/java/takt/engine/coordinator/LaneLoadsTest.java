@@ -4,13 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.BitSet;
 import java.util.Map;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import takt.base.Roster;
 import takt.engine.plan.Heartbeat;
 import takt.engine.plan.Layout;
 
-/** Four workers of four lanes. Each lane has 32 groups of 4 MiB, and is 29% busy with them. */
+/** Four workers of four lanes. A lane has 32 groups, and is 29% busy unless one is hot. */
 class LaneLoadsTest {
   private static final int LANES = 16;
   private static final int GROUPS = 512;
@@ -27,7 +28,17 @@ class LaneLoadsTest {
     assertThat(moves(300_000)).hasSize(6).doesNotContainKey(HOT_GROUP);
   }
 
+  @Test
+  void aWorkerNeverGivesMoreThanAFrameHolds() {
+    LaneLoads loads = loads(300, group -> group % LANES < 4 ? 18_000 : 9_000);
+    assertThat(loads.even(0)).hasSize(2);
+  }
+
   private static Map<Integer, Integer> moves(long hotMicrosASecond) {
+    return loads(4, group -> group == HOT_GROUP ? hotMicrosASecond : 9_000).even(0);
+  }
+
+  private static LaneLoads loads(long mibAGroup, IntToLongFunction microsASecond) {
     int[] seats = {0, 1, 2, 3};
     Roster roster =
         new Roster(
@@ -41,11 +52,9 @@ class LaneLoadsTest {
     Heartbeat.Load all =
         new Heartbeat.Load(
             IntStream.range(0, GROUPS).toArray(),
-            IntStream.range(0, GROUPS)
-                .mapToLong(group -> group == HOT_GROUP ? hotMicrosASecond : 9_000)
-                .toArray(),
-            IntStream.range(0, GROUPS).mapToLong(group -> 4 << 20).toArray(),
+            IntStream.range(0, GROUPS).mapToLong(microsASecond).toArray(),
+            IntStream.range(0, GROUPS).mapToLong(group -> mibAGroup << 20).toArray(),
             0);
-    return new LaneLoads(roster, layout, new int[0], seat -> all, new Pairs(true)).even(0);
+    return new LaneLoads(roster, layout, new int[0], seat -> all, new Pairs(true));
   }
 }
