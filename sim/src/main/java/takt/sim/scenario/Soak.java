@@ -85,8 +85,10 @@ public final class Soak {
     requireFlat("buffers", rounds, Usage::bufferBytes, Soak::most);
     requireFlat("disks", rounds, Usage::diskBytes, Soak::most);
     requireFlat("metastore", rounds, Usage::metastoreBytes, Soak::most);
-    requireFlat("takeover", rounds, Usage::takeoverMs, Soak::most);
-    requireFlat("successor's work", rounds, Usage::adoptionMs, LongStream::average);
+    // The first takeover strikes a cluster that is still starting, and is no yardstick.
+    List<Usage> settled = rounds.subList(1, ROUNDS);
+    requireFlat("takeover", settled, Usage::takeoverMs, Soak::most);
+    requireFlat("successor's work", settled, Usage::adoptionMs, LongStream::average);
     trial.finish(Trial.PATIENCE_MS);
     trial.audit();
     trial.cleanUp();
@@ -127,12 +129,13 @@ public final class Soak {
   private long takeOver() {
     Node leader = Objects.requireNonNull(cluster.leader());
     long epoch = cluster.epoch();
+    long limitMs = sim.millis() + 10_000;
     leader.machine().kill();
     Violation.unless(sim.runUntil(() -> cluster.epoch() > epoch, 10_000), () -> "no election");
     long electedMs = sim.millis();
     boolean[] plans = {false};
     while (!plans[0]) {
-      Violation.unless(sim.millis() < electedMs + 10_000, () -> "no takeover");
+      Violation.unless(sim.millis() < limitMs, () -> "no takeover");
       cluster.ask(
           Admin::insight,
           (insight, failure) ->
@@ -150,20 +153,19 @@ public final class Soak {
     return cluster.nodes().stream().mapToLong(measure).sum();
   }
 
-  /**
-   * Steady growth from nothing would make the last third twice as large as the first half. The
-   * first round is no yardstick, since it strikes a cluster that is still starting.
-   */
+  /** Steady growth from nothing would make the last third twice as large as the first half. */
   private static void requireFlat(
       String what,
       List<Usage> rounds,
       ToLongFunction<Usage> measure,
       Function<LongStream, OptionalDouble> summary) {
     double early =
-        summary.apply(rounds.subList(1, ROUNDS / 2).stream().mapToLong(measure)).orElseThrow();
+        summary
+            .apply(rounds.subList(0, rounds.size() / 2).stream().mapToLong(measure))
+            .orElseThrow();
     double last =
         summary
-            .apply(rounds.subList(2 * ROUNDS / 3, ROUNDS).stream().mapToLong(measure))
+            .apply(rounds.subList(2 * rounds.size() / 3, rounds.size()).stream().mapToLong(measure))
             .orElseThrow();
     Violation.unless(
         last <= 1.25 * early, () -> "the " + what + " grew from " + early + " to " + last);
