@@ -105,6 +105,8 @@ public final class JvmFlags {
             // What outlives two collections is state, and copying it more only lengthens pauses.
             "-XX:MaxTenuringThreshold=2",
             "-XX:G1HeapRegionSize=4m",
+            // Twice the usual, so that a stage's steps become one method and allocate no records.
+            "-XX:InlineSmallCode=5000",
             "-XX:MaxDirectMemorySize=" + ownMb * 3 / 4 + "m",
             // Netty searches all of its nearly full chunks before it takes a new one, and kept
             // parcels fill thousands at its usual 4 MiB. These have 16.
