@@ -20,5 +20,10 @@
       <groupId>dev.takt</groupId>
       <artifactId>takt-runtime</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.takt</groupId>
+      <artifactId>takt-connectors</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>
