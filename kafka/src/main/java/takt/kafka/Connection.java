@@ -49,6 +49,13 @@ public record Connection(String bootstrap, Map<String, String> settings) {
           "enable.metrics.push", false,
           "metric.reporters", "");
 
+  /** A thread, not yet started, to work with a client. */
+  public static Thread daemon(String name, Runnable task) {
+    Thread thread = new Thread(task, name);
+    thread.setDaemon(true);
+    return thread;
+  }
+
   public Admin admin() throws IOException {
     return create(() -> Admin.create(merge(Map.of("default.api.timeout.ms", 10_000), Map.of())));
   }

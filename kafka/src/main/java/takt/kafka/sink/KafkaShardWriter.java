@@ -70,11 +70,19 @@ final class KafkaShardWriter implements ShardWriter {
               .connection()
               .producer(
                   Map.of(
-                      "linger.ms", 10,
-                      "max.block.ms", 15_000,
-                      "delivery.timeout.ms", 15_000,
-                      "transaction.timeout.ms", (int) TRANSACTION_TIMEOUT.toMillis(),
-                      "batch.size", Math.min(1 << 20, limits.getMin() / 4 * 3)),
+                      "linger.ms",
+                      10,
+                      // It takes twice the bytes of zstd, but a shard is as fast as its one thread.
+                      "compression.type",
+                      "lz4",
+                      "max.block.ms",
+                      15_000,
+                      "delivery.timeout.ms",
+                      15_000,
+                      "transaction.timeout.ms",
+                      (int) TRANSACTION_TIMEOUT.toMillis(),
+                      "batch.size",
+                      Math.min(1 << 20, limits.getMin() / 4 * 3)),
                   Map.of(
                       "transactional.id",
                       "takt-" + pinned.topics().get(0) + "-" + job.jobId() + "-" + shard,
@@ -129,11 +137,12 @@ final class KafkaShardWriter implements ShardWriter {
             if (value.length > limitBytes) {
               divert(topic, batch, rows, value.length);
             } else {
-              send(
+              transactions.send(
                   new ProducerRecord<>(
                       topic.name, topic.nextPartition(), null, null, value, headers));
             }
           }
+          transactions.flush();
         });
   }
 
@@ -143,7 +152,8 @@ final class KafkaShardWriter implements ShardWriter {
     byte[] value =
         new Marker(job.jobName(), batch.batch(), batch.lastBatch(), batch.records(), digest)
             .encode();
-    attempt("write", () -> send(new ProducerRecord<>(pinned.markers(), 0, null, value)));
+    attempt(
+        "write", () -> transactions.send(new ProducerRecord<>(pinned.markers(), 0, null, value)));
   }
 
   @Override
@@ -151,8 +161,7 @@ final class KafkaShardWriter implements ShardWriter {
     attempt(
         "commit",
         () -> {
-          send(progress.record(shard, next));
-          transactions.commit();
+          var unused = transactions.commitWith(progress.record(shard, next));
         });
     outputs.forEach(OutputTopic::endTurn);
   }
@@ -197,8 +206,7 @@ final class KafkaShardWriter implements ShardWriter {
    */
   private void fenceThenReadProgress() throws IOException {
     transactions.takeOver();
-    Future<RecordMetadata> probe = transactions.send(progress.probe());
-    transactions.commit();
+    Future<RecordMetadata> probe = transactions.commitWith(progress.probe());
     progress.readUpTo(pinned.connection().await("claim a shard", probe).offset() + 1);
     claimedAt = progress.of(shard);
   }
@@ -211,12 +219,7 @@ final class KafkaShardWriter implements ShardWriter {
     if (value.length > Topics.maxRecordBytes(rejects.maxBatchBytes)) {
       value = RowEncoding.encode(format, from.tooLarge(batch, row, sizeBytes, ""));
     }
-    send(new ProducerRecord<>(rejects.name, rejects.nextPartition(), null, value));
-  }
-
-  @SuppressWarnings("FutureReturnValueIgnored") // A failure fails the transaction.
-  private void send(ProducerRecord<byte[], byte[]> record) {
-    transactions.send(record);
+    transactions.send(new ProducerRecord<>(rejects.name, rejects.nextPartition(), null, value));
   }
 
   private interface Step {

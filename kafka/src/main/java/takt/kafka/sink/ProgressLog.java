@@ -42,7 +42,12 @@ final class ProgressLog implements AutoCloseable {
   }
 
   static ShardProgress decode(byte[] value) throws IOException {
-    return Pins.read(new String(value, UTF_8), VERSION, ShardProgress.class);
+    ShardProgress progress = Pins.read(new String(value, UTF_8), VERSION, ShardProgress.class);
+    // A missing key would read as batch 0, and all would be published again.
+    if (!Arrays.equals(encode(progress), value)) {
+      throw new IOException("a record of progress is not as Takt writes it");
+    }
+    return progress;
   }
 
   ProducerRecord<byte[], byte[]> record(int shard, ShardProgress progress) throws IOException {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.api.connector.Position;
+import takt.kafka.Connection;
 import takt.kafka.KafkaFailure;
 
 /** The thread that fetches ahead for one reader. It waits out brokers that are down. */
@@ -42,7 +43,7 @@ final class Fetcher {
   private final InputTopic topic;
   private final List<Position> from;
   private final Queues queues;
-  private final Thread thread = KafkaSource.daemon("kafka-fetch", this::run);
+  private final Thread thread = Connection.daemon("kafka-fetch", this::run);
   private @Nullable Consumer<byte[], byte[]> polling;
   private volatile boolean stopped;
 

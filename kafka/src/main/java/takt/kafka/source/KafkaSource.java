@@ -15,6 +15,7 @@ import takt.api.connector.ReaderContext;
 import takt.api.connector.Source;
 import takt.api.connector.SourceContext;
 import takt.api.connector.SourceReader;
+import takt.kafka.Connection;
 
 /** A pinned topic, in one process. */
 final class KafkaSource implements Source {
@@ -22,18 +23,12 @@ final class KafkaSource implements Source {
   private final SourceContext job;
   private final InputTopic topic;
   private final ScheduledExecutorService timer =
-      Executors.newSingleThreadScheduledExecutor(task -> daemon("kafka-ends", task));
+      Executors.newSingleThreadScheduledExecutor(task -> Connection.daemon("kafka-ends", task));
 
   KafkaSource(PinnedTopic pinned, SourceContext job) {
     this.pinned = pinned;
     this.job = job;
     topic = new InputTopic(pinned);
-  }
-
-  static Thread daemon(String name, Runnable task) {
-    Thread thread = new Thread(task, name);
-    thread.setDaemon(true);
-    return thread;
   }
 
   @Override
