@@ -76,9 +76,9 @@ class PortsTest {
     assertThat(answer(port, packet.array())).isEmpty();
   }
 
-  /** An observer's greeting and a vote, to which a member would answer with its own. */
+  /** A greeting as server 9 and a vote, to which a member would answer with its own. */
   private static void tryToVote(int port) throws IOException {
-    ByteBuffer packets = ByteBuffer.allocate(40).putLong(Long.MAX_VALUE).putInt(28);
+    ByteBuffer packets = ByteBuffer.allocate(40).putLong(9).putInt(28);
     assertThat(answer(port, packets.putInt(0).putLong(9).putLong(0).putLong(1).array())).isEmpty();
   }
 
