@@ -74,7 +74,7 @@ final class Transactions {
   /** Sets all records so far on their way. A few are not worth the second thread. */
   void flush() {
     if (handedOver.isEmpty()) {
-      takeBundle().forEach(producer::send);
+      give(takeBundle());
     } else if (!bundle.isEmpty()) {
       handOver();
     }
@@ -117,7 +117,12 @@ final class Transactions {
   private void handOver() {
     awaitAllBut(MOST_BUNDLES - 1);
     List<ProducerRecord<byte[], byte[]>> full = takeBundle();
-    handedOver.add(sender.submit(() -> full.forEach(producer::send)));
+    handedOver.add(sender.submit(() -> give(full)));
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // A failure fails the transaction.
+  private void give(List<ProducerRecord<byte[], byte[]>> records) {
+    records.forEach(producer::send);
   }
 
   private List<ProducerRecord<byte[], byte[]>> takeBundle() {

@@ -81,7 +81,7 @@ class TransactionsTest {
     producer =
         new MockProducer<>(true, null, new ByteArraySerializer(), new ByteArraySerializer()) {
           @Override
-          public Future<RecordMetadata> send(ProducerRecord<byte[], byte[]> record) {
+          public synchronized Future<RecordMetadata> send(ProducerRecord<byte[], byte[]> record) {
             if (record.timestamp() == refused) {
               throw new KafkaException("refused");
             }
