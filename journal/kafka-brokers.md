@@ -35,8 +35,25 @@ It cannot know otherwise that its own disk is current.
 Copying the logs was not enough. A wiped broker that had led the metadata quorum was told by the others that it still
 did, and Kafka halted. So it now enters an election epoch above any that the others have seen.
 
+## Damage in old segments
+
+Kafka checks a log only from its recovery point on, and so did we. But a log that is taken from another broker loses its
+indexes, and Kafka then reads every segment. By `LogLoader`, it cuts an old segment at its damage and keeps the later
+ones, which leaves a gap that consumers pass over. We kept our own old segments unread if their last 64 KiB agreed with
+the donor's. With one bit flipped in such a segment, the broker at a06466b did not come back within 90 s, in two runs of
+two; we did not read why, and saw no loss.
+
+| option | why not, or why |
+| --- | --- |
+| Check everything at each start | A week of input takes hours to read, with a copy short meanwhile. Not built. |
+| Cut the log at old damage, and copy the rest | Needs a restart, moves the whole log, and loses data once each copy is damaged somewhere. Not built. |
+| **Write another copy's bytes over the damage** | Replicas hold the same batches byte for byte, so nothing moves, and it works under a running Kafka. |
+
+A patch must be sound, fill the file exactly, and agree with each of our batches that is still whole, since a donor may
+hold an uncommitted tail. The fuzz test found a flipped leader epoch that the order of the batches did not show, so
+epochs are also held against Kafka's own list of them.
+
 ## Not tested
 
-Real power loss: `kill -9` leaves the page cache. That followers fsync too rests on `flush.messages` applying to every
-append. Kafka 4.4's sources were not to be had, so defaults were read from the jars' own configuration definitions and
-behaviour from runs.
+Real power loss was tested only by the outside check. That followers fsync each append too was read in Kafka 4.4's
+`UnifiedLog.append`, and seen in a trace of their system calls.
