@@ -54,22 +54,25 @@ healing had cut short.
 | 16 | seed 16,716 at c237364, before it was rebased | Eight workers came back just after one partition had evicted them, which made the coordinator eight times as patient. A worker that was cut off from its peers was then given 9.6 s. | Patience adds to that wait and no longer multiplies it: 4 s at most. |
 | 17 | seed 8,435 at c237364, before it was rebased | News never took a detour. Behind a dead link it came only when asked for, every 200 ms, so a job of 50 batches a second could run at 60. | After an ask, news goes both ways for 10 s. |
 | 18 | seed 27,961 at c237364, before it was rebased | While the metastore was down, a loss could not be stored and the accusations went on. Each round doubled the quarantine, of one of only two workers, and nothing could be committed. | Accusations by or of a lost worker are ignored. No quarantine holds while too few are up to store a block. |
-| 19 | seed 26,382 at c237364, before it was rebased | After a power loss, jobs waited 3 s for a worker that had started and been lost again. One then had 55 overdue bursts between long pauses, and each leap waits for a commit, about 90 ms on those slow machines. | Such a worker is not waited for, which saves 0.8 s. Leaps still do not overlap, so a longer backlog of this kind can take over 10 s. |
+| 19 | seed 26,382 at c237364, before it was rebased | After a power loss, jobs waited 3 s for a worker that had started and been lost again. One then had 55 overdue bursts between long pauses, and each leap waits for a commit, about 90 ms on those slow machines. | Such a worker is not waited for, which saves 0.8 s. See also 23. |
 | 20 | seed 94,932 at f7fb87f | A leader went mute while one of two workers was down. Nothing was committed, so it sent no plan that could go unanswered, and kept the lease. | While a needed worker does not echo, the leader pings the other too. |
 | 21 | seed 77,489 at f7fb87f | A worker's first 24 questions for the time were lost, and the next was 30 s away. It stamped a batch by its machine's clock, two hours ahead. | It asks until it is answered, and takes no part in a job before. |
+| 22 | seeds 20,203 and 61,310 at 86feca2 | A worker was kept out for 4 s for its disk, while the recovery waited for its blocks. The attempt then ran on two workers with a dead link between them. Detours went only through workers of the attempt, so one was evicted though a third was up, and waited for in turn. | Any worker carries a detour; with that alone both seeds pass at 86feca2. A quarantine also ends when a block is missed. |
+| 23 | seed 26,382 at 86feca2 | 55 overdue bursts between long pauses, after 3 s of waiting for a worker. We had blamed the write of each leap, but that takes 3 ms. The leap was decided from the burst's receipt, so the whole pipeline drained each time. | The first shuffle finds the next batch with input, and the committer announces the leap at once: 48 ms a burst on slow cores, not 85. Jobs with timers still take each leap in turn. Later changes gave the seed another storm, so only `SchedulingTest`'s test of bursts holds this now. |
+| 24 | the drill at 600 | A job's start evicted a sound worker, stalls added up over the hops, a short last row sent hundreds of frames, and each move of a few key groups made a batch late. | See shuffle-routing.md and recovery.md. |
 
 Bug 11 is the only one that could have given a wrong answer.
 
 ## Tests that were wrong
 
-Each was replaced after it failed. Only the third replacement has had an independent review.
+Each was replaced after it failed. The third was reviewed at the time, and the others later; see below.
 
 | the test | why it was wrong | now |
 | --- | --- | --- |
 | A live job's reader had to be level with the log at one instant. | The log never stands still. | It must be within a second of the schedule, and level once the job is stopped. |
 | Groups of one at 20 ms, or at 100 ms on a slow network. | The round trip to the coordinator exceeds the interval with no fault at all. | They are drawn only with intervals that allow them. |
 | A job with timers began with a hundred overdue bursts. | That backlog is real work that no fault caused. | At most eight. |
-| A task priced during a 263-fold slowdown ran for a minute after it. | The fault outlived its end. | A step takes 2 s at most. |
+| A task priced during a 263-fold slowdown ran for a minute after it. | The fault outlived its end. | A step took 2 s at most; since replaced again. |
 | Disks were wiped before the leader had noticed a dead worker. | That is more losses than the copies allow. | The dead must be marked down and their copies made again first. |
 | The checkpoint audit kept its first roster. | It never asked workers that came up later. | It follows the roster. |
 | Threads were counted against a guess of the store's own. | The guess was wrong. | Any thread started after a node's first task counts. |
@@ -86,6 +89,39 @@ held every killed worker, and the test compared the last third with the middle o
 and the last third is now held to the first half.
 
 At f7fb87f, 14 of 100,800 seeds failed: eight did not catch up in time, two crashed a coordinator, one stamped a
-batch with a worker's own clock, and three were the harness counting threads. At 86feca2 three fail, all by not catching up
-in time. 26382 is known: leaps over pauses do not overlap, so a backlog of many bursts drains slowly. 20203 and 61310 have
-not been looked into.
+batch with a worker's own clock, and three were the harness counting threads. At 86feca2 three failed: bugs 22 and 23.
+
+## The review of those replacements
+
+By someone who wrote none of them, from the history of each. The first, the fifth and the first form of the seventh were
+replaced before they were committed, so there the new test was held to the promise, and not to the old code.
+
+| the replacement | as strict? | done |
+| --- | --- | --- |
+| a live job's reader | Yes. Every job is then stopped, and its reader must have all of it. | |
+| groups of one | No. Only the demand to keep up was wrong, but those runs' answers went unchecked too. (They are drawn from 20 ms on a quick network, and never held to the 10 s.) | A test runs them on a slow network through a kill and a frozen leader. |
+| a step takes 2 s at most | No. It also shortened steps while the fault lasted, so no lane was ever busy for longer. And it failed again; see below. | The cap is gone, and a test keeps a lane busy for 30 s. |
+| wiping disks | Yes. But the same disk could be drawn twice, so that one more copy was left than the docs said. | Distinct disks. |
+| the audit's roster, and both counts of threads | Yes. | |
+| a takeover, in `RecoveryTest` | Yes. The run goes on well past the old leader's plans. | |
+| a takeover, in the soak | No. The first round's 258 ms, most of it a cluster still starting, was the yardstick; steps were 50 ms; and an empty list of jobs counted as planned. The 10 ms that depend on what is stored could have grown twentyfold. | Steps of 1 ms, the job must be planned, the first round is left out, and the time after the election is held flat by itself. With a metastore made to slow down over the run, it fails: 12.6 to 19.0 ms. |
+
+**The 2 s cap was wrong a second time.** It applied to each read, and a replay now reads many batches in one task. In seeds
+603 and 1,455, just before e55cc25, an overload outlasted the storm by 20 and 35 s. A slowdown or overload now knows when it ends,
+and a task pays for it until then and no longer. That changes the storms that follow, so a seed that passes afterwards proves
+nothing. A second reader kept the old harness, ended only the overload's price with the storm, and saw those two and seeds 935
+and 1,146 pass. Over 1,500 seeds on each side, the mean catch-up after such faults was 384 ms before and 366 after.
+
+## Hundreds of workers
+
+The storms give messages no cost, so they could not show what limits a large cluster. A drill gives each process one core
+for its loop and strands, and charges each packet at both ends. The first guess of 100 µs a message with equal machines
+showed a healthy cluster, where 600 real ones barely kept up. With 400 µs and one machine in a hundred 2.5 times slower, the
+old routing fails in the simulator as it did there. How long a new link takes, and that one in 200 never opens in a crowd, are
+guesses from two real runs.
+
+**Ten at once can be too many.** One drill never caught up: the ten workers that froze held all three copies of a checkpoint
+chunk, and the job waited and named the block. That is within the promise, and not rare. At 600 workers checkpoints lie on
+15,167 different triples and output on 9,191, so ten random workers hold all copies of some chunk 4.6% of the time, and of
+some output 3.1% (20,000 draws). Four triples for each home would make that about 0.7%, but most of a lost worker's key groups
+would then be fetched over new links. It is not built.
