@@ -1,0 +1,73 @@
+package takt.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import takt.engine.job.Settings;
+import takt.sim.cluster.Node;
+import takt.sim.input.Traffic;
+import takt.sim.scenario.Runs.Run;
+import takt.sim.workload.Fraud;
+
+/** Key groups that go from one running worker to another. */
+class MovesTest {
+  private static final int WORKERS = 6;
+
+  private final Trial trial = Runs.cluster(1, WORKERS);
+  private final BitSet replayed = new BitSet();
+  private final List<String> calls = new ArrayList<>();
+
+  @Test
+  void aWorkerThatStaysSlowLosesLoadAndItsLossThenRebuildsTwoWorkersGroups() {
+    Run run = submit(Traffic.steady(24, 200, 2));
+    run.owner().job().log().setCost(1_500_000);
+    run.until(20);
+    Node slow = trial.cluster().workers().get(2);
+    slow.machine().slowDown(8);
+    trial.await(() -> calls.contains("handOver"), 15_000, () -> "no key group was moved");
+    run.until(run.ledger().head().committed() + 3);
+    replayed.clear();
+    slow.machine().kill();
+    run.finish();
+    int keyGroups = run.ledger().record().spec().settings().keyGroups();
+    assertThat(replayed.cardinality())
+        .isBetween(keyGroups / WORKERS, 2 * (keyGroups / WORKERS + 1));
+  }
+
+  @Test
+  void aRestartedWorkerRunsTheJobsCodeBeforeItTakesPart() {
+    Run run = submit(Traffic.steady(16, 120, 3)).until(30);
+    Node worker = trial.cluster().workers().get(2);
+    worker.machine().kill();
+    run.until(60);
+    long attempt = run.ledger().record().fence().attempt();
+    calls.clear();
+    worker.start();
+    trial.await(() -> calls.contains("close"), 5_000, () -> "the warm-up's lane was not closed");
+    assertThat(calls).as("only a warm-up does this here").contains("abandonCheckpoint");
+    assertThat(run.ledger().record().fence().attempt()).isEqualTo(attempt);
+    run.finish();
+    assertThat(run.ledger().record().fence().attempt()).isGreaterThan(attempt);
+    assertThat(run.manifests().get(119).blocks()).hasSize(WORKERS);
+  }
+
+  private Run submit(Traffic traffic) {
+    trial
+        .cluster()
+        .loader()
+        .wrapPrograms(
+            program ->
+                Spy.onLanes(
+                    program,
+                    (call, args) -> {
+                      if (call.equals("assign") && (Boolean) args[2]) {
+                        replayed.or((BitSet) args[0]);
+                      }
+                      return calls.contains(call) || calls.add(call);
+                    }));
+    return Runs.paced(trial, new Fraud(500), traffic, Settings.DEFAULT);
+  }
+}
