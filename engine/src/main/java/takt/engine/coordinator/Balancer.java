@@ -3,6 +3,7 @@ package takt.engine.coordinator;
 import java.util.Arrays;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import takt.base.Grid;
 import takt.base.Roster;
 import takt.engine.job.JobRecord;
 import takt.engine.plan.Heartbeat;
@@ -109,7 +110,9 @@ final class Balancer {
             + (comers.length == 1
                 ? " takes part"
                 : " and " + (comers.length - 1) + " more take part");
-    if (!withWork) {
+    // A worker's first attempt and its first groups each meet cold code. Where attempts are cheap,
+    // two short pauses are better than one long one.
+    if (!withWork || layout.seats().length < Grid.DIRECT_LIMIT) {
       return new Wish(reason);
     }
     LaneLoads loads = new LaneLoads(roster, layout, comers, crew::loadOn, pairs.copy());
