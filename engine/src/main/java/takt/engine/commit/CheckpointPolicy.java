@@ -43,7 +43,9 @@ final class CheckpointPolicy {
   CheckpointPolicy(JobRecord job, Checkpoint last, @Nullable CheckpointOrder underWay, long nowMs) {
     this.job = job;
     lastBatch = underWay != null ? underWay.batch() : last.batch();
-    lastAtMs = underWay != null ? underWay.atMs() : last.batch() < 0 ? nowMs : last.startedAtMs();
+    // Not from this attempt's start, or a run of short attempts would put the first one off.
+    long beganMs = Math.min(nowMs, Math.max(job.traits().submittedAtMs(), job.originMs()));
+    lastAtMs = underWay != null ? underWay.atMs() : last.batch() < 0 ? beganMs : last.startedAtMs();
   }
 
   void ran(Receipt receipt) {
