@@ -10,10 +10,34 @@ partitions, an upgrade. The alternative was to change placement between groups w
 kept parcels and checkpoints to cope with two layouts at once. We chose the pause, and it is short: planning an attempt
 took 16 to 130 ms on 30 machines, and a move made the worst batch 180 to 300 ms late instead of 60.
 
-A replay is ordinary batches with fewer key groups active. It uses the same frames, routes and receipts, and the
-committer compares where it would commit. Digests are sums over records, so the kept parcels' share and the rebuilt
-share add up to the manifest's on any placement, and a manifest needs one digest for each stage, not one for each of
+The committer compares a replay where it would commit. Digests are sums over records, so the kept parcels' share and the
+rebuilt share add up to the manifest's on any placement, and a manifest needs one digest for each stage, not one for each of
 16,384 key groups.
+
+## Replay in bulk
+
+At first a replay was ordinary batches with fewer key groups active. On 600 machines a batch's round of frames costs 30 to
+40 ms whatever its size, so 300 batches could not be replayed in time. Since 3e4caca a stage runs on a *stretch* of up to 64
+batches, and one shuffle carries it. The rebuilt groups are routed to lane numbers of their own, so new parcels need no
+sifting. Live batches lost all their replay branches. We did not time the two ways against each other on many machines.
+
+On one machine the cost was somewhere else: **half of all CPU during a first recovery went to the optimizing compiler.**
+Sampling each thread four times a second showed 8 of 16 cores in C2 for over 2 s. `-XX:+LogCompilation` gave the reason.
+Every branch and type that a calm job never meets is compiled as a trap, and a loss springs dozens at once: in Netty, in
+the JDK's collections, and in the lanes. Sifting cut each kept parcel into pieces of a few records, which have another
+layout, and that alone threw away the inbox's code (827, 636 and 689 ms to compile again).
+
+4 workers on 8 shared cores, 1.5 million events a second, one run each, with 88e7f0b unless noted. CPU is in seconds.
+
+| | first rebuild | C2, in the 3 s after | lanes, in the 6 s before |
+| --- | --- | --- | --- |
+| as it was | 1.9 s | 6.2 | 7.0 |
+| no speculation: `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` | 1.2 s | 2.4 | 9.7 |
+| no C2 for Netty, streams and the protocol's code | 2.3 s | 5.1 | 7.6 |
+| kept parcels joined before sifting, parcel readers not inlined (just before 06f3255) | 1.7 s | 3.2 | 7.0 |
+
+Turning speculation off is the best recovery and costs a third more lane time all day, so we took the last row. Not
+tried: a drill of the recovery's code on every worker early in a job.
 
 ## A takeover does not use it
 
@@ -48,7 +72,24 @@ Every single fault looked fine. With one every 20 s, catch-up grew from 2 s to o
 | c237364: a returning worker takes groups from one partner at a time | 2.7 s | 5.1 s |
 | f7fb87f: no checkpoint is ordered during a backlog, unless long overdue | 4.4 and 6.0 s | 6.2 s |
 
-The last step was for one-core machines, and may have cost the worst case here. These are single runs on different VMs.
+These are single runs on different VMs. Each step was a special case around one cause, and none helped against repeated
+losses, which cannot be made to wait.
+
+**Since c866d42 a checkpoint outlasts its attempt,** and those rules are gone. The state after a committed batch is the
+same in every attempt, so a chunk of it is good whoever made it. What had to be settled:
+
+- *A rebuilt group* starts its savers before the replay, and copy-on-write catches the batch as the replay passes it.
+- *A moved group* is saved before it leaves, since its taker never had that state.
+- *The coordinator* goes on only if every group that is not rebuilt is held once and saved once. Else it starts afresh.
+- *Trimming* spares a past attempt's chunks up to its last committed batch. Those of a checkpoint that is abandoned
+  after all stay until the floor passes them.
+- A chunk that had three copies before the loss may have two when the checkpoint counts. Repair makes the third, as it
+  would have a moment after the count.
+
+Writing used to pause for up to 10 s while the job was behind, and then went on at its full pace. On a saturated machine
+a checkpoint took 25 s that way, and a loss replayed 45 s of input. It now slows to a pace that would take 40 s. On 600
+machines a delta was written in 0.4 s on all at once, because its pace came from the size of the whole state; it now comes
+from the last delta's.
 
 ## One-core machines have little room
 
@@ -63,35 +104,62 @@ The last step was for one-core machines, and may have cost the worst case here. 
 
 None of these steps is shown to help beyond the noise, but the first. Lanes were under 10% busy in steady state. The core
 goes to the event loop, the tunnel, the compiler and the page cache, whose first touch of memory is slow on these VMs.
-Next we would profile the slowest worker during a catch-up, replay many batches in one frame, write blocks past the page
-cache, and keep a checkpoint going across attempts.
 
-## The gap that is left
+With fewer messages ([shuffle-routing.md](shuffle-routing.md)), bulk replay and lasting checkpoints, 600 such machines
+caught up in 2.0 s after a kill and 2.4 s after ten (bbe7081, one fault each). Freezing the worker with the hottest
+merchant took 15.9 s: that group is one core's work, and 162 batches of it took 5.2 s. We then cut the replay budget
+from 2 s to 1.25 s, and gave a hot group to the lane whose own groups cost least.
 
-Kept parcels do not say which key group made them, so a lane's output can be reused only as a whole. After a move, the
+## A loss soon after a move
+
+Kept parcels do not say which key group made them, so a worker's output can be reused only as a whole. After a move, the
 giver's kept run overlaps the taker's groups. If either is lost before the next checkpoint counts, the set to rebuild
-grows to all who traded groups with it. Refilling in pairs keeps that to two workers, but a move off a busy lane has
-many parties. Two ways out were designed and not built:
+grows to all who traded groups with it, and to all who traded with those. One move off busy lanes made that 935 groups on
+96 workers. Four ways out:
 
 - Tag each shuffled record with the group that made it, and keep digests by group. That costs a byte a record, and does
   not work for aggregates that combine across groups.
-- Store the handed-over state as a checkpoint of those groups, and replay each group from its own starting point. The
-  giver's loss then needs a shadow copy of each moved group, up to the move.
+- Replay a moved group as a *shadow* on another lane, up to the move, with its output muted wherever a kept run has it.
+  The set then never grows. But muted work has no digest to be checked against, and needs a lane to itself.
+- Drop duplicates by origin. The digests would no longer add up.
+- **Let each worker trade with one partner between checkpoints.** The set is two workers' groups at most.
 
-Dropping duplicates by origin is the easy way, and we rejected it because the digests would no longer add up.
+Only the last was built (c866d42); it is 40 lines. Its price is that one move can at best halve a slow worker's load. A
+leaving worker still gives to all, since one partner's load would double.
+
+## A worker that comes back cold
+
+A new JVM took its groups in steps that doubled its load, and each step made batches 400 to 825 ms late, for up to 12 s.
+On 600 machines every attempt cost a second. The worker now runs committed input through a throwaway lane for 3 s first,
+with checkpoints and moves, and rests half the time so that the compiler gets the core. What was left was the pause
+itself. On 8 busy workers at 4 million events a second, one run each:
+
+| state that a lane takes in one attempt | the taker's pause | worst latency after each return |
+| --- | --- | --- |
+| 24 MB (88e7f0b) | 160 to 320 ms, seen on 4 workers | 620 to 750 ms |
+| 7 MB (06f3255) | 30 to 120 ms | 435 to 640 ms |
+
+So a small cluster moves little at a time, and lets the worker join before it takes anything. A large one does both in
+one attempt. Copying state ahead of the move would end the pause, and is not built.
 
 ## Failure detection
 
 Nothing sends heartbeats between workers. A worker that waits for a frame asks for it, and silence on every path is the
 signal. A frozen worker was marked down after 1.6 s on 30 machines. The coordinator then took 0.7 s to confirm what the
-peers had already found; it now takes 0.4 s in that case. Rounds are counted, not time, so that a node's own pause blames
+peers had already found; it now takes 0.4 s in that case. Up to 24 workers, a peer reports its first unanswered ask, so
+the two waits overlap. Larger clusters keep them apart: a long pause is as much likelier as there are more workers, and a
+false eviction costs more than the 0.4 s. Rounds are counted, not time, so that a node's own pause blames
 nobody.
 
 ## Wrong guesses
 
 - **The first balancer made things worse.** It acted on each second's measured lane times, which are mostly noise from
-  the compiler and from neighbours. It started 16 attempts in 50 s, and since each abandons a checkpoint, none counted.
+  the compiler and from neighbours. It started 16 attempts in 50 s, and since each abandoned a checkpoint, none counted.
   It now wants the same lane to stay the busiest, and waits twice as long after each move.
 - **We expected the network to be the tail on one-core machines. It was the compiler.** C2 took 18 s of the only core,
   more than the event loop and the lane together. With its threads at a lower priority, a cold job on 30 machines was on
   schedule after 8 s instead of 18, with a worst batch of 1.8 s instead of 4.2 (one run each).
+- **We thought that a slow replay meant too much work.** Timed by stretch, the lanes had the cores for half of their time.
+  The compiler had the rest.
+- **An attempt that had just rebuilt looked stuck,** since it had committed nothing, and was ended at once to take in
+  another worker. The calm second now counts from the rebuild's end.

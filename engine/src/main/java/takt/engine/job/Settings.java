@@ -5,8 +5,8 @@ package takt.engine.job;
  *
  * @param group batches in a group plan; {@link #AUTOMATIC} tunes it, and 1 sends no plan ahead
  * @param keyGroups a power of two; {@link #AUTOMATIC} sizes it to the cluster at submit
- * @param checkpointMs the time from one checkpoint's start to the next; {@link #AUTOMATIC} sets it
- *     by the time that a replay would take
+ * @param checkpointMs the longest time from one checkpoint's start to the next; {@link #AUTOMATIC}
+ *     sets it by the time that a replay would take
  * @param retainMs how long committed output is kept at least
  * @param partialRecovery whether workers keep the parcels they sent, so that a loss does not
  *     rebuild everything
