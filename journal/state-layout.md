@@ -19,20 +19,23 @@ A loop over a large array, with huge pages on in the guest:
 | three reads across an 80-byte entry, blocks of 128 | 37 |
 
 So a lookup made record by record would cost two misses, some 500 ns, and one made in blocks about 60.
-That mattered more than the layout. The keyed loop takes 128 records, touches their index slots, then
-their entries, and only then runs the user's code. Java has no prefetch instruction, so these are real
-reads whose sum is kept.
+That mattered more than the layout. The keyed loop touches the index slots of 1,024 records, then the entries
+of 256 at a time, and only then runs the user's code. Java has no prefetch instruction, so these are real
+reads whose sum is kept. [Their loops must be bare](record-path.md#what-the-machine-does): in the first version
+they cost 155 ns an event, not 60.
 
 ## Options
 
 | Layout | For | Against |
 | --- | --- | --- |
 | entries inside an open-addressing table | one miss | a card's entry is 80 bytes, so 107 to 213 at loads of 3/4 to 3/8; growth moves entries under the undo log and a running checkpoint |
-| **dense entries and a separate index** | 80 + 10 to 27 bytes; entries never move; growth rewrites 8-byte slots of one key group | two misses |
+| **dense entries and a separate index** | 80 + 12 to 36 bytes; entries never move; growth rewrites 8-byte slots of one key group | two misses |
 
 Only the second was built; the first fails the memory target by arithmetic. The price is the index's
-miss, which was 9% of the fraud job's profile. Each group's index doubles at its own load, from 60 to 80%,
-so that a flood of new keys does not grow them all in one batch.
+miss, which was 9% of the fraud job's profile. Each group's index doubles at its own load, from 45 to 65%,
+so that a flood of new keys does not grow them all in one batch. Until 19a2882 that was 60 to 80%, and a probe often
+ran on into a line that had not been fetched. Guessing the entry went from 21 to 15 ns an event, with other changes,
+and 20 million cards from 94 to 104 bytes each.
 
 Entries lie in `long[]` slabs of 8 MB on the heap, not in direct buffers. On the heap one JVM flag gives
 huge pages, codecs read entries in place, and G1 never copies an array of that size. Direct memory was
@@ -60,6 +63,12 @@ Because freeing happens at no fixed time, an upgrade may not lengthen an expiry.
   after: within the noise, but the code is shorter.
 - **`System.arraycopy` for the undo copy** was 5% of the profile. A plain loop took the card stage from 14.1
   to 12.6 units. `-XX:UseAVX=2` had given about the same, so the 64-byte loads are the suspect.
+
+## A known limit
+
+Freed pieces of the arena are reused only at their own size, and never merged. If many keys' values grow in step,
+each size that they pass keeps a full set of pieces: by arithmetic up to 12 times the live state, which the reported
+size of the state does not show. Merging would mean walking the free lists, at a cache miss a piece, and was not built.
 
 ## Sizes
 

@@ -79,7 +79,7 @@ final class Cell {
       }
       slab[entry + offset] = (long) count << 32 | Integer.toUnsignedLong(address);
     }
-    loops.copy(words, start, array(slab, entry), start(slab, entry), count);
+    loops.copy(words, start, array(slab, entry), start(slab, entry), words(slab, entry));
     return growth;
   }
 

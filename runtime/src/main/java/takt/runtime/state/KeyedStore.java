@@ -163,7 +163,11 @@ public final class KeyedStore implements Store {
     return values.start(arena.slab(address), Arena.place(address));
   }
 
-  /** With {@link #valueOffset}, finds a value of fixed size in fewer steps. */
+  public int valueWords(int address) {
+    return values.words(arena.slab(address), Arena.place(address));
+  }
+
+  /** With the next two, finds a value of fixed size in fewer steps. */
   public long[] entryArray(int address) {
     return arena.slab(address);
   }
@@ -174,10 +178,6 @@ public final class KeyedStore implements Store {
 
   public int valueOffset() {
     return keys.end();
-  }
-
-  public int valueWords(int address) {
-    return values.words(arena.slab(address), Arena.place(address));
   }
 
   /** Makes an entry for a key that has none. The caller must {@link #write} it next. */
@@ -206,9 +206,8 @@ public final class KeyedStore implements Store {
       restamp(Hashes.group(hash, tables.length), address, slab, entry, stamp);
     }
     setValue(table(Hashes.group(hash, tables.length)), slab, entry, value);
-    return value == null
-        ? hash
-        : values.loops.hash(hash, value.array, value.at, value.size - value.at);
+    int words = values.words(slab, entry);
+    return value == null ? hash : values.loops.hash(hash, value.array, value.at, words);
   }
 
   private static long stamp(long written, @Nullable Words value) {

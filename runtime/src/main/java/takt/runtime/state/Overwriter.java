@@ -6,7 +6,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import takt.runtime.codec.ClassCopies;
 import takt.runtime.codec.Words;
 
-/** Does {@link KeyedStore#write} for an entry that was found or inserted in this batch. */
+/**
+ * Does {@link KeyedStore#write} for an entry that was found or inserted in this batch, so that its
+ * table has noted the batch already.
+ */
 public class Overwriter {
   private static final int MAX_UNROLLED_WORDS = 16;
   private static final Map<Integer, Constructor<?>> BY_SIZE = new ConcurrentHashMap<>();
