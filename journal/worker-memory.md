@@ -40,7 +40,8 @@ report of three runs, in nanoseconds an event.
 | `InlineSmallCode=6000`, `FreqInlineSize=500` | 920, 849, 828 | 800, 961, 1027 |
 
 Reports within one run differ by 10%, and the best row's earlier reports were no better than the first row's. So the
-launcher passes no compiler flag, which would also slow users' numeric loops. Huge pages
+launcher passes none of the loop flags, which would also slow users' numeric loops. It does pass `InlineSmallCode=5000`,
+which [paid off only in a cluster](record-path.md#the-second-round). Huge pages
 stay because a chain of dependent reads over 256 MB took 241 ns a step with them and 466 ns without, though lanes, which
 overlap their misses, showed no gain.
 
@@ -68,7 +69,7 @@ all that are nearly full, and kept parcels fill thousands. Workers now use chunk
 ## Wrong guesses
 
 - **That escape analysis was the bottleneck.** The larger inlining limits bring allocation on Java 25 from 224 bytes an
-  event to none, and the time does not move.
+  event to none, and a lane's time does not move. The collector's pauses do.
 - **That a fixed young generation bounds the heap.** G1 then meets its goal for time spent collecting by doubling the
   heap, which reached 25 GB around 1.6 GB of data. `G1ExpandByPercentOfAvailable=0` stops that (66697c5).
 - **That an idle worker can be told by its CPU time.** Heartbeats alone take 1.3% of a core, so memory never went back.

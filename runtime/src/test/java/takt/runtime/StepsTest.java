@@ -1,5 +1,6 @@
 package takt.runtime;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,6 +19,7 @@ import takt.api.Job;
 import takt.api.RejectedException;
 import takt.api.State;
 import takt.api.StateSpec;
+import takt.api.Timer;
 import takt.runtime.Lines.Line;
 
 class StepsTest {
@@ -204,7 +206,9 @@ class StepsTest {
           chunks.add(new LocalRun.Chunk(group, ByteBufUtil.getBytes(chunk)));
           chunk.release();
         };
-    assertThat(lane.continueCheckpoint(sink)).isTrue();
+    for (int calls = 1; !lane.continueCheckpoint(sink); calls++) {
+      assertThat(calls).isLessThan(4);
+    }
     restored.local.restore(new LocalRun.Checkpoint(0, new byte[0], Map.of(), chunks));
     assertThat(restored.read(restored.batch("a"), "out")).containsExactly(List.of(2L));
   }
@@ -225,6 +229,34 @@ class StepsTest {
     List<LocalRun.Chunk> chunks = run.local.checkpoint().chunks();
     assertThat(chunks).hasSize(full + 1);
     assertThat(chunks.get(full).bytes().length).isLessThan(80);
+  }
+
+  @Test
+  void aDeltaHoldsWhatOnlyTimersChanged() throws IOException {
+    Job job =
+        Lines.job(
+            lines ->
+                lines
+                    .keyBy(String.class, Line::text)
+                    .<Long, Long>process(
+                        COUNTS,
+                        Long.class,
+                        (line, state, context) -> {
+                          context.emit(count(state));
+                          context.set(Timer.atClock(context.clockMs() + 200));
+                        },
+                        (timer, state, context) -> count(state)));
+    String[] keys = IntStream.range(0, 8).mapToObj(Integer::toString).toArray(String[]::new);
+    LocalRun first = new Lines.Run(job, 1).local;
+    byte[] line = String.join("", keys).getBytes(UTF_8);
+    first.run((partition, into) -> into.acceptAll(0, line, 0, 1, keys.length), false);
+    first.checkpoint();
+    for (int batch = 1; batch < 5; batch++) {
+      first.run((partition, into) -> {}, false);
+    }
+    Lines.Run restored = new Lines.Run(job, 1);
+    restored.local.restore(first.checkpoint());
+    assertThat(restored.read(restored.batch(keys), "out")).hasSize(8).containsOnly(List.of(3L));
   }
 
   @Test
