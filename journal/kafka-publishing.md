@@ -49,3 +49,55 @@ Not tried: fewer replica fetchers, fewer input partitions, and encoding ahead of
 On a quiet machine afterwards, four shards at 500,000 a second had a p99 of 264 ms, against 449 before (one run each, on
 different machines of the same kind). The batch was committed 48 ms after its close at the median; about 80 ms more went
 to publishing and the consumer.
+
+## A faster single shard
+
+With one shard, the publisher's thread spent 58% of its time in Kafka's producer, which frames and compresses on the
+caller's thread, 17% encoding and 18% waiting for commits. A bare producer took this much CPU for 50,000 decisions, as
+the medians of two runs on a shared machine:
+
+| compression | ms | bytes a row |
+| --- | --- | --- |
+| zstd 1 | 56, 40 | 11 |
+| zstd -1 | 47, 37 | 13 |
+| lz4 | 27, 27 | 20 |
+| none | 31, 27 | 96 |
+
+9056204 takes lz4, and calls the producer on a second thread. More shards by default were not built, since a topic of one
+partition is what gives a plain consumer strict batch order.
+
+| one shard, on a shared machine with load averages of 40 to 50 | before | after |
+| --- | --- | --- |
+| an unpaced job of 10 million rows, on 8 cores and a RAM disk; three in a row on a new cluster | 27.0, 19.0, 18.0 s | 25.2, 15.8, 14.4 s |
+| `benchmarks/kafka 250000 20` on 16 cores, p50 and p99, one run; the later build also has a faster JSON decoder and lanes | 551, 1,069 ms | 388, 785 ms |
+
+**Whether one shard now keeps 400 ms at 500,000 a second is not known.** Those 16 cores could not carry that rate: before
+the change, p99 was 40 s, and 34 s on a RAM disk under a profiler, with the job's own commits a second late.
+
+## Why a small load can be slow
+
+The outside check saw a p99 of 483 ms on virtual machines at 3,000 records a second. We delayed every sync of a local
+cluster on a RAM disk, at that rate, with one run of 20 s each, in a new cluster's first minute on a shared machine:
+
+| delay | p50 | p99 | close to commit, p50 |
+| --- | --- | --- | --- |
+| none | 154 ms | 385 ms | 42 ms |
+| none, again | 280 ms | 540 ms | 64 ms |
+| 2 ms | 646 ms | 883 ms | 127 ms |
+| 5 ms | 1,187 ms | 1,595 ms | 174 ms |
+
+A trace of the system calls shows why. Each append is five syncs: the log, and two for each index. The leader makes them
+and then the followers. A transaction is five such rounds in a row (add a partition, write, prepare, mark, complete), and
+more for three partitions on different brokers. Once that takes longer than a batch, rows also wait for the transaction
+before. So cold brokers on busy cores, or a slow disk, are each enough for 483 ms; which it was there is not known. The
+delay overstates a real disk, where syncing an unchanged index took 0.08 ms and the log 0.27 ms.
+
+| a bare producer with 2 ms a sync, until a consumer sees it, p50 | |
+| --- | --- |
+| one partition | 148 ms |
+| three, on three brokers | 212 ms |
+| three, on one broker | 226 ms |
+| three on three brokers, with `transaction.version=1`, which adds them at once | 148 ms |
+
+The last was not taken, since it [lets a repeated commit through](libraries.md). Not tried: two transactional ids in
+turn, so that one transaction starts while the last is marked; and not syncing indexes, which Kafka has no setting for.

@@ -72,9 +72,8 @@ final class KafkaShardWriter implements ShardWriter {
                   Map.of(
                       "linger.ms",
                       10,
-                      // It takes twice the bytes of zstd, but a shard is as fast as its one thread.
                       "compression.type",
-                      "lz4",
+                      "lz4", // Twice the bytes of zstd, and a third less time.
                       "max.block.ms",
                       15_000,
                       "delivery.timeout.ms",
