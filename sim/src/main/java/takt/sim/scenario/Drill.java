@@ -33,7 +33,7 @@ public final class Drill {
   private static final int RECORDS_A_BATCH = 2;
 
   /** About what a worker's 667 events a batch take, at 4 million a second on 600. */
-  private static final long BATCH_NANOS = Long.getLong("lane", 2) * 1_000_000;
+  private static final long BATCH_NANOS = 2_000_000;
 
   private static final long ON_TIME_FOR_MS = 1_500;
   private static final long STALL_EVERY_MS = 500;
@@ -55,7 +55,7 @@ public final class Drill {
     HOST,
     /** The leading coordinator is cut off for 5 s. */
     LEADER,
-    /** All the workers that were struck start again. */
+    /** All the workers that were struck start again, and get 10 s to take part. */
     RETURN
   }
 
@@ -169,7 +169,7 @@ public final class Drill {
         struck.forEach(node -> node.machine().kill());
         struck.forEach(Node::start);
         struck.clear();
-        sim.runFor(5_000);
+        sim.runFor(10_000);
       }
     }
   }
