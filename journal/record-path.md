@@ -107,7 +107,8 @@ repository. The shape is `LaneBenchmark 16 512 3000000 800000 20` on Java 25, wh
 
 Other shapes at e102d89, one run each: `ten-stages` 0.68, `strings` 0.79, and 600 lanes with one record in a parcel
 1.01. Batches of 10,000 records gave 0.86 at 7c7701a. Most of the gain with strings is that text is encoded
-eight bytes at a time (71ab3ad); the loop over chars had been a fifth of that job.
+eight bytes at a time (71ab3ad); the loop over chars had been a fifth of that job. On a busy machine the refit took 5.7 and
+6.2 ms an iteration, in turn with 7.5 and 6.2 at a06466b.
 
 In a cluster on a quiet machine, `LENGTH=60 benchmarks/figure unpaced` on Java 25, all four in turn, answers not checked:
 
@@ -126,7 +127,8 @@ that count.
 
 - **That allocation does not matter** (above). For one lane it does not. In a cluster the flag that ends it gave 4 to
   23% in five pairs of runs, since young collections stop four lanes at once. On Java 17 records that hold a record or
-  an enum are still allocated, 115 to 171 bytes an event.
+  an enum are still allocated, 115 to 171 bytes an event. The flag's price is more compiled code: 1.79 and 1.85 MB from
+  C2 on a worker with one core, against 1.65 and 1.37. Its cold start was as late with it as without, within the noise.
 - **That the first keys are like the later ones.** While every key is new, the calls for a known key are cold, and the
   JIT then leaves even one-line methods as calls. A missing entry now reads as zeros, through the same calls.
 - **Other sizes.** Tapes of 64 KB took 1.10 of the time of 256 KB, those of 128 KB 0.99 to 1.04, and of 512 KB 1.01 to 1.04.
