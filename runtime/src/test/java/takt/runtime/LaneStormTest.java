@@ -222,7 +222,10 @@ class LaneStormTest {
     if (keepsCheckpoints && pendingBatch >= 0 && pendingBatch <= committed) {
       saving.set(0, lanes.size());
     } else {
-      lanes.forEach(Lane::abandonCheckpoint);
+      // The undo itself must abandon a checkpoint of a later batch.
+      if (pendingBatch <= committed) {
+        lanes.forEach(Lane::abandonCheckpoint);
+      }
       release(pending);
       saving.clear();
       pendingBatch = -1;
