@@ -64,6 +64,7 @@ the 40 ms between an iterative job's commits. But that bounds nothing, since the
 batches ran one at a time like iterations, each a chain of some ten hand-offs between threads, only to hear that the
 load goes on. A worker that has input for the next batch knows that, so they now overlap (78483a3). The busy machine
 then did 90 to 220 a second, and an idle one the whole job in 8.3 s from the submit. The old build was not timed there.
+In the simulator, 300 such batches take 301 ms where they took 1,165.
 
 ## What is left
 

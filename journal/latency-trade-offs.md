@@ -64,10 +64,19 @@ and its lane sets the pace. The first move of key groups came after 30 s, since 
 
 The host took up to a third of the VM's time in all of these, so they show a direction and no more. With the queue, and
 moves that come sooner and even lanes to 3% (1f08894), lanes were 60 to 73% busy and 1.2 cores idle. A paced job does not
-queue: it is better off finishing its oldest batch.
+queue: it is better off finishing its oldest batch. The queue then met the window of 12 uncommitted batches 13% of the
+time, so an unpaced job has 24.
+
+The earlier moves uncovered a fault that flattered our own runs. Each attempt set the age of a job's first checkpoint
+back to nothing, so one run of 33 s had none. We saw it in the bytes stored, and the age now counts from the job's start
+(3de0333).
 
 **A move is dear when the job is busy.** At 15 million a second, moving 9 key groups paused output for 0.6 s and made 33
 batches late. So a paced job is balanced early, while a cold start's backlog makes it late anyway.
+
+**A hot key never got its core.** With half of 8 million events a second on one merchant, a lane stayed 92% busy for 35 s.
+One attempt could move 24 MB, six of its other 31 key groups, and that gained too little to be worth a pause. The busiest
+lane may now give 160 MB once it is 85% busy. One move then brought it to 57%, and 12 batches were late where 111 had been.
 
 What is left beside the lanes, at 17 million a second: the workers' loops take 1.4 cores, half of it the kernel's copies
 of 42 bytes an event; the compiler 0.6, half a minute after the start; the collector 0.2 to 0.4; and all other nodes 0.4.
@@ -76,4 +85,6 @@ of 42 bytes an event; the compiler 0.6, half a minute after the start; the colle
 
 - **That more lanes than cores would let the kernel do the balancing.** As much was idle as before.
 - **That large batches fall out of the cache.** Batches of a quarter the size were no faster: 15.6 against 15.2 million.
+- **That a tape of 1 MB would pay for itself in fewer parcels.** The loops saved 0.2 cores, and the job was no faster:
+  15.6 against 16.3 million.
 - **That asks resend large frames when lanes are slow.** The bytes on the sockets were those of one copy.
