@@ -120,8 +120,10 @@ In a cluster on a quiet machine, `LENGTH=60 benchmarks/figure unpaced` on Java 2
 | that with `InlineSmallCode=5000` | 26.1, 25.8, 32.5 |
 
 The last two rows also have the balancer's changes, and **they flatter**: each move of key groups put off the first
-checkpoint, so these short runs had fewer than one in 10 s. [Performance](../docs/performance.md) has the figures
-that count.
+checkpoint, so these short runs had fewer than one in 10 s. With that mended (5c825ce, `LENGTH=80`), on a host that
+was slower and slowing, Takt did 24.2, 18.4 and 18.6 in turn with Flink's 6.8, 5.2 and 5.0: 3.5 to 3.7 times. On Java 17 it
+did 16.1, just before Flink's 5.2; two more such runs were cut off by a time limit. [Performance](../docs/performance.md)
+has the current figures.
 
 ### What failed, and wrong guesses
 
