@@ -144,6 +144,10 @@ final class Balancer {
         !job.traits().paced() || loads.meanMicrosASecond() >= FELT_MICROS_A_SECOND;
     double part = filling && evenMatters ? NEARLY_EVEN : NEARLY_EMPTY;
     filling = loads.hasLaneBelow(part);
+    if (filling && !onSchedule) {
+      // No batch is late by a long pause, and each further step would throw work away.
+      loads.even(0);
+    }
     Map<Integer, Integer> moves = loads.fillLanesBelow(part, onSchedule, term.office().blocks());
     Wish wish =
         moves.isEmpty()

@@ -103,6 +103,18 @@ class SchedulingTest {
         .isLessThan(600);
   }
 
+  /** One attempt runs alone, one takes the newcomers in, and one gives them work. */
+  @Test
+  void anUnpacedJobSpreadsOverNewWorkersInOneMove() {
+    Trial trial = Runs.cluster(1, 1);
+    SimLog log = new SimLog(trial.sim(), SimLog.Kind.UNPACED, Traffic.steady(6, 80, 1), 100, 7);
+    log.setCost(50_000_000);
+    Run run = Runs.submit(trial, new Fraud(500), log, Settings.DEFAULT).until(1);
+    trial.addWorker();
+    trial.addWorker();
+    assertThat(run.until(78).ledger().head().writtenBy().attempt()).isEqualTo(3);
+  }
+
   private static List<Long> digests(
       Workload workload, int workers, Shuffling shuffling, int group) {
     Settings settings = Runs.settings(group, AUTOMATIC, shuffling);
