@@ -60,6 +60,7 @@ healing had cut short.
 | 22 | seeds 20,203 and 61,310 at 86feca2 | A worker was kept out for 4 s for its disk, while the recovery waited for its blocks. The attempt then ran on two workers with a dead link between them. Detours went only through workers of the attempt, so one was evicted though a third was up, and waited for in turn. | Any worker carries a detour; with that alone both seeds pass at 86feca2. A quarantine also ends when a block is missed. |
 | 23 | seed 26,382 at 86feca2 | 55 overdue bursts between long pauses, after 3 s of waiting for a worker. We had blamed the write of each leap, but that takes 3 ms. The leap was decided from the burst's receipt, so the whole pipeline drained each time. | The first shuffle finds the next batch with input, and the committer announces the leap at once: 48 ms a burst on slow cores, not 85. Jobs with timers still take each leap in turn. Later changes gave the seed another storm, so only `SchedulingTest`'s test of bursts holds this now. |
 | 24 | the drill at 600 | A job's start evicted a sound worker, stalls added up over the hops, a short last row sent hundreds of frames, and each move of a few key groups made a batch late. | See shuffle-routing.md and recovery.md. |
+| 25 | seed 203,947 at 2b3ab89, which 100,000 others had not shown | A refit with batches of seconds came back from one worker to three. Each empty lane took half of one other's groups, so it was moved six times, and each move threw away all but one batch. | A job that is not on a schedule is evened out by weight in one move. |
 
 Bug 11 is the only one that could have given a wrong answer.
 
