@@ -7,13 +7,15 @@ import shutil
 import sys
 import tempfile
 import time
+from dataclasses import replace
 from pathlib import Path
 
 from .cluster import Cluster, status_of
 from .faults import LocalFaults
 from .judge import judge
-from .record import Ledger
-from .recorder import Recorder, reread
+from .record import TIMED_JOB, Ledger
+from .recorder import Recorder
+from .reread import reread
 
 
 def parse() -> argparse.Namespace:
@@ -25,6 +27,8 @@ def parse() -> argparse.Namespace:
     add("--kafka-rate", type=int, default=2000, help="records a second from the Kafka producer")
     add("--store-rate", type=int, default=4000, help="records a second from the synthetic log")
     add("--workers", type=int, default=5, help="of the cluster that a whole run starts")
+    add("--calm", type=int, default=40, help="seconds before the first fault; for 'record', before the side jobs")
+    add("--made-by", help="an earlier build's takt command, which starts the cluster and the jobs")
     add("--busy-machine", action="store_true", help="report latency and catch-up, but do not fail on them")
     add("--keep", action="store_true", help="keep the folder of a whole run even if it passes")
     add("--record", type=Path, help="the record's folder; every step needs it")
@@ -42,7 +46,7 @@ def parse() -> argparse.Namespace:
 
 def report(record: Path, options: argparse.Namespace) -> bool:
     gc.disable()  # Millions of rows stay in memory, and none is in a cycle.
-    verdict = judge(record, timing_binds=not options.busy_machine)
+    verdict = judge(record, timing_binds=not (options.busy_machine or options.made_by))
     print(verdict)
     return not verdict.breaches
 
@@ -50,7 +54,7 @@ def report(record: Path, options: argparse.Namespace) -> bool:
 def whole_run(options: argparse.Namespace) -> bool:
     folder = Path(tempfile.mkdtemp(prefix="takt-check-"))
     print(f"seed {options.seed}, in {folder}", file=sys.stderr)
-    faults = LocalFaults(options.takt, folder / "cluster", options.workers, options.seed)
+    faults = LocalFaults(options.made_by or options.takt, folder / "cluster", options.workers, options.seed)
     try:
         faults.up()
         record_under_faults(faults, folder / "record", options)
@@ -63,20 +67,35 @@ def whole_run(options: argparse.Namespace) -> bool:
 
 
 def record_under_faults(faults: LocalFaults, record: Path, options: argparse.Namespace) -> None:
-    status = status_of(options.takt, faults.folder)
+    status = status_of(faults.takt, faults.folder)
     addresses = [node["address"].split(":") for node in status["nodes"] if node["role"] == "coordinator"]
     urls = [f"http://{host}:{int(port) + 1}" for host, port in addresses]
-    cluster = Cluster(options.takt, faults.folder, status["kafka"], urls)
+    cluster = Cluster(faults.takt, faults.folder, status["kafka"], urls)
     recorder = Recorder(cluster, record, options.seed, options.kafka_rate, options.store_rate)
     ledger = Ledger(record / "faults")
     try:
         recorder.start()
+        time.sleep(options.calm)
+        faults.timed_outages(ledger)
+        recorder.side_jobs.start()
+        if options.made_by:
+            change_build(faults, ledger, recorder, options.takt)
         faults.storm(ledger)
         recorder.finish()
     finally:
         recorder.abandon()
     faults.restart_all(ledger, "empty-disk")
-    reread(cluster, record)
+    reread(recorder.cluster, record)
+
+
+def change_build(faults: LocalFaults, ledger: Ledger, recorder: Recorder, takt: str) -> None:
+    """The job with timers is left stopped, and the others are killed as they run."""
+    time.sleep(30)
+    with recorder.side_jobs.turn:
+        recorder.side_jobs.command(TIMED_JOB, "stop")
+        faults.change_build(ledger, takt)
+        recorder.change_build(replace(recorder.cluster, takt=takt))
+        recorder.side_jobs.command(TIMED_JOB, "resume")
 
 
 def record_only(cluster: Cluster, options: argparse.Namespace) -> None:
@@ -85,6 +104,8 @@ def record_only(cluster: Cluster, options: argparse.Namespace) -> None:
     try:
         recorder.start()
         deadline = time.monotonic() + options.seconds
+        time.sleep(options.calm)
+        recorder.side_jobs.start()
         while time.monotonic() < deadline and not (options.record / "stop").exists():
             time.sleep(0.5)
         recorder.finish()

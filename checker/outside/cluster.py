@@ -6,9 +6,18 @@ import ssl
 import subprocess
 from dataclasses import dataclass
 from pathlib import Path
+from typing import NamedTuple
 from urllib.parse import urlsplit
 
 from .record import Entry
+
+
+class Answer(NamedTuple):
+    """The status is 0, and the body the error, if there was no whole answer."""
+
+    status: int
+    body: str
+    headers: dict[str, str]
 
 
 @dataclass(frozen=True)
@@ -25,11 +34,21 @@ class Cluster:
         return subprocess.run(self.command(verb, *args), stdout=subprocess.PIPE, check=True,
                               timeout=300).stdout
 
+    def reader(self, job: str, view: str) -> list[str]:
+        return self.command("read", "--name", job, *(["--batches"] if view == "batches" else ["--output", view]))
+
     def status(self) -> Entry:
         return status_of(self.takt, self.folder)
 
     def brokers_need_tls(self) -> bool:
         return not self.brokers.startswith("127.")
+
+    def address(self, topic: str, **options: object) -> str:
+        """A job's source or sink."""
+        if self.brokers_need_tls():
+            options["config"] = self.folder / "kafka.properties"
+        query = "&".join(f"{name}={value}" for name, value in options.items())
+        return f"kafka://{self.brokers}/{topic}?{query}".rstrip("?")
 
     def kafka_settings(self) -> dict[str, str]:
         settings = {"bootstrap.servers": self.brokers, "reconnect.backoff.max.ms": "500"}
@@ -49,11 +68,8 @@ class Cluster:
         return ["kcat", "-C", "-E", "-q", "-t", topic, "-o", "beginning", "-f", "%p %o %T %s\n",
                 *options, *flags]
 
-    def ask(self, url: str, method: str, path: str, body: bytes | None = None) -> tuple[int, str]:
-        """Returns the status and the body; 0 and the error if there was no answer.
-
-        It waits long enough for a frozen coordinator to wake up and answer.
-        """
+    def ask(self, url: str, method: str, path: str, body: bytes | None = None) -> Answer:
+        """Waits long enough for a frozen coordinator to wake up and answer."""
         place = urlsplit(url)
         connection = http.client.HTTPConnection(place.netloc, timeout=30)
         if place.scheme == "https":
@@ -64,9 +80,10 @@ class Cluster:
         try:
             connection.request(method, path, body, {"Authorization": f"Bearer {secret}"})
             answer = connection.getresponse()
-            return answer.status, answer.read().decode()
+            return Answer(answer.status, answer.read().decode(),
+                          {name.lower(): value for name, value in answer.getheaders()})
         except (OSError, http.client.HTTPException) as error:
-            return 0, repr(error)
+            return Answer(0, repr(error), {})
         finally:
             connection.close()
 

@@ -2,11 +2,13 @@
 
 import os
 import random
+import resource
 import shutil
 import signal
 import subprocess
 import sys
 import time
+from contextlib import suppress
 from pathlib import Path
 
 from .cluster import status_of
@@ -14,7 +16,6 @@ from .record import Entry, Ledger, now_ms
 
 ROLES = ("worker", "coordinator", "metastore", "kafka")
 KINDS = ("kill", "freeze", "old-disk", "empty-disk")
-STEADY_SECONDS = 40
 # Longer than the promised catch-up, so that it is the others who must catch up.
 TIMED_OUTAGE_SECONDS = 14
 
@@ -32,11 +33,12 @@ class LocalFaults:
     def down(self) -> None:
         subprocess.run([self.takt, "cluster", "down", "--dir", str(self.folder)], check=True, timeout=120)
 
-    def storm(self, ledger: Ledger) -> None:
-        """Every kind of fault on every role, in a seeded order. No round takes two disks of one role."""
-        time.sleep(STEADY_SECONDS)
+    def timed_outages(self, ledger: Ledger) -> None:
         for kind in ("kill", "freeze"):
             self._round(ledger, [(kind, self._pick("worker"))], TIMED_OUTAGE_SECONDS)
+
+    def storm(self, ledger: Ledger) -> None:
+        """Every kind of fault on every role, in a seeded order. No round takes two disks of one role."""
         self._round(ledger, [("copy-disk", node) for node in self._nodes()], 1)
         singles = [(kind, role) for kind in KINDS for role in ROLES]
         self.random.shuffle(singles)
@@ -46,6 +48,14 @@ class LocalFaults:
             self._round(ledger, [(self.random.choice(KINDS), self._pick(role)) for role in ROLES], 5)
         self.restart_all(ledger, "old-disk")
         time.sleep(10)
+        for role in ROLES:
+            self._round(ledger, [("full-disk", self._pick(role))], 8)
+        time.sleep(5)
+
+    def change_build(self, ledger: Ledger, takt: str) -> None:
+        """Kills all nodes at once, and starts another build on their folders."""
+        nodes, self.takt = self._nodes(), takt
+        self._round(ledger, [("kill", node) for node in nodes], 1)
 
     def restart_all(self, ledger: Ledger, disk_fault: str) -> None:
         """Kills all nodes at once. One of each role comes back with the fault."""
@@ -70,7 +80,10 @@ class LocalFaults:
         print(time.strftime("%T"), ", ".join(names), file=sys.stderr)
         at_ms = now_ms()
         for kind, node in faults:
-            os.kill(node["pid"], signal.SIGSTOP if kind == "freeze" else signal.SIGKILL)
+            if kind == "full-disk":
+                _limit_files(node["pid"], 0)
+            else:
+                os.kill(node["pid"], signal.SIGSTOP if kind == "freeze" else signal.SIGKILL)
         time.sleep(outage_s)
         ledger.add(at_ms=at_ms, until_ms=now_ms(), what=", ".join(names),
                    roles=[node["role"] for _, node in faults])
@@ -83,6 +96,10 @@ class LocalFaults:
         disk, copy = Path(node["dir"]), self.copies / node["id"]
         if kind == "freeze":
             os.kill(node["pid"], signal.SIGCONT)
+        elif kind == "full-disk":
+            with suppress(ProcessLookupError):  # A node may end when it cannot write.
+                _limit_files(node["pid"], resource.RLIM_INFINITY)
+            time.sleep(1)
         elif kind == "copy-disk":
             self.copies.mkdir(exist_ok=True)
             subprocess.run(["cp", "-a", disk, copy], check=True)
@@ -94,3 +111,8 @@ class LocalFaults:
                 subprocess.run(["cp", "-a", copy, disk], check=True)
             else:
                 disk.mkdir()
+
+
+def _limit_files(pid: int, size_bytes: int) -> None:
+    """At 0, every write to a file fails. It stands in for a full disk, which only root could make."""
+    resource.prlimit(pid, resource.RLIMIT_FSIZE, (size_bytes, resource.RLIM_INFINITY))

@@ -63,14 +63,16 @@ class Scorer:
         self.merchants: dict[int, Merchant] = {}
 
     def score(self, clock_ms: int, txn: Transaction, weights: Sequence[int]) -> tuple[int, str]:
+        score = max(0, min(1000, sum([w * x for w, x in zip(weights, self.features(clock_ms, txn))]) // 1000))
+        return score, "DECLINE" if score >= 800 else "REVIEW" if score >= 500 else "APPROVE"
+
+    def features(self, clock_ms: int, txn: Transaction) -> tuple[int, ...]:
         velocity, spike, travel, repeat = self._card_history(txn)
         online = int(txn.channel == 2)
         risky_mcc = int(txn.mcc in (4829, 5967, 6051, 7995))
         risk = 60 * velocity + 4 * spike + 300 * travel + 50 * online + 120 * risky_mcc - 40 * repeat
         risky_share, surge = self._merchant_history(clock_ms, txn.merchant, risk >= 500)
-        features = (1, velocity, spike, travel, repeat, online, risky_mcc, risky_share, surge)
-        score = max(0, min(1000, sum([w * x for w, x in zip(weights, features)]) // 1000))
-        return score, "DECLINE" if score >= 800 else "REVIEW" if score >= 500 else "APPROVE"
+        return 1, velocity, spike, travel, repeat, online, risky_mcc, risky_share, surge
 
     def _card_history(self, txn: Transaction) -> tuple[int, int, int, int]:
         card = self.cards.get(txn.card)

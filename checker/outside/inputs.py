@@ -12,6 +12,8 @@ from .verdict import Verdict
 
 Place = tuple[int, int]
 NOTHING_STORED = (307, 400, 409, 413, 415, 429)
+# How long a producer may take to report its new epoch.
+NOTICE_MS = 1000
 
 
 class Logged(NamedTuple):
@@ -34,8 +36,9 @@ def read_dump(path: Path) -> Iterator[Input]:
 
 
 def judge_acknowledgements(verdict: Verdict, log: dict[Place, Logged], produced: Iterable[Entry],
-                           ingests: list[Entry]) -> None:
+                           ingests: list[Entry], renamings: list[Entry]) -> None:
     may_be_stored: set[bytes] = set()
+    may_be_repeated: set[bytes] = set()
     tally: Counter[str] = Counter()
 
     def acknowledged(client: str, place: Place, value: bytes) -> None:
@@ -46,10 +49,14 @@ def judge_acknowledgements(verdict: Verdict, log: dict[Place, Logged], produced:
     for sent in produced:
         value = sent["value"].encode("latin-1")
         may_be_stored.add(value)
+        client = f"Kafka with {sent['in_flight']} in flight"
+        if sent["in_flight"] > 1 and any(sent["due_ms"] <= renaming["at_ms"] <= sent["answered_ms"] + NOTICE_MS
+                                         for renaming in renamings if renaming["in_flight"] > 1):
+            may_be_repeated.add(value)
         if sent["error"]:
-            tally["not acknowledged by Kafka"] += 1
+            tally[f"not acknowledged by {client}"] += 1
         else:
-            acknowledged("Kafka", (sent["partition"], sent["offset"]), value)
+            acknowledged(client, (sent["partition"], sent["offset"]), value)
     for request in ingests:
         values = request["body"].encode().split(b"\n")
         if request["status"] not in NOTHING_STORED:
@@ -67,11 +74,14 @@ def judge_acknowledgements(verdict: Verdict, log: dict[Place, Logged], produced:
         else:
             tally[f"with HTTP {request['status'] or 'unanswered'}"] += len(values)
     for value, copies in Counter(logged.value for logged in log.values()).items():
-        if copies > 1:
+        if copies > 1 and value in may_be_repeated:
+            tally["written again by their producer under a new epoch"] += 1
+        elif copies > 1:
             verdict.breach(3, f"{value!r} was sent once, and is in the log {copies} times")
         if value not in may_be_stored:
             verdict.breach(3, f"{value!r} is in the log, though it was refused or never sent")
-    if not tally["acknowledged by HTTP"] or tally["acknowledged by Kafka"] <= tally["not acknowledged by Kafka"]:
+    if not tally["acknowledged by HTTP"] or any(
+            tally[what.removeprefix("not ")] <= count for what, count in tally.items() if what.startswith("not ")):
         verdict.breach(3, "so little was acknowledged that the run does not test this promise")
     verdict.note(3, "records " + "; ".join(f"{what}: {count:,}" for what, count in sorted(tally.items())))
 

@@ -5,9 +5,9 @@ from concurrent.futures import ProcessPoolExecutor
 from itertools import chain
 from pathlib import Path
 
-from . import inputs, leaders, outputs
+from . import inputs, leaders, outputs, side_judge
 from .fraud import BATCH_MS
-from .record import JOBS, KAFKA_JOB, STORE_JOB, Entry, entries, timed_lines
+from .record import JOBS, KAFKA_JOB, STORE_JOB, Entry, entries, job_of, timed_lines
 from .timing import Sample, judge_timing
 from .verdict import Verdict
 
@@ -16,16 +16,12 @@ READINGS = ("live", "final")
 
 def judge(folder: Path, timing_binds: bool) -> Verdict:
     verdict = Verdict()
-    with ProcessPoolExecutor(4) as pool:
+    with ProcessPoolExecutor(6) as pool:
         for part in (pool.submit(_judge_kafka_job, folder), pool.submit(_judge_store_job, folder),
+                     pool.submit(side_judge.judge_timed_job, folder), pool.submit(side_judge.judge_fit_job, folder),
                      pool.submit(_judge_leaders, folder), pool.submit(_judge_run, folder, timing_binds)):
             verdict.include(part.result())
     return verdict
-
-
-def _job(folder: Path, name: str) -> Entry:
-    jobs: list[Entry] = json.loads((folder / "status.json").read_text())["jobs"]
-    return next(job for job in jobs if job["name"] == name)
 
 
 def _requests(folder: Path, kind: str) -> list[Entry]:
@@ -36,7 +32,7 @@ def _judge_leaders(folder: Path) -> Verdict:
     verdict = Verdict()
     leaders.judge_epochs(verdict, _requests(folder, "leader"), list(entries(folder / "faults")))
     for name in JOBS:
-        leaders.judge_weights(verdict, _requests(folder, "weights"), _job(folder, name))
+        leaders.judge_weights(verdict, _requests(folder, "weights"), job_of(folder, name))
     return verdict
 
 
@@ -54,15 +50,16 @@ def _judge_run(folder: Path, timing_binds: bool) -> Verdict:
 
 
 def _judge_store_job(folder: Path) -> Verdict:
-    verdict, job = Verdict(), _job(folder, STORE_JOB)
+    verdict, job = Verdict(), job_of(folder, STORE_JOB)
     _judge_reads(verdict, folder, job, outputs.plain_loop(inputs.read_dump(folder / f"{STORE_JOB}.input"), job))
     return verdict
 
 
 def _judge_kafka_job(folder: Path) -> Verdict:
-    verdict, job = Verdict(), _job(folder, KAFKA_JOB)
+    verdict, job = Verdict(), job_of(folder, KAFKA_JOB)
     log = inputs.read_log(folder / f"{KAFKA_JOB}.input")
-    inputs.judge_acknowledgements(verdict, log, entries(folder / "produced"), _requests(folder, "ingest"))
+    inputs.judge_acknowledgements(verdict, log, entries(folder / "produced"), _requests(folder, "ingest"),
+                                  list(entries(folder / "renamed")))
     origin_ms = outputs.batches_of(folder / f"{KAFKA_JOB}.batches.final")[0].closed_at_ms - BATCH_MS
     rows = chain.from_iterable(outputs.rows_of_read(folder / f"{KAFKA_JOB}.{output}.{reading}", output, False)
                                for output in outputs.COLUMNS for reading in READINGS)
@@ -85,6 +82,10 @@ def _judge_reads(verdict: Verdict, folder: Path, job: Entry, expected: outputs.E
             outputs.judge_rows(verdict, path.name, rows, expected.rows[output])
     live, final = (outputs.batches_of(folder / f"{name}.batches.{reading}") for reading in READINGS)
     outputs.judge_batches(verdict, live, final, job, expected)
+    if (path := folder / f"{name}.batches.before").exists():
+        before = outputs.batches_of(path)
+        if not before or before != final[:len(before)]:
+            verdict.breach(1, f"{name}: the batches that the earlier build showed have changed")
     verdict.note(1, f"{name}: {expected.records.total():,} records in {len(final):,} batches")
 
 

@@ -1,6 +1,7 @@
 """A Kafka producer on librdkafka, kcat's library. kcat does not say which record an answer is for."""
 
 import ctypes
+import json
 from ctypes import c_char_p, c_int, c_int32, c_int64, c_size_t, c_void_p
 from typing import Any, Callable
 
@@ -14,14 +15,21 @@ class Message(ctypes.Structure):
 
 
 Report = ctypes.CFUNCTYPE(None, c_void_p, ctypes.POINTER(Message), c_void_p)
+Statistics = ctypes.CFUNCTYPE(c_int, c_void_p, c_char_p, c_size_t, c_void_p)
 
 
 class Producer:
-    """Idempotent, with acks=all. `answered(ticket, error, partition, offset)` runs in poll and flush."""
+    """Idempotent, with acks=all.
 
-    def __init__(self, settings: dict[str, str], topic: str,
-                 answered: Callable[[int, int, int, int], None]) -> None:
+    `answered(ticket, error, partition, offset)` runs in poll and flush. So does `renamed()`, soon after
+    the library has taken a new id or epoch. It then sends again all that is unanswered, and no broker can
+    tell that from new records.
+    """
+
+    def __init__(self, settings: dict[str, str], topic: str, in_flight: int,
+                 answered: Callable[[int, int, int, int], None], renamed: Callable[[], None]) -> None:
         library = ctypes.CDLL("librdkafka.so.1")
+        self._names = 1
 
         def function(name: str, result: Any, *arguments: Any) -> Any:
             return ctypes.CFUNCTYPE(result, *arguments)((f"rd_kafka_{name}", library))
@@ -30,17 +38,24 @@ class Producer:
             message = pointer.contents
             answered(message.ticket, message.err, message.partition, message.offset)
 
+        def statistics(_client: int, text: bytes, _length: int, _opaque: int) -> int:
+            names = json.loads(text)["eos"]["epoch_cnt"]
+            if names > self._names:
+                self._names = names
+                renamed()
+            return 0
+
         config = function("conf_new", c_void_p)()
         problem = ctypes.create_string_buffer(512)
         assign = function("conf_set", c_int, c_void_p, c_char_p, c_char_p, c_char_p, c_size_t)
-        # With more in flight, one request that overtakes another makes librdkafka send all that is
-        # unanswered again under a new epoch, in which no broker can tell it from new records.
-        own = {"enable.idempotence": "true", "acks": "all", "max.in.flight.requests.per.connection": "1",
-               "socket.timeout.ms": "3000", "log_level": "2"}
+        own = {"enable.idempotence": "true", "acks": "all", "max.in.flight.requests.per.connection": str(in_flight),
+               "socket.timeout.ms": "3000", "log_level": "2", "statistics.interval.ms": "200"}
         for key, value in (settings | own).items():
             if assign(config, key.encode(), value.encode(), problem, len(problem)):
                 raise ValueError(problem.value.decode())
-        self._report = Report(report)  # Kept, or the library would call freed memory.
+        # Kept, or the library would call freed memory.
+        self._report, self._statistics = Report(report), Statistics(statistics)
+        function("conf_set_stats_cb", None, c_void_p, Statistics)(config, self._statistics)
         function("conf_set_dr_msg_cb", None, c_void_p, Report)(config, self._report)
         create = function("new", c_void_p, c_int, c_void_p, c_char_p, c_size_t)
         self._client = create(0, config, problem, len(problem))

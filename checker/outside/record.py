@@ -12,9 +12,18 @@ Entry = dict[str, Any]
 KAFKA_JOB = "check-kafka"
 STORE_JOB = "check-store"
 JOBS = (KAFKA_JOB, STORE_JOB)
+VIEWS = ("decisions", "rejects", "batches")
 INPUT_TOPIC = "check-in"
 SINK_TOPICS = {"decisions": "check-out", "rejects": "check-out.rejects", "batches": "check-out._batches"}
 PARTITIONS = 6
+
+TIMED_JOB = "check-timed"
+FIT_JOB = "check-fit"
+SIDE_VIEWS = ((TIMED_JOB, "bursts"), (TIMED_JOB, "sales"), (TIMED_JOB, "windows-late"), (TIMED_JOB, "batches"),
+              (FIT_JOB, "model"), (FIT_JOB, "batches"))
+SHARDED_TOPICS = {"bursts": "check-shards", "batches": "check-shards._batches"}
+SHARDS = 3
+FIT_SLICES = 500
 
 
 def now_ms() -> int:
@@ -36,6 +45,11 @@ class Ledger:
 def entries(path: Path) -> Iterator[Entry]:
     with path.open() as file:
         yield from map(json.loads, file)
+
+
+def job_of(folder: Path, name: str) -> Entry:
+    jobs: list[Entry] = json.loads((folder / "status.json").read_text())["jobs"]
+    return next(job for job in jobs if job["name"] == name)
 
 
 def lines(path: Path) -> Iterator[bytes]:

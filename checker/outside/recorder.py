@@ -6,16 +6,17 @@ import re
 import subprocess
 import threading
 import time
+from functools import partial
 from pathlib import Path
 from typing import Callable
 
 from .cluster import Cluster
 from .producer import Producer
-from .record import (INPUT_TOPIC, JOBS, KAFKA_JOB, PARTITIONS, SINK_TOPICS, STORE_JOB, Entry, Ledger, now_ms,
-                     times_of)
+from .record import (INPUT_TOPIC, JOBS, KAFKA_JOB, PARTITIONS, SINK_TOPICS, STORE_JOB, VIEWS, Entry, Ledger,
+                     now_ms, times_of)
+from .side_jobs import SideJobs, log_of
 from .traffic import Traffic, profile
 
-VIEWS = {"decisions": ("--output", "decisions"), "rejects": ("--output", "rejects"), "batches": ("--batches",)}
 # Small enough for an outage to reach it, so that backpressure is part of the run.
 BACKLOG_SECONDS = 12
 DRAIN_SECONDS = 180
@@ -57,30 +58,37 @@ class Recorder:
         self.http = Ledger(folder / "http")
         self.summary: Entry = {"seed": seed, "kafka_rate": kafka_rate, "store_rate": store_rate}
         (folder / "profile.json").write_text(profile(seed, store_rate))
+        self.produced, self.renamed = Ledger(folder / "produced"), Ledger(folder / "renamed")
+        self.side_jobs = SideJobs(cluster, folder, seed)
 
     def start(self) -> None:
-        cluster, kafka = self.cluster, f"kafka://{self.cluster.brokers}"
-        source = f"{kafka}/{INPUT_TOPIC}?partitions={PARTITIONS}&backlog={BACKLOG_SECONDS * self.kafka_rate}"
-        sink = f"{kafka}/{SINK_TOPICS['decisions']}"
-        if cluster.brokers_need_tls():
-            config = f"config={cluster.folder / 'kafka.properties'}"
-            source, sink = f"{source}&{config}", f"{sink}?{config}"
-        cluster.run("submit", "--name", KAFKA_JOB, "fraud", "--source", source, "--sink", sink)
-        cluster.run("submit", "--name", STORE_JOB, "fraud",
-                    "--source", "synthetic:" + (self.folder / "profile.json").read_text())
-        self.readers = [Tap(cluster.command("read", "--name", job, *view, "--follow"),
-                            self.folder / f"{job}.{name}.live") for job in JOBS for name, view in VIEWS.items()]
+        cluster = self.cluster
+        source = cluster.address(INPUT_TOPIC, partitions=PARTITIONS, backlog=BACKLOG_SECONDS * self.kafka_rate)
+        cluster.run("submit", "--name", KAFKA_JOB, "fraud", "--source", source,
+                    "--sink", cluster.address(SINK_TOPICS["decisions"]))
+        cluster.run("submit", "--name", STORE_JOB, "fraud", "--source", log_of(self.folder, "profile"))
+        self._start_readers()
         self.consumers = [Tap(cluster.consumer(topic, "-u"), self.folder / f"sink.{name}.live")
                           for name, topic in SINK_TOPICS.items()]
         self.summary["started_ms"] = now_ms()
-        self._spawn(self._produce)
+        self._spawn(partial(self._produce, 1, self.kafka_rate))
+        self._spawn(partial(self._produce, 5, self.kafka_rate // 2))
         for index, url in enumerate(cluster.coordinators):
             self._start_http_clients(url, index)
+
+    def change_build(self, cluster: Cluster) -> None:
+        """The readers start again, since they may not understand another build's nodes."""
+        for tap in self.readers:
+            tap.end(0)
+            tap.path.rename(tap.path.with_suffix(".before"))
+        self.cluster = self.side_jobs.cluster = cluster
+        self._start_readers()
 
     def finish(self) -> None:
         """Stops sending, waits for the jobs to take it all in, and stops them, which ends their readers."""
         self.summary["ended_ms"] = now_ms()
         self.stopping.set()
+        self.side_jobs.finish()
         for sender in self.senders:
             sender.join()
         log = subprocess.run(self.cluster.consumer(INPUT_TOPIC, "-e"), stdout=subprocess.PIPE,
@@ -97,8 +105,13 @@ class Recorder:
 
     def abandon(self) -> None:
         self.stopping.set()
+        self.side_jobs.steady.set()
         for tap in self.readers + self.consumers:
             tap.end(0)
+
+    def _start_readers(self) -> None:
+        self.readers = [Tap([*self.cluster.reader(job, view), "--follow"], self.folder / f"{job}.{view}.live")
+                        for job in JOBS for view in VIEWS]
 
     def _records_taken(self) -> int:
         return sum(job["records"] for job in self.cluster.status()["jobs"] if job["name"] == KAFKA_JOB)
@@ -107,20 +120,24 @@ class Recorder:
         self.senders.append(threading.Thread(target=work, daemon=True))
         self.senders[-1].start()
 
-    def _produce(self) -> None:
+    def _produce(self, in_flight: int, rate: int) -> None:
         """Sends on a fixed schedule, whatever the answers."""
-        traffic, ledger = Traffic(self.seed, 1), Ledger(self.folder / "produced")
+        traffic = Traffic(self.seed, in_flight)
         waiting: dict[int, tuple[int, bytes]] = {}
 
         def answered(ticket: int, error: int, partition: int, offset: int) -> None:
             due_ms, value = waiting.pop(ticket)
-            ledger.add(due_ms=due_ms, answered_ms=now_ms(), value=value.decode("latin-1"), error=error,
-                       partition=partition, offset=offset)
+            self.produced.add(due_ms=due_ms, answered_ms=now_ms(), value=value.decode("latin-1"), error=error,
+                              partition=partition, offset=offset, in_flight=in_flight)
 
-        producer = Producer(self.cluster.kafka_settings(), INPUT_TOPIC, answered)
+        def connect() -> Producer:
+            return Producer(self.cluster.kafka_settings(), INPUT_TOPIC, in_flight, answered,
+                            lambda: self.renamed.add(at_ms=now_ms(), in_flight=in_flight))
+
+        producer = connect()
         start_ms, sent = now_ms(), 0
         while not self.stopping.is_set():
-            while (due_ms := start_ms + sent * 1000 // self.kafka_rate) <= now_ms():
+            while (due_ms := start_ms + sent * 1000 // rate) <= now_ms():
                 sent += 1
                 waiting[sent] = (due_ms, traffic.transaction_or_junk(due_ms))
                 partition = int(PARTITIONS * traffic.random.random() ** 1.5)
@@ -129,7 +146,7 @@ class Recorder:
             producer.poll(2)
             if producer.has_given_up():
                 producer.flush(5000)
-                producer = Producer(self.cluster.kafka_settings(), INPUT_TOPIC, answered)
+                producer = connect()
         producer.flush(DRAIN_SECONDS * 1000)
         for ticket in list(waiting):
             answered(ticket, -1, -1, -1)
@@ -158,33 +175,9 @@ class Recorder:
 
     def _ask(self, kind: str, url: str, method: str, path: str, body: bytes | None) -> None:
         sent_ms = now_ms()
-        status, answer = self.cluster.ask(url, method, path, body)
+        status, answer, _ = self.cluster.ask(url, method, path, body)
         if kind == "leader" and status == 200:
             answer = json.dumps({name: int(float(value)) for name, value
                                  in re.findall(r"^takt_(leader|epoch) (\S+)$", answer, re.MULTILINE)})
         self.http.add(kind=kind, url=url, path=path, sent_ms=sent_ms, answered_ms=now_ms(),
                       body=(body or b"").decode(), status=status, answer=answer)
-
-
-def reread(cluster: Cluster, folder: Path) -> None:
-    """Reads everything once more, with new clients."""
-    commands = {f"{job}.{name}.final": cluster.command("read", "--name", job, *view)
-                for job in JOBS for name, view in VIEWS.items()}
-    commands |= {f"sink.{name}.final": cluster.consumer(topic, "-e") for name, topic in SINK_TOPICS.items()}
-    commands[f"{KAFKA_JOB}.input"] = cluster.consumer(INPUT_TOPIC, "-e")
-    commands["status.json"] = cluster.command("status", "--json")
-    for name, command in commands.items():
-        with (folder / name).open("wb") as out:
-            subprocess.run(command, stdout=out, check=True, timeout=DRAIN_SECONDS)
-    last_batch = next(job["committed_batch"] for job in json.loads((folder / "status.json").read_text())["jobs"]
-                      if job["name"] == STORE_JOB)
-    dump = [cluster.takt, "log", "dump", f"synthetic:{folder / 'profile.json'}"]
-    with subprocess.Popen(dump, stdout=subprocess.PIPE) as process, \
-            (folder / f"{STORE_JOB}.input").open("wb") as out:
-        assert process.stdout
-        out.write(process.stdout.readline())
-        for line in process.stdout:
-            if int(line[:line.index(b",")]) > last_batch:
-                break
-            out.write(line)
-        process.kill()

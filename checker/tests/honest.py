@@ -1,12 +1,15 @@
 """Writes the small record that a faultless cluster would leave."""
 
 import json
+from collections import Counter
+from itertools import islice
 from pathlib import Path
 from typing import Iterable
 
+from outside import refit, timed
 from outside.fraud import BATCH_MS, Transaction, decode
 from outside.outputs import COLUMNS, Expected, Input, plain_loop
-from outside.record import KAFKA_JOB, STORE_JOB, Entry, times_of
+from outside.record import FIT_JOB, KAFKA_JOB, STORE_JOB, TIMED_JOB, Entry, times_of
 from outside.traffic import Traffic
 
 BATCHES = 400
@@ -34,7 +37,11 @@ def write(folder: Path) -> None:
     _sink(folder, plain_loop(inputs, jobs[0]))
 
     _json(folder / "produced", ({"due_ms": batch * BATCH_MS, "value": value.decode("latin-1"), "error": 0,
-                                 "partition": 0, "offset": batch} for batch, value in enumerate(values[:-1])))
+                                 "partition": 0, "offset": batch, "answered_ms": batch * BATCH_MS + 9, "in_flight": 1}
+                                for batch, value in enumerate(values[:-1])))
+    _json(folder / "renamed", [{"at_ms": 2005, "in_flight": 5}])
+    jobs += [_timed_job(folder, inputs), _fit_job(folder, inputs)]
+    _json(folder / "steering", [{"job": TIMED_JOB, "verb": "upgrade", "status": 0}])
     last = BATCHES - 1
     _json(folder / "http", [
         _request("ingest", "a", 100, values[-1].decode(),
@@ -45,6 +52,42 @@ def write(folder: Path) -> None:
     _json(folder / "faults", [WORKER_FAULT, LEADER_FAULT])
     _json(folder / "status.json", [{"jobs": jobs}])
     _json(folder / "summary.json", [{"started_ms": 0, "ended_ms": BATCHES * BATCH_MS, "exits": {"reader": 0}}])
+
+
+def _timed_job(folder: Path, inputs: list[Input]) -> Entry:
+    """Windows close a second after the lag has passed."""
+    records, last = timed.taken(inputs, BATCHES - 1), BATCHES - 1
+    bursts = [row for _, rows in sorted(timed.bursts(records, last).items()) for row in rows]
+    late, windows = [], Counter[tuple[int, int, int]]()
+    for batch, _, offset, txn, _ in records:
+        assert txn
+        start_ms = txn.time_ms // timed.WINDOW_MS * timed.WINDOW_MS
+        closing = (start_ms + timed.WINDOW_MS + timed.LAG_MS + 1000) // BATCH_MS
+        if batch > closing:
+            late.append(f"{batch},0,{offset}")
+        elif closing <= last:
+            windows[closing, txn.merchant, start_ms] += 1
+    sales = [f"{batch},-1,0,{shop},{start},{count}" for (batch, shop, start), count in sorted(windows.items())]
+    batches = [f"{batch},1,{batch:016x},0,0" for batch in range(BATCHES)]
+    for view, rows in (("bursts", bursts), ("sales", sales), ("windows-late", late), ("batches", batches)):
+        _both(folder / f"{TIMED_JOB}.{view}", [(0, row) for row in ["header", *rows]])
+    _text(folder / f"{TIMED_JOB}.calm", ["header", *batches])
+    _text(folder / "shards.bursts.final",
+          ("0 0 0 " + json.dumps(dict(zip(timed.BURST_COLUMNS, map(int, row.split(","))))) for row in bursts))
+    _text(folder / "shards.batches.final", (
+        "0 0 0 " + json.dumps({"batch": batch, "last_batch": batch, "records": 1, "digest": f"{batch:016x}"})
+        for batch in range(BATCHES)))
+    return {"name": TIMED_JOB, "committed_batch": last, "state": "stopped", "revision": 1}
+
+
+def _fit_job(folder: Path, inputs: list[Input]) -> Entry:
+    dump = folder / f"{FIT_JOB}.input"
+    _text(dump, ["header"] + [",".join(map(str, (*record[:3], *record.txn, record.batch % 2)))
+                              for record in inputs[:50] if record.txn])
+    models = [",".join(map(str, model)) for model in islice(refit.models(refit.load(dump)), 50)]
+    for view, rows in (("model", models), ("batches", [f"{batch},1" for batch in range(50)])):
+        _both(folder / f"{FIT_JOB}.{view}", [(0, row) for row in ["header", *rows]])
+    return {"name": FIT_JOB, "committed_batch": 49, "state": "stopped", "revision": 0}
 
 
 def _request(kind: str, url: str, at_ms: int, body: str, answer: Entry) -> Entry:

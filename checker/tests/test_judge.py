@@ -7,8 +7,10 @@ from pathlib import Path
 from typing import Callable
 
 from outside.fraud import DEFAULT_WEIGHTS, Scorer, Transaction
+from outside.inputs import Logged, judge_acknowledgements
 from outside.judge import judge
 from outside.outputs import Input, plain_loop
+from outside.verdict import Verdict
 
 from . import honest
 
@@ -98,6 +100,35 @@ class DoctoredRecords(unittest.TestCase):
     def test_a_run_whose_producer_gave_up_does_not_pass(self) -> None:
         self.expect(3, ["produced"], lambda lines: lines[:99] + [
             line.replace(b'"error": 0', b'"error": 45') for line in lines[99:]])
+
+    def test_a_repeat_in_the_log_is_excused_only_by_its_producers_new_epoch(self) -> None:
+        log = {(0, offset): Logged(0, value) for offset, value in enumerate([b"a", b"a", b"b"])}
+        ingest = {"body": "b", "status": 200, "answer": '{"partition": 0, "first_offset": 2, "last_offset": 2}'}
+        for in_flight, renamed_ms, breaches in ((5, 20, 0), (5, 5, 1), (5, 2000, 1), (1, 20, 1)):
+            verdict = Verdict()
+            sent = {"value": "a", "error": 0, "partition": 0, "offset": 1, "due_ms": 10, "answered_ms": 30,
+                    "in_flight": in_flight}
+            judge_acknowledgements(verdict, log, [sent], [ingest], [{"at_ms": renamed_ms, "in_flight": in_flight}])
+            self.assertEqual(breaches, verdict.breaches[3])
+
+    def test_a_timer_or_window_that_is_lost_or_repeated_is_found(self) -> None:
+        files = ["check-timed.bursts.*[el]", "check-timed.sales.*[el]", "shards.bursts.final"]
+        self.expect(1, files, drop)
+        self.expect(1, files, duplicate)
+        self.expect(1, ["check-timed.windows-late.*[el]"], lambda lines: lines[:1])
+
+    def test_a_shard_out_of_order_is_found(self) -> None:
+        self.expect(2, ["shards.bursts.final", "shards.batches.final"], swap)
+
+    def test_a_batch_unlike_that_of_a_run_without_faults_is_found(self) -> None:
+        self.expect(1, ["check-timed.calm"], replace(b"00000014,", b"00000015,"))
+
+    def test_a_wrong_or_missing_model_is_found(self) -> None:
+        self.expect(1, ["check-fit.model.*[el]"], replace(rb"(\n30,1,-?\d\.\d{5})\d*", rb"\1"))
+        self.expect(2, ["check-fit.model.*[el]"], drop)
+
+    def test_a_confirmed_upgrade_that_is_lost_is_found(self) -> None:
+        self.expect(1, ["status.json"], replace(b'"revision": 1', b'"revision": 0'))
 
     def test_two_leaders_of_one_epoch_are_found(self) -> None:
         self.expect(4, ["http"], replace(rb'(epoch\\": )4', rb"\g<1>3"))

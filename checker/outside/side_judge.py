@@ -1,0 +1,58 @@
+"""Holds the side jobs' part of a record against promises 1 and 2."""
+
+from collections import Counter
+from pathlib import Path
+
+from . import inputs, outputs, refit, timed
+from .record import FIT_JOB, SIDE_VIEWS, STORE_JOB, TIMED_JOB, entries, job_of, lines
+from .verdict import Verdict
+
+
+def judge_timed_job(folder: Path) -> Verdict:
+    verdict = _judge_steering_and_readers(folder, TIMED_JOB)
+    last_batch = job_of(folder, TIMED_JOB)["committed_batch"]
+    records = timed.taken(inputs.read_dump(folder / f"{STORE_JOB}.input"), last_batch)
+    bursts = timed.bursts(records, last_batch)
+    outputs.judge_rows(verdict, "bursts", _rows(folder, TIMED_JOB, "bursts"), bursts)
+    outputs.judge_rows(verdict, "the sharded sink", timed.rows_of_shards(verdict, folder / "shards.bursts.final"),
+                       bursts)
+    timed.judge_windows(verdict, records, _rows(folder, TIMED_JOB, "sales"), _rows(folder, TIMED_JOB, "windows-late"))
+    calm = outputs.Expected()
+    for batch in outputs.batches_of(folder / f"{TIMED_JOB}.calm"):
+        calm.records[batch.number], calm.digests[batch.number] = batch.records, int(batch.digest, 16)
+    for batch in outputs.batches_of(folder / f"{TIMED_JOB}.batches.final"):
+        if (batch.records, batch.digest) != (calm.records[batch.number], calm.digest(batch.number)):
+            verdict.breach(1, f"{TIMED_JOB}: {batch} is not that of a run without faults")
+    outputs.judge_markers(verdict, folder / "shards.batches.final", last_batch, calm)
+    verdict.note(1, f"{TIMED_JOB}: {len(records):,} records in {last_batch + 1:,} batches")
+    return verdict
+
+
+def judge_fit_job(folder: Path) -> Verdict:
+    verdict = _judge_steering_and_readers(folder, FIT_JOB)
+    refit.judge_models(verdict, _rows(folder, FIT_JOB, "model"), folder / f"{FIT_JOB}.input",
+                       job_of(folder, FIT_JOB)["committed_batch"])
+    return verdict
+
+
+def _rows(folder: Path, job: str, view: str, reading: str = "final") -> list[str]:
+    return [line.decode() for line in lines(folder / f"{job}.{view}.{reading}")][1:]
+
+
+def _judge_steering_and_readers(folder: Path, name: str) -> Verdict:
+    verdict, job = Verdict(), job_of(folder, name)
+    for view in (view for owner, view in SIDE_VIEWS if owner == name):
+        final: dict[int, list[str]] = {}
+        for row in _rows(folder, name, view):
+            final.setdefault(outputs.batch_of(row), []).append(row)
+        for reading in ("live", "final"):
+            outputs.judge_rows(verdict, f"{name}.{view}.{reading}", _rows(folder, name, view, reading), final)
+    if list(map(outputs.batch_of, _rows(folder, name, "batches"))) != list(range(job["committed_batch"] + 1)):
+        verdict.breach(2, f"{name}: --batches are not 0 to {job['committed_batch']} in turn")
+    commands = [command for command in entries(folder / "steering") if command["job"] == name]
+    done = Counter(command["verb"] for command in commands if not command["status"])
+    upgrades = sum(command["verb"] == "upgrade" for command in commands)
+    if job["state"] != "stopped" or not done["upgrade"] <= job["revision"] <= upgrades:
+        verdict.breach(1, f"{name} is {job['state']} at revision {job['revision']}, after {dict(done)}")
+    verdict.note(1, f"{name}: confirmed {dict(done)}; {len(commands) - done.total()} commands failed")
+    return verdict
