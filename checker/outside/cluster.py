@@ -41,7 +41,7 @@ class Cluster:
         return status_of(self.takt, self.folder)
 
     def brokers_need_tls(self) -> bool:
-        return not self.brokers.startswith("127.")
+        return (self.folder / "kafka.properties").exists()
 
     def address(self, topic: str, **options: object) -> str:
         """A job's source or sink."""

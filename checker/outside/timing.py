@@ -21,7 +21,7 @@ def judge_timing(verdict: Verdict, path: str, samples: list[Sample], summary: En
         if binding:
             verdict.breach(5, what)
         else:
-            verdict.note(5, "missed, but not judged: " + what)
+            verdict.excuse(5, what)
 
     start_ms = summary["started_ms"] + WARM_UP_MS
     end_ms = min([fault["at_ms"] - LATENCY_MS for fault in faults] + [summary["ended_ms"]])

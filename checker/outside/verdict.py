@@ -11,6 +11,7 @@ SHOWN_OF_EACH = 8
 class Verdict:
     def __init__(self) -> None:
         self.breaches: Counter[int] = Counter()
+        self.excused: set[int] = set()
         self.notes: dict[int, list[str]] = {promise: [] for promise in PROMISES}
 
     def breach(self, promise: int, what: str) -> None:
@@ -18,15 +19,26 @@ class Verdict:
         if self.breaches[promise] <= SHOWN_OF_EACH:
             self.notes[promise].append("BREACH: " + what)
 
+    def excuse(self, promise: int, what: str) -> None:
+        """A miss that does not fail the run."""
+        self.excused.add(promise)
+        self.note(promise, "missed: " + what)
+
     def note(self, promise: int, what: str) -> None:
         self.notes[promise].append(what)
 
     def include(self, other: "Verdict") -> None:
         self.breaches += other.breaches
+        self.excused |= other.excused
         for promise, notes in other.notes.items():
             self.notes[promise] += notes
 
     def __str__(self) -> str:
         return "\n".join(
-            f"{f'BROKEN ({self.breaches[promise]})' if self.breaches[promise] else 'kept'}: {promise}. {title}"
-            + "".join(f"\n    {note}" for note in self.notes[promise]) for promise, title in PROMISES.items())
+            f"{self._outcome(promise)}: {promise}. {title}" + "".join(f"\n    {note}" for note in self.notes[promise])
+            for promise, title in PROMISES.items())
+
+    def _outcome(self, promise: int) -> str:
+        if self.breaches[promise]:
+            return f"BROKEN ({self.breaches[promise]})"
+        return "MISSED, on a busy machine" if promise in self.excused else "kept"
