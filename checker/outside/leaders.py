@@ -25,7 +25,11 @@ def judge_epochs(verdict: Verdict, polls: list[Entry], faults: list[Entry]) -> N
             verdict.breach(4, f"{poll['url']} took over with epoch {epoch}, after a higher one")
     took_ms = []
     for fault in faults:
-        if fault["roles"] == ["coordinator"] and fault["until_ms"] - fault["at_ms"] >= TAKEOVER_MS:
+        if fault["roles"] == ["coordinator"] and fault["what"].startswith("full-disk"):
+            # A coordinator needs its disk only for its log, so it may go on leading.
+            if not any(fault["at_ms"] + TAKEOVER_MS <= poll["sent_ms"] <= fault["until_ms"] for poll, _ in claims):
+                verdict.breach(4, f"no coordinator led during '{fault['what']}'")
+        elif fault["roles"] == ["coordinator"] and fault["until_ms"] - fault["at_ms"] >= TAKEOVER_MS:
             before = max((epoch for poll, epoch in claims if poll["answered_ms"] < fault["at_ms"]), default=0)
             taken_ms = min((poll["answered_ms"] for poll, epoch in claims if epoch > before), default=None)
             if taken_ms is None or taken_ms > fault["until_ms"]:

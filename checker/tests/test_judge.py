@@ -138,6 +138,7 @@ class DoctoredRecords(unittest.TestCase):
 
     def test_a_missing_takeover_is_found(self) -> None:
         self.expect(4, ["http"], lambda lines: lines[:-1])
+        self.expect(4, ["faults"], replace(b"kill a", b"full-disk a"))
 
     def test_a_confirmed_change_that_is_lost_is_found(self) -> None:
         self.expect(4, ["http"], replace(rb'(from_batch\\": )50', rb"\g<1>49"))
