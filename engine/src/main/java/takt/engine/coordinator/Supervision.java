@@ -30,6 +30,9 @@ final class Supervision {
   /** Past this, a job with a backlog may be short of the very worker that waits to take part. */
   private static final long CATCH_UP_MS = 8000;
 
+  /** After a rebuild, a checkpoint and repair share the cores, and a move would be late. */
+  private static final long SETTLE_MS = 6000;
+
   private static final long METASTORE_STALL_MS = 2000;
   private static final long RETRY_SOURCE_MS = 1000;
   private static final long ADOPT_MS = 1000;
@@ -366,7 +369,8 @@ final class Supervision {
       return;
     }
     Wish wish = balancer.admit(now.layout(), !isStuck(latest));
-    if (wish == null && !isStuck(latest)) {
+    boolean settling = job.traits().onSchedule() && nowMs < rebuiltAtMs + SETTLE_MS;
+    if (wish == null && !isStuck(latest) && !settling) {
       wish = balancer.review(job, now.layout(), new Balancer.Moment(nowMs, nowMs - now.sinceMs()));
     }
     if (wish != null) {
