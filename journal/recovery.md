@@ -47,18 +47,19 @@ the layout and goes on sending plans. The job's fence stays, which is safe becau
 
 ## Partial against full
 
-8 workers on an 8-core VM, 2 million events a second, 10 million cards; ten kills each, at f7fb87f.
+8 workers on 16 vCPUs, 4 million events a second, 20 million cards; five kills each, in turn, at ee75a64. The machine's
+load average was 75 to 85, and the answers of these two runs were not checked.
 
-| | catch-up, median and worst | a rebuild | steady p99 |
-| --- | --- | --- | --- |
-| kept parcels, partial rebuild (two runs) | 1.7 s, 6.0 s | about 35 of 256 key groups, 0.5 to 2.3 s | 306 and 322 ms |
-| `--full-recovery` | 2.7 s, 6.4 s | all 256, 1.2 to 5.3 s | 311 ms |
+| | catch-up, median and worst | worst latency | a rebuild | steady p99 | workers' memory |
+| --- | --- | --- | --- | --- | --- |
+| kept parcels, partial rebuild | 4.1 s, 8.7 s | 2.1 s | 64 to 108 of 512 key groups, 1.0 to 1.5 s | 325 ms | 11.2 GB |
+| `--full-recovery` | 4.9 s, 11.6 s | 4.5 s | all 512, 2.8 to 4.1 s | 346 ms | 8.7 GB |
 
-The rebuild times are from runs on the two commits before. "Steady" includes the moves back to a cold worker. Partial
-rebuild costs no latency that we could see, and about 50 bytes of memory for each event since the checkpoint. It gains
-less than the eightfold that its share of the work suggests: sifting unpacks and packs every kept parcel of the lost
-lanes, and the code is cold. We kept it as the default, since on 96 workers a loss rebuilt 22 key groups in about 1 s,
-and one that grew to 935 took 16 s.
+Catch-up there includes single late batches from the moves that followed. At half the size and f7fb87f, ten kills had
+medians of 1.7 and 2.7 s. Partial rebuild costs no latency that we could see, and about 50 bytes of memory for each event
+since the checkpoint. It gains less than the eightfold that its share of the work suggests: the busiest worker has more
+than an eighth, kept parcels must be sifted and sent, and the code is cold. We kept it as the default, since on 96 workers
+a loss rebuilt 22 key groups in about 1 s, and one that grew to 935 took 16 s.
 
 ## Repeated faults starved the checkpoint
 
@@ -90,6 +91,9 @@ Writing used to pause for up to 10 s while the job was behind, and then went on 
 a checkpoint took 25 s that way, and a loss replayed 45 s of input. It now slows to a pace that would take 40 s. On 600
 machines a delta was written in 0.4 s on all at once, because its pace came from the size of the whole state; it now comes
 from the last delta's.
+
+A fixed `--checkpoint 30s` once cost 12 s of catch-up. The setting is now the longest time, and a paced job goes sooner
+when a replay would take 4 s. Two kills just before a checkpoint then took 6.6 and 5.0 s (075aa74, load average 90).
 
 ## One-core machines have little room
 
@@ -137,10 +141,11 @@ itself. On 8 busy workers at 4 million events a second, one run each:
 | state that a lane takes in one attempt | the taker's pause | worst latency after each return |
 | --- | --- | --- |
 | 24 MB (88e7f0b) | 160 to 320 ms, seen on 4 workers | 620 to 750 ms |
-| 7 MB (06f3255) | 30 to 120 ms | 435 to 640 ms |
+| 7 MB (06f3255) | 30 to 120 ms | 435 to 640 ms, or none late |
 
 So a small cluster moves little at a time, and lets the worker join before it takes anything. A large one does both in
-one attempt. Copying state ahead of the move would end the pause, and is not built.
+one attempt. Copying state ahead of the move would end the pause, and is not built. Nor is a rest from moves just
+after a rebuild: the one kill in ten that missed 2 s was late by a move 2.4 s after its rebuild.
 
 ## Failure detection
 
