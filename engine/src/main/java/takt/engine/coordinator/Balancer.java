@@ -47,6 +47,9 @@ final class Balancer {
 
   private static final long LONGEST_PAUSE_MS = 120_000;
 
+  /** Between two fills of a job that has no schedule, unless a worker has come. */
+  private static final long REFILL_PAUSE_MS = 60_000;
+
   /** How long a worker that is ready waits for others that are still warming up. */
   private static final long COMPANY_MS = 5000;
 
@@ -70,6 +73,7 @@ final class Balancer {
   private long overloadedSinceMs;
   private long pauseMs = FIRST_PAUSE_MS;
   private long movedAtMs;
+  private long fillAtMs = Long.MIN_VALUE;
   private long reviewedAtMs;
   private long nobodyWaitedAtMs;
 
@@ -105,6 +109,7 @@ final class Balancer {
     if (withWork && comers.length < outside.length && nowMs - nobodyWaitedAtMs < COMPANY_MS) {
       return null;
     }
+    fillAtMs = nowMs;
     String reason =
         roster.member(comers[0]).id()
             + (comers.length == 1
@@ -144,11 +149,15 @@ final class Balancer {
         !job.traits().paced() || loads.meanMicrosASecond() >= FELT_MICROS_A_SECOND;
     double part = filling && evenMatters ? NEARLY_EVEN : NEARLY_EMPTY;
     filling = loads.hasLaneBelow(part);
-    if (filling && !onSchedule) {
+    Map<Integer, Integer> moves = Map.of();
+    if (onSchedule) {
+      moves = loads.fillLanesBelow(part, true, term.office().blocks());
+    } else if (filling && moment.nowMs() >= fillAtMs) {
       // No batch is late by a long pause, and each further step would throw work away.
       loads.even(0);
+      moves = loads.fillLanesBelow(part, false, term.office().blocks());
+      fillAtMs = moves.isEmpty() ? fillAtMs : moment.nowMs() + REFILL_PAUSE_MS;
     }
-    Map<Integer, Integer> moves = loads.fillLanesBelow(part, onSchedule, term.office().blocks());
     Wish wish =
         moves.isEmpty()
             ? relieveBusiestLane(job, loads, moment)

@@ -22,6 +22,7 @@ record Crew(Term term, Supplier<JobSpec> spec) {
    */
   private static final long GATHER_MS = 3000;
 
+  private static final long HURRIED_GATHER_MS = 500;
   private static final long LOAD_MS = 20_000;
 
   /** What a worker last said of this revision of the job. */
@@ -64,8 +65,10 @@ record Crew(Term term, Supplier<JobSpec> spec) {
    * Whether to start with those who can take part now.
    *
    * @param running whether the job has been under way, so that every moment is a delay
+   * @param onSchedule whether a wait makes batches late, which a few workers that are down are not
+   *     worth
    */
-  boolean suffices(boolean running, long waitedMs) {
+  boolean suffices(boolean running, boolean onSchedule, long waitedMs) {
     Set<Integer> ready = sessions().keySet();
     Roster roster = term.roster();
     if (ready.isEmpty()) {
@@ -80,7 +83,9 @@ record Crew(Term term, Supplier<JobSpec> spec) {
     boolean allHere = !term.membership().expectsArrival(GATHER_MS);
     boolean mostLoaded = 2 * ready.size() > roster.seats(Roster.Standing::answers).length;
     boolean gathered = term.membership().sinceArrivalMs() >= GATHER_MS;
+    boolean nearlyAll = 4 * ready.size() >= 3 * roster.seats(s -> s != Roster.Standing.GONE).length;
     return waitedMs >= LOAD_MS
+        || (onSchedule && allLoaded && nearlyAll && waitedMs >= HURRIED_GATHER_MS)
         || (mostLoaded && gathered && waitedMs >= GATHER_MS)
         || (allLoaded && (allHere || gathered));
   }

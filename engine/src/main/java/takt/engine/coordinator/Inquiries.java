@@ -150,7 +150,14 @@ final class Inquiries {
               suspects, Comparator.comparingLong(this::blame).thenComparing(spared::contains));
       spared = Set.copyOf(suspects);
       accusations.clear();
-      quarantine(worst, "its peers cannot reach it");
+      String why = "its peers cannot reach it";
+      if (peersOf(worst).length >= 2) {
+        quarantine(worst, why);
+      } else {
+        // Between two it is a guess, which must not keep a sound worker out once a third is up.
+        awaitEcho(worst);
+        markDown.accept(worst, why);
+      }
     }
   }
 

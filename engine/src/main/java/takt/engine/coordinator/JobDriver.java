@@ -197,7 +197,8 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
 
   @Override
   public boolean workersReady() {
-    return crew.suffices(previous != null, scope.millis() - loadingSinceMs);
+    return crew.suffices(
+        previous != null, record.traits().onSchedule(), scope.millis() - loadingSinceMs);
   }
 
   @Override
