@@ -32,6 +32,9 @@ writes are spread over three quarters of the interval and the replay covers both
 more of it ran on a cold JVM. No fixed interval suits every rate, so the default follows the time that a replay would
 take. At 4 million events a second on 16 cores it chose 5 to 10 s, at 9b4da10.
 
+At 52f0b2d the default chose 5 s at that rate, to shorten a recovery. p99 over 180 s was 207 ms, where 906d278 had 184 on
+another day. The slowest batches came about every 15 s; we suspect the full checkpoints.
+
 ## Sending while the batch is open
 
 A keyed stage needs the whole batch to order it, so only the first stage and its shuffle can move ahead of the close.
