@@ -4,7 +4,7 @@
 core there. What matters is whatever takes the only core away from any one worker: the host, the compiler or the collector.
 [Shuffle routing](shuffle-routing.md) covers the messages.
 
-All figures are from VMs on shared hosts. In any 10 s, 12 to 35 of the 600 lost over a tenth of their core to the host,
+All figures are from VMs on shared hosts. In any 10 s, 13 to 35 of the 600 lost over a tenth of their core to the host,
 and up to four lost over 30%. Which ones changed about every half minute, so we did not try to leave slow machines out.
 
 ## The compiler
@@ -47,6 +47,21 @@ time collecting, which looks like nothing. Among 600 it means that about four ar
 | after (6021f08) | 22 to 28 s | 4 to 19 ms; the first two 59 to 98 ms | 21 ms |
 
 The two changes were measured together.
+
+## Three runs on 600
+
+The main job, each time on new VMs, so the hosts differ too.
+
+| commit | on schedule after | close to commit when warm, p50 and p99 | the hottest merchant's worker frozen | a refit's iteration |
+| --- | --- | --- | --- | --- |
+| a06466b: a square grid | 90 s | 127 and 400 ms, over 20 s | | |
+| bbe7081: four hops, with less inlining | 15 s | p50 92 ms | 15.9 s, replaying 162 batches | 47 ms |
+| 52f0b2d: the collector's changes, and the default compiler | 37 s | 89 and 217 ms | 4.1 s, replaying 52 | 65 ms |
+
+Only the last run's digests were checked; the second's recording was lost. The rebuild took 32 ms a batch before and 16
+after. **The median did not move,** so the collector was not what stands between our 89 ms and the bare program's 32. What is
+left to suspect: TLS and the tunnel on each of 13 hops, the hottest merchant's 26,000 records on one core, and stolen time.
+Why the refit got slower is not known.
 
 ## Wrong guesses
 
