@@ -26,7 +26,7 @@ The second run of each of the last two was on time sooner, after 14.1 and 4.8 s,
 We kept the default. The quick compiler halves a lane's speed for good, and the hottest merchant's lane sets both the
 highest rate and the longest rebuild. Less inlining left that lane's small methods as calls. Holding methods back from
 profiling (`Tier3DelayOn=0`), profiling no branches, and keeping Netty and the engine from the optimizing compiler made
-no difference or a worse one. **The price is the cold start:** 600 workers are late for their first 15 to 40 s.
+no difference or a worse one. **The price is the cold start:** 600 workers are late for their first 37 s.
 
 ## The collector
 

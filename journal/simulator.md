@@ -126,3 +126,16 @@ chunk, and the job waited and named the block. That is within the promise, and n
 15,167 different triples and output on 9,191, so ten random workers hold all copies of some chunk 4.6% of the time, and of
 some output 3.1% (20,000 draws). Four triples for each home would make that about 0.7%, but most of a lost worker's key groups
 would then be fetched over new links. It is not built.
+
+## Three more in 100,000
+
+Seeds 0 to 99,999 passed at 64f43d2. Of 300,000 to 400,299 at 9599f80, 850 did not run in the time allowed, and three
+failed, each by being slow. Each passes at d47942f with the same storm.
+
+| seed | cause | fix |
+| --- | --- | --- |
+| 351022 | A new leader waited 3 s for one worker of eight that it could not hear, while a paced job had a backlog. | It waits 0.5 s if three quarters are there. |
+| 352374 | An unpaced job with batches of seconds was refilled after every batch, as its lanes' counts and weights disagreed. | One refill a minute, unless a worker has come. |
+| 364266 | Two workers accused each other while the third was down. Each wrong guess doubled the sound one's quarantine, which outlasted the third's return. | A guess between two carries no quarantine. |
+
+No test in the build repeats these three.
