@@ -1,0 +1,60 @@
+# The outside check
+
+The simulator runs the code that ships, but on a stand-in for disks, ZooKeeper and Kafka, and its checks were written
+with the engine. [`checker/check`](../checker/README.md) is the second opinion: real clients, real processes, and judges
+in another language. [Guarantees](../docs/guarantees.md) has its latest result. This page has the rest.
+
+## What it found
+
+| fault | tested by |
+| --- | --- |
+| After a power loss on every machine, the metastore did not come back: ZooKeeper does not sync its snapshots. | `DataFolderTest`; only runs on machines cut real power |
+| A flipped bit in a broker's log lost acknowledged input, once all brokers had crashed. | `DurabilityTest` in `broker` |
+| A broker that was cut off from the others could make a job fail for lost input. It was found by reading, and never seen. | `InputSafetyTest` |
+
+## Earlier runs
+
+Up to 624b7ed it ran only the two fraud jobs, with one producer. Latency was taken over 16 to 69 s.
+
+| run | commit | promises 1 to 4 | p99 in ms: Kafka, store | catch-up |
+| --- | --- | --- | --- | --- |
+| one shared machine | 204aad1 | kept | 187, 133 | 1.6 s at most |
+| the same, beside a build and a benchmark | 624b7ed | kept | 1,029, 167 | 6.4 s at most |
+| 20 machines | c40c95d | kept, but the metastore needed a repair by hand | 315, 139 | 1.5 to 5.9 s |
+| 19 machines, three power losses on all | 624b7ed | kept | [483](kafka-publishing.md#why-a-small-load-can-be-slow), 126 | not measured |
+| one machine at a load average of 45 to 155, without side jobs | 9c3dd28 | kept | 4,280, 8,244 | 1.4 to 15 s |
+| the same load, begun by a06466b | 9c3dd28 | kept; see the wrong alarms below | 28,612, not measured | 16 and 36 s |
+| 12 nodes with TLS, a third job and all clients on 8 cores, with a shared disk | 9c3dd28 | kept | 14,989, 11,102 | not measured |
+
+Three runs before 204aad1 had 516 ms to 6.3 s for Kafka. A run on 1b00f81 was ended halfway, unjudged, since the code had
+changed. A saturated machine says nothing of latency, but it is a good storm: workers are given up that nobody touched.
+
+## The producer
+
+With five requests in flight, librdkafka 2.0 once wrote 81 records twice: it had raised its epoch, and sent again all that
+was unanswered. It also gave up twice after all brokers had crashed.
+
+| option | what it shows |
+| --- | --- |
+| one request in flight; any repeat is a breach | The judge is as strict, but the load is weaker: a new leader never has to recognise several unanswered batches. It is also slow. On a saturated machine its queue refused 291,315 records, while one with five, at half the rate, refused none. |
+| five; any repeat is a breach | It blames Takt for what the library does. |
+| five; repeats are ignored | It would miss a broker that forgot its producers. |
+| **both producers; a repeat is excused only if the one with five took a new epoch while the record was unanswered** | Chosen. |
+
+## Judges for the side jobs
+
+- **Timers** have a plain loop. **Windows** do not, since the watermark's rules would have had to be written again. Each
+  record must be counted once or be late once, and each batch's digest must equal that of a run without faults. A
+  watermark that is wrong in the same way in both runs would pass.
+- **The refit's** loop uses Python's `exp`, which need not equal `StrictMath`'s, so it allows 2^-24 and counts the exact
+  models. So far all were exact.
+- **A full disk** is a limit of 0 on file size, which needs no root. It also fails writes that a full disk would take.
+
+## Wrong alarms
+
+The first run with side jobs reported three breaches, all the checker's own. Two took a job's first revision for 1; it is 0.
+One wanted a takeover from a coordinator that could not write. It keeps only its log on disk, and rightly went on leading.
+The judge now wants some coordinator to lead during that fault; a second reader found the rule sound, and noted that it
+would not see a leader that claims to lead and plans nothing.
+
+Until 7531c2a, `--busy-machine` printed "kept" above a list of misses.
