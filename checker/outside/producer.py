@@ -6,6 +6,7 @@ from ctypes import c_char_p, c_int, c_int32, c_int64, c_size_t, c_void_p
 from typing import Any, Callable
 
 COPY_THE_VALUE = 2
+UNNAMED = (-1, -1)
 
 
 class Message(ctypes.Structure):
@@ -29,7 +30,7 @@ class Producer:
     def __init__(self, settings: dict[str, str], topic: str, in_flight: int,
                  answered: Callable[[int, int, int, int], None], renamed: Callable[[], None]) -> None:
         library = ctypes.CDLL("librdkafka.so.1")
-        self._names = 1
+        self._name = UNNAMED
 
         def function(name: str, result: Any, *arguments: Any) -> Any:
             return ctypes.CFUNCTYPE(result, *arguments)((f"rd_kafka_{name}", library))
@@ -39,10 +40,11 @@ class Producer:
             answered(message.ticket, message.err, message.partition, message.offset)
 
         def statistics(_client: int, text: bytes, _length: int, _opaque: int) -> int:
-            names = json.loads(text)["eos"]["epoch_cnt"]
-            if names > self._names:
-                self._names = names
+            state = json.loads(text)["eos"]
+            name = (state["producer_id"], state["producer_epoch"])
+            if self._name not in (UNNAMED, name):
                 renamed()
+            self._name = name
             return 0
 
         config = function("conf_new", c_void_p)()
