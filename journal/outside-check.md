@@ -24,10 +24,30 @@ Up to 624b7ed it ran only the two fraud jobs, with one producer. Latency was tak
 | 19 machines, three power losses on all | 624b7ed | kept | [483](kafka-publishing.md#why-a-small-load-can-be-slow), 126 | not measured |
 | one machine at a load average of 45 to 155, without side jobs | 9c3dd28 | kept | 4,280, 8,244 | 1.4 to 15 s |
 | the same load, begun by a06466b | 9c3dd28 | kept; see the wrong alarms below | 28,612, not measured | 16 and 36 s |
+| one machine, at a load of 35 or more while latency was taken | be9f0e2 | kept | 625, 189 over 185 s | 1.2 s at most |
+| the same, at a load of about 60 | 9599f80 | kept, but for three repeats; see below | 983, 236 over 187 s | Kafka 14 s, store 1.4 s |
 | 12 nodes with TLS, a third job and all clients on 8 cores, with a shared disk | 9c3dd28 | kept | 14,989, 11,102 | not measured |
 
 Three runs before 204aad1 had 516 ms to 6.3 s for Kafka. A run on 1b00f81 was ended halfway, unjudged, since the code had
 changed. A saturated machine says nothing of latency, but it is a good storm: workers are given up that nobody touched.
+
+## Kafka's latency on 20 machines
+
+The miss in [Guarantees](../docs/guarantees.md#the-outside-check), split up, as p50 and p99 in ms:
+
+| part | all 203 s | each 30 s from second 30 to 180 |
+| --- | --- | --- |
+| due until acknowledged, one in flight | 165, 243 | |
+| due until acknowledged, five in flight | 35, 113 | |
+| due until Takt's commit | 217, 362 | about 214, 345 |
+| that commit until the consumer has the row | 71, 413 | about 70, 99 to 129 |
+| all of it, one in flight | 323, 746 | |
+| all of it, five in flight | 202, 631 | |
+| all of it, both | 292, 718 | about 286, 415 to 429 |
+
+The producer with one in flight costs 120 ms that are not Takt's, but the other misses too. Its tail comes from publishing,
+which was slow in the first 30 s, and again from about second 200 to 240; there the commit-to-consumer median was 284 ms. The
+cause of that second stretch is not known. It began before the first fault, at second 218.
 
 ## The producer
 
@@ -56,5 +76,10 @@ The first run with side jobs reported three breaches, all the checker's own. Two
 One wanted a takeover from a coordinator that could not write. It keeps only its log on disk, and rightly went on leading.
 The judge now wants some coordinator to lead during that fault; a second reader found the rule sound, and noted that it
 would not see a leader that claims to lead and plans nothing.
+
+The run on 9599f80 broke promise 3 as judged: three records of the producer with five in flight were in the log twice.
+A broker's segment showed the first copies under producer epoch 1 and the second under epoch 2, across a change of leader.
+So the library had sent them again, which is the excused case. The checker had watched the statistic `epoch_cnt`, which
+did not report it; it now watches the id and the epoch themselves. That fix has not yet met a real change of epoch.
 
 Until 7531c2a, `--busy-machine` printed "kept" above a list of misses.
