@@ -168,3 +168,16 @@ nobody.
   The compiler had the rest.
 - **An attempt that had just rebuilt looked stuck,** since it had committed nothing, and was ended at once to take in
   another worker. The calm second now counts from the rebuild's end.
+
+## Old and new in turn
+
+Full size on 16 cores of an idle machine, Java 25: three runs of each commit in turn, each with two kills and two freezes.
+The digests were not checked. Catch-up in seconds:
+
+| | kills | freezes | returns that made a batch late |
+| --- | --- | --- | --- |
+| a06466b | 2.9, 1.3, 3.8, 2.1, 3.8, 1.9 | 4.4, 7.5, 7.9, 3.4, 7.6, 2.5 | 6 of 12 |
+| d47942f | 1.4, 0.7, 1.6, 0.8, 1.8, 0.9 | 2.9, 1.7, 2.1, 1.8, 1.7, 2.2 | none of 12 |
+
+At 165d8b7 the worst of ten kills was 3.4 s: it had caught up in 1.1 s, and a move 2.4 s after the rebuild made one batch
+late. Since 9599f80 no move is made for 6 s after a rebuild. On a busy machine that only puts the late batch off.

@@ -138,4 +138,4 @@ failed, each by being slow. Each passes at d47942f with the same storm.
 | 352374 | An unpaced job with batches of seconds was refilled after every batch, as its lanes' counts and weights disagreed. | One refill a minute, unless a worker has come. |
 | 364266 | Two workers accused each other while the third was down. Each wrong guess doubled the sound one's quarantine, which outlasted the third's return. | A guess between two carries no quarantine. |
 
-No test in the build repeats these three.
+All of 300,000 to 400,319 then passed. No test in the build repeats these three.
