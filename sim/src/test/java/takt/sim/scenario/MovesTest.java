@@ -55,19 +55,14 @@ class MovesTest {
   }
 
   private Run submit(Traffic traffic) {
-    trial
-        .cluster()
-        .loader()
-        .wrapPrograms(
-            program ->
-                Spy.onLanes(
-                    program,
-                    (call, args) -> {
-                      if (call.equals("assign") && (Boolean) args[2]) {
-                        replayed.or((BitSet) args[0]);
-                      }
-                      return calls.contains(call) || calls.add(call);
-                    }));
+    Spy.onLanes(
+        trial,
+        (call, args) -> {
+          if (call.equals("assign") && (Boolean) args[2]) {
+            replayed.or((BitSet) args[0]);
+          }
+          return calls.contains(call) || calls.add(call);
+        });
     return Runs.paced(trial, new Fraud(500), traffic, Settings.DEFAULT);
   }
 }

@@ -37,24 +37,19 @@ class RecoveryTest {
     Trial trial = Runs.cluster(1, 8);
     BitSet replayed = new BitSet();
     List<BitSet> assigned = new ArrayList<>();
-    trial
-        .cluster()
-        .loader()
-        .wrapPrograms(
-            program ->
-                Spy.onLanes(
-                    program,
-                    (call, args) -> {
-                      if (call.equals("assign")) {
-                        BitSet groups = (BitSet) ((BitSet) args[0]).clone();
-                        if ((Boolean) args[2]) {
-                          replayed.or(groups);
-                        } else {
-                          assigned.add(groups);
-                        }
-                      }
-                      return true;
-                    }));
+    Spy.onLanes(
+        trial,
+        (call, args) -> {
+          if (call.equals("assign")) {
+            BitSet groups = (BitSet) ((BitSet) args[0]).clone();
+            if ((Boolean) args[2]) {
+              replayed.or(groups);
+            } else {
+              assigned.add(groups);
+            }
+          }
+          return true;
+        });
     Run run = fraud(trial, Shuffling.DIRECT).until(90);
     List<BitSet> shares = List.copyOf(assigned);
     replayed.clear();
@@ -69,19 +64,14 @@ class RecoveryTest {
     Trial trial = Runs.cluster(1, 5);
     List<Long> begun = new ArrayList<>();
     List<String> calls = new ArrayList<>();
-    trial
-        .cluster()
-        .loader()
-        .wrapPrograms(
-            program ->
-                Spy.onLanes(
-                    program,
-                    (call, args) -> {
-                      if (call.equals("beginCheckpoint")) {
-                        begun.add((Long) args[0]);
-                      }
-                      return calls.add(call);
-                    }));
+    Spy.onLanes(
+        trial,
+        (call, args) -> {
+          if (call.equals("beginCheckpoint")) {
+            begun.add((Long) args[0]);
+          }
+          return calls.add(call);
+        });
     Run run =
         Runs.paced(trial, new Fraud(500), TRAFFIC, Runs.settings(50, 8_000, Shuffling.DIRECT));
     trial.await(() -> !begun.isEmpty(), 20_000, () -> "no checkpoint began");
@@ -194,20 +184,15 @@ class RecoveryTest {
   void aLaneThatIsBusyForHalfAMinuteEvictsNobody() {
     Trial trial = Runs.cluster(1, 4);
     boolean[] stuck = {false};
-    trial
-        .cluster()
-        .loader()
-        .wrapPrograms(
-            program ->
-                Spy.onLanes(
-                    program,
-                    (call, args) -> {
-                      if (call.equals("run") && stuck[0]) {
-                        stuck[0] = false;
-                        Simulation.spend(30_000_000_000L);
-                      }
-                      return true;
-                    }));
+    Spy.onLanes(
+        trial,
+        (call, args) -> {
+          if (call.equals("run") && stuck[0]) {
+            stuck[0] = false;
+            Simulation.spend(30_000_000_000L);
+          }
+          return true;
+        });
     Run run =
         Runs.paced(trial, new Fraud(500), Traffic.steady(4, 40, 3), Settings.DEFAULT).until(20);
     long faultMs = run.sim().unixMs();

@@ -33,12 +33,7 @@ class SabotageTest {
   void theLossOfTheUndoIsCaught() {
     assertCaught(
         "is not the plain loop's",
-        trial ->
-            trial
-                .cluster()
-                .loader()
-                .wrapPrograms(
-                    program -> Spy.onLanes(program, (call, args) -> !call.equals("undoAfter"))));
+        trial -> Spy.onLanes(trial, (call, args) -> !call.equals("undoAfter")));
   }
 
   @Test

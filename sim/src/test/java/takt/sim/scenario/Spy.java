@@ -12,7 +12,11 @@ final class Spy {
   private Spy() {}
 
   /** Shows the filter each call's name and arguments, and skips the call if it says false. */
-  static Program onLanes(Program program, BiPredicate<String, Object[]> filter) {
+  static void onLanes(Trial trial, BiPredicate<String, Object[]> filter) {
+    trial.cluster().loader().wrapPrograms(program -> filtered(program, filter));
+  }
+
+  private static Program filtered(Program program, BiPredicate<String, Object[]> filter) {
     return (Program)
         Proxy.newProxyInstance(
             Spy.class.getClassLoader(),
