@@ -72,5 +72,4 @@ Why the refit got slower is not known.
 
 ## Not tried
 
-Writing a checkpoint's deltas at different moments on different workers: all 600 write theirs in the same half second.
 Warming the compiler up before a job comes. A second copy of the hottest key group that is kept up to date.
