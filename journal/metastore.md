@@ -48,6 +48,27 @@ believe that closing the TLS socket waited out a second timeout, but did not mea
 Giving up a leader after 2 s is most of a freeze's cost. The same limit applies to a follower's fsync, so a
 shorter one would trade a rare 2.5 s for elections on every busy disk.
 
+## Late links and members
+
+Every batch crosses two single links: the committer's to its member, and the reader's to its own. A stall of either, or
+of that member, held batches up for as long as it lasted, up to the 2 s after which pings give a member up.
+
+| option | verdict |
+| --- | --- |
+| A detour through a third node to the same member | Not built. It does nothing for a stalled member. |
+| Send a late write to a second member too | Not built. The twin of an applied write is refused, and only the caller can tell that from a real refusal. A held twin of a create can also pass again after a delete. Reads from two members would need a common position. |
+| Move the whole session to the member that first writes through a quorum | Chosen. It is the rule by which a lost session is replaced already, so reads stay in order for the same reason, and no write is ever sent twice below the caller. |
+
+A move answers the write under way as unknown. The first retry used to wait 50 ms and now goes at once. So a stall costs
+a commit its usual time and 20 ms more, and then two writes through a quorum, or three if the first try was applied.
+
+A reader between batches has no call that could be late. So it watches on every member, and each report carries the
+change's zxid. Comparing the times of reports would have blamed the session whenever a spare was the late one.
+
+When the whole metastore is slow, the late write is ahead of the spares' in the leader's order, and its answer cancels
+the move. The patience follows the usual wait, or the extra writes would halve the rate on a slow disk. Nodes that call
+rarely have no spares: 600 workers that read at one moment would each add two writes.
+
 ## Latest reads
 
 `sync` followed by a read is the usual advice. But `sync` asks only the leader, and a leader that was frozen

@@ -106,4 +106,4 @@ An ask also says when it was made, since one that waited in a slow machine's que
 | news | is asked for after 200 ms; workers may run twelve batches without it |
 | a batch's output | needs one of two other holders. With both links stalled it took up to 430 ms, so it now asks every 60 ms at first, and two tries of three take a detour. |
 | a reader | asks the next holder after 30 ms. At 600 it fetches 600 blocks a batch, which is more than one slow core can do. |
-| the committer's link to the metastore | **has no detour.** Commits wait for as long as it stalls. After 2 s another worker takes the task. It is one link of some 5,000 that a batch needs. |
+| the committer's link to the metastore | and a reader's: [the session moves to another member](metastore.md#late-links-and-members) |

@@ -13,6 +13,8 @@ import takt.base.Metastore.Read;
  * older than what an earlier session saw. Everything here happens on the loop.
  */
 interface Dialer {
+  long UNPLACED = -1;
+
   /** Looks for a session, unless there is one or the search is under way. */
   void search();
 
@@ -43,6 +45,10 @@ interface Dialer {
 
     void lost();
 
-    void changed(String path);
+    /**
+     * @param zxid the change's place among all writes, the same on every member; {@link #UNPLACED}
+     *     if a change may only have been missed
+     */
+    void changed(String path, long zxid);
   }
 }

@@ -40,6 +40,7 @@ final class MemberDialer implements Dialer {
   private final List<Endpoint> members;
   private final Listener listener;
   private final Search search;
+  private final Spares spares;
   private @Nullable MemberSession current;
 
   /** Numbers searches and calls, so that a late answer matches nothing. */
@@ -54,15 +55,17 @@ final class MemberDialer implements Dialer {
     this.members = members;
     this.listener = listener;
     search = new Search(loop, members, to -> post.send(to.toString(), new Hello(searchNumber)));
+    spares = new Spares(loop, post, members, () -> ++lastNumber, this::moveTo);
     post.on(Welcome.class, (from, welcome) -> welcomed(from.address(), welcome));
     post.on(Ping.class, (from, ping) -> ifCurrent(from.address(), s -> s.unanswered = 0));
-    post.on(Changed.class, (from, c) -> ifCurrent(from.address(), s -> listener.changed(c.path())));
+    post.on(Changed.class, (from, change) -> changed(from.address(), change));
     post.on(ReadAnswer.class, (from, a) -> ifCurrent(from.address(), s -> s.answer(a.call(), a)));
     post.on(ListAnswer.class, (from, a) -> ifCurrent(from.address(), s -> s.answer(a.call(), a)));
     post.on(WriteAnswer.class, (from, a) -> ifCurrent(from.address(), s -> s.answer(a.call(), a)));
     post.onBroken(
         (address, refused) -> {
           search.failed(refused ? "nothing listens at " + address : "no link to " + address);
+          spares.broken(address);
           ifCurrent(address, session -> drop("the link broke"));
         });
   }
@@ -84,12 +87,34 @@ final class MemberDialer implements Dialer {
   }
 
   private void welcomed(String address, Welcome welcome) {
-    if (current == null && welcome.search() == searchNumber) {
-      searchNumber = ++lastNumber;
-      current = new MemberSession(address);
-      search.found(Endpoint.parse(address));
-      listener.connected(current);
+    if (current != null) {
+      spares.welcomed(address, welcome.search());
+    } else if (welcome.search() == searchNumber) {
+      moveTo(address);
     }
+  }
+
+  private void changed(String address, Changed change) {
+    if (current != null) {
+      spares.changed(address, change);
+      ifCurrent(address, session -> listener.changed(change.path(), change.zxid()));
+    }
+  }
+
+  /** A member that is left for being late keeps its watches, as a spare. */
+  private void moveTo(String address) {
+    MemberSession late = current;
+    MemberSession next = new MemberSession(address);
+    current = next;
+    searchNumber = ++lastNumber;
+    spares.sessionBegan(address);
+    if (late != null) {
+      late.pinger.cancel();
+      search.lost(Endpoint.parse(late.address), "another member answers sooner");
+      listener.lost();
+    }
+    search.found(Endpoint.parse(address));
+    listener.connected(next);
   }
 
   @Override
@@ -105,6 +130,7 @@ final class MemberDialer implements Dialer {
     if (dropped != null) {
       current = null;
       dropped.pinger.cancel();
+      spares.sessionEnded();
       post.send(dropped.address, new EndAllWatches());
       search.lost(Endpoint.parse(dropped.address), reason);
       listener.lost();
@@ -131,6 +157,7 @@ final class MemberDialer implements Dialer {
         drop("it is silent, or has no quorum");
       } else {
         post.send(address, new Ping());
+        spares.tick();
         pinger = loop.schedule(PING_GAP_MS, this::ping);
       }
     }
@@ -138,11 +165,13 @@ final class MemberDialer implements Dialer {
     private <A> void call(LongFunction<Record> call, Class<A> answerType, Consumer<A> answer) {
       awaited.put(++lastNumber, message -> answer.accept(answerType.cast(message)));
       post.send(address, call.apply(lastNumber));
+      spares.called();
     }
 
     void answer(long call, Record message) {
       Consumer<Record> answer = awaited.remove(call);
       if (answer != null) {
+        spares.answered(!awaited.isEmpty());
         answer.accept(message);
       }
     }
@@ -177,11 +206,13 @@ final class MemberDialer implements Dialer {
     @Override
     public void watch(String path) {
       post.send(address, new StartWatch(path));
+      spares.watch(path);
     }
 
     @Override
     public void unwatch(String path) {
       post.send(address, new EndWatch(path));
+      spares.unwatch(path);
     }
   }
 }

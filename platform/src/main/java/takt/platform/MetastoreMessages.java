@@ -36,5 +36,6 @@ final class MetastoreMessages {
 
   record EndAllWatches() {}
 
-  record Changed(String path) {}
+  /** See {@link Dialer.Listener#changed}. */
+  record Changed(String path, long zxid) {}
 }

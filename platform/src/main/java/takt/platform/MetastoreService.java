@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.base.Metastore;
@@ -106,11 +107,11 @@ public final class MetastoreService {
   }
 
   private void startWatch(String client, String path) {
-    Runnable tell = () -> post.send(client, new Changed(path));
+    LongConsumer tell = zxid -> post.send(client, new Changed(path, zxid));
     watchesByClient
         .computeIfAbsent(client, key -> new HashMap<>())
-        .computeIfAbsent(path, key -> store.watch(path, tell));
-    tell.run();
+        .computeIfAbsent(path, key -> store.watchInOrder(path, tell));
+    tell.accept(Dialer.UNPLACED);
   }
 
   private void endWatch(String client, String path) {

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.apache.zookeeper.common.PathUtils;
 import org.jspecify.annotations.Nullable;
 import takt.base.Loop;
@@ -85,6 +86,11 @@ final class SessionMetastore implements Metastore, Dialer.Listener {
 
   @Override
   public Watch watch(String path, Runnable changed) {
+    return watchInOrder(path, zxid -> changed.run());
+  }
+
+  /** A watch that is told each change's zxid. */
+  Watch watchInOrder(String path, LongConsumer changed) {
     PathUtils.validatePath(path);
     Watching watch = new Watching(path, changed);
     List<Watching> others = watches.computeIfAbsent(path, key -> new ArrayList<>());
@@ -102,10 +108,10 @@ final class SessionMetastore implements Metastore, Dialer.Listener {
   }
 
   @Override
-  public void changed(String path) {
+  public void changed(String path, long zxid) {
     for (Watching watch : List.copyOf(watches.getOrDefault(path, List.of()))) {
       if (!watch.cancelled) {
-        watch.changed.run();
+        watch.changed.accept(zxid);
       }
     }
   }
@@ -130,10 +136,10 @@ final class SessionMetastore implements Metastore, Dialer.Listener {
 
   private final class Watching implements Watch {
     final String path;
-    final Runnable changed;
+    final LongConsumer changed;
     boolean cancelled;
 
-    Watching(String path, Runnable changed) {
+    Watching(String path, LongConsumer changed) {
       this.path = path;
       this.changed = changed;
     }

@@ -177,7 +177,7 @@ final class ZooKeeperDialer implements Dialer {
           default -> {}
         }
       } else if (event.getType() != EventType.NodeChildrenChanged && session != null) {
-        session.changed(event.getPath());
+        session.changed(event.getPath(), event.getZxid());
       }
     }
 

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.apache.zookeeper.AddWatchMode;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException.Code;
@@ -25,7 +26,7 @@ final class ZooKeeperSession implements Dialer.Session {
   private final ZooKeeper zk;
   private final String root;
   private final List<ACL> permissions;
-  private final Consumer<String> onChange;
+  private final ObjLongConsumer<String> onChange;
   private final Consumer<Code> onTrouble;
   private boolean ended;
 
@@ -34,7 +35,7 @@ final class ZooKeeperSession implements Dialer.Session {
       ZooKeeper zk,
       String root,
       List<ACL> permissions,
-      Consumer<String> onChange,
+      ObjLongConsumer<String> onChange,
       Consumer<Code> onTrouble) {
     this.loop = loop;
     this.zk = zk;
@@ -131,7 +132,7 @@ final class ZooKeeperSession implements Dialer.Session {
     zk.addWatch(
         full(path),
         AddWatchMode.PERSISTENT,
-        (code, name, context) -> ifOk(code, () -> onChange.accept(path)),
+        (code, name, context) -> ifOk(code, () -> onChange.accept(path, Dialer.UNPLACED)),
         null);
   }
 
@@ -140,8 +141,8 @@ final class ZooKeeperSession implements Dialer.Session {
     zk.removeAllWatches(full(path), WatcherType.Any, true, (code, name, context) -> {}, null);
   }
 
-  void changed(String fullPath) {
-    onChange.accept(fullPath.equals(root) ? "/" : fullPath.substring(root.length()));
+  void changed(String fullPath, long zxid) {
+    onChange.accept(fullPath.equals(root) ? "/" : fullPath.substring(root.length()), zxid);
   }
 
   private String full(String path) {

@@ -193,10 +193,13 @@ final class LogWriter {
               });
     }
 
-    /** Each try has its own time stamp, and any of them may be the one that was stored. */
+    /**
+     * Each try has its own time stamp, and any of them may be the one that was stored. An answer
+     * has shown the write, so no read can be from before it.
+     */
     private void readBack() {
       new Meta(scope)
-          .latest(
+          .recent(
               Paths.tail(job.id(), taken.get(0).manifest().batch()),
               found -> {
                 if (found != null) {

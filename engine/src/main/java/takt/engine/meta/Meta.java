@@ -54,6 +54,16 @@ public final class Meta {
       String witness,
       Predicate<@Nullable Found> shows,
       Consumer<Boolean> applied) {
+    // A write's outcome is mostly unknown because its session has moved to a quicker member.
+    write(changes, witness, shows, applied, 0);
+  }
+
+  private void write(
+      Supplier<List<Change>> changes,
+      String witness,
+      Predicate<@Nullable Found> shows,
+      Consumer<Boolean> applied,
+      long retryMs) {
     store.write(
         changes.get(),
         scope.guarded(
@@ -62,7 +72,7 @@ public final class Meta {
                 case DONE -> applied.accept(true);
                 case REFUSED -> latest(witness, found -> applied.accept(shows.test(found)));
                 case UNKNOWN ->
-                    scope.after(RETRY_MS, () -> write(changes, witness, shows, applied));
+                    scope.after(retryMs, () -> write(changes, witness, shows, applied, RETRY_MS));
               }
             }));
   }

@@ -28,6 +28,7 @@ import takt.platform.Access;
 import takt.platform.ClusterSettings.Transport;
 import takt.platform.Endpoint;
 import takt.platform.Secret;
+import takt.platform.StalledClient;
 
 class MetastoreTest {
   private static final byte[] DATA = {1};
@@ -113,6 +114,30 @@ class MetastoreTest {
       watcher.close();
     }
     ensemble.awaitAll();
+  }
+
+  @Test
+  void aStalledLinkHoldsUpNoCallAndNoWatch() throws Exception {
+    client.put("/head", "");
+    try (StalledClient stalled = new StalledClient(ensemble.access, "/head")) {
+      stalled.awaitVersion(0);
+      stalled.stallNextCall(true, true);
+      assertThat(stalled.write(new Update("/head", 0, DATA))).isEqualTo(Outcome.UNKNOWN);
+      assertThat(stalled.write(new Update("/head", 0, DATA))).isNotEqualTo(Outcome.REFUSED);
+      stalled.awaitVersion(1);
+
+      // The first try arrives at last. This write is applied, and only its answer is held.
+      stalled.stallNextCall(false, true);
+      assertThat(stalled.write(new Update("/head", 1, DATA))).isEqualTo(Outcome.UNKNOWN);
+      stalled.awaitVersion(2);
+
+      stalled.stallNextCall(true, true);
+      assertThat(stalled.version()).isEqualTo(2);
+
+      stalled.stallIdleLink();
+      client.put("/head", "");
+      stalled.awaitVersion(3);
+    }
   }
 
   @Test
