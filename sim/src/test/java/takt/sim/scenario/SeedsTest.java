@@ -6,12 +6,21 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import takt.sim.world.Simulation;
 
 class SeedsTest {
   @Test
   void everyPromiseHoldsThroughHundredsOfStorms() {
     LongStream.range(0, 300).parallel().forEach(seed -> new Seed(seed, Scenario.ANY_SIZE).run());
+  }
+
+  /** Each once found a job that was slow to go on. */
+  @ParameterizedTest
+  @ValueSource(longs = {351_022, 352_374, 364_266})
+  void everyPromiseHoldsInStormsThatOnceBrokeOne(long seed) {
+    new Seed(seed, Scenario.ANY_SIZE).run();
   }
 
   @Test
