@@ -44,7 +44,7 @@ final class CheckpointTaker {
   /** While the job is behind its schedule, writing slows to a pace that would take this long. */
   private static final long GIVING_WAY_SPREAD_MS = 40_000;
 
-  private static final long OUTPUT_POLL_MS = 50;
+  private static final long POLL_MS = 50;
 
   private record Slice(List<Parcel> chunks, boolean last) {}
 
@@ -72,6 +72,9 @@ final class CheckpointTaker {
 
   /** When the pace allows the next slice. */
   private double dueMs;
+
+  /** The same for as long as the job is behind. */
+  private long givingWayDueMs;
 
   private Loop.Timer rest = Loop.Timer.NONE;
 
@@ -173,6 +176,15 @@ final class CheckpointTaker {
       restFor(aheadMs);
       return;
     }
+    if (order.spreadMs() > 0 && now.behind().getAsBoolean()) {
+      dueMs = scope.millis();
+      aheadMs = 0;
+      if (scope.millis() < givingWayDueMs) {
+        restFor(POLL_MS);
+        return;
+      }
+    }
+    givingWayDueMs = scope.millis();
     // A slice queues behind a busy lane's batches, so a checkpoint that lags takes larger ones.
     long steps =
         order.spreadMs() == 0 ? MAX_STEPS : Math.min(MAX_STEPS, 1 - aheadMs / LAG_MS_A_STEP);
@@ -214,15 +226,14 @@ final class CheckpointTaker {
   }
 
   private void pace(long sizeBytes) {
-    long spreadMs = order.spreadMs();
-    if (spreadMs == 0) {
-      return;
+    if (order.spreadMs() > 0) {
+      dueMs += (double) sizeBytes / bytesAMs(order.spreadMs());
+      givingWayDueMs += sizeBytes / bytesAMs(GIVING_WAY_SPREAD_MS);
     }
-    if (turn != null && turn.behind().getAsBoolean()) {
-      spreadMs = GIVING_WAY_SPREAD_MS;
-      dueMs = Math.max(dueMs, (double) scope.millis());
-    }
-    dueMs += (double) sizeBytes / Math.max(MIN_BYTES_A_MS, expectedBytes / spreadMs);
+  }
+
+  private long bytesAMs(long spreadMs) {
+    return Math.max(MIN_BYTES_A_MS, expectedBytes / spreadMs);
   }
 
   private void put(Site site, Parcel chunk) {
@@ -246,7 +257,7 @@ final class CheckpointTaker {
 
   private void report(Turn now) {
     if (!now.site().puts.outputCopiedThrough(order.batch())) {
-      restFor(OUTPUT_POLL_MS);
+      restFor(POLL_MS);
       return;
     }
     turn = null;
