@@ -147,6 +147,43 @@ So a small cluster moves little at a time, and lets the worker join before it ta
 one attempt. Copying state ahead of the move would end the pause, and is not built. Nor is a rest from moves just
 after a rebuild: the one kill in ten that missed 2 s was late by a move 2.4 s after its rebuild.
 
+## When a move is worth its pause
+
+On 600 machines every catch-up was followed by single late batches, and a catch-up counts until the last of them. The
+balancer had grown four timers, each from one failure: a pause that doubled, 30 s for paced jobs, 60 s between refills, and
+6 s after a rebuild. None knew what a pause costs. In the drill a return to 600 made batches 533 and 491 ms late from close
+to commit, and 240 ms of that is the coordinator's own stop and answer for each worker.
+
+`Pauses` replaced them with the rule for renting or buying. The room for a pause comes from a peak of recent delays that
+decays in about 6 s, which does what the rest after a rebuild did. A pause that proved long is believed at once. The prices,
+3 and 100, are judgement and were not tuned. "Never late" would keep a returned worker out of a large cluster for good, so
+lateness has a price and the wait has a limit.
+
+- **A worker that waits must be told to stop.** It still ran its old attempt, and would have asked its peers and
+  reported them five times a second for as long as it waited.
+- **A lane that is 85% busy does not wait.** At first it did, and a slow worker kept its load for over 11 s, with the job just on
+  time. Such a job could not catch up from a fault in 10 s anyway.
+- **Returns after a cut were late because of links.** A dial takes up to 1.5 s to notice that its path has healed, and a worker
+  is back once the coordinator and one peer reach it. In 10 of 12 returns its attempt began with links still closed, for up to
+  0.6 s more. It now waits 2 s.
+
+**A cheap move was not built.** The plan: send the next layout ahead for a batch B, let workers switch by themselves when B
+is committed, and have the coordinator raise the fence and start only the committer and the two parties. It needs a fence
+that is used before it is stored, and each worker would still set an attempt up in cold code.
+
+## A checkpoint's life
+
+The policy ordered a checkpoint when the busiest lanes had done 1.25 s of work. It forgot that the old one is needed until
+the new one counts, three quarters of that time later, and that a replay is up to twice as slow as live work. So 160 batches
+of the hottest merchant could be due on 600 machines. The budget is now 1 s of work for the whole time, with a floor of
+87 batches of 100 ms, which is 1.4 s at the 16 ms a batch that we measured.
+
+A slice that met one slow batch also paid the whole of the slow pace, about a second for a full chunk, though the job was on
+time again 50 ms later. It now waits only while the job is behind.
+
+Checkpoints of the hot lanes alone were not built. A replay is checked by sums over all rebuilt groups, so they must start
+from one batch. And where most keys are touched once between checkpoints, deltas write the same bytes a second at any gap.
+
 ## Failure detection
 
 Nothing sends heartbeats between workers. A worker that waits for a frame asks for it, and silence on every path is the
@@ -155,6 +192,10 @@ peers had already found; it now takes 0.4 s in that case. Up to 24 workers, a pe
 the two waits overlap. Larger clusters keep them apart: a long pause is as much likelier as there are more workers, and a
 false eviction costs more than the 0.4 s. Rounds are counted, not time, so that a node's own pause blames
 nobody.
+
+At a cold start on 600 machines, workers that the compiler had saturated were evicted. Patience that grows after a wrong
+eviction comes too late for that. So until the job is first on time, and for a minute at most, it is one step higher for every
+24 workers. This has run only in the simulator.
 
 ## Wrong guesses
 

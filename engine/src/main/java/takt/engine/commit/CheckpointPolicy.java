@@ -7,31 +7,39 @@ import takt.engine.job.Settings;
 import takt.engine.log.Checkpoint;
 import takt.engine.plan.CheckpointOrder;
 
-/** Decides when to take a checkpoint, and whether a delta will do. */
+/**
+ * Decides when to take a checkpoint, and whether a delta will do.
+ *
+ * <p>A checkpoint is needed until the next one counts. That is its <em>life</em>: the gap until the
+ * next is ordered, and then the time that it takes to write. A loss at the very end replays all of
+ * it, so the life is what a replay has time for.
+ */
 final class CheckpointPolicy {
-  private static final long MIN_AGE_MS = 5000;
-  private static final long MAX_AGE_MS = 20_000;
+  private static final long MAX_GAP_MS = 20_000;
 
   /**
    * Nobody waits on a clock for unpaced output, so only the work that a loss would repeat matters.
    */
-  private static final long UNPACED_AGE_MS = 10_000;
+  private static final long UNPACED_GAP_MS = 10_000;
 
-  /** What a replay of the busiest lanes may take when the next checkpoint is ordered. */
-  private static final long REPLAY_BUDGET_MICROS = 1_250_000;
+  private static final long ITERATING_GAP_MS = 5000;
 
-  /**
-   * The same where the user has set the time. With what is run while the next checkpoint is
-   * written, this still keeps a rebuild inside the promised 10 s.
-   */
-  private static final long REPLAY_LIMIT_MICROS = 4_000_000;
+  /** A gap of 5 s before a delta. With less, checkpoints would cost more than they save. */
+  private static final long MIN_LIFE_MS = 8750;
+
+  /** The busiest lanes' work in one life. Cold, and beside live work, a replay takes twice that. */
+  private static final long WORK_MICROS = 1_000_000;
+
+  /** The same where the user has set the time, which keeps a rebuild inside the promised 10 s. */
+  private static final long MOST_WORK_MICROS = 4_000_000;
 
   private static final long BACKLOG_MS = 500;
   private static final int SMOOTHED_BATCHES = 16;
   private static final int MAX_LAYERS = 8;
 
   private final JobRecord job;
-  private long lastBatch;
+  private final long longestGapMs;
+  private final long workMicros;
   private long lastAtMs;
   private long batchMicros;
   private int measured;
@@ -42,10 +50,16 @@ final class CheckpointPolicy {
    */
   CheckpointPolicy(JobRecord job, Checkpoint last, @Nullable CheckpointOrder underWay, long nowMs) {
     this.job = job;
-    lastBatch = underWay != null ? underWay.batch() : last.batch();
+    long fixedMs = job.spec().settings().checkpointMs();
+    longestGapMs = fixedMs == Settings.AUTOMATIC ? automaticGapMs(job.traits()) : fixedMs;
+    workMicros = fixedMs == Settings.AUTOMATIC ? WORK_MICROS : MOST_WORK_MICROS;
     // Not from this attempt's start, or a run of short attempts would put the first one off.
     long beganMs = Math.min(nowMs, Math.max(job.traits().submittedAtMs(), job.originMs()));
     lastAtMs = underWay != null ? underWay.atMs() : last.batch() < 0 ? beganMs : last.startedAtMs();
+  }
+
+  private static long automaticGapMs(JobRecord.Traits traits) {
+    return traits.paced() ? MAX_GAP_MS : traits.iterates() ? ITERATING_GAP_MS : UNPACED_GAP_MS;
   }
 
   void ran(Receipt receipt) {
@@ -54,47 +68,36 @@ final class CheckpointPolicy {
     keptHalfFull = receipt.keptHalfFull();
   }
 
-  boolean hasBacklog(long committed, long nowMs) {
-    return job.isBehind(committed, nowMs - BACKLOG_MS);
-  }
-
   /** Whether to order a checkpoint, now that this batch is committed. */
-  boolean isDue(long committed, long nowMs) {
-    long ageMs = nowMs - lastAtMs;
-    long fixedMs = job.spec().settings().checkpointMs();
-    if (ageMs >= (fixedMs == Settings.AUTOMATIC ? longestAgeMs() : fixedMs)) {
-      return true;
-    }
+  boolean isDue(long committed, Checkpoint last, long nowMs) {
     // A backlog needs the cores, and makes batches seem dearer than they are.
-    boolean replayTooLong =
-        !hasBacklog(committed, nowMs) && committed - lastBatch >= affordableBatches();
-    return job.traits().paced() && ageMs >= MIN_AGE_MS && (replayTooLong || keptHalfFull);
+    boolean mayHurry = keptHalfFull || !job.isBehind(committed, nowMs - BACKLOG_MS);
+    long gapMs = nowMs - lastAtMs;
+    return gapMs >= longestGapMs || (mayHurry && gapMs >= lifeMs() - writingMs(last));
   }
 
   /** Orders a checkpoint after a batch. One that the job waits for is written flat out. */
   CheckpointOrder order(long batch, Checkpoint last, long nowMs, boolean awaited) {
-    long untilNextMs = Math.min(nowMs - lastAtMs, MAX_AGE_MS);
-    if (job.traits().paced()) {
-      long affordableMs = affordableBatches() * job.spec().settings().intervalMs();
-      untilNextMs = Math.min(untilNextMs, Math.max(MIN_AGE_MS, affordableMs));
-    }
-    long spreadMs = awaited ? 0 : untilNextMs * 3 / 4;
-    lastBatch = batch;
+    long spreadMs = Math.min(writingMs(last), Math.min(longestGapMs, MAX_GAP_MS) * 3 / 4);
     lastAtMs = nowMs;
-    return new CheckpointOrder(batch, canBuildOn(last) ? last.batch() : -1, nowMs, spreadMs);
+    return new CheckpointOrder(
+        batch, canBuildOn(last) ? last.batch() : -1, nowMs, awaited ? 0 : spreadMs);
   }
 
-  /** How many batches a replay has time for. */
-  private long affordableBatches() {
-    boolean automatic = job.spec().settings().checkpointMs() == Settings.AUTOMATIC;
-    return (automatic ? REPLAY_BUDGET_MICROS : REPLAY_LIMIT_MICROS) / Math.max(1, batchMicros);
-  }
-
-  private long longestAgeMs() {
-    if (job.traits().paced()) {
-      return MAX_AGE_MS;
+  private long lifeMs() {
+    if (!job.traits().paced()) {
+      return Long.MAX_VALUE;
     }
-    return job.traits().iterates() ? MIN_AGE_MS : UNPACED_AGE_MS;
+    long batches = keptHalfFull ? 0 : workMicros / Math.max(1, batchMicros);
+    return Math.max(MIN_LIFE_MS, batches * job.spec().settings().intervalMs());
+  }
+
+  /**
+   * The next checkpoint's part of the last one's life. One that writes old state again is larger,
+   * so it begins earlier and takes longer.
+   */
+  private long writingMs(Checkpoint last) {
+    return lifeMs() / 7 * (last.layers().isEmpty() || canBuildOn(last) ? 3 : 5);
   }
 
   /** A rebuild reads every layer, so the deltas may not outgrow the full one. */

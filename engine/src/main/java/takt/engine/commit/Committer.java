@@ -72,6 +72,7 @@ public final class Committer {
   private final RootBlocks blocks;
   private final Sealer sealer;
   private final CheckpointPolicy policy;
+  private final Punctuality punctuality;
   private final NavigableMap<Long, Finished> finished = new TreeMap<>();
   private final Map<Long, Ending> advances = new HashMap<>();
   private final List<Progress.Leap> leapsAhead = new ArrayList<>();
@@ -105,6 +106,7 @@ public final class Committer {
         new Sealer(scope, clock, job, log, blocks, new LogReader(scope, puts.blocks(), job.id()));
     order = start.checkpoint();
     policy = new CheckpointPolicy(job, root.head().checkpoint(), order, clock.millis());
+    punctuality = new Punctuality(job, clock.millis());
     next = start.committed().batch() + 1;
     limit = start.committed().batch() + Progress.MIN_WINDOW;
     scope.execute(this::announce);
@@ -124,7 +126,7 @@ public final class Committer {
         !check.isComplete(),
         head.ended(),
         head.checkpoint().batch(),
-        policy.hasBacklog(head.committed(), clock.millis()),
+        punctuality.timing(head.committed(), clock.millis()),
         log.stalledMs());
   }
 
@@ -298,11 +300,14 @@ public final class Committer {
   private void written(List<Manifest> manifests, int sizeBytes) {
     sealer.written(manifests, sizeBytes);
     Head head = log.head();
+    manifests.forEach(manifest -> punctuality.committed(manifest, clock.millis()));
     if (!manifests.isEmpty()) {
       Manifest last = manifests.get(manifests.size() - 1);
       leapsAhead.removeIf(leap -> leap.through() <= head.committed());
       leapCarry = last.isRun() ? last.carry() : null;
-      if (order == null && !head.ended() && policy.isDue(head.committed(), clock.millis())) {
+      if (order == null
+          && !head.ended()
+          && policy.isDue(head.committed(), head.checkpoint(), clock.millis())) {
         order =
             policy.order(
                 Math.max(limit, head.committed()), head.checkpoint(), clock.millis(), false);

@@ -1,7 +1,7 @@
 package takt.engine.coordinator;
 
 import java.util.Arrays;
-import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import takt.base.Grid;
 import takt.base.Roster;
@@ -10,18 +10,14 @@ import takt.engine.plan.Heartbeat;
 import takt.engine.plan.Layout;
 
 /**
- * Looks at a running job's workers and their load, and says when a new attempt would serve it
- * better: to take a worker in, to see one out, or to move key groups.
- *
- * <p>A move pauses the job, and lanes' times are noisy, above all while the compiler warms up. So
- * load is moved only off a lane that stays the busiest, and each such move makes the next wait
- * longer.
+ * Looks at a running job's workers and their load, and finds what a new attempt could do better:
+ * take a worker in, see one out, or move key groups. {@link Pauses} says when that is worth it.
  */
 final class Balancer {
   /** Below this share of a core, the busiest lane delays no batch by much. */
   private static final long BUSY_MICROS_A_SECOND = 450_000;
 
-  /** Below this on the mean lane, an even share of the groups gains less than a pause costs. */
+  /** Below this on the mean lane, an even share of the groups gains nothing. */
   private static final long FELT_MICROS_A_SECOND = 150_000;
 
   /** Parts of the mean lane's share. */
@@ -29,113 +25,85 @@ final class Balancer {
 
   private static final double NEARLY_EVEN = 0.8;
 
-  /** The share of the busiest lane's load that may be left after a move that is worth its pause. */
-  private static final double WORTHWHILE = 0.88;
+  /** Lanes' times are noisy, so a smaller or briefer gain on the busiest lane is not believed. */
+  private static final double LEAST_GAIN = 0.05;
 
-  /** A pause makes no unpaced batch late, and the busiest lane sets the whole job's speed. */
-  private static final double WORTHWHILE_UNPACED = 0.95;
-
-  private static final double WORTHWHILE_AT_ONCE = 0.85;
+  private static final double LEAST_PACED_GAIN = 0.12;
   private static final long LASTING_MS = 3000;
-  private static final long FIRST_PAUSE_MS = 4000;
+
+  /** A worker that was cut off is back with its first links, and needs this long for the rest. */
+  private static final long LINKS_MS = 2000;
 
   /**
-   * A paced job gains little from a move that is not urgent, and its first half minute is all
-   * noise.
+   * When the review is made.
+   *
+   * @param calmMs the time since the attempt began, or ended its rebuild
    */
-  private static final long PACED_PAUSE_MS = 30_000;
+  record Moment(long nowMs, long calmMs, Heartbeat.Timing timing) {
+    long lastedMs(long sinceMs) {
+      return Math.min(calmMs, nowMs - sinceMs);
+    }
+  }
 
-  private static final long LONGEST_PAUSE_MS = 120_000;
-
-  /** Between two fills of a job that has no schedule, unless a worker has come. */
-  private static final long REFILL_PAUSE_MS = 60_000;
-
-  /** How long a worker that is ready waits for others that are still warming up. */
-  private static final long COMPANY_MS = 5000;
-
-  /** When the review is made. */
-  record Moment(long nowMs, long attemptAgeMs) {}
+  /**
+   * An attempt that was asked for here, and has not committed yet.
+   *
+   * @param atMs by the cluster's clock
+   */
+  private record Asked(Wish wish, Pauses.Case why, long atMs) {}
 
   private final Term term;
   private final Crew crew;
   private final boolean onSchedule;
+  private final boolean paced;
+  private final Pauses pauses;
 
   /** Whether some lanes had far too few groups, and do not have their share yet. */
   private boolean filling;
 
   private Pairs pairs;
   private long[] weights;
+  private @Nullable Asked asked;
 
   /** The batch that the last move followed. */
   private long movedAfter = -1;
 
   private int overloadedLane = -1;
   private long overloadedSinceMs;
-  private long pauseMs = FIRST_PAUSE_MS;
-  private long movedAtMs;
-  private long fillAtMs = Long.MIN_VALUE;
+  private long unevenSinceMs;
+  private int waiting;
   private long reviewedAtMs;
-  private long nobodyWaitedAtMs;
 
   Balancer(Term term, Crew crew, JobRecord job) {
+    this.term = term;
+    this.crew = crew;
     onSchedule = job.traits().onSchedule();
+    paced = job.traits().paced();
+    pauses = new Pauses(onSchedule);
     pairs = new Pairs(onSchedule && job.spec().settings().partialRecovery());
     weights = new long[job.spec().settings().keyGroups()];
     Arrays.fill(weights, 1);
-    this.term = term;
-    this.crew = crew;
-    movedAtMs = term.scope().millis();
-    reviewedAtMs = movedAtMs;
-    nobodyWaitedAtMs = movedAtMs;
+    reviewedAtMs = term.scope().millis();
+    unevenSinceMs = reviewedAtMs;
   }
 
-  /**
-   * Takes in the workers that are ready and have no part yet.
-   *
-   * @param withWork whether they may get key groups in the same attempt
-   */
-  @Nullable Wish admit(Layout layout, boolean withWork) {
-    Roster roster = term.roster();
-    int[] outside =
-        Arrays.stream(roster.seats(s -> s == Roster.Standing.UP))
-            .filter(seat -> Arrays.binarySearch(layout.seats(), seat) < 0)
-            .toArray();
-    int[] comers = Arrays.stream(outside).filter(seat -> crew.sessionOn(seat) != 0).toArray();
-    long nowMs = term.scope().millis();
-    if (comers.length == 0) {
-      nobodyWaitedAtMs = nowMs;
-      return null;
-    }
-    if (withWork && comers.length < outside.length && nowMs - nobodyWaitedAtMs < COMPANY_MS) {
-      return null;
-    }
-    fillAtMs = nowMs;
-    String reason =
-        roster.member(comers[0]).id()
-            + (comers.length == 1
-                ? " takes part"
-                : " and " + (comers.length - 1) + " more take part");
-    // A worker's first attempt and its first groups each meet cold code. Where attempts are cheap,
-    // two short pauses are better than one long one.
-    if (!withWork || layout.seats().length < Grid.DIRECT_LIMIT) {
-      return new Wish(reason);
-    }
-    LaneLoads loads = new LaneLoads(roster, layout, comers, crew::loadOn, pairs.copy());
-    Map<Integer, Integer> moves =
-        loads.fillLanesBelow(NEARLY_EMPTY, onSchedule, term.office().blocks());
-    pairs = loads.pairs();
-    filling = true;
-    return new Wish(reason, moves, -1);
+  /** Takes in the workers that are ready and have no part yet, whatever it costs. */
+  @Nullable Wish admit(Layout layout) {
+    int[] comers = comers(layout);
+    return comers.length == 0 ? null : new Wish(arrivalOf(comers));
   }
 
-  @Nullable Wish review(JobRecord job, Layout layout, Moment moment) {
+  @Nullable Wish review(Layout layout, Moment moment) {
     Roster roster = term.roster();
     // Loads come with heartbeats, and adding them up takes time for every key group.
     if (moment.nowMs() - reviewedAtMs < Heartbeat.intervalMs(roster.members().size()) / 2) {
       return null;
     }
     reviewedAtMs = moment.nowMs();
-    LaneLoads loads = new LaneLoads(roster, layout, new int[0], crew::loadOn, pairs.copy());
+    int[] comers = comers(layout);
+    Supplier<LaneLoads> measured =
+        () -> new LaneLoads(roster, layout, comers, crew::loadOn, pairs.copy());
+    LaneLoads loads = measured.get();
     weights = loads.weights();
     if (loads.takers() == 0) {
       return null;
@@ -145,27 +113,10 @@ final class Balancer {
         return new Wish(roster.member(seat).id() + " is leaving", loads.emptyLeavers(), -1);
       }
     }
-    boolean evenMatters =
-        !job.traits().paced() || loads.meanMicrosASecond() >= FELT_MICROS_A_SECOND;
-    double part = filling && evenMatters ? NEARLY_EVEN : NEARLY_EMPTY;
-    filling = loads.hasLaneBelow(part);
-    Map<Integer, Integer> moves = Map.of();
-    if (onSchedule) {
-      moves = loads.fillLanesBelow(part, true, term.office().blocks());
-    } else if (filling && moment.nowMs() >= fillAtMs) {
-      // No batch is late by a long pause, and each further step would throw work away.
-      loads.even(0);
-      moves = loads.fillLanesBelow(part, false, term.office().blocks());
-      fillAtMs = moves.isEmpty() ? fillAtMs : moment.nowMs() + REFILL_PAUSE_MS;
-    }
-    Wish wish =
-        moves.isEmpty()
-            ? relieveBusiestLane(job, loads, moment)
-            : new Wish("some lanes have too little work", moves, -1);
-    if (wish != null) {
-      pairs = loads.pairs();
-    }
-    return wish;
+    Wish wish = fillIdleLanes(layout, comers, loads, moment);
+    return wish != null
+        ? wish
+        : relieveBusiestLane(layout, loads.hasMoves() ? measured.get() : loads, moment);
   }
 
   /** What each group cost at the last review, and at least 1. A lost worker no longer tells. */
@@ -173,9 +124,22 @@ final class Balancer {
     return weights;
   }
 
-  /** Says that an attempt moves key groups after this batch. */
-  void moved(long committed) {
-    movedAfter = committed;
+  /** Says that an attempt goes on after this batch. */
+  void begins(Wish wish, long committed) {
+    if (!wish.moves().isEmpty()) {
+      movedAfter = committed;
+    }
+    if (asked != null && !asked.wish().equals(wish)) {
+      asked = null;
+    }
+  }
+
+  /** Says when an attempt's first batch could have begun at the soonest, and was committed. */
+  void resumed(long dueAtMs, long committedAtMs) {
+    if (asked != null) {
+      pauses.took(asked.why(), committedAtMs - Math.max(asked.atMs(), dueAtMs));
+      asked = null;
+    }
   }
 
   void checkpointed(long batch) {
@@ -184,37 +148,85 @@ final class Balancer {
     }
   }
 
-  private @Nullable Wish relieveBusiestLane(JobRecord job, LaneLoads loads, Moment moment) {
+  private int[] comers(Layout layout) {
+    return Arrays.stream(term.roster().seats(s -> s == Roster.Standing.UP))
+        .filter(seat -> Arrays.binarySearch(layout.seats(), seat) < 0 && crew.sessionOn(seat) != 0)
+        .toArray();
+  }
+
+  private String arrivalOf(int[] comers) {
+    return term.roster().member(comers[0]).id()
+        + (comers.length == 1 ? " takes part" : " and " + (comers.length - 1) + " more take part");
+  }
+
+  private @Nullable Wish fillIdleLanes(
+      Layout layout, int[] comers, LaneLoads loads, Moment moment) {
+    boolean evenMatters = !paced || loads.meanMicrosASecond() >= FELT_MICROS_A_SECOND;
+    double part = filling && evenMatters ? NEARLY_EVEN : NEARLY_EMPTY;
+    int workers = layout.seats().length + comers.length;
+    double gain = Math.max(loads.idleShare(part), (double) comers.length / workers);
+    filling = gain > 0;
+    if (!filling || comers.length > waiting) {
+      unevenSinceMs = moment.nowMs();
+    }
+    waiting = comers.length;
+    long lastedMs = moment.lastedMs(unevenSinceMs);
+    if (!filling
+        || (waiting > 0 && lastedMs < LINKS_MS)
+        || !pauses.isWorthIt(new Pauses.Case(gain, lastedMs, workers, 0, false), moment.timing())) {
+      return null;
+    }
+    // A worker's first attempt and its first groups each meet cold code. Where attempts are cheap,
+    // two short pauses are better than one long one.
+    if (comers.length == 0 || workers > Grid.DIRECT_LIMIT) {
+      if (!onSchedule) {
+        // No batch is late by a long pause, and each further step would throw work away.
+        loads.even(0);
+      }
+      loads.fillLanesBelow(part, onSchedule, term.office().blocks());
+    }
+    if (comers.length == 0 && !loads.hasMoves()) {
+      return null;
+    }
+    String reason = comers.length > 0 ? arrivalOf(comers) : "some lanes have too little work";
+    return ask(
+        reason, loads, new Pauses.Case(gain, lastedMs, workers, loads.movedBytes(), false), moment);
+  }
+
+  private @Nullable Wish relieveBusiestLane(Layout layout, LaneLoads loads, Moment moment) {
     long busiest = loads.busiestMicrosASecond();
-    boolean stillOverloaded =
-        overloadedLane >= 0 && loads.microsASecond(overloadedLane) >= 0.95 * busiest;
-    int lane = stillOverloaded ? overloadedLane : loads.busiestLane();
     if (busiest < BUSY_MICROS_A_SECOND) {
       overloadedLane = -1;
       return null;
     }
-    Map<Integer, Integer> moves =
-        loads.even(job.traits().paced() ? BUSY_MICROS_A_SECOND * 2 / 3 : 0);
-    double left = (double) loads.busiestMicrosASecond() / busiest;
-    if (!stillOverloaded || left > (job.traits().paced() ? WORTHWHILE : WORTHWHILE_UNPACED)) {
+    boolean stillOverloaded =
+        overloadedLane >= 0 && loads.microsASecond(overloadedLane) >= 0.95 * busiest;
+    overloadedLane = stillOverloaded ? overloadedLane : loads.busiestLane();
+    loads.even(paced ? BUSY_MICROS_A_SECOND * 2 / 3 : 0);
+    double gain = 1 - (double) loads.busiestMicrosASecond() / busiest;
+    if (!stillOverloaded || gain < (paced ? LEAST_PACED_GAIN : LEAST_GAIN)) {
       overloadedSinceMs = moment.nowMs();
     }
-    overloadedLane = lane;
-    long measuredMs = LASTING_MS + Heartbeat.intervalMs(term.roster().members().size());
-    boolean lasting =
-        Math.min(moment.attemptAgeMs(), moment.nowMs() - overloadedSinceMs) >= measuredMs;
-    boolean urgent =
-        job.traits().paced()
-            && busiest >= LaneLoads.SATURATED_MICROS_A_SECOND
-            && left <= WORTHWHILE_AT_ONCE;
-    long restedMs = moment.nowMs() - movedAtMs;
-    long dueMs = job.traits().paced() ? Math.max(pauseMs, PACED_PAUSE_MS) : pauseMs;
-    if (!lasting || (!urgent && restedMs < dueMs)) {
+    long lastedMs = moment.lastedMs(overloadedSinceMs);
+    if (lastedMs < LASTING_MS + Heartbeat.intervalMs(term.roster().members().size())) {
       return null;
     }
-    pauseMs =
-        restedMs > 2 * LONGEST_PAUSE_MS ? FIRST_PAUSE_MS : Math.min(LONGEST_PAUSE_MS, 2 * pauseMs);
-    movedAtMs = moment.nowMs();
-    return new Wish("the busiest lane takes " + busiest / 10_000 + "% of a core", moves, -1);
+    boolean saturated = busiest >= LaneLoads.SATURATED_MICROS_A_SECOND;
+    return ask(
+        "the busiest lane takes " + busiest / 10_000 + "% of a core",
+        loads,
+        new Pauses.Case(gain, lastedMs, layout.seats().length, loads.movedBytes(), saturated),
+        moment);
+  }
+
+  /** Asks for the planned moves, if they are worth their pause. */
+  private @Nullable Wish ask(String reason, LaneLoads loads, Pauses.Case why, Moment moment) {
+    if (!pauses.isWorthIt(why, moment.timing())) {
+      return null;
+    }
+    Wish wish = new Wish(reason, loads.moves(), -1);
+    pairs = loads.pairs();
+    asked = new Asked(wish, why, term.office().clock().millis());
+    return wish;
   }
 }

@@ -16,14 +16,13 @@ import takt.store.BlockId;
 
 /** Which workers have a job loaded, and so can take part in its next attempt. */
 record Crew(Term term, Supplier<JobSpec> spec) {
-  /**
-   * How long a job that runs nowhere waits for workers that are down or slow to load, since they
-   * may be starting too.
-   */
+  /** How long a job that runs nowhere waits for as many workers again as it has. */
   private static final long GATHER_MS = 3000;
 
-  private static final long HURRIED_GATHER_MS = 500;
-  private static final long LOAD_MS = 20_000;
+  /** The slowest of many workers is slower, and the attempt that would take it in costs more. */
+  private static final long LOAD_MS_A_WORKER = 12;
+
+  private static final long LONGEST_WAIT_MS = 20_000;
 
   /** What a worker last said of this revision of the job. */
   Heartbeat.@Nullable Job stateOn(int seat) {
@@ -62,13 +61,12 @@ record Crew(Term term, Supplier<JobSpec> spec) {
   }
 
   /**
-   * Whether to start with those who can take part now.
+   * Whether to start with those who can take part now. The more load they would bear for workers
+   * that are loading the job or may be starting, the longer it waits for those.
    *
    * @param running whether the job has been under way, so that every moment is a delay
-   * @param onSchedule whether a wait makes batches late, which a few workers that are down are not
-   *     worth
    */
-  boolean suffices(boolean running, boolean onSchedule, long waitedMs) {
+  boolean suffices(boolean running, long waitedMs) {
     Set<Integer> ready = sessions().keySet();
     Roster roster = term.roster();
     if (ready.isEmpty()) {
@@ -79,15 +77,10 @@ record Crew(Term term, Supplier<JobSpec> spec) {
             .anyMatch(seat -> !requireNonNull(stateOn(seat)).started().equals(Fence.NONE))) {
       return true;
     }
-    boolean allLoaded = ready.size() == roster.seats(Roster.Standing::answers).length;
-    boolean allHere = !term.membership().expectsArrival(GATHER_MS);
-    boolean mostLoaded = 2 * ready.size() > roster.seats(Roster.Standing::answers).length;
-    boolean gathered = term.membership().sinceArrivalMs() >= GATHER_MS;
-    boolean nearlyAll = 4 * ready.size() >= 3 * roster.seats(s -> s != Roster.Standing.GONE).length;
-    return waitedMs >= LOAD_MS
-        || (onSchedule && allLoaded && nearlyAll && waitedMs >= HURRIED_GATHER_MS)
-        || (mostLoaded && gathered && waitedMs >= GATHER_MS)
-        || (allLoaded && (allHere || gathered));
+    int loading = roster.seats(Roster.Standing::answers).length - ready.size();
+    int missing = loading + term.membership().mayArrive(GATHER_MS);
+    long loadMs = loading == 0 ? 0 : GATHER_MS + LOAD_MS_A_WORKER * ready.size();
+    return waitedMs >= Math.min(LONGEST_WAIT_MS, loadMs + GATHER_MS * missing / ready.size());
   }
 
   /** A reason that some worker gives for not going on, or empty. */

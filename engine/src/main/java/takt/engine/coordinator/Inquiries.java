@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import takt.base.Grid;
 import takt.base.Post;
 import takt.base.Roster;
 import takt.engine.meta.Scope;
@@ -19,8 +20,8 @@ import takt.engine.plan.Heartbeat;
 
 /**
  * Decides whether a suspected worker is lost. A wrong decision costs only time, so it errs toward
- * speed, but grows patient where it has been wrong, and where so many are silent that the fault may
- * be its own.
+ * speed, but grows patient where it has been wrong, while a job starts cold, and where so many are
+ * silent that the fault may be its own.
  */
 final class Inquiries {
   private static final long ROUND_MS = 100;
@@ -166,7 +167,14 @@ final class Inquiries {
    * this wait alone would use up the 10 s that a job has to catch up.
    */
   private long accusedMs() {
-    return ACCUSED_MS + ROUND_MS * ACCUSED_ROUNDS * (patience - 1);
+    return ACCUSED_MS + ROUND_MS * ACCUSED_ROUNDS * (patience() - 1);
+  }
+
+  /** While a job's code is being compiled, the slowest of many sound workers stalls for seconds. */
+  private int patience() {
+    boolean cold = term.jobs().stream().anyMatch(JobDriver::isCold);
+    int forCold = cold ? 1 + (term.roster().members().size() - 1) / Grid.DIRECT_LIMIT : 1;
+    return Math.max(patience, Math.min(MAX_PATIENCE, forCold));
   }
 
   /** Marks a worker down that still answers, and keeps it out for longer each time. */
@@ -283,7 +291,7 @@ final class Inquiries {
     boolean accused =
         accusation != null && scope.millis() - accusation.lastMs <= ACCUSATION_LAPSES_MS;
     return Math.max(
-        mostSilent ? MOST_SILENT_ROUNDS : 0, patience * (accused ? ACCUSED_ROUNDS : ROUNDS));
+        mostSilent ? MOST_SILENT_ROUNDS : 0, patience() * (accused ? ACCUSED_ROUNDS : ROUNDS));
   }
 
   /** Whether a worker has not answered a ping, or its heartbeat is overdue. */

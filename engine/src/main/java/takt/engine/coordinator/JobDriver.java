@@ -35,6 +35,7 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
 
   private static final long CHECK_MS = 50;
   private static final int SPENT_KEPT = 8;
+  private static final long COLD_MS = 60_000;
 
   private record Edit(UnaryOperator<JobRecord> change, CompletableFuture<Void> done) {}
 
@@ -53,6 +54,7 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
   private boolean checking;
   private @Nullable SourceWatch source;
   private long loadingSinceMs;
+  private boolean cold;
 
   /** Why a new attempt is wanted; null if none is. */
   private @Nullable Wish wish;
@@ -100,6 +102,14 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
   boolean mayNeed(int seat) {
     return record.state().isActive()
         && (attempt == null ? previous != null : attempt.mayNeed(seat));
+  }
+
+  /**
+   * Whether the job's code is new to most workers, whose cores then go to the compiler. That ends
+   * when it is first on time.
+   */
+  boolean isCold() {
+    return cold && record.state().isActive() && scope.millis() - loadingSinceMs < COLD_MS;
   }
 
   /**
@@ -164,6 +174,7 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
       }
     }
     if (attempt != null) {
+      cold &= !attempt.isOnTime();
       attempt.heard(seat);
     }
   }
@@ -197,8 +208,7 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
 
   @Override
   public boolean workersReady() {
-    return crew.suffices(
-        previous != null, record.traits().onSchedule(), scope.millis() - loadingSinceMs);
+    return crew.suffices(previous != null, scope.millis() - loadingSinceMs);
   }
 
   @Override
@@ -395,6 +405,7 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
     if (active && source == null) {
       source = new SourceWatch(term, this);
       loadingSinceMs = scope.millis();
+      cold = !crew.mostTakePart();
     }
     for (int seat : term.roster().seats(Roster.Standing::answers)) {
       Heartbeat heartbeat = term.office().sightings().of(term.roster().member(seat));

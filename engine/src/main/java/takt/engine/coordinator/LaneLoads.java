@@ -136,16 +136,35 @@ final class LaneLoads {
     return share == null ? 0 : share.micros;
   }
 
-  /** Whether any lane has less than this part of the mean, both in groups and in weight. */
-  boolean hasLaneBelow(double part) {
-    return !lanesBelow(part).isEmpty();
+  /** The lane that each group of the planned moves goes to. */
+  Map<Integer, Integer> moves() {
+    return moves;
+  }
+
+  boolean hasMoves() {
+    return !moves.isEmpty();
+  }
+
+  /** The most state that one lane gives or takes in them. */
+  long movedBytes() {
+    return shares.values().stream().mapToLong(share -> share.movedBytes).max().orElse(0);
+  }
+
+  /**
+   * The share of all lanes' room that goes unused on those with less than this part of the mean,
+   * both in groups and in weight.
+   */
+  double idleShare(double part) {
+    return lanesBelow(part).stream()
+        .mapToDouble(share -> 1.0 / takers.size() - (double) share.groups.size() / micros.length)
+        .sum();
   }
 
   /**
    * Has each such lane take half the gap to the fullest lane that it may trade with, and first the
    * groups whose checkpoints are near.
    */
-  Map<Integer, Integer> fillLanesBelow(double part, boolean gently, Blocks blocks) {
+  void fillLanesBelow(double part, boolean gently, Blocks blocks) {
     long gentleBytes = GENTLE_BYTES + GENTLE_BYTES_A_WORKER * layout.seats().length;
     long mostBytes = gently ? Math.min(gentleBytes, MOVED_BYTES) : MOVED_BYTES;
     for (Share to : lanesBelow(part)) {
@@ -159,7 +178,6 @@ final class LaneLoads {
                   .thenComparingLong(from -> from.groups.stream().filter(near::test).count()))
           .ifPresent(from -> fill(to, from, near, mostBytes));
     }
-    return moves;
   }
 
   private void fill(Share to, Share from, IntPredicate near, long mostBytes) {

@@ -87,18 +87,18 @@ final class Membership {
     return 2 * inReach >= roster.seats(s -> s != Standing.GONE).length ? Tenure.MOST : inReach;
   }
 
-  /** The time since a worker last came up, or since the term began. */
-  long sinceArrivalMs() {
-    return scope.millis() - arrivedAtMs;
-  }
-
   /**
-   * Whether a worker that is down may be about to start. One that has just come and gone is not.
+   * How many workers that are down may be about to start: none unless another has come up, or the
+   * term has begun, within this time. One that has just come and gone is not among them.
    */
-  boolean expectsArrival(long withinMs) {
-    return IntStream.of(roster.seats(s -> s == Standing.DOWN))
-        .anyMatch(
-            seat -> arrivalsMs.getOrDefault(seat, Long.MIN_VALUE) < scope.millis() - withinMs);
+  int mayArrive(long withinMs) {
+    long sinceMs = scope.millis() - withinMs;
+    return arrivedAtMs <= sinceMs
+        ? 0
+        : (int)
+            IntStream.of(roster.seats(s -> s == Standing.DOWN))
+                .filter(seat -> arrivalsMs.getOrDefault(seat, Long.MIN_VALUE) < sinceMs)
+                .count();
   }
 
   /** How long the roster has stood as it is. */

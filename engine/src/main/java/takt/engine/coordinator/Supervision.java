@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import takt.base.Fence;
 import takt.base.Wire;
 import takt.engine.job.Code;
 import takt.engine.job.JobRecord;
@@ -26,12 +27,6 @@ import takt.engine.plan.Start;
 final class Supervision {
   private static final long REVIEW_MS = 250;
   private static final long CALM_MS = 1000;
-
-  /** Past this, a job with a backlog may be short of the very worker that waits to take part. */
-  private static final long CATCH_UP_MS = 8000;
-
-  /** After a rebuild, a checkpoint and repair share the cores, and a move would be late. */
-  private static final long SETTLE_MS = 6000;
 
   private static final long METASTORE_STALL_MS = 2000;
   private static final long RETRY_SOURCE_MS = 1000;
@@ -98,9 +93,7 @@ final class Supervision {
   /** Starts a new attempt. */
   void recover(Footing footing, Wish wish) {
     checkpointed = footing.head().checkpoint().batch();
-    if (!wish.moves().isEmpty()) {
-      balancer.moved(footing.head().committed());
-    }
+    balancer.begins(wish, footing.head().committed());
     GroupPlanner planner = plannerFrom(footing.head().committed());
     recovery =
         new Recovery(
@@ -193,6 +186,15 @@ final class Supervision {
     return earlier != null;
   }
 
+  /** Whether it is on time, and past its first batches. */
+  boolean isOnTime() {
+    return running != null
+        && scope.millis() - running.sinceMs() >= 2 * CALM_MS
+        && commits != null
+        && commits.committed() > startedAfter
+        && commits.timing().lateForMs() == 0;
+  }
+
   boolean mayNeed(int seat) {
     return running == null || Arrays.binarySearch(running.layout().seats(), seat) >= 0;
   }
@@ -233,6 +235,18 @@ final class Supervision {
           term.membership().doubt(seat);
         }
       }
+    } else if (!mayNeed(seat) && !state.started().equals(Fence.NONE)) {
+      dismiss(seat);
+    }
+  }
+
+  /**
+   * Ends the earlier attempt that a returned worker still runs, since it may wait long for its next
+   * and would go on asking its peers. Its state is of no use once this attempt has committed.
+   */
+  private void dismiss(int seat) {
+    if (commits != null && commits.committed() > startedAfter) {
+      term.send(seat, new Control.Stop(job.id(), job.fence(), commits.committed(), job.fence()));
     }
   }
 
@@ -283,6 +297,10 @@ final class Supervision {
       event(Insight.Kind.RECOVERY, "rebuilt in " + (scope.millis() - now.sinceMs()) + " ms");
     }
     commits = latest;
+    if (latest.timing().resumedAtMs() != Heartbeat.Timing.NOT_YET) {
+      long dueAtMs = job.traits().onSchedule() ? job.closesAtMs(startedAfter + 1) : 0;
+      balancer.resumed(dueAtMs, latest.timing().resumedAtMs());
+    }
     if (latest.checkpointed() > checkpointed) {
       checkpointed = latest.checkpointed();
       balancer.checkpointed(checkpointed);
@@ -357,22 +375,18 @@ final class Supervision {
       resendStarts(now);
     }
     Heartbeat.Commits latest = commits;
+    long calmMs = nowMs - Math.max(now.sinceMs(), rebuiltAtMs);
     if (latest == null
         || latest.rebuilding()
         || ending
         || job.state() != JobState.RUNNING
-        || nowMs - Math.max(now.sinceMs(), rebuiltAtMs) < CALM_MS) {
+        || calmMs < CALM_MS) {
       return;
     }
-    // A pause would only lengthen a catch-up.
-    if (latest.behind() && nowMs - now.sinceMs() < CATCH_UP_MS && !isStuck(latest)) {
-      return;
-    }
-    Wish wish = balancer.admit(now.layout(), !isStuck(latest));
-    boolean settling = job.traits().onSchedule() && nowMs < rebuiltAtMs + SETTLE_MS;
-    if (wish == null && !isStuck(latest) && !settling) {
-      wish = balancer.review(job, now.layout(), new Balancer.Moment(nowMs, nowMs - now.sinceMs()));
-    }
+    Wish wish =
+        isStuck(latest)
+            ? balancer.admit(now.layout())
+            : balancer.review(now.layout(), new Balancer.Moment(nowMs, calmMs, latest.timing()));
     if (wish != null) {
       driver.restart(wish);
     }
@@ -380,7 +394,7 @@ final class Supervision {
 
   /**
    * A move would not help an attempt that commits nothing, and would restart the search for the
-   * cause.
+   * cause. But it may be short of the very worker that waits to take part.
    */
   private boolean isStuck(Heartbeat.Commits latest) {
     return latest.committed() == startedAfter

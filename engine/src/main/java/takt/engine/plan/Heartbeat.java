@@ -72,7 +72,6 @@ public record Heartbeat(
    *
    * @param rebuilding whether the attempt still replays
    * @param checkpointed the batch of the checkpoint that counts
-   * @param behind whether the job has a backlog
    * @param metastoreStalledMs how long its current write has gone unanswered
    */
   public record Commits(
@@ -80,8 +79,19 @@ public record Heartbeat(
       boolean rebuilding,
       boolean ended,
       long checkpointed,
-      boolean behind,
+      Timing timing,
       long metastoreStalledMs) {}
+
+  /**
+   * How an attempt keeps its time. A job that has no schedule is never late.
+   *
+   * @param resumedAtMs when it first committed, by the cluster's clock
+   * @param slackMs how much longer its recent batches could have taken without being late
+   * @param lateForMs 0 if it is on time, and else how long it has not been
+   */
+  public record Timing(long resumedAtMs, long slackMs, long lateForMs) {
+    public static final long NOT_YET = Long.MAX_VALUE;
+  }
 
   /**
    * Why a job does not go on.

@@ -117,7 +117,12 @@ public final class StandIn {
         start.root() == null
             ? null
             : new Heartbeat.Commits(
-                Math.min(closed, plan.throughBatch()), false, false, -1, false, 0);
+                Math.min(closed, plan.throughBatch()),
+                false,
+                false,
+                -1,
+                new Heartbeat.Timing(0, 0, 0),
+                0);
     return List.of(
         new Heartbeat.Job(
             spec.id(), 0, 1, start.fence(), plan.throughBatch(), commits, null, load));

@@ -6,6 +6,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import takt.base.Fence;
+import takt.base.Roster;
+import takt.engine.coordinator.Admin;
+import takt.engine.coordinator.Insight;
 import takt.engine.job.Settings;
 import takt.sim.cluster.Node;
 import takt.sim.input.Traffic;
@@ -19,6 +23,7 @@ class MovesTest {
   private final Trial trial = Runs.cluster(1, WORKERS);
   private final BitSet replayed = new BitSet();
   private final List<String> calls = new ArrayList<>();
+  private final List<Insight> insights = new ArrayList<>();
 
   @Test
   void aWorkerThatStaysSlowLosesLoadAndItsLossThenRebuildsTwoWorkersGroups() {
@@ -52,6 +57,46 @@ class MovesTest {
     run.finish();
     assertThat(run.ledger().record().fence().attempt()).isGreaterThan(attempt);
     assertThat(run.manifests().get(119).blocks()).hasSize(WORKERS);
+  }
+
+  @Test
+  void aReturnedWorkerWaitsQuietlyWhileAPauseWouldMakeBatchesLate() {
+    Run run = submit(Traffic.steady(12, 400, 1)).until(10);
+    Node worker = trial.cluster().workers().get(2);
+    worker.machine().freeze();
+    run.until(40);
+    // Batches now take over 300 ms, which is on time and leaves no room.
+    trial.sim().network().setLatency(45_000, 45_000);
+    run.until(60);
+    long thawedMs = run.sim().unixMs();
+    long attempt = run.ledger().record().fence().attempt();
+    worker.machine().thaw();
+    run.until(160);
+    assertThat(trial.cluster().standing(worker)).isEqualTo(Roster.Standing.UP);
+    assertThat(run.ledger().record().fence().attempt()).isEqualTo(attempt);
+    assertThat(run.catchUpMs(thawedMs)).isZero();
+    trial.cluster().ask(Admin::insight, (insight, failure) -> insights.add(insight));
+    run.until(161);
+    assertThat(insights.get(0).heartbeats().get(worker.id()).jobs().get(0).started())
+        .isEqualTo(Fence.NONE);
+
+    trial.sim().network().setLatency(300, 700);
+    trial.await(() -> calls.contains("handOver"), 10_000, () -> "it got no key group");
+    assertThat(run.until(run.ledger().head().committed() + 5).catchUpMs(thawedMs)).isZero();
+  }
+
+  @Test
+  void aReturnedWorkerTakesPartOnlyOnceAllItsLinksCanBeOpen() {
+    Run run = submit(Traffic.steady(12, 100, 1)).until(10);
+    Node worker = trial.cluster().workers().get(2);
+    worker.machine().freeze();
+    run.until(40);
+    long thawedMs = run.sim().unixMs();
+    worker.machine().thaw();
+    run.sim().runFor(1_900);
+    assertThat(run.ledger().record().fence().attempt()).isEqualTo(2);
+    assertThat(run.finish().catchUpMs(thawedMs)).isZero();
+    assertThat(run.ledger().record().fence().attempt()).isGreaterThan(2);
   }
 
   private Run submit(Traffic traffic) {

@@ -203,6 +203,29 @@ class RecoveryTest {
   }
 
   @Test
+  void aStallAmongManyWorkersIsForgivenOnlyUntilTheJobIsFirstOnTime() {
+    Trial trial = Runs.cluster(1, 25);
+    Run run = Runs.paced(trial, new Fraud(500), Traffic.steady(4, 100, 1), Settings.DEFAULT);
+    long roster = run.until(0).trial().cluster().roster().version();
+    stall(run, 1_350);
+    assertThat(run.until(25).trial().cluster().roster().version()).isEqualTo(roster);
+    stall(run, 1_350);
+    assertThat(trial.cluster().roster().version()).isGreaterThan(roster);
+  }
+
+  @Test
+  void aLossNeverFindsMuchMoreThanASecondOfTheBusiestLanesWorkToReplay() {
+    Run run =
+        Runs.paced(Runs.cluster(1, 3), new Fraud(500), Traffic.steady(3, 450, 1), Settings.DEFAULT);
+    run.owner().job().log().setCost(10_000_000);
+    List<Long> due = new ArrayList<>();
+    run.ledger()
+        .onCommit(c -> due.add(c.manifest().batch() - run.ledger().head().checkpoint().batch()));
+    run.finish();
+    assertThat(due).allMatch(batches -> batches <= 100);
+  }
+
+  @Test
   void aWorkerThatReturnsWithAnEmptyDiskGetsWorkAndCopiesAgain() {
     Run run =
         Runs.paced(Runs.cluster(1, 4), new Fraud(500), Traffic.steady(16, 600, 3), Settings.DEFAULT)
@@ -333,6 +356,12 @@ class RecoveryTest {
     long faultMs = run.sim().unixMs();
     fault.accept(run);
     return run.until(199).catchUpMs(faultMs);
+  }
+
+  private static void stall(Run run, long ms) {
+    worker(run, 7).freeze();
+    run.sim().runFor(ms);
+    worker(run, 7).thaw();
   }
 
   private static Run fraud(Trial trial, Shuffling shuffling) {

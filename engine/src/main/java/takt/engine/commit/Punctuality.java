@@ -1,0 +1,44 @@
+package takt.engine.commit;
+
+import takt.engine.job.JobRecord;
+import takt.engine.log.Manifest;
+import takt.engine.plan.Heartbeat;
+
+/** Watches how soon an attempt's batches are committed. Times are by the cluster's clock. */
+final class Punctuality {
+  /** Of the promised 400 ms, a record's own batch takes 100, and the reader needs some too. */
+  private static final long ALLOWED_DELAY_MS = 250;
+
+  /** What is left of a long delay with each later batch. One of 3 s is forgotten after 6. */
+  private static final double DECAY = 0.95;
+
+  private final JobRecord job;
+  private final long allowedMs;
+  private long resumedAtMs = Heartbeat.Timing.NOT_YET;
+  private long onTimeAtMs;
+  private long lastDelayMs;
+  private double recentDelayMs;
+
+  Punctuality(JobRecord job, long nowMs) {
+    this.job = job;
+    allowedMs = ALLOWED_DELAY_MS * Math.max(100, job.spec().settings().intervalMs()) / 100;
+    onTimeAtMs = nowMs;
+  }
+
+  void committed(Manifest manifest, long nowMs) {
+    resumedAtMs = Math.min(resumedAtMs, nowMs);
+    lastDelayMs = job.traits().onSchedule() ? nowMs - job.closesAtMs(manifest.lastBatch()) : 0;
+    recentDelayMs = Math.max((double) lastDelayMs, DECAY * recentDelayMs);
+    if (lastDelayMs <= allowedMs) {
+      onTimeAtMs = nowMs;
+    }
+  }
+
+  Heartbeat.Timing timing(long committed, long nowMs) {
+    boolean late = lastDelayMs > allowedMs || job.isBehind(committed, nowMs - allowedMs);
+    return new Heartbeat.Timing(
+        resumedAtMs,
+        Math.max(0, allowedMs - (long) recentDelayMs),
+        late ? Math.max(1, nowMs - onTimeAtMs) : 0);
+  }
+}

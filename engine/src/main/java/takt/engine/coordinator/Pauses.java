@@ -1,0 +1,63 @@
+package takt.engine.coordinator;
+
+import takt.engine.plan.Heartbeat;
+
+/**
+ * Says whether an attempt that a job could do without is worth its pause. The rule is that of
+ * renting or buying: a flaw is mended once it has cost a few times what mending it would. The part
+ * of a pause that would make a punctual job late is very dear.
+ */
+final class Pauses {
+  /** A job that is late for longer than this is not catching up, and has no promise to lose. */
+  private static final long CATCH_UP_MS = 8000;
+
+  /** Even on so many workers that no pause fits, one in this time leaves the p99 alone. */
+  private static final long LONGEST_WAIT_MS = 15 * 60_000;
+
+  /** What a millisecond of a pause costs, in milliseconds of the whole job's work. */
+  private static final long PRICE = 3;
+
+  private static final long LATE_PRICE = 100;
+
+  // The first guess, from one-core machines. The coordinator has three messages for each worker.
+  private static final long BASE_MS = 50;
+  private static final double MS_A_WORKER = 1.25;
+  private static final long BYTES_A_MS = 100_000;
+
+  /**
+   * What a new attempt would mend.
+   *
+   * @param gain the share of the job's capacity that it would win
+   * @param lastedMs for how long it would have
+   * @param sizeBytes the most state that one lane would give or take
+   * @param saturated whether it relieves a lane too busy to catch up in time after a fault
+   */
+  record Case(double gain, long lastedMs, int workers, long sizeBytes, boolean saturated) {
+    long guessMs() {
+      return BASE_MS + (long) (MS_A_WORKER * workers) + sizeBytes / BYTES_A_MS;
+    }
+  }
+
+  private final boolean onSchedule;
+
+  /** How much longer than their guess pauses have lately been. */
+  private long excessMs;
+
+  Pauses(boolean onSchedule) {
+    this.onSchedule = onSchedule;
+  }
+
+  boolean isWorthIt(Case move, Heartbeat.Timing timing) {
+    long pauseMs = Math.max(move.guessMs() / 2, move.guessMs() + excessMs);
+    boolean promised = onSchedule && !move.saturated() && timing.lateForMs() < CATCH_UP_MS;
+    long lateMs = promised ? Math.max(0, pauseMs - timing.slackMs()) : 0;
+    return move.gain() * move.lastedMs() >= PRICE * pauseMs + LATE_PRICE * lateMs
+        || move.lastedMs() >= LONGEST_WAIT_MS;
+  }
+
+  /** A long pause is believed at once, and a short one by halves. */
+  void took(Case move, long pauseMs) {
+    long itsMs = pauseMs - move.guessMs();
+    excessMs = Math.max(itsMs, (excessMs + itsMs) / 2);
+  }
+}
