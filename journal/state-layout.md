@@ -64,11 +64,20 @@ Because freeing happens at no fixed time, an upgrade may not lengthen an expiry.
 - **`System.arraycopy` for the undo copy** was 5% of the profile. A plain loop took the card stage from 14.1
   to 12.6 units. `-XX:UseAVX=2` had given about the same, so the 64-byte loads are the suspect.
 
-## A known limit
+## Values whose sizes drift
 
-Freed pieces of the arena are reused only at their own size, and never merged. If many keys' values grow in step,
-each size that they pass keeps a full set of pieces: by arithmetic up to 12 times the live state, which the reported
-size of the state does not show. Merging would mean walking the free lists, at a cache miss a piece, and was not built.
+Freed pieces are reused only at their own size. If many keys' values grow in step, each size that they pass keeps a full
+set of pieces. In `CompactionTest`, 4,000 values grow to 4 KB: the slabs held 196 MB around 16.6 MB of state.
+
+| Option | Why not, or why |
+| --- | --- |
+| Merge neighbours in the free lists | A cache miss for each free piece, in one pause, and live pieces still split the holes. Not built. |
+| Pages of one size each, given back when empty | One straggler pins a page. Not built. |
+| **Move what is in use to new slabs** | Only its entry points to a piece, so this needs no care for undo or checkpoints. |
+
+Once a third of a store's pieces is free, each batch moves twice as many entries as it has records, and the old slabs
+then go to the collector. The test now ends with 25 MB. A write that keeps its size does no more than before; one that
+changes it also tests a bit and counts words. Pages of entries never move, so those stay at a key group's peak.
 
 ## Sizes
 

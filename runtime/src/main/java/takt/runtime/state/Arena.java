@@ -7,17 +7,14 @@ import takt.runtime.JobFailedException;
 /**
  * A lane's memory for keyed state: a few large arrays of words, which the collector neither scans
  * nor, at full size, copies. An address is a slab's number and a place in it, and is never zero.
- * Freed pieces wait in a list for their size.
+ * {@link Pieces} cuts slabs up.
  */
 final class Arena {
   private static final int PLACE_BITS = 20;
   private static final int MAX_SLABS = 1 << (Integer.SIZE - PLACE_BITS);
 
   /** With its header, a full slab stays just under 8 MB, so it fills whole heap regions. */
-  private static final int SLAB_WORDS = (1 << PLACE_BITS) - 4;
-
-  /** A larger piece is a slab of its own. */
-  private static final int SHARED_WORDS = 1 << 15;
+  static final int SLAB_WORDS = (1 << PLACE_BITS) - 4;
 
   private static final long[] NONE = {};
 
@@ -27,9 +24,9 @@ final class Arena {
   private long[][] slabs = {new long[ZERO_WORDS]};
   private int slabCount = 1;
   private final ArrayDeque<Integer> freeSlabs = new ArrayDeque<>();
-  private final int[] freePieces = new int[sizeClass(SHARED_WORDS) + 1];
-  private int open;
-  private int used = ZERO_WORDS;
+
+  /** The pages of all tables, which never move. */
+  final Pieces pages = new Pieces(this);
 
   long[] slab(int address) {
     return slabs[slabNumber(address)];
@@ -48,55 +45,26 @@ final class Arena {
     return address >>> PLACE_BITS;
   }
 
+  /** The memory that all slabs take. */
+  long sizeBytes() {
+    return Long.BYTES * Arrays.stream(slabs, 0, slabCount).mapToLong(slab -> slab.length).sum();
+  }
+
   static int place(int address) {
     return address & ((1 << PLACE_BITS) - 1);
   }
 
-  /** Sizes are exact up to 16 words. From there, there are eight for each doubling. */
-  private static int sizeClass(int words) {
-    int shift = coarseness(words);
-    return (shift << 3) + ((words - 1) >>> shift);
+  static int address(int slabNumber, int place) {
+    return slabNumber << PLACE_BITS | place;
   }
 
-  private static int coarseness(int words) {
-    return Math.max(0, Integer.SIZE - 4 - Integer.numberOfLeadingZeros(words - 1));
+  void freeSlab(int number) {
+    slabs[number] = NONE;
+    freeSlabs.push(number);
   }
 
-  /** The words that a piece of this size really takes. */
-  static int rounded(int words) {
-    return ((words - 1) | ((1 << coarseness(words)) - 1)) + 1;
-  }
-
-  /** The piece may hold anything. */
-  int allocate(int words) {
-    int size = rounded(words);
-    if (size > SHARED_WORDS) {
-      return addSlab(size) << PLACE_BITS;
-    }
-    int address = freePieces[sizeClass(size)];
-    if (address != 0) {
-      freePieces[sizeClass(size)] = (int) slab(address)[place(address)];
-      return address;
-    }
-    if (size > slabs[open].length - used) {
-      open = addSlab(Math.min(SLAB_WORDS, Math.max(4 * slabs[open].length, 8 * size + 1024)));
-      used = 0;
-    }
-    used += size;
-    return open << PLACE_BITS | (used - size);
-  }
-
-  void free(int address, int words) {
-    if (words > SHARED_WORDS) {
-      slabs[address >>> PLACE_BITS] = NONE;
-      freeSlabs.push(address >>> PLACE_BITS);
-    } else {
-      slab(address)[place(address)] = freePieces[sizeClass(words)];
-      freePieces[sizeClass(words)] = address;
-    }
-  }
-
-  private int addSlab(int words) {
+  /** Returns the slab's number. */
+  int addSlab(int words) {
     if (freeSlabs.isEmpty() && slabCount == MAX_SLABS) {
       throw new JobFailedException(
           "One thread's state is over its limit of 32 GB, or of 4,000 values larger than 256 KB."

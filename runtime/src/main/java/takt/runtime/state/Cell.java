@@ -10,13 +10,15 @@ import takt.runtime.codec.Words;
  */
 final class Cell {
   private final Arena arena;
+  private final Pieces pieces;
   private final int offset;
   final int fixedWords;
   final boolean inline;
   final WordLoops loops;
 
-  Cell(Arena arena, int offset, int fixedWords) {
+  Cell(Arena arena, Pieces pieces, int offset, int fixedWords) {
     this.arena = arena;
+    this.pieces = pieces;
     this.offset = offset;
     this.fixedWords = fixedWords;
     this.inline = fixedWords != Type.VARIABLE;
@@ -73,9 +75,9 @@ final class Cell {
     int growth = 0;
     if (!inline) {
       int address = (int) slab[entry + offset];
-      if (address == 0 || Arena.rounded(words(slab, entry)) != Arena.rounded(count)) {
-        growth = Arena.rounded(count) - free(slab, entry);
-        address = arena.allocate(count);
+      if (address == 0 || Pieces.rounded(words(slab, entry)) != Pieces.rounded(count)) {
+        growth = Pieces.rounded(count) - free(slab, entry);
+        address = pieces.allocate(count);
       }
       slab[entry + offset] = (long) count << 32 | Integer.toUnsignedLong(address);
     }
@@ -89,9 +91,18 @@ final class Cell {
     if (inline || reference == 0) {
       return 0;
     }
-    arena.free((int) reference, length(reference));
+    pieces.free((int) reference, length(reference));
     slab[entry + offset] = 0;
-    return Arena.rounded(length(reference));
+    return Pieces.rounded(length(reference));
+  }
+
+  void moveIfRetired(long[] slab, int entry) {
+    long reference = inline ? 0 : slab[entry + offset];
+    if (reference != 0 && pieces.isRetired((int) reference)) {
+      Words old = view(slab, entry);
+      free(slab, entry);
+      fill(slab, entry, old.array, old.at, length(reference));
+    }
   }
 
   /** The length and address of what lies outside an entry, or zero if there is no entry. */

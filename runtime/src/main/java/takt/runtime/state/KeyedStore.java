@@ -29,6 +29,7 @@ public final class KeyedStore implements Store {
   private final Type valueType;
   private final UndoLog undo;
   private final Sweeper sweeper;
+  private final Compactor compactor;
   private final ArrayDeque<Segment> spareSegments = new ArrayDeque<>();
   public final Prefetcher prefetcher = new Prefetcher(this);
   final KeyHash keyHash;
@@ -70,13 +71,15 @@ public final class KeyedStore implements Store {
     this.arena = arena;
     this.shape = shape;
     this.valueType = valueType;
-    keys = new Cell(arena, 1, keyWords);
-    values = new Cell(arena, keys.end(), valueType.words());
+    Pieces outside = new Pieces(arena);
+    keys = new Cell(arena, outside, 1, keyWords);
+    values = new Cell(arena, outside, keys.end(), valueType.words());
     undo = new UndoLog();
     copies = undo;
     tables = new Table[lane.keyGroups()];
     savers = new TableSaver[lane.keyGroups()];
     sweeper = new Sweeper(this);
+    compactor = new Compactor(this, outside);
   }
 
   static long batchOf(long stamp) {
@@ -111,6 +114,7 @@ public final class KeyedStore implements Store {
       long forgotten = settled - lifetime;
       sweeper.sweep(lane.groups(), forgotten, Math.min(settled, lane.countedBatch()), records);
     }
+    compactor.compact(records);
   }
 
   /**
@@ -344,6 +348,7 @@ public final class KeyedStore implements Store {
     }
     table.freePages();
     tables[group] = null;
+    compactor.compact(0);
   }
 
   @Override

@@ -109,7 +109,7 @@ final class Table {
       if (page == pages.length) {
         pages = Arrays.copyOf(pages, 2 * page);
       }
-      pages[page] = arena.allocate(PAGE_ENTRIES * entryWords);
+      pages[page] = arena.pages.allocate(PAGE_ENTRIES * entryWords);
     }
     return entry(carved++);
   }
@@ -149,7 +149,7 @@ final class Table {
 
   void freePages() {
     for (int first = 0; first < carved; first += PAGE_ENTRIES) {
-      arena.free(entry(first), PAGE_ENTRIES * entryWords);
+      arena.pages.free(entry(first), PAGE_ENTRIES * entryWords);
     }
   }
 

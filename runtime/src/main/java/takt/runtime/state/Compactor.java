@@ -1,0 +1,54 @@
+package takt.runtime.state;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves a store's keys and values of variable size into new slabs, a few in each batch, once the
+ * old ones are full of holes. Only its entry points to such a piece, since undo and checkpoints
+ * take copies, so this may go on at any time between batches, and for any group.
+ */
+final class Compactor {
+  private static final int MIN_ENTRIES_PER_BATCH = 256;
+
+  private final KeyedStore store;
+  private final Pieces pieces;
+
+  /** The number of groups while there is nothing to do. */
+  private int group;
+
+  private int scanned;
+
+  Compactor(KeyedStore store, Pieces pieces) {
+    this.store = store;
+    this.pieces = pieces;
+    group = store.tables.length;
+  }
+
+  /** Looks at twice as many entries as the batch could write, so that it keeps up. */
+  void compact(int records) {
+    @Nullable Table[] tables = store.tables;
+    if (group == tables.length) {
+      if (!pieces.isWasteful()) {
+        return;
+      }
+      pieces.retire();
+      group = 0;
+    }
+    long budget = MIN_ENTRIES_PER_BATCH + 2L * records;
+    for (; group < tables.length; group++, scanned = 0) {
+      Table table = tables[group];
+      for (; table != null && scanned < table.carved; scanned++) {
+        if (budget-- == 0) {
+          return;
+        }
+        long[] slab = store.arena.slab(table.entry(scanned));
+        int entry = Arena.place(table.entry(scanned));
+        if (slab[entry] != Table.FREE) {
+          store.keys.moveIfRetired(slab, entry);
+          store.values.moveIfRetired(slab, entry);
+        }
+      }
+    }
+    pieces.freeRetired();
+  }
+}

@@ -1,0 +1,110 @@
+package takt.runtime.state;
+
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * Cuts pieces from slabs of its own. Freed pieces wait in a list for their size, and are never
+ * merged. If too many wait in vain, a {@link Compactor} has the slabs retired, moves what is in use
+ * out of them, and lets them go.
+ */
+final class Pieces {
+  /** A larger piece is a slab of its own. */
+  private static final int SHARED_WORDS = 1 << 15;
+
+  /** Less than this is not worth moving anything for. */
+  private static final int LEAST_WASTE_WORDS = 1 << 12;
+
+  private final Arena arena;
+  private final int[] freeLists = new int[sizeClass(SHARED_WORDS) + 1];
+  private final BitSet slabs = new BitSet();
+  private final BitSet retired = new BitSet();
+  private int open;
+  private int openWords;
+  private int used;
+
+  /** What has been cut from the slabs that are not retired, and how much of it is in the lists. */
+  private long cutWords;
+
+  private long freeWords;
+
+  Pieces(Arena arena) {
+    this.arena = arena;
+  }
+
+  /** Sizes are exact up to 16 words. From there, there are eight for each doubling. */
+  private static int sizeClass(int words) {
+    int shift = coarseness(words);
+    return (shift << 3) + ((words - 1) >>> shift);
+  }
+
+  private static int coarseness(int words) {
+    return Math.max(0, Integer.SIZE - 4 - Integer.numberOfLeadingZeros(words - 1));
+  }
+
+  /** The words that a piece of this size really takes. */
+  static int rounded(int words) {
+    return ((words - 1) | ((1 << coarseness(words)) - 1)) + 1;
+  }
+
+  /** The piece may hold anything. */
+  int allocate(int words) {
+    int size = rounded(words);
+    if (size > SHARED_WORDS) {
+      return Arena.address(arena.addSlab(size), 0);
+    }
+    int address = freeLists[sizeClass(size)];
+    if (address != 0) {
+      freeLists[sizeClass(size)] = (int) arena.slab(address)[Arena.place(address)];
+      freeWords -= size;
+      return address;
+    }
+    if (size > openWords - used) {
+      openWords = Math.min(Arena.SLAB_WORDS, Math.max(4 * openWords, 8 * size + 1024));
+      open = arena.addSlab(openWords);
+      slabs.set(open);
+      used = 0;
+    }
+    used += size;
+    cutWords += size;
+    return Arena.address(open, used - size);
+  }
+
+  void free(int address, int words) {
+    if (words > SHARED_WORDS) {
+      arena.freeSlab(Arena.slabNumber(address));
+    } else if (!isRetired(address)) {
+      arena.slab(address)[Arena.place(address)] = freeLists[sizeClass(words)];
+      freeLists[sizeClass(words)] = address;
+      freeWords += rounded(words);
+    }
+  }
+
+  /**
+   * Whether over a third is free, so that moving the rest costs about as much as freeing it did.
+   */
+  boolean isWasteful() {
+    return freeWords > LEAST_WASTE_WORDS && 3 * freeWords > cutWords;
+  }
+
+  /** Cuts no more pieces from the present slabs. */
+  void retire() {
+    retired.or(slabs);
+    slabs.clear();
+    Arrays.fill(freeLists, 0);
+    openWords = (int) Math.min(Arena.SLAB_WORDS, (cutWords - freeWords) / 4);
+    used = openWords;
+    cutWords = 0;
+    freeWords = 0;
+  }
+
+  boolean isRetired(int address) {
+    return retired.get(Arena.slabNumber(address));
+  }
+
+  /** Nothing may point into them any more. */
+  void freeRetired() {
+    retired.stream().forEach(arena::freeSlab);
+    retired.clear();
+  }
+}
