@@ -39,7 +39,17 @@ final class NettyLoop implements Loop {
                 : NioIoHandler.newFactory(),
             Integer.MAX_VALUE,
             RejectedExecutionHandlers.reject(),
-            TASK_QUANTUM_MS);
+            TASK_QUANTUM_MS) {
+          /** After an error outside a task, Netty would only log it and close every socket. */
+          @Override
+          protected void run() {
+            try {
+              super.run();
+            } catch (Throwable e) {
+              fail(e);
+            }
+          }
+        };
   }
 
   /** Daemon threads that have a cache in Netty's buffer pool. */

@@ -211,10 +211,14 @@ final class NettyNetwork implements Network {
         };
     loop.events()
         .register(channel)
-        .addListener(registered -> channel.connect(target).addListener(onConnected));
+        .addListener(
+            (ChannelFutureListener)
+                registered ->
+                    (registered.isSuccess() ? channel.connect(target) : registered)
+                        .addListener(onConnected));
   }
 
-  /** Netty's own timeout, and a missing route, are connect exceptions too. */
+  /** Netty's own timeout, and the system's, are connect exceptions too. */
   private static boolean isRefusal(Throwable cause) {
     return cause instanceof ConnectException
         && String.valueOf(cause.getMessage()).matches("(?is).*(refused|error\\(-111\\)).*");

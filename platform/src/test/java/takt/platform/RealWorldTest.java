@@ -4,9 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static takt.platform.TestNode.next;
 
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelConfig;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
+import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.logging.LoggingHandler;
 import java.io.EOFException;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -66,6 +77,39 @@ class RealWorldTest {
             });
     assertThat(next(node.failures)).hasMessage("broken invariant");
     assertThatThrownBy(() -> node.world.call(() -> 1)).hasMessage("broken invariant");
+  }
+
+  @Test
+  void anErrorInsideNettyStopsTheWorldToo() throws Exception {
+    RecvByteBufAllocator failing =
+        new DefaultMaxMessagesRecvByteBufAllocator() {
+          @Override
+          public ExtendedHandle newHandle() {
+            return new MaxMessageHandle() {
+              @Override
+              public int guess() {
+                return 1;
+              }
+
+              @Override
+              public void reset(ChannelConfig config) {
+                throw new OutOfMemoryError("while reading");
+              }
+            };
+          }
+        };
+    var bound =
+        new ServerBootstrap()
+            .group(((NettyLoop) node.world.loop()).events())
+            .channel(
+                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .childOption(ChannelOption.RECVBUF_ALLOCATOR, failing)
+            .childHandler(new LoggingHandler())
+            .bind(Endpoint.loopback(0).resolve());
+    try (SocketChannel peer = SocketChannel.open(bound.sync().channel().localAddress())) {
+      peer.write(ByteBuffer.allocate(1));
+      assertThat(next(node.failures)).hasMessage("while reading");
+    }
   }
 
   @Test
