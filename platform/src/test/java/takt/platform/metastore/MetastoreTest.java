@@ -3,6 +3,7 @@ package takt.platform.metastore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,6 +49,15 @@ class MetastoreTest {
   static void stop() throws Exception {
     ensemble.close();
     client.close();
+  }
+
+  /** A new log is empty for a moment, and ZooKeeper's reader deletes such a file. */
+  @Test
+  void aMemberThatReportsLeavesANewLogAlone() throws Exception {
+    int follower = (ensemble.awaitAll() + 1) % 3;
+    Path log = Files.createFile(ensemble.dir(follower).resolve("data/version-2/log.7f00000001"));
+    ensemble.awaitAll();
+    assertThat(Files.deleteIfExists(log)).isTrue();
   }
 
   @Test
