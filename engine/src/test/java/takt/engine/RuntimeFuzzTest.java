@@ -15,11 +15,18 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import takt.api.Aggregator;
 import takt.api.Job;
 import takt.api.StateSpec;
+import takt.api.Timer;
+import takt.api.Windows;
 import takt.api.connector.Decoder;
 import takt.api.connector.Position;
 import takt.api.connector.ReaderContext;
@@ -49,7 +56,7 @@ class RuntimeFuzzTest {
   /** A lane's first tables and buffers, and a block of rows that are all alike. */
   private static final long FIXED_BYTES = 8 << 20;
 
-  private static final Job JOB =
+  private static final Job KEYED =
       (pipeline, options) -> {
         var seen =
             pipeline
@@ -73,6 +80,43 @@ class RuntimeFuzzTest {
                   return state.orElse(0L);
                 })
             .output("sums");
+      };
+
+  private static final Job TIMED =
+      (pipeline, options) -> {
+        var sales =
+            pipeline
+                .source(Sale.class)
+                .watermarks(Sale::card, Duration.ofSeconds(5))
+                .keyBy(String.class, Sale::shop);
+        var shops = Aggregator.of(String.class, Sale::shop, String::concat);
+        Duration second = Duration.ofSeconds(1);
+        sales
+            .window("sliding", Windows.sliding(second.multipliedBy(2), second), Sale::card)
+            .aggregate(Aggregator.count(), Long.class, (shop, window, count) -> count)
+            .output("counts");
+        sales
+            .window("sessions", Windows.sessions(second), Sale::card)
+            .aggregate(shops, String.class, (shop, window, all) -> all)
+            .output("visits");
+        sales
+            .process(
+                StateSpec.of("alarms", Long.class),
+                String.class,
+                (sale, state, context) -> {
+                  context.set(Timer.atEventTime(sale.card()));
+                  context.set(Timer.atClock(sale.card()));
+                },
+                (timer, state, context) -> context.emit(context.key()))
+            .output("rung");
+      };
+
+  private static final Job ITERATING =
+      (pipeline, options) -> {
+        var loop = pipeline.source(Sale.class).iterate("sales", 2, long[].class, new long[2]);
+        var sums = loop.records().sum(2, (sale, into) -> into.add(0, sale.shop().length()));
+        loop.repeat(3, sums, (model, result, iteration) -> result)
+            .output("model", long[].class, model -> model);
       };
 
   private static final Source SALES =
@@ -105,11 +149,11 @@ class RuntimeFuzzTest {
 
   private final Fuzzer fuzzer =
       new Fuzzer(Fuzzer.NUMBERS, FIXED_BYTES, DamagedDataException.class, JobFailedException.class);
-  private final Program program = Programs.compile(JOB, Map.of());
+  private final Program program = Programs.compile(KEYED, Map.of());
 
   @Test
   void mangledRowsGiveValuesOrDamage() throws IOException {
-    try (LocalRun run = newRun()) {
+    try (LocalRun run = newRun(program)) {
       byte[] whole = run.run((partition, into) -> sell(into), false).rows();
       Fuzzer.Decoder read =
           bytes -> {
@@ -121,25 +165,43 @@ class RuntimeFuzzTest {
     }
   }
 
-  @Test
-  void aMangledChunkWithARightChecksumGivesStateOrDamage() throws IOException {
-    List<LocalRun.Chunk> chunks;
-    try (LocalRun run = newRun()) {
-      run.run((partition, into) -> sell(into), false);
-      chunks = run.checkpoint().chunks();
+  static Stream<Named<Job>> jobs() {
+    return Stream.of(
+        Named.of("keyed state", KEYED),
+        Named.of("windows and timers", TIMED),
+        Named.of("cached records", ITERATING));
+  }
+
+  @ParameterizedTest
+  @MethodSource("jobs")
+  void aMangledChunkOrCarryWithARightChecksumGivesStateOrDamage(Job job) throws IOException {
+    Program program = Programs.compile(job, Map.of());
+    LocalRun.Checkpoint saved;
+    try (LocalRun run = newRun(program)) {
+      run.run((partition, into) -> sell(into), job.equals(ITERATING));
+      saved = run.checkpoint();
     }
-    assertThat(chunks).hasSizeGreaterThan(1);
-    for (LocalRun.Chunk chunk : chunks) {
-      Fuzzer.Decoder restoreAndGoOn =
-          body -> {
-            try (LocalRun run = newRun()) {
-              var sealed = List.of(new LocalRun.Chunk(chunk.group(), seal(body)));
-              run.restore(new LocalRun.Checkpoint(0, program.firstCarry(), Map.of(), sealed));
-              run.run((partition, into) -> sell(into), false);
-            }
-          };
+    assertThat(saved.chunks()).isNotEmpty();
+    int rounds = Fuzzer.ROUNDS / 4 / saved.chunks().size();
+    for (LocalRun.Chunk chunk : saved.chunks()) {
       byte[] body = Arrays.copyOf(chunk.bytes(), chunk.bytes().length - Integer.BYTES);
-      assertThat(fuzzer.refusals(body, Fuzzer.ROUNDS / 8, restoreAndGoOn)).isPositive();
+      Fuzzer.Decoder restore =
+          bytes -> goOn(program, saved.carry(), List.of(new LocalRun.Chunk(0, seal(bytes))));
+      assertThat(fuzzer.refusals(body, rounds, restore)).isPositive();
+    }
+    fuzzer.refusals(saved.carry(), rounds, carry -> goOn(program, carry, saved.chunks()));
+  }
+
+  /** Restores, adds to every entry, saves again, and ends the input so that all fires. */
+  private static void goOn(Program program, byte[] carry, List<LocalRun.Chunk> chunks)
+      throws IOException {
+    try (LocalRun run = newRun(program)) {
+      run.restore(new LocalRun.Checkpoint(0, carry, Map.of(), chunks));
+      boolean last = run.run((partition, into) -> sell(into), true).last();
+      run.fullCheckpoint();
+      if (!last) {
+        run.run((partition, into) -> {}, true);
+      }
     }
   }
 
@@ -162,7 +224,7 @@ class RuntimeFuzzTest {
     assertThat(fuzzer.refusals(whole, Fuzzer.ROUNDS / 4, run)).isPositive();
   }
 
-  private LocalRun newRun() {
+  private static LocalRun newRun(Program program) {
     return new LocalRun(program, SALES, 100, 1, 1);
   }
 
