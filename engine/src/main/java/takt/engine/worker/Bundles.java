@@ -11,11 +11,9 @@ import takt.runtime.Parcel;
 
 /**
  * Packs the parcels of many batches into one for each lane, so that a single shuffle carries them.
- * A bundle is a series of: the batch (int64), a length (int32), and that many bytes of a parcel.
+ * A bundle is a {@link Series} whose keys are batches.
  */
 final class Bundles {
-  private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
-
   private record Entry(long batch, ByteBuf bytes) {}
 
   private final Map<Integer, List<Entry>> byLane = new TreeMap<>();
@@ -30,16 +28,9 @@ final class Bundles {
     List<Parcel> bundles = new ArrayList<>();
     byLane.forEach(
         (lane, entries) -> {
-          long sizeBytes = 0;
-          for (Entry entry : entries) {
-            sizeBytes += HEADER_BYTES + entry.bytes().readableBytes();
-          }
-          ByteBuf out = allocator.buffer(Math.toIntExact(sizeBytes));
-          for (Entry entry : entries) {
-            ByteBuf bytes = entry.bytes();
-            out.writeLong(entry.batch()).writeInt(bytes.readableBytes());
-            out.writeBytes(bytes, bytes.readerIndex(), bytes.readableBytes());
-          }
+          long sizeBytes = entries.stream().mapToLong(entry -> entry.bytes().readableBytes()).sum();
+          ByteBuf out = Series.allocate(allocator, entries.size(), sizeBytes);
+          entries.forEach(entry -> Series.append(out, entry.batch(), entry.bytes()));
           bundles.add(new Parcel(lane, out));
         });
     return bundles;
@@ -49,12 +40,13 @@ final class Bundles {
   static Map<Long, List<Parcel>> open(List<Parcel> bundles) {
     Map<Long, List<Parcel>> byBatch = new HashMap<>();
     for (Parcel bundle : bundles) {
-      ByteBuf in = bundle.bytes().duplicate();
-      while (in.isReadable()) {
-        byBatch
-            .computeIfAbsent(in.readLong(), batch -> new ArrayList<>())
-            .add(new Parcel(bundle.lane(), in.readSlice(in.readInt())));
-      }
+      Series.forEach(
+          bundle.bytes(),
+          batch -> true,
+          (bytes, batch) ->
+              byBatch
+                  .computeIfAbsent(batch, unused -> new ArrayList<>())
+                  .add(new Parcel(bundle.lane(), bytes)));
     }
     return byBatch;
   }

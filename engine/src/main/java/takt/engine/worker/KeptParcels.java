@@ -12,10 +12,9 @@ import takt.runtime.Parcel;
 /**
  * What one stage of one batch sent, held in few objects. On a large cluster that is hundreds of
  * tiny parcels. The collector would copy their objects in pauses that all workers wait for, so they
- * are joined in one buffer: the lane (int32), a length (int32), and that many bytes.
+ * are joined in a {@link Series} whose keys are lanes.
  */
 final class KeptParcels {
-  private static final int HEADER_BYTES = 2 * Integer.BYTES;
   private static final int JOIN_BELOW_MEAN_BYTES = 2048;
 
   /** What a buffer costs beside its bytes. */
@@ -34,11 +33,9 @@ final class KeptParcels {
       return;
     }
     large = List.of();
-    joined = allocator.buffer(Math.toIntExact(bytes + (long) HEADER_BYTES * parcels.size()));
+    joined = Series.allocate(allocator, parcels.size(), bytes);
     for (Parcel parcel : parcels) {
-      ByteBuf its = parcel.bytes();
-      joined.writeInt(parcel.lane()).writeInt(its.readableBytes());
-      joined.writeBytes(its, its.readerIndex(), its.readableBytes());
+      Series.append(joined, parcel.lane(), parcel.bytes());
     }
   }
 
@@ -50,14 +47,10 @@ final class KeptParcels {
   List<Parcel> retainFor(BitSet lanes) {
     List<Parcel> wanted = new ArrayList<>();
     large.stream().filter(parcel -> lanes.get(parcel.lane())).forEach(wanted::add);
-    for (int at = 0; at < joined.writerIndex(); ) {
-      int lane = joined.getInt(at);
-      int length = joined.getInt(at + Integer.BYTES);
-      if (lanes.get(lane)) {
-        wanted.add(new Parcel(lane, joined.slice(at + HEADER_BYTES, length)));
-      }
-      at += HEADER_BYTES + length;
-    }
+    Series.forEach(
+        joined,
+        lane -> lanes.get((int) lane),
+        (bytes, lane) -> wanted.add(new Parcel((int) lane, bytes)));
     Parcels.retain(wanted);
     return wanted;
   }
