@@ -142,12 +142,26 @@ public final class Rig implements AutoCloseable {
 
   private void cancel(String job) {
     try {
-      if (client().catalog().latestJob(job).filter(now -> now.state().isActive()).isPresent()) {
-        client().cancel(job);
+      if (isActive(job)) {
+        cancelUnlessEnded(job);
       }
     } catch (TaktException e) {
       tell.accept("job '" + job + "' may still run: " + e.getMessage());
     }
+  }
+
+  private void cancelUnlessEnded(String job) {
+    try {
+      client().cancel(job);
+    } catch (TaktException e) {
+      if (isActive(job)) {
+        throw e;
+      }
+    }
+  }
+
+  private boolean isActive(String job) {
+    return client().catalog().latestJob(job).filter(now -> now.state().isActive()).isPresent();
   }
 
   public synchronized void kill(String node) {
