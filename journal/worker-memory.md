@@ -66,6 +66,37 @@ garbage over the whole heap, and pay for every first touch; we did not try them 
 At 15 million events a second, lanes spent 4% of their time in Netty's allocator. Before it takes a new chunk it searches
 all that are nearly full, and kept parcels fill thousands. Workers now use chunks of 16 MiB in place of 4.
 
+## Running out
+
+Workers ran with `ExitOnOutOfMemoryError`. A function that asked for 8 GB ended all three workers of a local cluster in
+turn, and its job stayed `running`.
+
+| Option | Why not, or why |
+| --- | --- |
+| The coordinator fails a job after some deaths | It cannot tell them from an operator's kills, and the workers are gone by then. Not built. |
+| A dying worker leaves a note on its disk | Works only where something restarts it. Not built. |
+| Catch the error in the lane | Enough for one huge allocation. On a full heap it strikes any thread, and the loop cannot go on after it. |
+| **That, and the loop stands still near the limit** | It then allocates nothing, so the function meets the error alone. What is still held afterwards is state or a leak, and a job is stopped for it. |
+
+On three workers with heaps of 600 MB, beside a fraud job that went on each time, one or two runs each:
+
+| The job | Failed after | Workers |
+| --- | --- | --- |
+| asks for 8 GB at once | 3 s | stay |
+| keeps 20 KB of state for each record, or leaks as much | 9 to 10 s | stay |
+| fills a local list without end, with small objects or arrays of 3 MB | 4 to 9 s | stay |
+| fills a static list without end | 15 to 17 s | stay; one stood still for 50 s, in collections that freed nothing |
+
+The times are from the submit, and the functions went wild after 1 s. The first version lost workers in two of these.
+Arrays of 3 MB fill all of G1's regions while a quarter of the heap counts as free, so a steep rise is now an alarm too.
+With the static list, timers on other threads met the error, and so did the lane while it reported its own. They now
+outlive it, and a lane frees a reserve first.
+
+A stack overflow used to reject its record. With a recursion 25,000 deep, 284 of 3,000 like records were rejected, and
+the rest passed once the method was compiled. The same run showed a second fault of that kind: compiled code threw
+89,447 of 124,992 `NullPointerException`s without their message, which is the reject's reason.
+`-XX:-OmitStackTraceInFastThrow` stops that, and makes such throws slower. Other code is not affected.
+
 ## Wrong guesses
 
 - **That escape analysis was the bottleneck.** The larger inlining limits bring allocation on Java 25 from 224 bytes an

@@ -22,6 +22,9 @@ public interface World {
 
   ByteBufAllocator allocator();
 
+  /** Lets go of memory that was set aside, so that a thread that has run out can go on. */
+  default void releaseReserve() {}
+
   /** Starts a thread for work that computes or blocks. */
   Strand strand(String name);
 }

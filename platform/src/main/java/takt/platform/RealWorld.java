@@ -56,6 +56,7 @@ public final class RealWorld implements World, AutoCloseable {
   private final SessionMetastore metastore;
   private @Nullable FolderLock lock;
   private @Nullable Disk disk;
+  private volatile byte @Nullable [] reserve;
 
   private RealWorld(Access access, Consumer<Throwable> onFailure) {
     loop =
@@ -189,6 +190,18 @@ public final class RealWorld implements World, AutoCloseable {
   @Override
   public ByteBufAllocator allocator() {
     return ALLOCATOR;
+  }
+
+  /** Sets memory aside for {@link #releaseReserve}, unless some is. */
+  public void keepReserve(int bytes) {
+    if (reserve == null) {
+      reserve = new byte[bytes];
+    }
+  }
+
+  @Override
+  public void releaseReserve() {
+    reserve = null;
   }
 
   @Override

@@ -10,9 +10,11 @@ import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import takt.api.Job;
@@ -66,7 +68,8 @@ class StepsTest {
                 () -> {
                   throw new AssertionError("no");
                 },
-            "java.lang.StackOverflowError", () -> descend(0));
+            "java.lang.ClassCastException: class java.lang.String cannot be cast to class takt.runtime.Lines$Line",
+                () -> ((Line) (Object) "text").text());
     failures.forEach(
         (reason, failure) -> {
           Lines.Run run = failingAfterCount(failure);
@@ -81,15 +84,23 @@ class StepsTest {
   }
 
   @Test
-  void aRecordIsNotBlamedForLackOfMemoryOrOfAClass() {
-    assertThatThrownBy(
-            () ->
-                failingAfterCount(
-                        () -> {
-                          throw new OutOfMemoryError();
-                        })
-                    .batch("bad"))
-        .isInstanceOf(OutOfMemoryError.class);
+  void aLackOfStackOrMemoryFailsTheJobAndNamesTheRecordEvenIfWrapped() {
+    Map<String, Runnable> failures =
+        Map.of(
+            "StackOverflowError in takt.runtime.StepsTest.descend", () -> descend(0),
+            "StackOverflowError",
+                () -> CompletableFuture.runAsync(() -> descend(0), Runnable::run).join(),
+            "OutOfMemoryError", () -> Arrays.fill(new long[Integer.MAX_VALUE], 1));
+    failures.forEach(
+        (error, failure) ->
+            assertThatThrownBy(() -> failingAfterCount(failure).batch("a", "bad"))
+                .isInstanceOf(JobFailedException.class)
+                .hasMessageContainingAll(
+                    "Stage 1 (counts)", "partition 0, offset 1", "bad", error));
+  }
+
+  @Test
+  void aRecordIsNotBlamedForLackOfAClass() {
     assertThatThrownBy(
             () ->
                 failingAfterCount(

@@ -165,7 +165,11 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
       afterlife.heard(seat, heartbeat);
       return;
     }
-    if (crew.stateOn(seat) == null) {
+    Heartbeat.Job state = crew.stateOn(seat);
+    Heartbeat.Trouble trouble = state == null ? null : state.trouble();
+    if (trouble != null && trouble.fatal() && trouble.fence().equals(Fence.NONE)) {
+      fail(trouble.message());
+    } else if (state == null) {
       boolean hasRun = previous != null || (attempt != null && attempt.hasRun());
       boolean warmUp = hasRun && record.traits().onSchedule() && crew.mostTakePart();
       term.send(seat, new Control.Load(term.epoch(), record.spec(), record.originMs(), warmUp));

@@ -96,7 +96,8 @@ public record Heartbeat(
   /**
    * Why a job does not go on.
    *
-   * @param fence the attempt that met it, or none for a failure to load
+   * @param fence the attempt that met it, or none if it holds for any: a failure to load, or a lack
+   *     of memory
    * @param fatal whether the job must stop, rather than try again
    */
   public record Trouble(Fence fence, String message, boolean fatal) {}

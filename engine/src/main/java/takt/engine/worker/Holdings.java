@@ -18,8 +18,6 @@ import takt.engine.plan.Heartbeat;
  * its kept parcels, and its part in a checkpoint under way.
  */
 final class Holdings {
-  private static final long MEASURE_MS = 1000;
-
   private final Scope scope;
   private final LoadedJob code;
   private final Lanes lanes;
@@ -47,7 +45,11 @@ final class Holdings {
     meter = new LoadMeter(scope, lanes, spec.settings().keyGroups());
     present = new BitSet[lanes.count()];
     Arrays.setAll(present, lane -> new BitSet());
-    scope.every(MEASURE_MS, () -> meter.measure(present));
+  }
+
+  /** Called about once a second. */
+  void measure() {
+    meter.measure(present);
   }
 
   LoadedJob code() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,6 +32,7 @@ import takt.runtime.JobFailedException;
  */
 final class JobHost {
   private static final Logger LOG = LoggerFactory.getLogger(JobHost.class);
+  private static final long REVIEW_MS = 1000;
 
   private final Node node;
   private final Control.Load load;
@@ -140,7 +142,7 @@ final class JobHost {
   }
 
   void receive(Frame frame) {
-    if (!frame.fence().equals(fence)) {
+    if (holdings == null || !frame.fence().equals(fence)) {
       return;
     }
     if (attempt != null) {
@@ -175,7 +177,45 @@ final class JobHost {
     }
   }
 
+  /** The memory that the job's state took here a moment ago. */
+  long stateBytes() {
+    return holdings == null ? 0 : Arrays.stream(holdings.load().stateBytes()).sum();
+  }
+
+  boolean holdsMemory() {
+    return holdings != null;
+  }
+
+  /** Gives the job up if one of its lanes has run out of memory, and returns whether one has. */
+  boolean maybeGiveUp() {
+    Throwable thrown = holdings == null ? null : holdings.lanes().outOfMemory();
+    if (thrown != null) {
+      giveUp(thrown instanceof JobFailedException ? thrown.getMessage() + "." : thrown + ".");
+    }
+    return thrown != null;
+  }
+
+  /**
+   * Frees all that the job has here, and has it stopped whatever attempt it has come to: it would
+   * only fill the next worker.
+   */
+  void giveUp(String why) {
+    String message =
+        "%s ran out of memory. %s Its state took %d MB there. Give the cluster more memory or have the job keep less, and resume it."
+            .formatted(node.config().id(), why, stateBytes() >> 20);
+    LOG.warn("Job {} cannot go on: {}", spec.name(), message);
+    close();
+    holdings = null;
+    warmUp = null;
+    session = 0;
+    trouble = new Heartbeat.Trouble(Fence.NONE, message, true);
+    node.coordinators().report();
+  }
+
   void close() {
+    if (!scope.isOpen()) {
+      return;
+    }
     long committed = attempt != null ? attempt.done() : holdings != null ? holdings.batch() : -1;
     endAttempt();
     if (warmUp != null) {
@@ -194,6 +234,13 @@ final class JobHost {
     Holdings held = new Holdings(node, scope, spec, job, this::fail);
     holdings = held;
     trouble = null;
+    scope.every(
+        REVIEW_MS,
+        () -> {
+          if (!maybeGiveUp()) {
+            held.measure();
+          }
+        });
     node.clock().whenSet(scope.guard(() -> getReady(held)));
   }
 

@@ -4,7 +4,10 @@ import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import takt.base.Loop;
 import takt.base.Strand;
 import takt.base.World;
@@ -27,12 +30,21 @@ final class Lanes {
     T run(Lane lane) throws IOException;
   }
 
+  private interface Work {
+    void run() throws IOException;
+  }
+
+  private final World world;
   private final Loop loop;
   private final Strand[] strands;
   private final Lane[] lanes;
   private final Consumer<Exception> onFailure;
 
+  /** Once set, no task runs, since any lane's state may be half changed. */
+  private volatile @Nullable Throwable outOfMemory;
+
   Lanes(World world, JobSpec spec, LoadedJob code, int count, Consumer<Exception> onFailure) {
+    this.world = world;
     this.onFailure = onFailure;
     loop = world.loop();
     strands = new Strand[count];
@@ -40,7 +52,8 @@ final class Lanes {
     for (int i = 0; i < count; i++) {
       int index = i;
       strands[i] = world.strand(spec.name() + "-lane-" + i);
-      strands[i].execute(() -> lanes[index] = newLane(spec, code, world.allocator()));
+      strands[i].execute(
+          () -> attempt(() -> lanes[index] = newLane(spec, code, world.allocator()), loop));
     }
   }
 
@@ -56,16 +69,17 @@ final class Lanes {
     return lanes.length;
   }
 
+  /**
+   * What a lane threw for lack of memory, if any did. It has to be asked for, because such a lane
+   * may be unable to send a message.
+   */
+  @Nullable Throwable outOfMemory() {
+    return outOfMemory;
+  }
+
   /** Changes a lane, whatever becomes of the attempt meanwhile. */
   void change(int index, Consumer<Lane> change) {
-    strands[index].execute(
-        () -> {
-          try {
-            change.accept(lanes[index]);
-          } catch (RuntimeException e) {
-            loop.execute(() -> onFailure.accept(e));
-          }
-        });
+    strands[index].execute(() -> attempt(() -> change.accept(lanes[index]), loop));
   }
 
   void changeAll(Consumer<Lane> change) {
@@ -96,31 +110,47 @@ final class Lanes {
       Task<T> task,
       Consumer<T> done,
       Consumer<T> discard) {
+    Work work =
+        () -> {
+          if (scope.isOpen()) {
+            T result = task.run(lanes[index]);
+            loop.execute(() -> (scope.isOpen() ? scope.guarded(done) : discard).accept(result));
+          }
+        };
     Parcels.retain(lent);
     strands[index].execute(
         () -> {
-          try {
-            if (scope.isOpen()) {
-              T result = task.run(lanes[index]);
-              loop.execute(
-                  () -> {
-                    if (scope.isOpen()) {
-                      scope.guarded(done).accept(result);
-                    } else {
-                      discard.accept(result);
-                    }
-                  });
-            }
-          } catch (IOException | RuntimeException e) {
-            scope.execute(() -> onFailure.accept(e));
-          } finally {
-            Parcels.release(lent);
-          }
+          attempt(work, scope::execute);
+          Parcels.release(lent);
         });
   }
 
+  private void attempt(Work work, Executor reporter) {
+    try {
+      if (outOfMemory == null) {
+        work.run();
+      }
+    } catch (OutOfMemoryError e) {
+      ranOut(e);
+    } catch (IOException | RuntimeException e) {
+      if (e.getCause() instanceof OutOfMemoryError) {
+        ranOut(e);
+      } else {
+        reporter.execute(() -> onFailure.accept(e));
+      }
+    }
+  }
+
+  private void ranOut(Throwable thrown) {
+    outOfMemory = thrown;
+    world.releaseReserve();
+  }
+
   void close(Runnable done) {
-    changeAll(Lane::close);
+    for (int i = 0; i < lanes.length; i++) {
+      int index = i;
+      strands[i].execute(() -> Optional.ofNullable(lanes[index]).ifPresent(Lane::close));
+    }
     afterAll(done);
     Arrays.stream(strands).forEach(Strand::close);
   }

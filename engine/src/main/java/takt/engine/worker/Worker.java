@@ -1,7 +1,10 @@
 package takt.engine.worker;
 
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import takt.base.Post;
 import takt.base.World;
@@ -22,7 +25,9 @@ import takt.store.Blocks;
  */
 public final class Worker {
   private final Node node;
-  private final Map<Long, JobHost> jobs = new TreeMap<>();
+
+  /** In the order in which they were loaded. */
+  private final Map<Long, JobHost> jobs = new LinkedHashMap<>();
 
   public Worker(World world, WorkerConfig config, JobLoader loader, Followers followers) {
     Post post = new Post(world);
@@ -64,6 +69,25 @@ public final class Worker {
   /** Whether any job is loaded here. */
   public boolean hasJobs() {
     return !jobs.isEmpty();
+  }
+
+  /**
+   * Stops one job to free memory. The heap cannot tell whose its objects are, so this may be a
+   * guess: the job whose lane ran out; or the one with most state, if state is what fills the heap;
+   * or the one loaded last.
+   */
+  public void shedJob(long usedBytes) {
+    List<JobHost> held = jobs.values().stream().filter(JobHost::holdsMemory).toList();
+    if (held.isEmpty() || held.stream().anyMatch(JobHost::maybeGiveUp)) {
+      return;
+    }
+    boolean byState = 3 * held.stream().mapToLong(JobHost::stateBytes).sum() > usedBytes;
+    JobHost chosen =
+        byState
+            ? Collections.max(held, Comparator.comparingLong(JobHost::stateBytes))
+            : held.get(held.size() - 1);
+    String guess = byState ? "this job had the most state" : "this job was loaded last";
+    chosen.giveUp("Its heap was full at %d MB, and %s.".formatted(usedBytes >> 20, guess));
   }
 
   private void load(Control.Load message) {

@@ -41,7 +41,7 @@ public final class DecodingLoop implements SourceLoop {
       decoded = true;
       next.accept(record);
     } catch (Throwable failure) {
-      stage.reject(UserCode.reason(failure, !decoded), asText(bytes, start, length));
+      stage.reject(failure, !decoded, asText(bytes, start, length));
     }
     if (++stage.records % BLOCK == 0) {
       stage.drainFullTapes();

@@ -39,6 +39,7 @@ public final class Stage {
   private final JobLane lane;
   private final Feedback feedback;
   private final int depth;
+  private final List<Operator> operators;
   private final List<Operator.Task> tasks = new ArrayList<>();
   private final List<Tape> tapes = new ArrayList<>();
   private final Map<Integer, Tape> outboxes = new HashMap<>();
@@ -51,6 +52,9 @@ public final class Stage {
   private final List<Supplier<byte[]>> partials = new ArrayList<>();
   private long busyNanos;
 
+  /** The name of the operator that has the current record. */
+  private String running = "";
+
   long records;
   long inputDigest;
   private long rejects;
@@ -62,6 +66,7 @@ public final class Stage {
     this.lane = lane;
     this.feedback = plan.feedback();
     this.depth = depth;
+    this.operators = operators;
     frame = new Frame(plan.settings());
     recordsByGroup = new long[lane.state.keyGroups()];
     rejectWriter = new RowWriter(plan.rejects());
@@ -162,24 +167,38 @@ public final class Stage {
 
   /** Rejects the current record, whose encoded value is shown as JSON. */
   public void reject(Throwable failure, Type type, Words value) {
-    reject(UserCode.reason(failure, false), Trees.toJson(Trees.read(type, value)));
+    reject(failure, false, Trees.toJson(Trees.read(type, value)));
   }
 
-  void reject(String reason, String record) {
+  void reject(Throwable failure, boolean messageIsReason, String record) {
+    if (UserCode.limitMet(failure) != null) {
+      throw UserCode.failed(describe(record), failure);
+    }
+    String reason = UserCode.reason(failure, messageIsReason);
     tapes.forEach(Tape::takeBack);
     rejects++;
     rejectWriter.add(
         frame.partition(), frame.offset(), new Output.Reject(reason, record), rejectTape.append());
   }
 
+  private String describe(String record) {
+    String origin =
+        frame.partition() < 0
+            ? "a timer or window of the key"
+            : "the record from partition " + frame.partition() + ", offset " + frame.offset() + ",";
+    return "Stage %d (%s), on %s %s,".formatted(depth, running, origin, UserCode.shortened(record));
+  }
+
   StageResult run(Step step, Feed feed, List<Parcel> parcels) throws IOException {
     long startNanos = lane.nanoTime();
     begin(step);
+    running = "source";
     feed.run();
     long nextBatch = Long.MAX_VALUE;
     Inbox inbox = lane.inbox;
     inbox.load(parcels, depth, tasks.size());
     for (int i = 0; i < tasks.size(); i++) {
+      running = operators.get(i).name();
       tasks.get(i).run(inbox.arrivals(i));
       nextBatch = Math.min(nextBatch, tasks.get(i).nextBatch());
     }

@@ -1,6 +1,8 @@
 package takt.runtime.exec;
 
+import java.util.Arrays;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import takt.api.RejectedException;
 import takt.runtime.DamagedDataException;
@@ -8,7 +10,12 @@ import takt.runtime.JobFailedException;
 
 /** Decides what a throw from a user's function means. */
 public final class UserCode {
-  private static final int MAX_REASON_CHARS = 1000;
+  private static final int MAX_TEXT_CHARS = 1000;
+  private static final int MAX_CAUSES = 16;
+
+  /** The JVM's message for a bad cast names loaders and lambdas differently in each process. */
+  private static final Pattern ADDRESSES =
+      Pattern.compile(" \\(.* in (unnamed )?module .*\\)$|\\$\\$Lambda\\S*");
 
   private UserCode() {}
 
@@ -29,10 +36,39 @@ public final class UserCode {
     }
   }
 
-  /** What to throw after code that belongs to no one record has thrown. */
+  /** What to throw after code has thrown and no record can be rejected for it. */
   public static JobFailedException failed(String what, Throwable failure) {
-    rethrowUnlessOfRecord(failure);
-    return new JobFailedException(what + " failed: " + failure, failure);
+    VirtualMachineError limit = limitMet(failure);
+    if (limit == null) {
+      rethrowUnlessOfRecord(failure);
+      return new JobFailedException(what + " failed: " + failure, failure);
+    }
+    return new JobFailedException(what + " failed: " + limit + placeOf(limit), limit);
+  }
+
+  /**
+   * The lack of stack or memory that is behind a throw, or null. Another run might have had enough,
+   * so it must not decide what the output is.
+   */
+  static @Nullable VirtualMachineError limitMet(Throwable failure) {
+    if (failure instanceof JobFailedException) {
+      return null;
+    }
+    Throwable cause = failure;
+    for (int depth = 0; cause != null && depth < MAX_CAUSES; depth++, cause = cause.getCause()) {
+      if (cause instanceof VirtualMachineError limit) {
+        return limit;
+      }
+    }
+    return null;
+  }
+
+  private static String placeOf(Throwable thrown) {
+    return Arrays.stream(thrown.getStackTrace())
+        .filter(call -> call.getModuleName() == null)
+        .findFirst()
+        .map(call -> " in " + call.getClassName() + "." + call.getMethodName())
+        .orElse("");
   }
 
   /** The reason for rejecting a record. Throws if the record is not to blame. */
@@ -41,15 +77,23 @@ public final class UserCode {
     String message = failure.getMessage();
     boolean plain = messageIsReason || failure instanceof RejectedException;
     String reason = plain && message != null ? message : failure.toString();
-    return reason.substring(0, Math.min(reason.length(), MAX_REASON_CHARS));
+    if (failure instanceof ClassCastException) {
+      reason = ADDRESSES.matcher(reason).replaceAll("");
+    }
+    return shortened(reason);
+  }
+
+  static String shortened(String text) {
+    return text.substring(0, Math.min(text.length(), MAX_TEXT_CHARS));
   }
 
   private static void rethrowUnlessOfRecord(Throwable failure) {
     if (failure instanceof DamagedDataException || failure instanceof JobFailedException) {
       throw (RuntimeException) failure;
     }
-    if (failure instanceof VirtualMachineError error && !(error instanceof StackOverflowError)) {
-      throw error;
+    VirtualMachineError limit = limitMet(failure);
+    if (limit != null) {
+      throw limit;
     }
     if (failure instanceof LinkageError) {
       throw new JobFailedException(

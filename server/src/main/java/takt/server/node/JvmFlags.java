@@ -72,7 +72,10 @@ public final class JvmFlags {
    * @param share of the machine's memory that falls to a worker
    */
   public static List<String> of(Role role, int cores, double share) {
-    List<String> flags = new ArrayList<>(List.of("-XX:+ExitOnOutOfMemoryError"));
+    List<String> flags = new ArrayList<>();
+    if (role != Role.WORKER) {
+      flags.add("-XX:+ExitOnOutOfMemoryError"); // A worker stops a job instead.
+    }
     flags.addAll(
         switch (role) {
           case WORKER -> worker(cores, share);
@@ -91,7 +94,7 @@ public final class JvmFlags {
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
     long ownMb = Math.max(LEAST_SHARE_MB, (long) (machineMb * 0.8 * share));
     long heapMb = Math.min(MOST_HEAP_MB, ownMb * 3 / 4);
-    long youngMb = Math.min(heapMb / 8, cores == 1 ? LONE_YOUNG_MB : 16 + YOUNG_MB_A_CORE * cores);
+    long youngMb = youngMb(heapMb, cores);
     List<String> flags =
         shortPauses(
             Math.min(cores, 8),
@@ -123,6 +126,10 @@ public final class JvmFlags {
       flags.add("-XX:+UseTransparentHugePages");
     }
     return flags;
+  }
+
+  static long youngMb(long heapMb, int cores) {
+    return Math.min(heapMb / 8, cores == 1 ? LONE_YOUNG_MB : 16 + YOUNG_MB_A_CORE * cores);
   }
 
   /** The JVM would size its own threads for the whole machine, which nodes may share. */

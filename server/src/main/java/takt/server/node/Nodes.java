@@ -50,6 +50,8 @@ public final class Nodes {
     WorkerConfig config = new WorkerConfig(place.id, host, lanes, keptBytes);
     Loader loader = place.loader();
     Worker worker = world.call(() -> new Worker(world, config, loader, new Publishers(world)));
+    world.loop().execute(new HeapGuard(world, lanes, worker::shedJob)::watch);
+    Thread.setDefaultUncaughtExceptionHandler(Nodes::threadDied);
     Tidier.start(() -> world.call(worker::hasJobs));
     LOG.info("{} listens on {}, with {} lanes", place.id, world.network().address(), lanes);
     try {
@@ -57,6 +59,14 @@ public final class Nodes {
     } catch (IOException e) {
       LOG.warn("Cannot write in {}: {}", place.dir, e.toString()); // A full disk can still be read.
     }
+  }
+
+  /** A worker cannot tell what it lacks once the heap has ended one of its threads. */
+  private static void threadDied(Thread thread, Throwable cause) {
+    if (cause instanceof OutOfMemoryError) {
+      RealWorld.halt(cause);
+    }
+    LOG.error("Thread {} has ended", thread.getName(), cause);
   }
 
   /** The HTTP API is on the port after the node's own. */

@@ -1,8 +1,8 @@
 package takt.server.node;
 
+import static takt.server.node.HeapGuard.usedBytes;
+
 import java.lang.management.ManagementFactory;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import javax.management.JMException;
 import javax.management.ObjectName;
@@ -16,7 +16,7 @@ import takt.platform.Daemons;
  */
 final class Tidier {
   private static final Logger LOG = LoggerFactory.getLogger(Tidier.class);
-  private static final long PERIOD_S = 5;
+  private static final long PERIOD_MS = 5000;
 
   /** Looks that must find no job, since the next one often follows at once. */
   private static final int IDLE_LOOKS = 3;
@@ -32,15 +32,19 @@ final class Tidier {
     this.hasJobs = hasJobs;
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // It ends with the process.
   static void start(BooleanSupplier hasJobs) {
-    Executors.newSingleThreadScheduledExecutor(Daemons.named("tidier"))
-        .scheduleWithFixedDelay(
-            new Tidier(hasJobs)::maybeTidy, PERIOD_S, PERIOD_S, TimeUnit.SECONDS);
+    Daemons.start("tidier", new Tidier(hasJobs)::run);
   }
 
-  private static long usedBytes() {
-    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+  private void run() {
+    while (true) {
+      try {
+        Thread.sleep(PERIOD_MS);
+        maybeTidy();
+      } catch (InterruptedException | OutOfMemoryError e) {
+        // A full heap has its own guard.
+      }
+    }
   }
 
   private void maybeTidy() {

@@ -24,11 +24,14 @@ final class Chore {
   private final Work work;
   private final Thread thread;
   private volatile boolean stopped;
+  private long nextPauseMs;
+  private long reportedNanos = System.nanoTime() - REPORT_EVERY.toNanos();
 
   private Chore(String name, long pauseMs, Work work) {
     this.name = name;
     this.pauseMs = pauseMs;
     this.work = work;
+    nextPauseMs = pauseMs;
     thread = Daemons.unstarted(name, this::run);
   }
 
@@ -58,25 +61,35 @@ final class Chore {
   }
 
   private void run() {
-    long nextPauseMs = pauseMs;
-    long reportedNanos = System.nanoTime() - REPORT_EVERY.toNanos();
     while (!stopped) {
-      long startNanos = System.nanoTime();
       try {
-        work.run();
-        nextPauseMs = pauseMs;
-      } catch (IOException | RuntimeException | LinkageError | AssertionError e) {
-        boolean ranAWhile = System.nanoTime() - startNanos > MAX_PAUSE_MS * 1_000_000;
-        nextPauseMs = Math.max(pauseMs, ranAWhile ? 0 : Math.min(2 * nextPauseMs, MAX_PAUSE_MS));
-        if (!stopped && System.nanoTime() - reportedNanos >= REPORT_EVERY.toNanos()) {
-          reportedNanos = System.nanoTime();
-          LOG.warn("{} failed, and is tried again: {}", name, e.toString());
+        try {
+          runOnce();
+        } finally {
+          Thread.sleep(nextPauseMs);
         }
+      } catch (InterruptedException | OutOfMemoryError e) {
+        // The loop's condition tells whether an interrupt was ours. A full heap has its own guard.
       }
-      try {
-        Thread.sleep(nextPauseMs);
-      } catch (InterruptedException e) {
-        // The loop's condition tells whether the interrupt was ours.
+    }
+  }
+
+  private void runOnce() {
+    long startNanos = System.nanoTime();
+    try {
+      work.run();
+      nextPauseMs = pauseMs;
+    } catch (IOException
+        | RuntimeException
+        | LinkageError
+        | AssertionError
+        | StackOverflowError
+        | OutOfMemoryError e) {
+      boolean ranAWhile = System.nanoTime() - startNanos > MAX_PAUSE_MS * 1_000_000;
+      nextPauseMs = Math.max(pauseMs, ranAWhile ? 0 : Math.min(2 * nextPauseMs, MAX_PAUSE_MS));
+      if (!stopped && System.nanoTime() - reportedNanos >= REPORT_EVERY.toNanos()) {
+        reportedNanos = System.nanoTime();
+        LOG.warn("{} failed, and is tried again: {}", name, e.toString());
       }
     }
   }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
@@ -324,6 +325,18 @@ class RecoveryTest {
     worker(run, 1).kill();
     assertThatThrownBy(run::finish)
         .hasMessageContainingAll("failed", "stage 1", "moods", "is not deterministic");
+  }
+
+  @Test
+  void aLackOfMemoryFailsItsJobAndNoWorkerThoughANewAttemptHasBegun() {
+    AtomicInteger recordsLeft = new AtomicInteger(Integer.MAX_VALUE);
+    Run run =
+        Runs.paced(Runs.cluster(1, 3), new Greedy(recordsLeft), TRAFFIC, Settings.DEFAULT)
+            .until(30);
+    worker(run, 1).kill();
+    recordsLeft.set(1);
+    assertThatThrownBy(run::finish)
+        .hasMessageContainingAll("failed", "ran out of memory", "Stage 0 (source)", "offset");
   }
 
   @Test
