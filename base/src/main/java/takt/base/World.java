@@ -22,6 +22,14 @@ public interface World {
 
   ByteBufAllocator allocator();
 
+  /**
+   * How much of the CPU time that this machine lately wanted went to other guests of its host. For
+   * the loop's thread only.
+   */
+  default int stolenPercent() {
+    return 0;
+  }
+
   /** Lets go of memory that was set aside, so that a thread that has run out can go on. */
   default void releaseReserve() {}
 

@@ -48,6 +48,8 @@ public final class RealWorld implements World, AutoCloseable {
   private static final ExecutorService BLOCKING =
       Executors.newCachedThreadPool(NettyLoop.threads("blocking"));
 
+  private final StolenTime stolen =
+      new StolenTime(Path.of("/proc/stat"), Runtime.getRuntime().availableProcessors());
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private final Set<Strand> strands = ConcurrentHashMap.newKeySet();
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
@@ -190,6 +192,11 @@ public final class RealWorld implements World, AutoCloseable {
   @Override
   public ByteBufAllocator allocator() {
     return ALLOCATOR;
+  }
+
+  @Override
+  public int stolenPercent() {
+    return stolen.percent();
   }
 
   /** Sets memory aside for {@link #releaseReserve}, unless some is. */

@@ -1,6 +1,8 @@
 package takt.engine.coordinator;
 
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import takt.base.Grid;
@@ -71,6 +73,7 @@ final class Balancer {
   private int overloadedLane = -1;
   private long overloadedSinceMs;
   private long unevenSinceMs;
+  private long starvedSinceMs;
   private int waiting;
   private long reviewedAtMs;
 
@@ -85,11 +88,12 @@ final class Balancer {
     Arrays.fill(weights, 1);
     reviewedAtMs = term.scope().millis();
     unevenSinceMs = reviewedAtMs;
+    starvedSinceMs = reviewedAtMs;
   }
 
   /** Takes in the workers that are ready and have no part yet, whatever it costs. */
   @Nullable Wish admit(Layout layout) {
-    int[] comers = comers(layout);
+    int[] comers = comers(layout, sidelined(layout));
     return comers.length == 0 ? null : new Wish(arrivalOf(comers));
   }
 
@@ -100,9 +104,12 @@ final class Balancer {
       return null;
     }
     reviewedAtMs = moment.nowMs();
-    int[] comers = comers(layout);
+    BitSet sidelined = sidelined(layout);
+    int[] comers = comers(layout, sidelined);
+    IntPredicate leavers =
+        seat -> sidelined.get(seat) || roster.member(seat).standing() != Roster.Standing.UP;
     Supplier<LaneLoads> measured =
-        () -> new LaneLoads(roster, layout, comers, crew::loadOn, pairs.copy());
+        () -> new LaneLoads(roster, layout, comers, leavers, crew::loadOn, pairs.copy());
     LaneLoads loads = measured.get();
     weights = loads.weights();
     if (loads.takers() == 0) {
@@ -113,7 +120,11 @@ final class Balancer {
         return new Wish(roster.member(seat).id() + " is leaving", loads.emptyLeavers(), -1);
       }
     }
-    Wish wish = fillIdleLanes(layout, comers, loads, moment);
+    Wish wish = sideline(layout, sidelined, loads, moment);
+    if (wish == null) {
+      loads = loads.hasMoves() ? measured.get() : loads;
+      wish = fillIdleLanes(layout, comers, loads, moment);
+    }
     return wish != null
         ? wish
         : relieveBusiestLane(layout, loads.hasMoves() ? measured.get() : loads, moment);
@@ -148,15 +159,54 @@ final class Balancer {
     }
   }
 
-  private int[] comers(Layout layout) {
+  private BitSet sidelined(Layout layout) {
+    return Sidelines.of(term.roster(), term.office().sightings(), layout.holders());
+  }
+
+  private int[] comers(Layout layout, BitSet sidelined) {
     return Arrays.stream(term.roster().seats(s -> s == Roster.Standing.UP))
+        .filter(seat -> !sidelined.get(seat))
         .filter(seat -> Arrays.binarySearch(layout.seats(), seat) < 0 && crew.sessionOn(seat) != 0)
         .toArray();
   }
 
   private String arrivalOf(int[] comers) {
-    return term.roster().member(comers[0]).id()
-        + (comers.length == 1 ? " takes part" : " and " + (comers.length - 1) + " more take part");
+    return named(comers, " takes", " take") + " part";
+  }
+
+  private String named(int[] seats, String singular, String plural) {
+    return term.roster().member(seats[0]).id()
+        + (seats.length == 1 ? singular : " and " + (seats.length - 1) + " more" + plural);
+  }
+
+  /** It takes two attempts, since a worker hands its groups over in the first. */
+  private @Nullable Wish sideline(Layout layout, BitSet sidelined, LaneLoads loads, Moment moment) {
+    int[] seats = Arrays.stream(layout.seats()).filter(sidelined::get).toArray();
+    if (seats.length == 0) {
+      starvedSinceMs = moment.nowMs();
+      return null;
+    }
+    String reason = named(seats, " is", " are") + " short of CPU time";
+    if (!sidelined.intersects(layout.holders())) {
+      return new Wish(reason);
+    }
+    int stolen =
+        Arrays.stream(seats)
+            .map(seat -> term.office().sightings().stolenPercent(term.roster().member(seat)))
+            .max()
+            .orElseThrow();
+    // The slowest worker sets the pace, but a job that is on time gains only a little latency.
+    double gain = stolen / (onSchedule && moment.timing().lateForMs() == 0 ? 1000.0 : 100.0);
+    long lastedMs = moment.lastedMs(starvedSinceMs);
+    if (lastedMs < LASTING_MS) {
+      return null;
+    }
+    loads.emptyLeavers();
+    return ask(
+        reason,
+        loads,
+        new Pauses.Case(gain, lastedMs, layout.seats().length, loads.movedBytes(), false),
+        moment);
   }
 
   private @Nullable Wish fillIdleLanes(

@@ -75,9 +75,15 @@ final class LaneLoads {
 
   /**
    * @param comers seats that are about to join the layout
+   * @param leavers seats that should give up all their groups
    */
   LaneLoads(
-      Roster roster, Layout layout, int[] comers, IntFunction<Heartbeat.Load> loadOn, Pairs pairs) {
+      Roster roster,
+      Layout layout,
+      int[] comers,
+      IntPredicate leavers,
+      IntFunction<Heartbeat.Load> loadOn,
+      Pairs pairs) {
     this.pairs = pairs;
     this.layout = layout;
     micros = new long[layout.laneOfGroup().length];
@@ -88,8 +94,7 @@ final class LaneLoads {
       Roster.Member member = roster.member(seat);
       IntStream.range(0, Math.min(member.lanes(), layout.laneStride()))
           .map(i -> seat * layout.laneStride() + i)
-          .forEach(
-              lane -> shares.put(lane, new Share(lane, member.standing() != Roster.Standing.UP)));
+          .forEach(lane -> shares.put(lane, new Share(lane, leavers.test(seat))));
       Heartbeat.Load load = loadOn.apply(seat);
       for (int i = 0; i < load.groups().length; i++) {
         int group = load.groups()[i];

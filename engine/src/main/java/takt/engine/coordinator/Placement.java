@@ -2,6 +2,7 @@ package takt.engine.coordinator;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -36,18 +37,21 @@ final class Placement {
    * @param weights what each group lately cost, and at least 1
    */
   Placement(
-      Roster roster,
-      Blocks blocks,
+      Term term,
       JobRecord job,
       Survivors survivors,
       long[] weights,
       Wish wish,
       @Nullable Layout earlier) {
-    this.roster = roster;
+    roster = term.roster();
     laneStride = roster.members().stream().mapToInt(Roster.Member::lanes).max().orElseThrow();
     laneOfGroup = new int[job.spec().settings().keyGroups()];
     int[] answering = survivors.answers().stream().mapToInt(Control.Stopped::seat).toArray();
-    int[] takers = orElse(Arrays.stream(answering).filter(this::isUp).toArray(), answering);
+    BitSet sidelined = Sidelines.of(roster, term.office().sightings(), survivors.holders());
+    int[] takers =
+        orElse(
+            Arrays.stream(answering).filter(seat -> isUp(seat) && !sidelined.get(seat)).toArray(),
+            answering);
     List<Integer> homeless = new ArrayList<>();
     for (int group = 0; group < laneOfGroup.length; group++) {
       Survivors.Holder holder = survivors.holderOf(group);
@@ -57,7 +61,7 @@ final class Placement {
         laneOfGroup[group] = holder.seat() * laneStride + holder.lane();
       }
     }
-    spread(homeless, weights, takers, blocks, job.partitions());
+    spread(homeless, weights, takers, term.office().blocks(), job.partitions());
     if (survivors.rebuilt().isEmpty() && earlier != null && earlier.laneStride() == laneStride) {
       wish.moves().forEach((group, lane) -> move(group, lane, takers));
     }
@@ -67,7 +71,7 @@ final class Placement {
                 answer ->
                     Arrays.binarySearch(takers, answer.seat()) >= 0
                         || answer.groups().length > 0
-                        || !survivors.rebuilt().isEmpty())
+                        || survivors.keptRunsOf(answer.seat()).length > 0)
             .mapToInt(Control.Stopped::seat)
             .toArray();
     Grid grid =

@@ -131,13 +131,7 @@ final class Recovery {
             head.committed());
     Placement placement =
         new Placement(
-            term.roster(),
-            term.office().blocks(),
-            job,
-            survivors,
-            weights,
-            wish,
-            earlier == null ? null : earlier.layout());
+            term, job, survivors, weights, wish, earlier == null ? null : earlier.layout());
     StartWriter starts =
         new StartWriter(
             footing,

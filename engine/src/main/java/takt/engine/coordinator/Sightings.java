@@ -56,6 +56,11 @@ final class Sightings {
         : null;
   }
 
+  int stolenPercent(Roster.Member member) {
+    Heartbeat heartbeat = of(member);
+    return heartbeat == null ? 0 : heartbeat.stolenPercent();
+  }
+
   long silentMs(String worker) {
     Sighting last = byWorker.get(worker);
     return last == null ? Long.MAX_VALUE : scope.millis() - last.atMs();

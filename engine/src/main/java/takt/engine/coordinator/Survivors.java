@@ -62,6 +62,13 @@ final class Survivors {
     return rebuilt;
   }
 
+  /** The seats that hold any group. */
+  BitSet holders() {
+    BitSet seats = new BitSet();
+    answers.stream().filter(a -> a.groups().length > 0).forEach(a -> seats.set(a.seat()));
+    return seats;
+  }
+
   /** Null for a group that nobody holds. One that is held may still be rebuilt. */
   @Nullable Holder holderOf(int group) {
     return holders[group];

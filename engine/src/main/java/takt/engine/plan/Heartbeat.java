@@ -14,6 +14,7 @@ import takt.store.BlockId;
  * @param sequence rises within an incarnation
  * @param epoch the highest that the worker has seen
  * @param ping the highest number of that epoch's pings that it has got
+ * @param stolenPercent see {@link takt.base.World#stolenPercent}
  * @param storedJobs the jobs that it holds blocks of; listed only now and then
  * @param missingBlocks blocks that it waits for and no worker in reach has
  */
@@ -24,6 +25,7 @@ public record Heartbeat(
     long ping,
     long rosterVersion,
     DiskState disk,
+    int stolenPercent,
     List<Job> jobs,
     long[] storedJobs,
     List<BlockId> missingBlocks) {

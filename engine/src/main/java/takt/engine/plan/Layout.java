@@ -33,6 +33,13 @@ public record Layout(
     return seatOfGroup(Routing.groupOfPartition(partition, laneOfGroup.length));
   }
 
+  /** The seats that have any key group. */
+  public BitSet holders() {
+    BitSet holders = new BitSet();
+    Arrays.stream(laneOfGroup).forEach(lane -> holders.set(seatOfLane(lane)));
+    return holders;
+  }
+
   public Routing routing() {
     return new Routing(laneOfGroup, (Arrays.stream(seats).max().orElseThrow() + 1) * laneStride);
   }

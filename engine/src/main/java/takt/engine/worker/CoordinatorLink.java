@@ -46,6 +46,7 @@ final class CoordinatorLink {
   private int seat = -1;
   private long sequence;
   private long listStoredAtMs = Long.MIN_VALUE;
+  private int stolenPercent;
   private boolean opened;
   private boolean reporting;
 
@@ -141,6 +142,7 @@ final class CoordinatorLink {
   }
 
   private void beat() {
+    stolenPercent = scope.world().stolenPercent();
     tellAll();
     scope.after(Heartbeat.intervalMs(roster.members().size()), this::beat);
   }
@@ -169,6 +171,7 @@ final class CoordinatorLink {
         ping,
         roster.version(),
         disk,
+        stolenPercent,
         jobs.get(),
         stored,
         blocks.missing().stream().limit(MISSING_BLOCKS_NAMED).toList());

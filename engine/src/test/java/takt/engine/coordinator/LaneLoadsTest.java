@@ -55,6 +55,6 @@ class LaneLoadsTest {
             IntStream.range(0, GROUPS).mapToLong(microsASecond).toArray(),
             IntStream.range(0, GROUPS).mapToLong(group -> mibAGroup << 20).toArray(),
             0);
-    return new LaneLoads(roster, layout, new int[0], seat -> all, new Pairs(true));
+    return new LaneLoads(roster, layout, new int[0], seat -> false, seat -> all, new Pairs(true));
   }
 }

@@ -12,6 +12,7 @@ public final class SimMachine {
   private long skewMicros;
   private double slowdown = 1;
   private long slowUntilNanos;
+  private int stolenPercent;
 
   final int index;
 
@@ -99,9 +100,19 @@ public final class SimMachine {
     slowdown = factor;
   }
 
+  /** Slows the machine down as a crowded host does, which its processes can tell. */
+  public void steal(int percent) {
+    stolenPercent = percent;
+    slowDown(100.0 / (100 - percent));
+  }
+
   @Override
   public String toString() {
     return address;
+  }
+
+  int stolenPercent() {
+    return stolenPercent;
   }
 
   boolean isPowered() {

@@ -120,6 +120,11 @@ public final class SimProcess implements World {
   }
 
   @Override
+  public int stolenPercent() {
+    return machine.stolenPercent();
+  }
+
+  @Override
   public Strand strand(String name) {
     int counts = isBuilt ? 1 : 0;
     openStrands += counts;

@@ -1,0 +1,72 @@
+package takt.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import takt.engine.coordinator.Admin;
+import takt.engine.coordinator.Insight;
+import takt.engine.job.Settings;
+import takt.sim.cluster.Node;
+import takt.sim.input.Traffic;
+import takt.sim.scenario.Runs.Run;
+import takt.sim.workload.Fraud;
+
+/** Workers whose hosts keep CPU time from them. */
+class SidelinesTest {
+  private static final int WORKERS = 26;
+
+  private final Trial trial = Runs.cluster(1, WORKERS);
+  private final List<Node> workers = trial.cluster().workers();
+
+  @Test
+  void aJobStartsWithoutTheWorstOneAndALossDoesNotBringItIn() {
+    workers.get(3).machine().steal(30);
+    workers.get(7).machine().steal(15);
+    trial.sim().runFor(2000);
+    Run run = submit(45).until(10);
+    assertThat(idle(run)).containsExactly(workers.get(3).id());
+    workers.get(12).machine().kill();
+    run.until(40);
+    assertThat(run.ledger().record().fence().attempt()).isEqualTo(2);
+    assertThat(insight().jobs().get(0).workers()).isEqualTo(WORKERS - 2);
+    run.finish();
+  }
+
+  @Test
+  void oneThatIsStarvedLaterLeavesWithNoBatchLate() {
+    Run run = submit(90).until(5);
+    long sinceMs = run.sim().unixMs();
+    workers.get(3).machine().steal(70);
+    run.until(85);
+    assertThat(idle(run)).containsExactly(workers.get(3).id());
+    assertThat(run.finish().catchUpMs(sinceMs)).isZero();
+  }
+
+  @Test
+  void noneLeavesWhereAllAreShort() {
+    workers.forEach(worker -> worker.machine().steal(20));
+    workers.get(3).machine().steal(40);
+    trial.sim().runFor(2000);
+    assertThat(idle(submit(8).until(5))).isEmpty();
+  }
+
+  private Run submit(int batches) {
+    return Runs.paced(trial, new Fraud(500), Traffic.steady(26, batches, 1), Settings.DEFAULT);
+  }
+
+  private List<String> idle(Run run) {
+    return insight().heartbeats().values().stream()
+        .filter(beat -> !beat.jobs().get(0).started().equals(run.ledger().record().fence()))
+        .map(beat -> beat.self().id())
+        .toList();
+  }
+
+  private Insight insight() {
+    List<Insight> answers = new ArrayList<>();
+    trial.cluster().ask(Admin::insight, (insight, failure) -> answers.add(insight));
+    trial.await(() -> !answers.isEmpty(), 1000, () -> "the leader did not answer");
+    return answers.get(0);
+  }
+}
