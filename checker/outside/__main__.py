@@ -77,10 +77,12 @@ def record_under_faults(faults: LocalFaults, record: Path, options: argparse.Nam
         recorder.start()
         time.sleep(options.calm)
         faults.timed_outages(ledger)
-        recorder.side_jobs.start()
+        recorder.start_side_jobs()
         if options.made_by:
             change_build(faults, ledger, recorder, options.takt)
         faults.storm(ledger)
+        faults.damage_files(ledger)
+        faults.retire_a_worker(ledger)
         recorder.finish()
     finally:
         recorder.abandon()
@@ -91,7 +93,7 @@ def record_under_faults(faults: LocalFaults, record: Path, options: argparse.Nam
 def change_build(faults: LocalFaults, ledger: Ledger, recorder: Recorder, takt: str) -> None:
     """The job with timers is left stopped, and the others are killed as they run."""
     time.sleep(30)
-    with recorder.side_jobs.turn:
+    with recorder.side_jobs.turn, recorder.side_jobs.tally_turn:
         recorder.side_jobs.command(TIMED_JOB, "stop")
         faults.change_build(ledger, takt)
         recorder.change_build(replace(recorder.cluster, takt=takt))
@@ -104,13 +106,17 @@ def record_only(cluster: Cluster, options: argparse.Namespace) -> None:
     try:
         recorder.start()
         deadline = time.monotonic() + options.seconds
-        time.sleep(options.calm)
-        recorder.side_jobs.start()
-        while time.monotonic() < deadline and not (options.record / "stop").exists():
-            time.sleep(0.5)
+        wait_for(options.record / "side-jobs", time.monotonic() + options.calm)
+        recorder.start_side_jobs()
+        wait_for(options.record / "stop", deadline)
         recorder.finish()
     finally:
         recorder.abandon()
+
+
+def wait_for(file: Path, deadline: float) -> None:
+    while time.monotonic() < deadline and not file.exists():
+        time.sleep(0.5)
 
 
 def main() -> bool:

@@ -1,4 +1,4 @@
-"""Kills, freezes and restarts the nodes of a cluster on this machine, and swaps their disks."""
+"""Kills, freezes and restarts the nodes of a cluster on this machine, and swaps or damages their disks."""
 
 import os
 import random
@@ -11,11 +11,13 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
+from . import damage
 from .cluster import status_of
 from .record import Entry, Ledger, now_ms
 
 ROLES = ("worker", "coordinator", "metastore", "kafka")
 KINDS = ("kill", "freeze", "old-disk", "empty-disk")
+DAMAGE = ("flipped-bits", "missing-files")
 # Longer than the promised catch-up, so that it is the others who must catch up.
 TIMED_OUTAGE_SECONDS = 14
 
@@ -51,6 +53,20 @@ class LocalFaults:
         for role in ROLES:
             self._round(ledger, [("full-disk", self._pick(role))], 8)
         time.sleep(5)
+
+    def damage_files(self, ledger: Ledger) -> None:
+        """On one node of each role: first while the others serve, and then with all of them killed."""
+        for kind in DAMAGE:
+            self._round(ledger, [(kind, self._pick(role)) for role in ROLES], 1)
+        for kind in DAMAGE:
+            self.restart_all(ledger, kind)
+        time.sleep(5)
+
+    def retire_a_worker(self, ledger: Ledger) -> None:
+        """Once it may be shut down, its disk is lost together with another worker's."""
+        leaver, other = self.random.sample([node for node in self._nodes() if node["role"] == "worker"], 2)
+        subprocess.run([self.takt, "retire", "--cluster", str(self.folder), leaver["id"]], check=True, timeout=300)
+        self._round(ledger, [("empty-disk", leaver), ("empty-disk", other)], 4)
 
     def change_build(self, ledger: Ledger, takt: str) -> None:
         """Kills all nodes at once, and starts another build on their folders."""
@@ -103,6 +119,9 @@ class LocalFaults:
         elif kind == "copy-disk":
             self.copies.mkdir(exist_ok=True)
             subprocess.run(["cp", "-a", disk, copy], check=True)
+        elif kind in DAMAGE:
+            with self.folder.with_name("damage").open("a") as notes:
+                notes.writelines(f"{now_ms()} {note}\n" for note in damage.harm(kind, node["role"], disk, self.random))
         elif kind != "kill":
             for log in disk.glob("*.log"):
                 shutil.copy(log, self.copies / f"{node['id']}.{now_ms()}.{log.name}")

@@ -14,6 +14,8 @@ Place = tuple[int, int]
 NOTHING_STORED = (307, 400, 409, 413, 415, 429)
 # How long a producer may take to report its new epoch.
 NOTICE_MS = 1000
+# librdkafka gives this for a record whose own answer was lost, once a later answer shows it to be stored.
+UNKNOWN_OFFSET = -1001
 
 
 class Logged(NamedTuple):
@@ -38,7 +40,8 @@ def read_dump(path: Path) -> Iterator[Input]:
 def judge_acknowledgements(verdict: Verdict, log: dict[Place, Logged], produced: Iterable[Entry],
                            ingests: list[Entry], renamings: list[Entry]) -> None:
     may_be_stored: set[bytes] = set()
-    may_be_repeated: set[bytes] = set()
+    renamed_with: dict[bytes, int] = {}
+    unplaced: list[tuple[str, int, bytes]] = []
     tally: Counter[str] = Counter()
 
     def acknowledged(client: str, place: Place, value: bytes) -> None:
@@ -50,13 +53,19 @@ def judge_acknowledgements(verdict: Verdict, log: dict[Place, Logged], produced:
         value = sent["value"].encode("latin-1")
         may_be_stored.add(value)
         client = f"Kafka with {sent['in_flight']} in flight"
-        if sent["in_flight"] > 1 and any(sent["due_ms"] <= renaming["at_ms"] <= sent["answered_ms"] + NOTICE_MS
-                                         for renaming in renamings if renaming["in_flight"] > 1):
-            may_be_repeated.add(value)
+        if any(sent["due_ms"] <= renaming["at_ms"] <= sent["answered_ms"] + NOTICE_MS
+               for renaming in renamings if renaming["in_flight"] == sent["in_flight"]):
+            renamed_with[value] = sent["in_flight"]
         if sent["error"]:
             tally[f"not acknowledged by {client}"] += 1
+        elif sent["offset"] == UNKNOWN_OFFSET:
+            unplaced.append((client, sent["partition"], value))
         else:
             acknowledged(client, (sent["partition"], sent["offset"]), value)
+    sought = {value for _, _, value in unplaced}
+    found = {(place[0], logged.value): place for place, logged in log.items() if logged.value in sought}
+    for client, partition, value in unplaced:
+        acknowledged(client, found.get((partition, value), (partition, UNKNOWN_OFFSET)), value)
     for request in ingests:
         values = request["body"].encode().split(b"\n")
         if request["status"] not in NOTHING_STORED:
@@ -74,10 +83,11 @@ def judge_acknowledgements(verdict: Verdict, log: dict[Place, Logged], produced:
         else:
             tally[f"with HTTP {request['status'] or 'unanswered'}"] += len(values)
     for value, copies in Counter(logged.value for logged in log.values()).items():
-        if copies > 1 and value in may_be_repeated:
+        if copies > 1 and renamed_with.get(value, 0) > 1:
             tally["written again by their producer under a new epoch"] += 1
         elif copies > 1:
-            verdict.breach(3, f"{value!r} was sent once, and is in the log {copies} times")
+            verdict.breach(3, f"{value!r} was sent once, and is in the log {copies} times"
+                              + "; its producer took a new epoch meanwhile" * (value in renamed_with))
         if value not in may_be_stored:
             verdict.breach(3, f"{value!r} is in the log, though it was refused or never sent")
     if not tally["acknowledged by HTTP"] or any(

@@ -5,7 +5,7 @@ from concurrent.futures import ProcessPoolExecutor
 from itertools import chain
 from pathlib import Path
 
-from . import inputs, leaders, outputs, side_judge
+from . import inputs, leaders, outputs, remade_judge, retention_judge, side_judge
 from .fraud import BATCH_MS
 from .record import JOBS, KAFKA_JOB, STORE_JOB, Entry, entries, job_of, timed_lines
 from .timing import Sample, judge_timing
@@ -19,7 +19,9 @@ def judge(folder: Path, timing_binds: bool) -> Verdict:
     with ProcessPoolExecutor(6) as pool:
         for part in (pool.submit(_judge_kafka_job, folder), pool.submit(_judge_store_job, folder),
                      pool.submit(side_judge.judge_timed_job, folder), pool.submit(side_judge.judge_fit_job, folder),
-                     pool.submit(_judge_leaders, folder), pool.submit(_judge_run, folder, timing_binds)):
+                     pool.submit(_judge_leaders, folder), pool.submit(_judge_run, folder, timing_binds),
+                     pool.submit(side_judge.judge_tally_job, folder), pool.submit(remade_judge.judge_remade, folder),
+                     pool.submit(retention_judge.judge_brief_job, folder)):
             verdict.include(part.result())
     return verdict
 

@@ -19,11 +19,19 @@ PARTITIONS = 6
 
 TIMED_JOB = "check-timed"
 FIT_JOB = "check-fit"
+TALLY_JOB = "check-tally"
 SIDE_VIEWS = ((TIMED_JOB, "bursts"), (TIMED_JOB, "sales"), (TIMED_JOB, "windows-late"), (TIMED_JOB, "batches"),
-              (FIT_JOB, "model"), (FIT_JOB, "batches"))
+              (FIT_JOB, "model"), (FIT_JOB, "batches"), (TALLY_JOB, "tallies"), (TALLY_JOB, "batches"))
 SHARDED_TOPICS = {"bursts": "check-shards", "batches": "check-shards._batches"}
 SHARDS = 3
 FIT_SLICES = 500
+
+REPLAYED_JOBS = (*JOBS, TIMED_JOB, FIT_JOB, TALLY_JOB)
+EXPORTED_JOBS = (TIMED_JOB, FIT_JOB)
+HEIR_BATCHES = 300
+
+BRIEF_JOB = "check-brief"
+RETAIN_MS = 10_000
 
 
 def now_ms() -> int:
@@ -50,6 +58,10 @@ def entries(path: Path) -> Iterator[Entry]:
 def job_of(folder: Path, name: str) -> Entry:
     jobs: list[Entry] = json.loads((folder / "status.json").read_text())["jobs"]
     return next(job for job in jobs if job["name"] == name)
+
+
+def log_of(folder: Path, profile: str) -> str:
+    return "synthetic:" + (folder / f"{profile}.json").read_text()
 
 
 def lines(path: Path) -> Iterator[bytes]:

@@ -13,8 +13,9 @@ from typing import Callable
 from .cluster import Cluster
 from .producer import Producer
 from .record import (INPUT_TOPIC, JOBS, KAFKA_JOB, PARTITIONS, SINK_TOPICS, STORE_JOB, VIEWS, Entry, Ledger,
-                     now_ms, times_of)
-from .side_jobs import SideJobs, log_of
+                     log_of, now_ms, times_of)
+from .retention import Retention
+from .side_jobs import SideJobs
 from .traffic import Traffic, profile
 
 # Small enough for an outage to reach it, so that backpressure is part of the run.
@@ -60,6 +61,7 @@ class Recorder:
         (folder / "profile.json").write_text(profile(seed, store_rate))
         self.produced, self.renamed = Ledger(folder / "produced"), Ledger(folder / "renamed")
         self.side_jobs = SideJobs(cluster, folder, seed)
+        self.retention = Retention(cluster, folder, seed)
 
     def start(self) -> None:
         cluster = self.cluster
@@ -76,6 +78,10 @@ class Recorder:
         for index, url in enumerate(cluster.coordinators):
             self._start_http_clients(url, index)
 
+    def start_side_jobs(self) -> None:
+        self.side_jobs.start()
+        self.retention.start()
+
     def change_build(self, cluster: Cluster) -> None:
         """The readers start again, since they may not understand another build's nodes."""
         for tap in self.readers:
@@ -83,12 +89,14 @@ class Recorder:
             tap.path.rename(tap.path.with_suffix(".before"))
         self.cluster = self.side_jobs.cluster = cluster
         self._start_readers()
+        self.retention.change_build(cluster)
 
     def finish(self) -> None:
         """Stops sending, waits for the jobs to take it all in, and stops them, which ends their readers."""
         self.summary["ended_ms"] = now_ms()
         self.stopping.set()
         self.side_jobs.finish()
+        self.retention.finish()
         for sender in self.senders:
             sender.join()
         log = subprocess.run(self.cluster.consumer(INPUT_TOPIC, "-e"), stdout=subprocess.PIPE,
@@ -106,6 +114,7 @@ class Recorder:
     def abandon(self) -> None:
         self.stopping.set()
         self.side_jobs.steady.set()
+        self.retention.abandon()
         for tap in self.readers + self.consumers:
             tap.end(0)
 

@@ -1,14 +1,17 @@
-"""Reads everything once more, with new clients, and fetches the input that the judges need."""
+"""Reads everything once more, with new clients, makes batches again, and fetches the input that the judges need."""
 
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from .cluster import Cluster
-from .record import (FIT_JOB, INPUT_TOPIC, JOBS, KAFKA_JOB, SHARDED_TOPICS, SIDE_VIEWS, SINK_TOPICS, STORE_JOB,
-                     TIMED_JOB, VIEWS, job_of)
-from .side_jobs import PATIENCE_SECONDS, log_of
+from .record import (BRIEF_JOB, EXPORTED_JOBS, FIT_JOB, HEIR_BATCHES, INPUT_TOPIC, JOBS, KAFKA_JOB, REPLAYED_JOBS,
+                     SHARDED_TOPICS, SIDE_VIEWS, SINK_TOPICS, STORE_JOB, TALLY_JOB, TIMED_JOB, VIEWS, Entry, Ledger,
+                     entries, job_of, log_of)
+from .side_jobs import PATIENCE_SECONDS, REFIT, source_of
 
 CALM_JOB = "check-calm"
+HEIRS_OF_EACH_JOB = 2
 
 
 def reread(cluster: Cluster, folder: Path) -> None:
@@ -19,18 +22,64 @@ def reread(cluster: Cluster, folder: Path) -> None:
     commands[f"{KAFKA_JOB}.input"] = cluster.consumer(INPUT_TOPIC, "-e")
     commands[f"{FIT_JOB}.input"] = [cluster.takt, "log", "dump", log_of(folder, "fit")]
     commands["status.json"] = cluster.command("status", "--json")
-    for name, command in commands.items():
-        with (folder / name).open("wb") as out:
-            subprocess.run(command, stdout=out, check=True, timeout=PATIENCE_SECONDS)
-    log = log_of(folder, "profile")
-    _save_through(job_of(folder, STORE_JOB)["committed_batch"], [cluster.takt, "log", "dump", log],
-                  folder / f"{STORE_JOB}.input")
-    cluster.run("submit", "--name", CALM_JOB, str(folder.resolve() / "timed.jar"), "--source", log + "?paced=false",
-                "--sink", "discard")
-    _save_through(job_of(folder, TIMED_JOB)["committed_batch"], [*cluster.reader(CALM_JOB, "batches"), "--follow"],
-                  folder / f"{TIMED_JOB}.calm")
+    (folder / "heirs").unlink(missing_ok=True)
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(_save, commands.values(), [folder / name for name in commands]))
+        for task in [pool.submit(_dump_logs, cluster, folder), pool.submit(_run_without_faults, cluster, folder),
+                     *(pool.submit(_replay, cluster, folder, job) for job in REPLAYED_JOBS),
+                     *(pool.submit(_try_out, cluster, folder, export) for export in _some_exports(folder))]:
+            task.result()
+
+
+def _dump_logs(cluster: Cluster, folder: Path) -> None:
+    for profile, name, jobs in (("profile", STORE_JOB, [STORE_JOB]), ("small", "small", [TALLY_JOB, BRIEF_JOB])):
+        _save_through(max(job_of(folder, job)["committed_batch"] for job in jobs),
+                      [cluster.takt, "log", "dump", log_of(folder, profile)], folder / f"{name}.input")
+
+
+def _run_without_faults(cluster: Cluster, folder: Path) -> None:
+    _run_through(cluster, CALM_JOB, job_of(folder, TIMED_JOB)["committed_batch"], folder / f"{TIMED_JOB}.calm",
+                 str(folder.resolve() / "timed.jar"), "--source", log_of(folder, "profile") + "?paced=false")
+
+
+def _replay(cluster: Cluster, folder: Path, job: str) -> None:
+    """One that fails leaves too few batches, which the judge finds."""
+    _save(cluster.command("replay", "--name", job, "--from-batch", "0",
+                          "--to-batch", str(job_of(folder, job)["committed_batch"])),
+          folder / f"{job}.replay", check=False)
+
+
+def _some_exports(folder: Path) -> list[Entry]:
+    """The first, which an earlier build may have made, and others from later in the run."""
+    chosen = []
+    for job in EXPORTED_JOBS:
+        made = [export for export in entries(folder / "exports")
+                if export["job"] == job and export["first_batch"] <= job_of(folder, job)["committed_batch"]]
+        chosen += made[::len(made) // HEIRS_OF_EACH_JOB + 1]
+    return chosen
+
+
+def _try_out(cluster: Cluster, folder: Path, export: Entry) -> None:
+    job, name, first = export["job"], export["export"], export["first_batch"]
+    last = min(first + HEIR_BATCHES - 1, job_of(folder, job)["committed_batch"])
+    origin = ("--from", str(folder.resolve() / name))
+    _run_through(cluster, name, last, folder / f"{name}.batches", *origin, "--source", source_of(folder, job),
+                 *(REFIT[1:] if job == FIT_JOB else ()))
+    _save(cluster.command("replay", "--name", job, *origin, "--from-batch", str(first), "--to-batch", str(last)),
+          folder / f"{name}.replay", check=False)
+    Ledger(folder / "heirs").add(**export)
+
+
+def _run_through(cluster: Cluster, name: str, last_batch: int, path: Path, *submit: str) -> None:
+    cluster.run("submit", "--name", name, *submit, "--sink", "discard")
+    _save_through(last_batch, [*cluster.reader(name, "batches"), "--follow"], path)
     for verb in ("cancel", "delete"):
-        cluster.run(verb, "--name", CALM_JOB)
+        cluster.run(verb, "--name", name)
+
+
+def _save(command: list[str], path: Path, check: bool = True) -> None:
+    with path.open("wb") as out:
+        subprocess.run(command, stdout=out, check=check, timeout=PATIENCE_SECONDS)
 
 
 def _save_through(last_batch: int, command: list[str], path: Path) -> None:

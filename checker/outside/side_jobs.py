@@ -1,16 +1,18 @@
-"""Runs a refit and a job with timers beside the fraud jobs, steers them, and follows them over HTTP."""
+"""Runs a refit, a job with timers and a tally beside the fraud jobs, steers them, and follows them over HTTP."""
 
 import json
+import re
 import subprocess
-import tempfile
 import threading
 import time
 from itertools import count, cycle
 from pathlib import Path
 from typing import Callable
 
+from . import jars
 from .cluster import Cluster
-from .record import (FIT_JOB, FIT_SLICES, SHARDED_TOPICS, SHARDS, SIDE_VIEWS, TIMED_JOB, Ledger, now_ms)
+from .record import (EXPORTED_JOBS, FIT_JOB, FIT_SLICES, SHARDED_TOPICS, SHARDS, SIDE_VIEWS, TALLY_JOB, TIMED_JOB,
+                     Ledger, log_of, now_ms)
 
 STEERING_PAUSE_SECONDS = 12
 PATIENCE_SECONDS = 180
@@ -23,44 +25,50 @@ class SideJobs:
     def __init__(self, cluster: Cluster, folder: Path, seed: int) -> None:
         self.cluster, self.folder = cluster, folder
         self.jar = folder.resolve() / "timed.jar"
-        self.steering = Ledger(folder / "steering")
+        self.steering, self.exports = Ledger(folder / "steering"), Ledger(folder / "exports")
         self.steady, self.ended = threading.Event(), threading.Event()
-        self.turn = threading.Lock()
+        self.turn, self.tally_turn = threading.Lock(), threading.Lock()
         self.followers: list[threading.Thread] = []
         (folder / "fit.json").write_text(json.dumps({
             "seed": seed, "partitions": 5, "cards": 1500, "merchants": 100, "fraud_share": 0.3,
             "phases": [{"seconds": 20, "rate": 400}]}))
-        _build_jar(cluster.takt, self.jar)
+        (folder / "small.json").write_text(json.dumps({
+            "seed": seed, "partitions": 7, "cards": 5000, "merchants": 100,
+            "phases": [{"seconds": 7200, "rate": 300}]}))
+        jars.timed_jar(cluster.takt, self.jar)
 
     def start(self) -> None:
-        self.cluster.run("submit", "--name", TIMED_JOB, str(self.jar), "--source", log_of(self.folder, "profile"),
+        self.cluster.run("submit", "--name", TIMED_JOB, str(self.jar), "--source", source_of(self.folder, TIMED_JOB),
                          "--sink", self.cluster.address(SHARDED_TOPICS["bursts"], shards=SHARDS))
-        self.cluster.run("submit", "--name", FIT_JOB, *REFIT, "--source", log_of(self.folder, "fit") + "?paced=false")
+        self.cluster.run("submit", "--name", FIT_JOB, *REFIT, "--source", source_of(self.folder, FIT_JOB))
+        self.cluster.run("submit", "--name", TALLY_JOB, self._tally_jar(0), "--source", log_of(self.folder, "small"))
         self.followers = [_spawn(self._follow, job, view) for job, view in SIDE_VIEWS]
         _spawn(self._steer)
+        _spawn(self._grow_and_export)
 
     def finish(self) -> None:
         self.steady.set()
-        with self.turn:
-            for job in (TIMED_JOB, FIT_JOB):
+        with self.turn, self.tally_turn:
+            for job in (TIMED_JOB, FIT_JOB, TALLY_JOB):
                 self.command(job, "stop")
         self.ended.set()
         for follower in self.followers:
             follower.join(PATIENCE_SECONDS)
 
-    def command(self, job: str, verb: str, *args: str) -> None:
-        """Notes the answer. A stop or resume that fails is repeated until the job's state shows it."""
+    def command(self, job: str, verb: str, *args: str, noted_as: str = "") -> str:
+        """Notes the answer, and returns stdout. A stop or resume is repeated until the job's state shows it."""
         deadline = time.monotonic() + PATIENCE_SECONDS
         while time.monotonic() < deadline:
             sent_ms = now_ms()
             result = subprocess.run(self.cluster.command(verb, "--name", job, *args), capture_output=True, text=True)
-            self.steering.add(job=job, verb=verb, sent_ms=sent_ms, answered_ms=now_ms(), status=result.returncode,
-                              answer=result.stderr)
+            self.steering.add(job=job, verb=noted_as or verb, sent_ms=sent_ms, answered_ms=now_ms(),
+                              status=result.returncode, answer=result.stderr)
             goal = {"stop": "stopped", "resume": "running"}.get(verb)
             if result.returncode == 0 or goal is None or any(
                     (each["name"], each["state"]) == (job, goal) for each in self.cluster.status()["jobs"]):
-                return
+                return result.stdout
             time.sleep(1)
+        return ""
 
     def _steer(self) -> None:
         """Upgrades one job and stops and resumes the other, in turn."""
@@ -74,6 +82,27 @@ class SideJobs:
                 else:
                     self.command(job, "stop")
                     self.command(job, "resume")
+
+    def _grow_and_export(self) -> None:
+        """Upgrades the tally, offers it code that lacks a field, and exports one of the other jobs."""
+        for version in count(1):
+            self.steady.wait(STEERING_PAUSE_SECONDS)
+            with self.tally_turn:
+                if self.steady.is_set():
+                    return
+                self.command(TALLY_JOB, "upgrade", self._tally_jar(version))
+                self.command(TALLY_JOB, "upgrade", self._tally_jar(0), noted_as="downgrade")
+                self._export(EXPORTED_JOBS[version % len(EXPORTED_JOBS)], f"export-{version}")
+
+    def _tally_jar(self, version: int) -> str:
+        jar = self.jar.with_name(f"tally-{version}.jar")
+        if not jar.exists():
+            jars.tally_jar(self.cluster.takt, jar, version)
+        return str(jar)
+
+    def _export(self, job: str, name: str) -> None:
+        if printed := re.search(r"\d+", self.command(job, "export", "--to", str(self.jar.with_name(name)))):
+            self.exports.add(job=job, export=name, first_batch=int(printed[0]))
 
     def _follow(self, job: str, view: str) -> None:
         """As the HTTP API's page says: an answer that is cut is dropped, and asked for again elsewhere."""
@@ -90,24 +119,11 @@ class SideJobs:
                 time.sleep(0.5)
 
 
-def log_of(folder: Path, profile: str) -> str:
-    return "synthetic:" + (folder / f"{profile}.json").read_text()
+def source_of(folder: Path, job: str) -> str:
+    return log_of(folder, "fit") + "?paced=false" if job == FIT_JOB else log_of(folder, "profile")
 
 
 def _spawn(work: Callable[..., None], *args: str) -> threading.Thread:
     thread = threading.Thread(target=work, args=args, daemon=True)
     thread.start()
     return thread
-
-
-def _build_jar(takt: str, jar: Path) -> None:
-    """`takt` is a clone's command or an archive's."""
-    home = Path(takt).resolve().parent
-    api = next(found for lib in (".build/current/lib", "../lib") for found in (home / lib).glob("takt-api-*.jar"))
-    with tempfile.TemporaryDirectory() as classes:
-        services = Path(classes, "META-INF/services")
-        services.mkdir(parents=True)
-        (services / "takt.api.Job").write_text("TimedJob\n")
-        subprocess.run(["javac", "--release", "17", "-cp", api, "-d", classes,
-                        Path(__file__).with_name("TimedJob.java")], check=True)
-        subprocess.run(["jar", "cf", jar, "-C", classes, "."], check=True)

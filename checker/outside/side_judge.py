@@ -3,8 +3,8 @@
 from collections import Counter
 from pathlib import Path
 
-from . import inputs, outputs, refit, timed
-from .record import FIT_JOB, SIDE_VIEWS, STORE_JOB, TIMED_JOB, entries, job_of, lines
+from . import inputs, outputs, refit, tally, timed
+from .record import FIT_JOB, SIDE_VIEWS, STORE_JOB, TALLY_JOB, TIMED_JOB, entries, job_of, lines
 from .verdict import Verdict
 
 
@@ -35,6 +35,21 @@ def judge_fit_job(folder: Path) -> Verdict:
     return verdict
 
 
+def judge_tally_job(folder: Path) -> Verdict:
+    verdict, rows = _judge_steering_and_readers(folder, TALLY_JOB), _rows(folder, TALLY_JOB, "tallies")
+    replayed = [line.split(b",") for line in lines(folder / f"{TALLY_JOB}.replay")][1:]
+    versions = tally.versions(verdict, rows, {int(cells[0]): int(cells[3]) for cells in replayed})
+    outputs.judge_rows(verdict, "tallies", rows, tally.tallies(
+        inputs.read_dump(folder / "small.input"), versions, job_of(folder, TALLY_JOB)["committed_batch"]))
+    upgraded = False
+    for command in (command for command in entries(folder / "steering") if command["job"] == TALLY_JOB):
+        if upgraded and command["verb"] == "downgrade" and not command["status"]:
+            verdict.breach(1, f"{TALLY_JOB} took code that lacks a field of its state")
+        upgraded |= command["verb"] == "upgrade" and not command["status"]
+    verdict.note(1, f"{TALLY_JOB}: {len(rows):,} rows from {len(set(versions.values()))} versions of its state")
+    return verdict
+
+
 def _rows(folder: Path, job: str, view: str, reading: str = "final") -> list[str]:
     return [line.decode() for line in lines(folder / f"{job}.{view}.{reading}")][1:]
 
@@ -51,8 +66,8 @@ def _judge_steering_and_readers(folder: Path, name: str) -> Verdict:
         verdict.breach(2, f"{name}: --batches are not 0 to {job['committed_batch']} in turn")
     commands = [command for command in entries(folder / "steering") if command["job"] == name]
     done = Counter(command["verb"] for command in commands if not command["status"])
-    upgrades = sum(command["verb"] == "upgrade" for command in commands)
+    upgrades = sum(command["verb"] == "upgrade" for command in commands) + done["downgrade"]
     if job["state"] != "stopped" or not done["upgrade"] <= job["revision"] <= upgrades:
         verdict.breach(1, f"{name} is {job['state']} at revision {job['revision']}, after {dict(done)}")
-    verdict.note(1, f"{name}: confirmed {dict(done)}; {len(commands) - done.total()} commands failed")
+    verdict.note(1, f"{name}: confirmed {dict(done)}; {len(commands) - done.total()} commands failed or were refused")
     return verdict

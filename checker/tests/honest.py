@@ -1,15 +1,17 @@
 """Writes the small record that a faultless cluster would leave."""
 
 import json
+import shutil
 from collections import Counter
 from itertools import islice
 from pathlib import Path
 from typing import Iterable
 
-from outside import refit, timed
+from outside import refit, tally, timed
 from outside.fraud import BATCH_MS, Transaction, decode
 from outside.outputs import COLUMNS, Expected, Input, plain_loop
-from outside.record import FIT_JOB, KAFKA_JOB, STORE_JOB, TIMED_JOB, Entry, times_of
+from outside.record import (BRIEF_JOB, EXPORTED_JOBS, FIT_JOB, HEIR_BATCHES, KAFKA_JOB, REPLAYED_JOBS, STORE_JOB,
+                            TALLY_JOB, TIMED_JOB, Entry, times_of)
 from outside.traffic import Traffic
 
 BATCHES = 400
@@ -40,8 +42,14 @@ def write(folder: Path) -> None:
                                  "partition": 0, "offset": batch, "answered_ms": batch * BATCH_MS + 9, "in_flight": 1}
                                 for batch, value in enumerate(values[:-1])))
     _json(folder / "renamed", [{"at_ms": 2005, "in_flight": 5}])
-    jobs += [_timed_job(folder, inputs), _fit_job(folder, inputs)]
-    _json(folder / "steering", [{"job": TIMED_JOB, "verb": "upgrade", "status": 0}])
+    jobs += [_timed_job(folder, inputs), _fit_job(folder, inputs), _tally_job(folder, inputs),
+             _brief_job(folder, inputs)]
+    shutil.copy(folder / f"{STORE_JOB}.input", folder / "small.input")
+    _remade(folder)
+    _json(folder / "steering", [{"job": TIMED_JOB, "verb": "upgrade", "status": 0},
+                                {"job": TALLY_JOB, "verb": "upgrade", "status": 0},
+                                {"job": TALLY_JOB, "verb": "downgrade", "status": 1},
+                                {"job": TALLY_JOB, "verb": "upgrade", "status": 0}])
     last = BATCHES - 1
     _json(folder / "http", [
         _request("ingest", "a", 100, values[-1].decode(),
@@ -85,9 +93,42 @@ def _fit_job(folder: Path, inputs: list[Input]) -> Entry:
     _text(dump, ["header"] + [",".join(map(str, (*record[:3], *record.txn, record.batch % 2)))
                               for record in inputs[:50] if record.txn])
     models = [",".join(map(str, model)) for model in islice(refit.models(refit.load(dump)), 50)]
-    for view, rows in (("model", models), ("batches", [f"{batch},1" for batch in range(50)])):
+    for view, rows in (("model", models), ("batches", [f"{batch},1,0" for batch in range(50)])):
         _both(folder / f"{FIT_JOB}.{view}", [(0, row) for row in ["header", *rows]])
     return {"name": FIT_JOB, "committed_batch": 49, "state": "stopped", "revision": 0}
+
+
+def _tally_job(folder: Path, inputs: list[Input]) -> Entry:
+    """It is upgraded at batches 150 and 300."""
+    tallies = tally.tallies(inputs, {batch: batch // 150 for batch in range(BATCHES)}, BATCHES - 1)
+    for view, rows in (("tallies", [row for rows in tallies.values() for row in rows]),
+                       ("batches", [f"{batch},1,0" for batch in range(BATCHES)])):
+        _both(folder / f"{TALLY_JOB}.{view}", [(0, row) for row in ["header", *rows]])
+    return {"name": TALLY_JOB, "committed_batch": BATCHES - 1, "state": "stopped", "revision": 2}
+
+
+def _brief_job(folder: Path, inputs: list[Input]) -> Entry:
+    """Batch 99 is committed at 10 s and gone at 21 s. The reader that is overtaken got as far as batch 49."""
+    job = {"name": BRIEF_JOB, "first_kept_batch": 100, "parameters": []}
+    rows = plain_loop(inputs, job).rows["decisions"]
+    text = [",".join(COLUMNS["decisions"]), *(row for batch in range(10, 50) for row in rows.get(batch, []))]
+    _text(folder / f"{BRIEF_JOB}.overtaken", text)
+    _json(folder / "overtaken.json", [{"from_batch": 10, "status": 1, "stderr": "the oldest batch kept is 100"}])
+    _json(folder / "probes", [
+        {"answered_ms": 10_100, "oldest": 0, "from_batch": 10, "next_batch": 50, "status": 200, "body": "\n".join(text),
+         "batches": ["99,1,0,10000,10009"]},
+        {"answered_ms": 21_000, "oldest": 100, "from_batch": 99, "status": 410, "batches": []}])
+    return job
+
+
+def _remade(folder: Path) -> None:
+    for job in REPLAYED_JOBS:
+        batches = [line.split(",")[:3] for line in (folder / f"{job}.batches.final").read_text().splitlines()[1:]]
+        rows = [",".join([*cells, str(int(cells[0]) // 150)]) for cells in batches]
+        _text(folder / f"{job}.replay", ["header", *rows])
+        for kind in ("batches", "replay"):
+            _text(folder / f"export-{job}.{kind}", ["header", *rows[10:10 + HEIR_BATCHES]])
+    _json(folder / "heirs", ({"job": job, "export": f"export-{job}", "first_batch": 10} for job in EXPORTED_JOBS))
 
 
 def _request(kind: str, url: str, at_ms: int, body: str, answer: Entry) -> Entry:

@@ -10,6 +10,7 @@ from outside.fraud import DEFAULT_WEIGHTS, Scorer, Transaction
 from outside.inputs import Logged, judge_acknowledgements
 from outside.judge import judge
 from outside.outputs import Input, plain_loop
+from outside.tally import tallies
 from outside.verdict import Verdict
 
 from . import honest
@@ -90,6 +91,11 @@ class DoctoredRecords(unittest.TestCase):
         self.expect(3, ["check-kafka.input"], drop)
         self.expect(3, ["check-kafka.input"], lambda lines: lines[:-1])
 
+    def test_a_record_acknowledged_without_an_offset_must_be_in_its_partition(self) -> None:
+        place = b'"partition": 0, "offset": 20,'
+        self.assertEqual(set(), self.broken("produced", replace(place, b'"partition": 0, "offset": -1001,')))
+        self.expect(3, ["produced"], replace(place, b'"partition": 1, "offset": -1001,'))
+
     def test_a_logged_record_without_output_is_found(self) -> None:
         live_and_final = "check-kafka.decisions.*[el]"
         self.expect(3, [live_and_final], drop)
@@ -130,6 +136,29 @@ class DoctoredRecords(unittest.TestCase):
     def test_a_confirmed_upgrade_that_is_lost_is_found(self) -> None:
         self.expect(1, ["status.json"], replace(b'"revision": 1', b'"revision": 0'))
 
+    def test_state_that_an_upgrade_changed_is_found(self) -> None:
+        tallies = ["check-tally.tallies.*[el]"]
+        self.expect(1, tallies, replace(rb"(\n2\d\d,0,\d+,1,\d+,\d+,)1", rb"\g<1>0"))
+        self.expect(1, tallies, drop)
+
+    def test_code_that_changes_without_an_upgrade_or_drops_a_field_is_found(self) -> None:
+        self.expect(1, ["check-tally.replay"], replace(b"150,1,0,1", b"150,1,0,0"))
+        self.expect(1, ["steering"], replace(b'"status": 1', b'"status": 0'))
+
+    def test_a_replay_or_an_exports_job_that_differs_or_ends_early_is_found(self) -> None:
+        files = ["check-kafka.replay", "export-check-timed.batches", "export-check-timed.replay"]
+        self.expect(1, files, replace(rb"\b[0-9a-f]{16}\b", b"0123456789abcdef"))
+        self.expect(1, ["check-fit.replay", "heirs"], lambda lines: lines[:-1])
+
+    def test_an_overtaken_reader_that_is_not_told_is_found(self) -> None:
+        self.expect(2, ["overtaken.json"], replace(b'"status": 1', b'"status": 0'))
+        self.expect(2, ["overtaken.json"], replace(b"is 100", b"is 50"))
+        self.expect(2, ["check-brief.overtaken"], drop)
+
+    def test_output_that_is_removed_early_or_silently_is_found(self) -> None:
+        self.expect(1, ["probes"], replace(b"21000", b"19000"))
+        self.expect(2, ["probes"], replace(b'"from_batch": 10', b'"from_batch": 9'))
+
     def test_two_leaders_of_one_epoch_are_found(self) -> None:
         self.expect(4, ["http"], replace(rb'(epoch\\": )4', rb"\g<1>3"))
 
@@ -151,6 +180,12 @@ class DoctoredRecords(unittest.TestCase):
 
 
 class PlainLoop(unittest.TestCase):
+    def test_a_tally_outlasts_upgrades_and_throws_and_then_expires(self) -> None:
+        payments = ((0, 1), (1, 50), (2, 1), (401, 1), (801, 1))
+        inputs = [Input(batch, 0, 0, Transaction(1, 1, 5, 9, cents, 1, 1, 1), None) for batch, cents in payments]
+        self.assertEqual([["0,0,0,0,9,1,0,0"], ["2,0,0,1,9,2,1,0"], ["401,0,0,2,9,3,4,1"], ["801,0,0,2,9,1,3,2"]],
+                         list(tallies(inputs, {2: 1, 401: 2, 801: 2}, 801).values()))
+
     def test_scores_are_those_worked_out_from_the_definition(self) -> None:
         scorer = Scorer()
         first = Transaction(1, 1000, 5, 9, 100, 5411, 250, 0)

@@ -47,6 +47,9 @@ class ClusterTest(unittest.TestCase):
         if result.returncode:
             raise AssertionError(result.stderr)
 
+    def down(self) -> None:
+        self.assertEqual(0, takt("cluster", "down", "--dir", self.folder).returncode)
+
     def ok(self, verb: str, *args: str) -> str:
         result = takt(verb, "--cluster", self.folder, *args)
         self.assertEqual(0, result.returncode, result.stderr)

@@ -12,13 +12,10 @@ from pathlib import Path
 
 from outside.cluster import Cluster, status_of
 
-from .harness import TAKT, ClusterTest, takt
+from .harness import TAKT, ClusterTest
 
 
 class Restarts(ClusterTest):
-    def down(self) -> None:
-        self.assertEqual(0, takt("cluster", "down", "--dir", self.folder).returncode)
-
     def wait_for_all_copies(self) -> None:
         url = status_of(TAKT, self.folder)["http"]
         calm_s, deadline = 0, time.monotonic() + 120
