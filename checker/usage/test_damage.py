@@ -50,7 +50,7 @@ class Brokers(ClusterTest):
             self.down()
             done = [harm(path, draw) for path in sorted(disk.rglob(name))]
             with self.subTest(done[:1], seed=SEED):
-                if takt("cluster", "up", "--dir", self.folder).returncode:
+                if takt("cluster", "up", "--dir", self.folder, *self.shape).returncode:
                     shutil.rmtree(disk)
                     self.up()
                 self.assertEqual(before, self.consume())
