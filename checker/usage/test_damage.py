@@ -1,16 +1,18 @@
 """One file at a time is damaged while the whole cluster is down."""
 
+import json
 import os
 import random
 import shutil
+import signal
 import subprocess
+import time
 from pathlib import Path
 from typing import Callable
 
 from outside import damage
-from outside.cluster import Cluster, status_of
-from outside.inputs import Logged, read_log
-from outside.traffic import Traffic
+from outside.cluster import status_of
+from outside.record import Entry
 
 from .harness import TAKT, ClusterTest, takt
 
@@ -37,33 +39,63 @@ class Metastore(ClusterTest):
                 self.assertEqual(index + 1, len(status_of(TAKT, self.folder)["jobs"]))
 
 
-class Brokers(ClusterTest):
+class BrokerTest(ClusterTest):
+    """Each case has a topic of its own, and uses its partition 0."""
+
     shape = ["--workers", "1", "--kafka", "3"]
 
+    def kcat(self, mode: str, topic: str, *flags: str, values: bytes = b"") -> bytes:
+        brokers = status_of(TAKT, self.folder)["kafka"]
+        return subprocess.run(["kcat", mode, "-q", "-b", brokers, "-t", topic, *flags], input=values,
+                              stdout=subprocess.PIPE, check=True, timeout=120).stdout
+
+    def produce(self, topic: str, values: list[bytes]) -> None:
+        self.kcat("-P", topic, "-p", "0", "-X", "enable.idempotence=true", values=b"\n".join(values))
+
+    def require_log(self, topic: str, values: list[bytes]) -> None:
+        log = self.kcat("-C", topic, "-p", "0", "-e", "-f", "%o %s\n").splitlines()
+        self.assertEqual(len(values), len(log))
+        self.assertTrue(log == [b"%d %s" % each for each in enumerate(values)], "the records have changed")
+
+    def partition(self, topic: str) -> Entry:
+        partitions: list[Entry] = json.loads(self.kcat("-L", topic, "-J"))["topics"][0]["partitions"]
+        return next(each for each in partitions if each["partition"] == 0)
+
+
+class Brokers(BrokerTest):
     def test_other_files_than_segments_cost_at_most_the_brokers_folder(self) -> None:
-        """A broker that cannot read them may refuse to start, and then gets an empty folder."""
-        draw, traffic, sent = random.Random(SEED), Traffic(SEED, 1), list[bytes]()
-        names = ("*index", "*.snapshot", "leader-epoch-checkpoint", "*-offset-checkpoint", "*.metadata", "quorum-state")
-        for name, harm in ((name, harm) for name in names for harm in HARMS):
-            sent += self.produce([traffic.transaction(0) for _ in range(400)])
-            before, disk = self.consume(), Path(draw.choice(self.nodes("kafka"))["dir"])
+        """The leader's are damaged after a crash of all. If it refuses to start, it gets an empty folder."""
+        draw, values = random.Random(SEED), [b"%d" % number for number in range(2000)]
+        names = ("*.metadata", "*index", "*.snapshot", "leader-epoch-checkpoint", "*-offset-checkpoint", "quorum-state")
+        for index, (name, harm) in enumerate((name, harm) for name in names for harm in HARMS):
+            topic = f"topic{index}"
+            self.produce(topic, values)
+            disk = self.folder / f"kafka-{self.partition(topic)['leader']}"
+            for node in self.nodes("kafka"):
+                os.kill(node["pid"], signal.SIGKILL)
             self.down()
             done = [harm(path, draw) for path in sorted(disk.rglob(name))]
-            with self.subTest(done[:1], seed=SEED):
+            with self.subTest(f"{harm.__name__} {name}", files=len(done), seed=SEED):
                 if takt("cluster", "up", "--dir", self.folder, *self.shape).returncode:
                     shutil.rmtree(disk)
                     self.up()
-                self.assertEqual(before, self.consume())
-                self.assertCountEqual(sent, [logged.value for logged in before.values()])
+                self.require_log(topic, values)
 
-    def produce(self, values: list[bytes]) -> list[bytes]:
-        subprocess.run(["kcat", "-P", "-b", status_of(TAKT, self.folder)["kafka"], "-t", "kept",
-                        "-X", "enable.idempotence=true", "-X", "sticky.partitioning.linger.ms=0"],
-                       input=b"\n".join(values), check=True, timeout=120)
-        return values
 
-    def consume(self) -> dict[tuple[int, int], Logged]:
-        cluster = Cluster(TAKT, self.folder, status_of(TAKT, self.folder)["kafka"], [])
-        with (self.scratch / "log").open("wb") as out:
-            subprocess.run(cluster.consumer("kept", "-e"), stdout=out, check=True, timeout=120)
-        return read_log(self.scratch / "log")
+class Segments(BrokerTest):
+    def test_an_older_segment_that_one_broker_lacks_loses_no_record(self) -> None:
+        """Each topic has three segments. The broker that loses one is left to become its leader again."""
+        topics, values = ("oldest", "middle"), [b"x" * 100_000] * 3000
+        for topic in topics:
+            self.produce(topic, values)
+        victims = [self.partition(topic)["replicas"][0]["id"] for topic in topics]
+        self.down()
+        for index, topic in enumerate(topics):
+            sorted(self.folder.glob(f"kafka-{victims[index]}/data/*/{topic}-0/*.log"))[index].unlink()
+        self.up()
+        deadline = time.monotonic() + 75
+        while time.monotonic() < deadline and victims != [self.partition(topic)["leader"] for topic in topics]:
+            time.sleep(1)
+        for topic in topics:
+            with self.subTest(topic):
+                self.require_log(topic, values)
