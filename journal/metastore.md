@@ -69,6 +69,29 @@ When the whole metastore is slow, the late write is ahead of the spares' in the 
 the move. The patience follows the usual wait, or the extra writes would halve the rate on a slow disk. Nodes that call
 rarely have no spares: 600 workers that read at one moment would each add two writes.
 
+On a local cluster of three workers, the two members that did not lead were frozen in turn, for 400 ms in each second. Latency
+runs from a record's arrival to the reader; three runs of 30 s in turn, with load averages of 25 to 80.
+
+| | p99, ms | worst, ms | batches of 400 ms or more |
+| --- | --- | --- | --- |
+| before (16769ce) | 503, 470, 495 | 571, 541, 566 | 41, 18, 24 |
+| with spares (1fb0866) | 136, 128, 146 | 157, 177, 220 | none |
+
+Only the second run with spares shows a committer's move. In the others every worker's session stayed where it was, and
+the reader keeps no log. A node that moves often ends on the leader, and is not struck again.
+
+## The members' collector
+
+A manifest of 600 workers is about 30 KB, and ZooKeeper keeps its last 200 writes in memory. So each lives for 20 s, is
+promoted, and dies old. With ten such writes a second, the serial collector stopped each member for a full collection
+every 26 to 38 s. That is the period of the unexplained late batches on 600 machines, but we have not seen it there.
+
+| one run each, of 100 to 150 s | young pauses | clearing the old generation |
+| --- | --- | --- |
+| serial | 2 to 4 ms | 36 to 48 ms |
+| G1 on one thread, sized by itself | 6 to 18 ms, growing with the heap | not reached |
+| the same with 24 MB young, 128 MB in all and early promotion (chosen) | 3 to 11 ms | 8 to 13 ms, and 33 ms beside the work |
+
 ## Latest reads
 
 `sync` followed by a read is the usual advice. But `sync` asks only the leader, and a leader that was frozen

@@ -80,8 +80,16 @@ public final class JvmFlags {
         switch (role) {
           case WORKER -> worker(cores, share);
           // Its work is waiting for disks and sockets, so it does not repay the slow compiler.
+          // ZooKeeper keeps its last writes until they are old, and every commit would wait for a
+          // collector that stops to clear them.
           case METASTORE ->
-              List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms48m", "-Xmx1g");
+              shortPauses(
+                  1,
+                  "-XX:TieredStopAtLevel=1",
+                  "-Xms128m",
+                  "-Xmx1g",
+                  "-Xmn24m",
+                  "-XX:MaxTenuringThreshold=1");
           case COORDINATOR -> shortPauses(2, "-Xms64m", "-Xmx2g");
           case KAFKA -> shortPauses(2, "-Xms256m", "-Xmx2g");
         });
