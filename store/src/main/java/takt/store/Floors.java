@@ -4,8 +4,7 @@ import java.util.List;
 import takt.base.Fence;
 
 /**
- * Which of a job's blocks may go. A worker merges what it hears so that nothing once trimmed is
- * wanted again, and floors never fall.
+ * Which of a job's blocks may go. A worker merges what it hears so that floors never fall.
  *
  * @param output output blocks with a lower batch may go; likewise the next two
  * @param spent past attempts, whose uncommitted blocks may go

@@ -13,6 +13,12 @@ import takt.store.Floors.Spent;
  * restart everything is wanted until the coordinator or a peer tells the floors again.
  */
 final class Wanted {
+  /**
+   * A job's oldest spent attempts are forgotten past this many. Their leftovers are gone by then,
+   * and any that an old disk brings back stay until the floors pass them.
+   */
+  private static final int SPENT_KEPT = 64;
+
   private final Map<Long, Job> jobs = new HashMap<>();
 
   private static final class Job {
@@ -32,8 +38,8 @@ final class Wanted {
     job.lineage = Math.max(job.lineage, floors.lineage());
     job.deleted |= floors.deleted();
     floors.spent().forEach(spent -> job.spent.merge(spent.fence(), spent, Wanted::shorter));
-    if (job.deleted) {
-      job.spent.clear();
+    while (job.spent.size() > (job.deleted ? 0 : SPENT_KEPT)) {
+      job.spent.pollFirstEntry();
     }
     return !floors(floors.job()).equals(before);
   }

@@ -68,6 +68,19 @@ class TrimTest {
   }
 
   @Test
+  void onlyTheLatestSpentFencesAreRemembered() {
+    for (int attempt = 0; attempt < 100; attempt++) {
+      Floors.Spent spent = new Floors.Spent(new Fence(1, attempt), 5, 5);
+      cluster.trim(new Floors(JOB, 0, 0, 0, List.of(spent), false));
+    }
+    Written old = cluster.put(worker, new BlockId(JOB, new Fence(1, 0), Kind.OUTPUT, 6, 0, 0), 9);
+    Written late = cluster.put(worker, new BlockId(JOB, new Fence(1, 90), Kind.OUTPUT, 6, 0, 0), 9);
+    cluster.sim.runFor(1000);
+    assertThat(old.isCopied).isTrue();
+    assertThat(late.isDurable()).isFalse();
+  }
+
+  @Test
   void aDeletedJobLeavesNothingAndOtherJobsStay() {
     cluster.fill(200);
     cluster.trim(new Floors(JOB, 0, 0, 0, List.of(), true));
