@@ -59,7 +59,6 @@ public final class BlockServer {
   private final Pace pace;
   private final Repair repair;
   private final Intake intake;
-  private final Scrub scrub;
   private final Map<Route, List<Receipt>> receipts = new LinkedHashMap<>();
   private final Set<Map.Entry<Route, Long>> fetching = new HashSet<>();
   private long fetchingBytes;
@@ -77,7 +76,6 @@ public final class BlockServer {
     pace = new Pace(loop);
     repair = new Repair(world, post, workerId, storage, ledger, pace);
     intake = new Intake(loop, workerId, storage, pace);
-    scrub = new Scrub(loop, storage);
     on(Put.class, this::put);
     on(Ask.class, this::ask);
     on(Fetch.class, (from, fetch) -> fetch(from, fetch, new HashSet<>()));
@@ -89,6 +87,7 @@ public final class BlockServer {
         () -> {
           isOpen = true;
           loop.schedule(firstTickMs, this::tick);
+          loop.schedule(firstTickMs, new Scrub(loop, storage)::start);
           repair.hurry();
           opened.run();
         });
@@ -138,7 +137,6 @@ public final class BlockServer {
   private void tick() {
     storage.tick();
     repair.tick();
-    scrub.tick();
     loop.schedule(TICK_MS, this::tick);
   }
 

@@ -9,27 +9,30 @@ import takt.base.Loop;
 /** Slowly reads every block again, so that damage is found while other copies still exist. */
 final class Scrub {
   private static final long BYTES_PER_MS = 2000;
-  private static final long STEP_BYTES = 2 << 20;
-  private static final int STEP_BLOCKS = 128;
+
+  /** A step takes the core for about a millisecond, and a batch may be waiting for it. */
+  private static final long STEP_BYTES = 512 << 10;
+
+  private static final int STEP_BLOCKS = 32;
+  private static final long STEP_GAP_MS = 250;
   private static final long REST_MS = 60_000;
 
   private final Loop loop;
   private final Storage storage;
   private final Deque<Run> runs = new ArrayDeque<>();
   private int row;
-  private long nextStepMs;
 
   Scrub(Loop loop, Storage storage) {
     this.loop = loop;
     this.storage = storage;
-    nextStepMs = loop.millis() + REST_MS;
   }
 
-  /** Called about once a second. {@link Storage#read} deals with what is damaged. */
-  void tick() {
-    if (loop.millis() < nextStepMs) {
-      return;
-    }
+  void start() {
+    loop.schedule(REST_MS, this::step);
+  }
+
+  /** {@link Storage#read} deals with what is damaged. */
+  private void step() {
     if (runs.isEmpty()) {
       runs.addAll(storage.catalog.runs());
     }
@@ -46,8 +49,7 @@ final class Scrub {
         row = 0;
       }
     }
-    long afterMs = loop.millis() + (runs.isEmpty() ? REST_MS : sizeBytes / BYTES_PER_MS);
-    nextStepMs = Long.MAX_VALUE;
-    storage.read(places, true, results -> nextStepMs = afterMs);
+    long gapMs = runs.isEmpty() ? REST_MS : Math.max(STEP_GAP_MS, sizeBytes / BYTES_PER_MS);
+    storage.read(places, true, results -> loop.schedule(gapMs, this::step));
   }
 }
