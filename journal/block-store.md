@@ -37,6 +37,46 @@ row neighbour and a column neighbour are not each other's neighbours, so a worke
 the grid's 12, and repair opened links that nothing else uses. Each shelf now keeps to its home's row
 or to its column.
 
+## Few triples
+
+With each shelf's other holders hashed over a row or column, 600 workers had 23,000 different triples, and a drill that
+froze ten found all copies of a chunk among them. The chance is the number of triples times 120 in 35.8 million.
+
+Giving each home a few triples of its own leaves it few partners: three triples, six partners. But a triple can serve
+all three of its members as their own. Three patterns of distances, shifted along a line, put each seat in nine triples
+with 18 partners, and the cluster still has only three a seat. Long columns take all three patterns, so a host or a row
+that is lost holds one copy at most. Random partitions of each line would do as well, but all change when the line grows.
+
+| | triples | ten random workers hold a whole one | partners of a home's key groups | key groups held, least to most |
+| --- | --- | --- | --- | --- |
+| 600, hashed (16769ce) | 23,053 | 7.0% | 32.8 | 61 to 104 |
+| 600, patterns | 1,800 | 0.62% | 17.3 | 60 to 102 |
+| 1,000 at 8 a host, hashed | 29,656 | 2.0% | 24.9 | 28 to 65 |
+| the same, patterns | 3,000 | 0.21% | 15.4 | 31 to 70 |
+| 100, hashed | 1,855 | 69% | 16.4 | 41 to 79 |
+| 100, patterns | 300 | 20% | 12.2 | 47 to 77 |
+
+Checkpoints and output are counted together, in 200,000 draws. A loss that does happen now takes 13 times as many blocks.
+Stand-ins are still hashed, so that many workers share a repair; each worker that is down adds some 130 triples. Where a
+pattern does not span three hosts, as on one machine, the hash places all copies as before.
+
+A lost worker has 27 key groups and now only 18 partners. The rest used to go to any idle lane, and would have opened new
+links. They now go to neighbours of a holder. `sim/run --drill calm,kill,freeze,kill_ten`, seeds 1 to 3, catch-up in ms:
+
+| | kill | freeze | ten killed | new links for ten |
+| --- | --- | --- | --- | --- |
+| hashed | 909, 912, 960 | 2,329, 2,377, 2,478 | 1,141, 1,767, 1,110 | 54, 302, 47 |
+| patterns | 820, 929, 1,020 | 2,297, 2,241, 2,442 | 1,187, 1,118, 1,092 | 49, 52, 47 |
+
+That is no difference. The simulator's chunks are tiny, so it does not show that each holder now reads out twice as much.
+
+**The upgrade.** The home did not change, so a read finds an old block at once, and repair treats the rest as a change of
+roster. A real cluster of 12 workers on 10 named hosts ran a job on 16769ce, stopped, lost one disk, and started on the
+new build. It gave the same rows and resumed from the old checkpoint. After two more disks were emptied it gave the same
+rows again, and every old block had three copies or more. The mean was 5.9 before that second loss: segments are not
+compacted, and workers that start late also get stand-ins. The first try at this proved nothing, since `cluster up` puts
+all workers on one host.
+
 ## Receipts name a question, not a worker
 
 A receipt must count only for the incarnation that gave it. The server could state its incarnation,
@@ -70,6 +110,18 @@ such as running out of file handles, would lose the block for good.
 
 Segments are not compacted. After the grid changes shape, a segment that mixes needed and surplus
 blocks stays until it is trimmed.
+
+## What can hold up output
+
+On 600 machines one batch in each half minute was late, and we suspected the store's chores. We timed the CPU of every
+task on four one-lane workers, each with the state and rate of one of the 600. Once warm, the only tasks over 3 ms
+were the scrub's steps, at up to 5 ms, and 11 while cold. They are now a quarter as large and four times as frequent.
+[The pause with that period](metastore.md#the-members-collector) was in the metastore.
+
+On the disk, output has its own thread and files, and one slow holder of three delays nothing. What strikes all holders
+at once was only reasoned about: a new segment costs one more fsync, of the folder; a chunk's three copies are up to
+1 MiB in the way; and trimming deletes files on all workers together. Spreading those out in time was rejected on paper.
+Among 1,800 triples two members of some triple would still meet, and then in many batches and not one.
 
 ## What the simulator found
 

@@ -125,7 +125,7 @@ guesses from two real runs.
 chunk, and the job waited and named the block. That is within the promise, and not rare. At 600 workers checkpoints lie on
 15,167 different triples and output on 9,191, so ten random workers hold all copies of some chunk 4.6% of the time, and of
 some output 3.1% (20,000 draws). Four triples for each home would make that about 0.7%, but most of a lost worker's key groups
-would then be fetched over new links. It is not built.
+would then be fetched over new links. [Shared triples](block-store.md#few-triples) later did it without that price.
 
 ## Three more in 100,000
 

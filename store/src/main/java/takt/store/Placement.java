@@ -12,12 +12,13 @@ import takt.base.Roster.Standing;
  * arrays it returns are shared, and must not be changed.
  */
 final class Placement {
-  /** How many different sets of holders a seat's own shelves have. */
+  /** How many shelves of its own a seat has. */
   private static final int TURNS = 16;
 
   private final Roster roster;
   private final Grid grid;
   private final Homes homes;
+  private final Triples triples;
   private final int[] up;
   private final int[] leaving;
   private final int[] answering;
@@ -41,6 +42,7 @@ final class Placement {
       int next = hosts.size();
       hostOf[seat] = hosts.computeIfAbsent(roster.member(seat).host(), unused -> next);
     }
+    triples = new Triples(grid, hostOf);
     hostsUp = hosts(up);
     int seated = roster.seats(s -> s != Standing.GONE).length;
     quorum = Math.max(1, Math.min(2, Math.min(roster.copies(), seated)));
@@ -96,11 +98,15 @@ final class Placement {
     }
     int home = homes.home(shelf);
     int[] near = neighboursUp(home);
-    int[] line = line(home, weight(shelf, home) < 0);
+    int[] triple = triple(shelf, home);
+    boolean inRow =
+        triple.length > 0 ? grid.row(triple[1]) == grid.row(home) : weight(shelf, home) < 0;
+    int[] line = line(home, inRow);
     for (int n = 0; n < chosen.length; n++) {
       int seat = n == 0 && isUp(home) ? home : -1;
       // While a host is left, each copy takes a new one: so one is left exactly if n < hostsUp.
       boolean newHost = n < hostsUp;
+      seat = seat >= 0 ? seat : first(triple, chosen, n);
       seat = seat >= 0 ? seat : best(shelf, line, chosen, n, newHost);
       seat = seat >= 0 ? seat : best(shelf, near, chosen, n, newHost);
       seat = seat >= 0 ? seat : best(shelf, up, chosen, n, newHost);
@@ -108,6 +114,22 @@ final class Placement {
       chosen[n] = seat >= 0 ? seat : best(shelf, leaving, chosen, n, false);
     }
     return chosen;
+  }
+
+  /** A seat's own shelves take its triples in turn, and key groups at random. */
+  private int[] triple(int shelf, int home) {
+    long choice = (weight(shelf % Homes.PINNED, 0) >>> 32) + shelf / Homes.PINNED;
+    return roster.member(home).standing() == Standing.GONE ? new int[0] : triples.of(home, choice);
+  }
+
+  /** The first of a triple that is up and not among the first n chosen, or -1. */
+  private int first(int[] triple, int[] chosen, int n) {
+    for (int seat : triple) {
+      if (isUp(seat) && isFree(seat, chosen, n, true)) {
+        return seat;
+      }
+    }
+    return -1;
   }
 
   /** Holders in one row or one column are each other's neighbours, so repair opens no links. */

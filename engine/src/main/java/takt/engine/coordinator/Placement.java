@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -21,13 +22,14 @@ import takt.store.Blocks;
 /**
  * Lays an attempt out. A key group stays where it is unless it is to be moved. Groups that nobody
  * holds are spread over all lanes by their load, where possible on workers that have a copy of
- * their checkpoint.
+ * their checkpoint, or a link to one.
  */
 final class Placement {
   /** A group is hot if it weighs this many times a lane's mean. */
   private static final int HOT = 2;
 
   private final Roster roster;
+  private final Grid links;
   private final int laneStride;
   private final int[] laneOfGroup;
   private final List<Start.Move> moves = new ArrayList<>();
@@ -44,6 +46,7 @@ final class Placement {
       Wish wish,
       @Nullable Layout earlier) {
     roster = term.roster();
+    links = Grid.of(roster);
     laneStride = roster.members().stream().mapToInt(Roster.Member::lanes).max().orElseThrow();
     laneOfGroup = new int[job.spec().settings().keyGroups()];
     int[] answering = survivors.answers().stream().mapToInt(Control.Stopped::seat).toArray();
@@ -76,7 +79,7 @@ final class Placement {
             .toArray();
     Grid grid =
         switch (job.spec().settings().shuffling()) {
-          case AUTOMATIC -> Grid.of(roster);
+          case AUTOMATIC -> links;
           case DIRECT -> new Grid(roster, false);
           case GRID -> new Grid(roster, true);
         };
@@ -115,22 +118,33 @@ final class Placement {
       long share = (total + everyLane.length - 1) / everyLane.length;
       some.sort(Comparator.comparingLong(group -> -weights[group]));
       for (int group : some) {
-        int[] near =
-            Arrays.stream(blocks.holders(group))
-                .filter(seat -> Arrays.binarySearch(takers, seat) >= 0)
-                .flatMap(this::lanesOf)
-                .filter(lane -> taken[lane] == 0 || taken[lane] + weights[group] <= share)
-                .toArray();
-        int lane =
-            emptiest(
-                weights[group] > hot
-                    ? fastestFirst(everyLane, groups, weights)
-                    : orElse(near, everyLane),
-                taken);
+        IntPredicate hasRoom = lane -> taken[lane] == 0 || taken[lane] + weights[group] <= share;
+        int[] lanes =
+            weights[group] > hot
+                ? fastestFirst(everyLane, groups, weights)
+                : orElse(nearest(blocks.holders(group), takers, hasRoom), everyLane);
+        int lane = emptiest(lanes, taken);
         taken[lane] += weights[group];
         laneOfGroup[group] = lane;
       }
     }
+  }
+
+  /** The holders' lanes that have room, or else those that have a link to the first holder. */
+  private int[] nearest(int[] holders, int[] takers, IntPredicate hasRoom) {
+    int[] near = among(holders, takers);
+    int[] own = lanesOf(near, hasRoom);
+    return own.length > 0 || near.length == 0
+        ? own
+        : lanesOf(among(links.neighbours(near[0]), takers), hasRoom);
+  }
+
+  private int[] lanesOf(int[] seats, IntPredicate test) {
+    return Arrays.stream(seats).flatMap(this::lanesOf).filter(test).toArray();
+  }
+
+  private static int[] among(int[] seats, int[] takers) {
+    return Arrays.stream(seats).filter(seat -> Arrays.binarySearch(takers, seat) >= 0).toArray();
   }
 
   /** A hot group's replay is one lane's work, and the best guide is what its own groups cost it. */

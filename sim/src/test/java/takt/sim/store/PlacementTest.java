@@ -1,9 +1,11 @@
 package takt.sim.store;
 
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -73,6 +75,35 @@ class PlacementTest {
     Grid grid = Grid.of(roster);
     assertThat(grid.neighbours(77)).contains(others);
     turns.forEach(holders -> assertThat(grid.neighbours(holders[1])).contains(holders[2]));
+  }
+
+  /** Ten of 600 workers form 120 of 35.8 million triples, so 1,800 of them means 0.6%. */
+  @ParameterizedTest
+  @CsvSource({"24,1,16", "100,1,12", "600,1,18", "613,1,18", "1000,8,18"})
+  void fewTriplesHoldAllShelvesYetEachWorkerHasManyPartners(int workers, int perHost, int least) {
+    Roster roster = roster(workers, perHost, seat -> Standing.UP);
+    Blocks blocks = blocks(roster);
+    Set<Set<Integer>> triples =
+        IntStream.concat(
+                IntStream.range(0, 16_384),
+                IntStream.range(0, 16 * workers).map(i -> blocks.shelfOf(i / 16, i)))
+            .mapToObj(shelf -> Arrays.stream(blocks.holders(shelf)).boxed().collect(toSet()))
+            .collect(toSet());
+    assertThat(triples).hasSizeLessThanOrEqualTo(3 * workers);
+    Grid grid = Grid.of(roster);
+    for (int seat = 0; seat < workers; seat += 7) {
+      int own = seat;
+      int[] partners =
+          triples.stream()
+              .filter(triple -> triple.contains(own))
+              .flatMap(Set::stream)
+              .mapToInt(other -> other)
+              .filter(other -> other != own)
+              .distinct()
+              .toArray();
+      assertThat(partners).hasSizeGreaterThanOrEqualTo(least);
+      assertThat(grid.neighbours(seat)).contains(partners);
+    }
   }
 
   @Test
