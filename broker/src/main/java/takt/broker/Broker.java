@@ -62,6 +62,7 @@ public final class Broker implements Closeable {
   public static Broker start(BrokerOptions options, Map<String, String> overrides)
       throws IOException, InterruptedException {
     requireTlsOffLoopback(options);
+    Patches.apply();
     FileChannel lock = lock(options.dir());
     LogFolder folder = new LogFolder(options.dir());
     folder.formatIfEmpty(options.ensemble().clusterId(), options.index());

@@ -1,0 +1,133 @@
+package takt.broker;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.invoke.MethodHandles;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.FieldNode;
+import org.objectweb.asm.tree.FrameNode;
+import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.JumpInsnNode;
+import org.objectweb.asm.tree.LabelNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.VarInsnNode;
+
+/**
+ * Changes two of Kafka's classes as they are loaded, where it has no setting. Both changes only
+ * save time. A version of Kafka that they do not fit is refused, so an upgrade must look at them.
+ */
+final class Patches {
+  private static final String SYNCED = "synced";
+  private static boolean applied;
+
+  private Patches() {}
+
+  /** Must come before the first use of Kafka's server in this process. */
+  static synchronized void apply() throws IOException {
+    if (!applied) {
+      define("kafka.network.", "Processor", "ConnectionQuotas", Patches::acknowledgeAtOnce);
+      define(
+          "org.apache.kafka.storage.internals.log.",
+          "AbstractIndex",
+          "OffsetPosition",
+          Patches::syncOnlyIfChanged);
+      applied = true;
+    }
+  }
+
+  private static void acknowledgeAtOnce(ClassNode processor) {
+    List<MethodInsnNode> polls =
+        Arrays.stream(method(processor, "poll").instructions.toArray())
+            .filter(step -> step instanceof MethodInsnNode call && call.name.equals("poll"))
+            .map(MethodInsnNode.class::cast)
+            .toList();
+    MethodInsnNode poll = only(polls, "call of Selector.poll");
+    poll.setOpcode(Opcodes.INVOKESTATIC);
+    poll.desc = "(L" + poll.owner + ";J)V";
+    poll.owner = Type.getInternalName(PromptAcks.class);
+  }
+
+  /**
+   * Each append syncs the log, and both of its indexes twice, though few appends change them. An
+   * index sets a field with every change, under the lock that its flush takes.
+   */
+  private static void syncOnlyIfChanged(ClassNode index) {
+    index.fields.add(
+        new FieldNode(Opcodes.ACC_PRIVATE | Opcodes.ACC_VOLATILE, SYNCED, "Z", null, null));
+    for (MethodNode method : index.methods) {
+      for (AbstractInsnNode step : method.instructions.toArray()) {
+        if (step.getOpcode() == Opcodes.PUTFIELD) {
+          method.instructions.insert(step, setSynced(index, Opcodes.ICONST_0));
+        }
+      }
+    }
+    InsnList flush = method(index, "lambda$flush$0").instructions;
+    for (AbstractInsnNode step : flush.toArray()) {
+      if (step.getOpcode() == Opcodes.RETURN) {
+        flush.insertBefore(step, setSynced(index, Opcodes.ICONST_1));
+      }
+    }
+    LabelNode changed = new LabelNode();
+    InsnList guard = new InsnList();
+    guard.add(new VarInsnNode(Opcodes.ALOAD, 0));
+    guard.add(new FieldInsnNode(Opcodes.GETFIELD, index.name, SYNCED, "Z"));
+    guard.add(new JumpInsnNode(Opcodes.IFEQ, changed));
+    guard.add(new InsnNode(Opcodes.RETURN));
+    guard.add(changed);
+    guard.add(new FrameNode(Opcodes.F_SAME, 0, null, 0, null));
+    flush.insert(guard);
+  }
+
+  private static InsnList setSynced(ClassNode index, int constant) {
+    InsnList steps = new InsnList();
+    steps.add(new VarInsnNode(Opcodes.ALOAD, 0));
+    steps.add(new InsnNode(constant));
+    steps.add(new FieldInsnNode(Opcodes.PUTFIELD, index.name, SYNCED, "Z"));
+    return steps;
+  }
+
+  /** A class can be defined only through a neighbour in its package. */
+  private static void define(String prefix, String name, String neighbour, Consumer<ClassNode> edit)
+      throws IOException {
+    ClassLoader loader = Patches.class.getClassLoader();
+    ClassNode type = new ClassNode();
+    try (InputStream in =
+        loader.getResourceAsStream((prefix + name).replace('.', '/') + ".class")) {
+      new ClassReader(Objects.requireNonNull(in, name)).accept(type, 0);
+    }
+    edit.accept(type);
+    ClassWriter edited = new ClassWriter(ClassWriter.COMPUTE_MAXS);
+    type.accept(edited);
+    try {
+      MethodHandles.privateLookupIn(loader.loadClass(prefix + neighbour), MethodHandles.lookup())
+          .defineClass(edited.toByteArray());
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("cannot change Kafka's " + name, e);
+    }
+  }
+
+  private static MethodNode method(ClassNode type, String name) {
+    return only(type.methods.stream().filter(each -> each.name.equals(name)).toList(), name);
+  }
+
+  private static <T> T only(List<T> found, String what) {
+    if (found.size() != 1) {
+      throw new IllegalStateException(
+          "this version of Kafka has %d of '%s' where Takt expects one"
+              .formatted(found.size(), what));
+    }
+    return found.get(0);
+  }
+}
