@@ -18,7 +18,9 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -109,13 +111,33 @@ public final class Topics implements Closeable {
   /** Makes a topic that keeps what it acknowledges, unless one of this name exists. */
   public TopicDescription createIfMissing(String topic, int partitions, Map<String, String> more)
       throws IOException {
+    return createIfMissing(topic, partitions, more, List.of());
+  }
+
+  /**
+   * The same, with each partition on the brokers of a neighbour's, if Takt runs them. A transaction
+   * adds one broker's partitions at once, but has to take the brokers one after the other.
+   */
+  public TopicDescription createIfMissing(
+      String topic, int partitions, Map<String, String> more, List<TopicPartitionInfo> neighbours)
+      throws IOException {
     if (!connection.await("list the topics", admin.listTopics().names()).contains(topic)) {
-      int copies = copiesIfOurs().orElse(Math.min(3, brokers()));
+      OptionalInt ours = copiesIfOurs();
+      int copies = ours.orElse(Math.min(3, brokers()));
       Map<String, String> settings = new TreeMap<>(more);
       settings.put("flush.messages", "1");
       settings.put("min.insync.replicas", String.valueOf(Math.min(2, copies)));
       settings.put("unclean.leader.election.enable", "false");
-      NewTopic wanted = new NewTopic(topic, partitions, (short) copies).configs(settings);
+      Map<Integer, List<Integer>> places = new TreeMap<>();
+      for (TopicPartitionInfo each : neighbours) {
+        if (ours.isPresent() && each.partition() < partitions && each.replicas().size() == copies) {
+          places.put(each.partition(), each.replicas().stream().map(Node::id).toList());
+        }
+      }
+      NewTopic wanted =
+          places.size() == partitions
+              ? new NewTopic(topic, places).configs(settings)
+              : new NewTopic(topic, partitions, (short) copies).configs(settings);
       try {
         connection.await("create topic '" + topic + "'", admin.createTopics(List.of(wanted)).all());
       } catch (KafkaFailure e) {

@@ -4,8 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
@@ -27,8 +31,10 @@ import takt.connectors.format.Format;
 import takt.kafka.Topics;
 
 /**
- * Writes a shard through one transactional producer, whose id is the same for all the shard's
- * writers. It never goes on after an error: only a new claim can tell what has been committed.
+ * Writes a shard through two transactional producers, whose ids are the same for all the shard's
+ * writers. They take turns, since Kafka lets an id begin a transaction only well after it has
+ * confirmed the one before. A writer never goes on after an error: only a new claim can tell what
+ * has been committed.
  */
 final class KafkaShardWriter implements ShardWriter {
   /** A successor aborts a dead writer's transaction at once, so this matters only without one. */
@@ -50,7 +56,10 @@ final class KafkaShardWriter implements ShardWriter {
   private final int shard;
   private final Format format;
   private final List<OutputTopic> outputs;
-  private final Transactions transactions;
+
+  /** The first has the open transaction, or gets the next. */
+  private final Deque<Transactions> turns = new ArrayDeque<>();
+
   private final ProgressLog progress;
   private ShardProgress claimedAt = ShardProgress.START;
 
@@ -64,32 +73,13 @@ final class KafkaShardWriter implements ShardWriter {
     format = Format.named(pinned.format());
     var limits = outputs.stream().mapToInt(topic -> topic.maxBatchBytes).summaryStatistics();
     progress = new ProgressLog(pinned, job.jobId());
+    String id = "takt-" + pinned.topics().get(0) + "-" + job.jobId() + "-" + shard;
     try {
-      Producer<byte[], byte[]> producer =
-          pinned
-              .connection()
-              .producer(
-                  Map.of(
-                      "linger.ms",
-                      10,
-                      "compression.type",
-                      "lz4", // Twice the bytes of zstd, and a third less time.
-                      "max.block.ms",
-                      15_000,
-                      "delivery.timeout.ms",
-                      15_000,
-                      "transaction.timeout.ms",
-                      (int) TRANSACTION_TIMEOUT.toMillis(),
-                      "batch.size",
-                      Math.min(1 << 20, limits.getMin() / 4 * 3)),
-                  Map.of(
-                      "transactional.id",
-                      "takt-" + pinned.topics().get(0) + "-" + job.jobId() + "-" + shard,
-                      "max.request.size",
-                      Math.max(1 << 20, limits.getMax())));
-      transactions = new Transactions(producer, fencedEach);
+      for (String each : List.of(id, id + "-b")) {
+        turns.add(new Transactions(producer(each, limits), fencedEach));
+      }
     } catch (IOException e) {
-      progress.close();
+      close();
       throw e;
     }
   }
@@ -136,12 +126,14 @@ final class KafkaShardWriter implements ShardWriter {
             if (value.length > limitBytes) {
               divert(topic, batch, rows, value.length);
             } else {
-              transactions.send(
-                  new ProducerRecord<>(
-                      topic.name, topic.nextPartition(), null, null, value, headers));
+              turns
+                  .element()
+                  .send(
+                      new ProducerRecord<>(
+                          topic.name, topic.nextPartition(), null, null, value, headers));
             }
           }
-          transactions.flush();
+          turns.element().flush();
         });
   }
 
@@ -152,7 +144,8 @@ final class KafkaShardWriter implements ShardWriter {
         new Marker(job.jobName(), batch.batch(), batch.lastBatch(), batch.records(), digest)
             .encode();
     attempt(
-        "write", () -> transactions.send(new ProducerRecord<>(pinned.markers(), 0, null, value)));
+        "write",
+        () -> turns.element().send(new ProducerRecord<>(pinned.markers(), 0, null, value)));
   }
 
   @Override
@@ -160,8 +153,9 @@ final class KafkaShardWriter implements ShardWriter {
     attempt(
         "commit",
         () -> {
-          var unused = transactions.commitWith(progress.record(shard, next));
+          var unused = turns.element().commitWith(progress.record(shard, next));
         });
+    turns.add(turns.remove());
     outputs.forEach(OutputTopic::endTurn);
   }
 
@@ -178,14 +172,35 @@ final class KafkaShardWriter implements ShardWriter {
   public void close() {
     boolean interrupted = Thread.interrupted();
     try (progress) {
-      transactions.close();
+      for (Transactions each : turns) {
+        try {
+          each.close();
+        } catch (KafkaException e) {
+          LOG.debug(pinned.connection().failure("close a producer", e).getMessage());
+        }
+      }
     } catch (KafkaException e) {
-      LOG.debug(pinned.connection().failure("close a producer", e).getMessage());
+      LOG.debug(pinned.connection().failure("close a consumer", e).getMessage());
     } finally {
       if (interrupted) {
         Thread.currentThread().interrupt();
       }
     }
+  }
+
+  private Producer<byte[], byte[]> producer(String id, IntSummaryStatistics limits)
+      throws IOException {
+    Map<String, Object> defaults = new HashMap<>();
+    defaults.put("linger.ms", 10);
+    defaults.put("compression.type", "lz4"); // Twice the bytes of zstd, and a third less time.
+    defaults.put("max.block.ms", 15_000);
+    defaults.put("delivery.timeout.ms", 15_000);
+    defaults.put("transaction.timeout.ms", (int) TRANSACTION_TIMEOUT.toMillis());
+    defaults.put("batch.size", Math.min(1 << 20, limits.getMin() / 4 * 3));
+    int requestBytes = Math.max(1 << 20, limits.getMax());
+    return pinned
+        .connection()
+        .producer(defaults, Map.of("transactional.id", id, "max.request.size", requestBytes));
   }
 
   private static void requireSameProgressTopic(Topics topics, PinnedSink pinned)
@@ -202,10 +217,13 @@ final class KafkaShardWriter implements ShardWriter {
   /**
    * A deposed leader can report an old end of the progress topic, but cannot acknowledge a record.
    * So the writer reads up to a record of its own.
+   *
+   * <p>That record goes through the id that was taken first. So the next writer to get this far
+   * takes both ids after this one did, and two writers never go on with one id each.
    */
   private void fenceThenReadProgress() throws IOException {
-    transactions.takeOver();
-    Future<RecordMetadata> probe = transactions.commitWith(progress.probe());
+    turns.forEach(Transactions::takeOver);
+    Future<RecordMetadata> probe = turns.element().commitWith(progress.probe());
     progress.readUpTo(pinned.connection().await("claim a shard", probe).offset() + 1);
     claimedAt = progress.of(shard);
   }
@@ -218,7 +236,7 @@ final class KafkaShardWriter implements ShardWriter {
     if (value.length > Topics.maxRecordBytes(rejects.maxBatchBytes)) {
       value = RowEncoding.encode(format, from.tooLarge(batch, row, sizeBytes, ""));
     }
-    transactions.send(new ProducerRecord<>(rejects.name, rejects.nextPartition(), null, value));
+    turns.element().send(new ProducerRecord<>(rejects.name, rejects.nextPartition(), null, value));
   }
 
   private interface Step {

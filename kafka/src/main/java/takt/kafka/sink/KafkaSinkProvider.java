@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.TopicPartitionInfo;
 import takt.api.connector.ShardWriter;
 import takt.api.connector.Sink;
 import takt.api.connector.SinkContext;
@@ -40,15 +41,19 @@ public final class KafkaSinkProvider implements SinkProvider {
     try (Topics topics = new Topics(address.connection())) {
       Map<String, String> kept = topics.copiesIfOurs().isPresent() ? KEPT_A_WEEK : Map.of();
       List<String> names = new ArrayList<>();
+      List<TopicPartitionInfo> first = List.of();
       for (SinkContext.Output output : job.outputs()) {
         String name = address.topic() + (names.isEmpty() ? "" : "." + output.name());
-        prepareForRows(topics, address, topics.createIfMissing(name, partitions, kept), shards);
+        TopicDescription rows = topics.createIfMissing(name, partitions, kept, first);
+        prepareForRows(topics, address, rows, shards);
+        first = first.isEmpty() ? rows.partitions() : first;
         names.add(name);
       }
-      TopicDescription markers = topics.createIfMissing(address.topic() + "._batches", 1, kept);
+      TopicDescription markers =
+          topics.createIfMissing(address.topic() + "._batches", 1, kept, first);
       prepareForRows(topics, address, markers, 1);
       TopicDescription progress =
-          topics.createIfMissing(address.topic() + "._progress", 1, COMPACTED);
+          topics.createIfMissing(address.topic() + "._progress", 1, COMPACTED, first);
       new TopicRisks(topics, progress).refuseUnless(address.accepted());
       if (!topics.settings(progress.name()).getOrDefault("cleanup.policy", "").equals("compact")) {
         throw new IllegalArgumentException(

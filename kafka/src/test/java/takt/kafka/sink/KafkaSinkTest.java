@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -74,6 +75,24 @@ class KafkaSinkTest {
             {"version":1,"job":"job","batch":2,"last_batch":2,"records":1,\
             "digest":"00000000000000ff"}\
             """);
+  }
+
+  @Test
+  void aClaimFencesBothIdsOfTheWriterBefore() throws Exception {
+    Sink sink = open("", 10);
+    ShardWriter before = sink.claim(0);
+    for (int batch = 0; batch < 3; batch++) {
+      publish(before, batch, "w" + batch);
+    }
+    try (ShardWriter stale = before;
+        ShardWriter next = sink.claim(0)) {
+      assertThatIOException().isThrownBy(() -> publish(stale, 3, "stale"));
+      publish(next, next.claimedAt().nextBatch(), "w3");
+    }
+    assertThat(values(topic)).containsExactly("w0", "w1", "w2", "w3");
+    assertThat(ADMIN.describeProducers(List.of(new TopicPartition(topic, 0))).all().get().values())
+        .singleElement()
+        .satisfies(partition -> assertThat(partition.activeProducers()).hasSize(2));
   }
 
   @Test
@@ -164,12 +183,12 @@ class KafkaSinkTest {
         .isEqualTo("020000006869" + "0000000000000000" + "02");
   }
 
-  /** Each commit raises the epoch, which has 15 bits, so this takes minutes. */
+  /** Each commit raises the epoch of one of two ids, which has 15 bits, so this takes minutes. */
   @Test
   @Timeout(3_600)
   @EnabledIfSystemProperty(named = "takt.slow", matches = "true")
   void theProducerEpochRollsOverWithoutALossOrARepeat() throws Exception {
-    int batches = Short.MAX_VALUE + 100;
+    int batches = 2 * (Short.MAX_VALUE + 100);
     Sink sink = open("", 9);
     try (ShardWriter stale = sink.claim(0);
         ShardWriter writer = sink.claim(0)) {
