@@ -53,6 +53,32 @@ A patch must be sound, fill the file exactly, and agree with each of our batches
 hold an uncommitted tail. The fuzz test found a flipped leader epoch that the order of the batches did not show, so
 epochs are also held against Kafka's own list of them.
 
+## Missing segments
+
+Kafka takes a gap between two segments for compaction, and a missing first segment for trimming. Worse, a broker that was
+behind would take such a log in place of its own, and so drop the last copy.
+
+| option | why not, or why |
+| --- | --- |
+| Keep a list of the segments | Kafka deletes and merges them by itself, so a crash would leave the list wrong. Not built. |
+| Fill any gap for which another copy has batches | An old copy of a compacted topic would bring back keys whose tombstones are gone. Not built. |
+| **Fill the gaps of topics that the metadata log shows were never compacted** | There a gap is always a loss. The metadata is read only once a gap is found. |
+
+Finding a gap costs one index entry and at most 128 KiB of batch heads a segment, so it is done at every start. A log's
+start comes from Kafka's list of leader epochs, which it trims with the log. That list can lag after a crash, so a gap
+before the first segment is filled if possible and never waited for; a job that needs it fails and says so. A running
+Kafka would not see a new file, so the patrol only reports.
+
+## Moving leaders back
+
+Kafka gave a broker its partitions back within a minute of its return. In one outside check, that put 7 records in the
+input twice, 30 s after the last broker fault. librdkafka had a request at both the old and the new leader, got a sequence
+error, and sent another partition's unanswered batch again under a new epoch. No broker can recognise that.
+
+Never moving leaders would leave one broker with all of them after two have failed at once. So they move only when one
+leads over 85%. The repeat remains possible then, and when a broker is frozen or told to end. The price is that two of
+three brokers do the leading after a restart; all three still write everything.
+
 ## Not tested
 
 Real power loss was tested only by the outside check. That followers fsync each append too was read in Kafka 4.4's

@@ -26,12 +26,19 @@ public final class Broker implements Closeable {
   private final FileChannel lock;
   private final CatchUpServer catchUp;
   private final Patrol patrol;
+  private final Leaders leaders;
   private final KafkaRaftServer kafka;
 
-  private Broker(FileChannel lock, CatchUpServer catchUp, Patrol patrol, KafkaRaftServer kafka) {
+  private Broker(
+      FileChannel lock,
+      CatchUpServer catchUp,
+      Patrol patrol,
+      Leaders leaders,
+      KafkaRaftServer kafka) {
     this.lock = lock;
     this.catchUp = catchUp;
     this.patrol = patrol;
+    this.leaders = leaders;
     this.kafka = kafka;
   }
 
@@ -71,8 +78,9 @@ public final class Broker implements Closeable {
     try {
       List<Mender.Donor> donors = new ArrayList<>(Peer.of(options));
       donors.add(folder); // It may still hold what is damaged in a log that is taken in its place.
-      Mender mender = new Mender(donors, options.dir().resolve("patch"));
-      new CatchUp(options, folder, mender).await();
+      Path scratch = options.dir().resolve("patch");
+      Mender mender = new Mender(donors, scratch);
+      new CatchUp(options, folder, mender, new Refill(donors, scratch)).await();
       var settings = BrokerSettings.of(options, folder.root());
       settings.putAll(overrides);
       KafkaRaftServer kafka = startKafka(KafkaConfig.fromProps(settings, false), options.dir());
@@ -80,7 +88,9 @@ public final class Broker implements Closeable {
       LOG.info("Broker {} serves clients on {}", options.index(), options.self().clientAddress());
       Patrol patrol = new Patrol(folder, mender);
       patrol.start();
-      return new Broker(lock, catchUp, patrol, kafka);
+      Leaders leaders = new Leaders(options);
+      leaders.start();
+      return new Broker(lock, catchUp, patrol, leaders, kafka);
     } catch (IOException | RuntimeException | InterruptedException e) {
       catchUp.close();
       lock.close();
@@ -92,7 +102,8 @@ public final class Broker implements Closeable {
   public void close() throws IOException {
     try (lock;
         catchUp;
-        patrol) {
+        patrol;
+        leaders) {
       kafka.shutdown();
       kafka.awaitShutdown();
     }

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 /** Where Takt's brokers depart from Kafka's defaults, and why. */
 final class BrokerSettings {
   static final String CONTROLLER_LISTENER = "CONTROLLER";
+  static final int SEGMENT_BYTES = 128 << 20;
   private static final int SESSION_MS = 2_000;
 
   private final Properties settings = new Properties();
@@ -99,7 +100,7 @@ final class BrokerSettings {
     set("replica.fetch.wait.max.ms", 200);
     set("replica.fetch.backoff.ms", 50);
     set("transaction.abort.timed.out.transaction.cleanup.interval.ms", 1_000);
-    set("leader.imbalance.check.interval.seconds", 60);
+    set("auto.leader.rebalance.enable", false); // See Leaders.
     // A transaction waits for the end of the one before it in steps of this length.
     set("add.partitions.to.txn.retry.backoff.ms", 2);
     // A broker that waits for the others to start must not give up.
@@ -118,9 +119,9 @@ final class BrokerSettings {
     set("socket.receive.buffer.bytes", -1);
     set("socket.send.buffer.bytes", -1);
     // Small segments are trimmed sooner, and checked faster after a crash.
-    set("log.segment.bytes", 128 << 20);
+    set("log.segment.bytes", SEGMENT_BYTES);
     set("log.index.size.max.bytes", 512 << 10);
-    // Each append also syncs both indexes, which costs less while they are unchanged.
+    // An append that adds to the indexes must sync them too.
     set("log.index.interval.bytes", 128 << 10);
     set("log.cleaner.dedupe.buffer.size", 16 << 20);
     // A producer is slowed in proportion to what it sent in this many seconds.

@@ -4,9 +4,9 @@ import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -15,8 +15,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.ListTopicsOptions;
-import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.slf4j.Logger;
@@ -44,14 +42,17 @@ final class CatchUp {
   private final BrokerOptions options;
   private final LogFolder folder;
   private final Mender mender;
+  private final Refill refill;
   private final List<Peer> peers;
   private final long startNanos = System.nanoTime();
   private long reportedNanos = startNanos;
 
-  CatchUp(BrokerOptions options, LogFolder folder, Mender mender) throws IOException {
+  CatchUp(BrokerOptions options, LogFolder folder, Mender mender, Refill refill)
+      throws IOException {
     this.options = options;
     this.folder = folder;
     this.mender = mender;
+    this.refill = refill;
     peers = Peer.of(options);
   }
 
@@ -60,6 +61,7 @@ final class CatchUp {
     while (true) {
       try {
         if (tryOnce()) {
+          refillAll();
           return;
         }
       } catch (IOException e) {
@@ -121,11 +123,7 @@ final class CatchUp {
             .collect(joining(","));
     Admin admin = Admin.create(BrokerSettings.client(bootstrap, options.tls()));
     try {
-      var names = admin.listTopics(new ListTopicsOptions().listInternal(true)).names().get();
-      Collection<TopicDescription> topics =
-          admin.describeTopics(names).allTopicNames().get().values();
-      return topics.stream()
-          .flatMap(topic -> topic.partitions().stream())
+      return Leaders.partitions(admin).stream()
           .filter(partition -> includesUs(partition.replicas().stream()))
           .allMatch(this::isLedWithoutUs);
     } catch (ExecutionException e) {
@@ -191,8 +189,28 @@ final class CatchUp {
     }
     if (source != null && best.end().offset() > 0) {
       LOG.info("Taking {} up to offset {} from {}", log, best.end().offset(), source);
-      mender.mendLog(log, source.fetch(log, folder), best.end().offset());
+      Path staged = source.fetch(log, folder);
+      // Ours may be the last copy of a segment that theirs lacks.
+      refill.fill(log, staged, folder.losses(log, staged));
+      mender.mendLog(log, staged, best.end().offset());
       folder.replace(log);
+    }
+  }
+
+  /** A reader that asks for what lies before a log's start gets an error, so that may be left. */
+  private void refillAll() throws IOException {
+    for (String log : folder.logs()) {
+      Path path = folder.root().resolve(log);
+      for (Gaps.Gap gap : refill.fill(log, path, folder.losses(log, path))) {
+        String loss = log + " lacks " + gap + ", and no broker that answers has them all";
+        if (!gap.leading() && !options.withoutMissing()) {
+          throw new IOException(
+              loss
+                  + ". Put the segment back, or start this broker on an empty folder if others"
+                  + " serve the topic, or with --without-missing to do without those records");
+        }
+        LOG.warn(loss);
+      }
     }
   }
 

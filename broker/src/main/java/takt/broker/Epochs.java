@@ -33,6 +33,11 @@ final class Epochs {
     return start == null || start.getValue() == batch.epoch();
   }
 
+  /** Where the log starts, since Kafka trims this list with it. The highest if not known. */
+  long firstOffset() {
+    return byOffset.isEmpty() ? Long.MAX_VALUE : byOffset.firstKey();
+  }
+
   boolean endBefore(int epoch) {
     return !byOffset.isEmpty() && byOffset.lastEntry().getValue() < epoch;
   }

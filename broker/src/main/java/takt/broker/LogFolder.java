@@ -109,6 +109,12 @@ final class LogFolder implements Mender.Donor {
     }
   }
 
+  /** The gaps that compaction cannot explain, in a log's folder here or in one that is staged. */
+  List<Gaps.Gap> losses(String log, Path folder) throws IOException {
+    List<Gaps.Gap> gaps = Gaps.in(folder);
+    return gaps.isEmpty() || new Compaction(this).mayHaveThinned(log) ? List.of() : gaps;
+  }
+
   /** The logs here, by name; only the metadata log unless {@code all}. */
   Map<String, Copy> copies(boolean all) throws IOException {
     Map<String, Copy> copies = new TreeMap<>();
@@ -241,7 +247,7 @@ final class LogFolder implements Mender.Donor {
     }
   }
 
-  private static void sync(Path path) throws IOException {
+  static void sync(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path)) {
       channel.force(true);
     }

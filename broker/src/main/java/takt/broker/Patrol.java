@@ -50,6 +50,7 @@ final class Patrol implements AutoCloseable {
     List<Path> segments = new ArrayList<>();
     for (String log : folder.logs()) {
       segments.addAll(listIfThere(folder.root().resolve(log)));
+      reportLosses(log);
     }
     Collections.shuffle(segments);
     for (Path segment : segments) {
@@ -67,6 +68,19 @@ final class Patrol implements AutoCloseable {
               e.getMessage());
         }
       }
+    }
+  }
+
+  /** Kafka still serves a segment that went missing, since it holds the file open. */
+  private void reportLosses(String log) {
+    try {
+      for (Gaps.Gap gap : folder.losses(log, folder.root().resolve(log))) {
+        if (!gap.leading()) {
+          LOG.error("The files of {} lack {}. Restart this broker to refill them", log, gap);
+        }
+      }
+    } catch (IOException e) {
+      LOG.debug("Kafka changed {} while it was read", log, e);
     }
   }
 

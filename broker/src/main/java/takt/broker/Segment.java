@@ -57,6 +57,11 @@ final class Segment implements Closeable {
     return Long.parseLong(segment.getFileName().toString().replace(SUFFIX, ""));
   }
 
+  /** One of the files in which Kafka indexes a segment. */
+  static Path beside(Path segment, String suffix) {
+    return segment.resolveSibling(segment.getFileName().toString().replace(SUFFIX, suffix));
+  }
+
   /** An empty batch that stands before the first. */
   Batch start() {
     return new Batch(0, 0, baseOffset(path), baseOffset(path), LogEnd.NO_EPOCH, 0);
@@ -108,10 +113,12 @@ final class Segment implements Closeable {
     return last;
   }
 
-  /** Writes out the batches from one offset up to another, as far as their heads can be read. */
+  /**
+   * Writes out the batches that hold one offset up to another, as far as their heads can be read.
+   */
   void copy(long fromOffset, long toOffset, WritableByteChannel into) throws IOException {
     for (Batch next = at(0); next != null && next.offset < toOffset; next = at(next.end())) {
-      if (next.offset >= fromOffset) {
+      if (next.nextOffset > fromOffset) {
         for (long at = next.position; at < next.end(); at += buffer.capacity()) {
           into.write(piece(next, at));
         }

@@ -16,12 +16,20 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.metadata.ConfigRecord;
+import org.apache.kafka.common.metadata.TopicRecord;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.metadata.MetadataRecordSerde;
+import org.apache.kafka.server.common.ApiMessageAndVersion;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import takt.broker.Gaps.Gap;
 
 /**
  * Damages logs of Kafka's own batches, without Kafka running. {@code -Dfuzz.rounds=N} runs longer,
@@ -113,6 +121,64 @@ class DamageTest {
     assertThatThrownBy(() -> mender.mendLog(LOG, segment.getParent(), 2 * BATCHES))
         .hasMessageContaining("input-0/00000000000000000000.log is damaged after offset 0");
     assertThat(segment).hasBinaryContent(damaged);
+  }
+
+  @Test
+  void aMissingOrShortenedSegmentIsRefilledFromACopyThatIsWhole() throws IOException {
+    LogFolder folder = broker("a", 2, "");
+    LogFolder holed = broker("b", 1, "");
+    Files.delete(segments(holed).get(5));
+    var refill = new Refill(List.of(holed, broker("c", 5, "")), root.resolve("patch"));
+    byte[] whole = bytes(folder);
+    List<Path> segments = segments(folder);
+    Files.delete(segments.get(0));
+    Files.write(segments.get(1), batch(4, ""));
+    Files.delete(segments.get(2));
+    Files.delete(segments.get(4));
+    Path log = folder.root().resolve(LOG);
+
+    assertThat(Gaps.in(log))
+        .containsExactly(new Gap(0, 4, true), new Gap(6, 12, false), new Gap(16, 20, false));
+    assertThat(refill.fill(LOG, log, Gaps.in(log))).isEmpty();
+    assertThat(bytes(folder)).isEqualTo(whole);
+    assertThat(Gaps.in(log)).isEmpty();
+  }
+
+  @Test
+  void aCopyFromAnotherEpochRefillsNothing() throws IOException {
+    LogFolder folder = broker("a", 5, "");
+    Files.delete(segments(folder).get(1));
+    Files.writeString(folder.part(LOG, "leader-epoch-checkpoint"), "0\n2\n5 0\n6 14\n");
+    var refill = new Refill(List.of(broker("b", 5, "")), root.resolve("patch"));
+    Path log = folder.root().resolve(LOG);
+
+    assertThat(refill.fill(LOG, log, Gaps.in(log))).containsExactly(new Gap(10, 20, false));
+  }
+
+  @Test
+  void aGapIsALossOnlyInATopicThatIsKnownNotToBeCompacted() throws IOException {
+    LogFolder folder = broker("a", 5, "");
+    Files.delete(segments(folder).get(1));
+    Path log = folder.root().resolve(LOG);
+    assertThat(folder.losses(LOG, log)).isEmpty();
+
+    addMetadata(folder, new TopicRecord().setName("input"));
+    assertThat(folder.losses(LOG, log)).hasSize(1);
+
+    addMetadata(
+        folder,
+        new ConfigRecord().setResourceName("input").setName("cleanup.policy").setValue("compact"));
+    assertThat(folder.losses(LOG, log)).isEmpty();
+  }
+
+  private static void addMetadata(LogFolder folder, ApiMessage message) throws IOException {
+    var record = new ApiMessageAndVersion(message, (short) 0);
+    var cache = new ObjectSerializationCache();
+    var value = ByteBuffer.allocate(MetadataRecordSerde.INSTANCE.recordSize(record, cache));
+    MetadataRecordSerde.INSTANCE.write(record, cache, new ByteBufferAccessor(value));
+    var batch = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(value.array()));
+    Path log = Files.createDirectories(folder.root().resolve(LogFolder.METADATA_LOG));
+    Files.write(log.resolve("0.log"), Utils.toArray(batch.buffer()), CREATE, APPEND);
   }
 
   private Mender mender(Mender.Donor... donors) {

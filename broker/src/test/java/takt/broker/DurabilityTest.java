@@ -111,31 +111,59 @@ class DurabilityTest {
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path root) throws Exception {
     try (BrokerProcesses brokers = new BrokerProcesses(root, 3)) {
       startWithTopic(brokers);
-      try (Admin admin = Admin.create(client)) {
-        var small = new AlterConfigOp(new ConfigEntry("segment.bytes", "1048576"), OpType.SET);
-        var topic = new ConfigResource(ConfigResource.Type.TOPIC, TOPIC);
-        admin.incrementalAlterConfigs(Map.of(topic, List.of(small))).all().get();
-        padding = " ".repeat(6_000);
-        for (int round = 0; round < 8; round++) {
-          produce(600);
-        }
-        brokers.kill(2);
-        produce(600);
-        brokers.kill(0, 1);
-        // Broker 2 must take the logs from the others, and broker 1 keeps its own.
-        Map<Path, byte[]> whole = damageOldSegments(brokers.dir(1), 0);
-        whole.putAll(damageOldSegments(brokers.dir(2), 1));
+      fillSegments();
+      brokers.kill(2);
+      produce(600);
+      brokers.kill(0, 1);
+      // Broker 2 must take the logs from the others, and broker 1 keeps its own.
+      Map<Path, byte[]> whole = damageOldSegments(brokers.dir(1), 0);
+      whole.putAll(damageOldSegments(brokers.dir(2), 1));
 
-        brokers.start(0, 1, 2);
-        brokers.awaitReady();
-        for (var segment : whole.entrySet()) {
-          for (int tries = 0; tries < 100 && !holds(segment); tries++) {
-            Thread.sleep(100);
-          }
-          assertThat(segment.getKey()).hasBinaryContent(segment.getValue());
+      brokers.start(0, 1, 2);
+      brokers.awaitReady();
+      for (var segment : whole.entrySet()) {
+        for (int tries = 0; tries < 100 && !holds(segment); tries++) {
+          Thread.sleep(100);
         }
+        assertThat(segment.getKey()).hasBinaryContent(segment.getValue());
       }
       assertThat(consume().equals(acknowledged)).as("all is read").isTrue();
+    }
+  }
+
+  /** Broker 2 is behind and takes the others' logs, though it alone has their second segments. */
+  @Test
+  @EnabledIfSystemProperty(named = "takt.slow", matches = "true")
+  void nothingAcknowledgedIsLostWhenOldSegmentsAreMissing(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path root) throws Exception {
+    try (BrokerProcesses brokers = new BrokerProcesses(root, 3)) {
+      startWithTopic(brokers);
+      fillSegments();
+      brokers.kill(2);
+      produce(600);
+      brokers.kill(0, 1);
+      for (int partition = 0; partition < PARTITIONS; partition++) {
+        for (int broker = 0; broker < 2; broker++) {
+          Path log = brokers.dir(broker).resolve("topics").resolve(TOPIC + "-" + partition);
+          Files.delete(Segment.list(log).get(partition == 0 ? 0 : 1));
+        }
+      }
+      brokers.start(0, 1, 2);
+      brokers.awaitReady();
+
+      assertThat(consume().equals(acknowledged)).as("all is read").isTrue();
+    }
+  }
+
+  private void fillSegments() throws Exception {
+    try (Admin admin = Admin.create(client)) {
+      var small = new AlterConfigOp(new ConfigEntry("segment.bytes", "1048576"), OpType.SET);
+      var topic = new ConfigResource(ConfigResource.Type.TOPIC, TOPIC);
+      admin.incrementalAlterConfigs(Map.of(topic, List.of(small))).all().get();
+    }
+    padding = " ".repeat(6_000);
+    for (int round = 0; round < 8; round++) {
+      produce(600);
     }
   }
 

@@ -263,7 +263,9 @@ public final class NodeCommand {
         description = "Its place, from 0.")
     int index;
 
-    @Option(names = "--without-missing", description = "Does not wait for brokers that are gone.")
+    @Option(
+        names = "--without-missing",
+        description = "Does not wait for brokers, or segments, that are gone.")
     boolean withoutMissing;
 
     Kafka() {
