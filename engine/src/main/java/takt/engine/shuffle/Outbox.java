@@ -29,6 +29,7 @@ final class Outbox {
     final Frame frame;
     long patienceMs;
     long atMs;
+    boolean detoured;
 
     Sent(Frame frame, long nowMs) {
       this.frame = frame;
@@ -82,20 +83,34 @@ final class Outbox {
    */
   boolean resend(Post.Route way, Frame.Ask ask) {
     long nowMs = scope.millis();
-    boolean missed = false;
+    long firstMissed = Long.MAX_VALUE;
     for (long key : ask.keys()) {
       Sent old = sent.getOrDefault(key, Map.of()).get(ask.asker());
       if (old != null && old.isMissedBy(ask, nowMs)) {
-        old.atMs = nowMs;
-        if (old.frame.sizeBytes() > BOTH_WAYS_BYTES) {
-          old.patienceMs = Math.min(2 * old.patienceMs, Math.max(old.patienceMs, 2000));
-        }
-        post.send(way, way.via() == null ? old.frame : old.frame.forDetour());
+        sendAgain(old, way, nowMs);
         peers[ask.asker()].missed(key, way, nowMs);
-        missed |= key != Keys.NEWS;
+        firstMissed = key == Keys.NEWS ? firstMissed : Math.min(firstMissed, key);
       }
     }
-    return missed;
+    if (way.via() != null && firstMissed < Keys.FIRST_CHECKPOINT) {
+      // What followed on the same link is stuck too, and would be asked for after another wait.
+      for (Map<Integer, Sent> later : sent.subMap(firstMissed, Keys.FIRST_CHECKPOINT).values()) {
+        Sent old = later.get(ask.asker());
+        if (old != null && !old.detoured && old.frame.sizeBytes() <= BOTH_WAYS_BYTES) {
+          sendAgain(old, way, nowMs);
+        }
+      }
+    }
+    return firstMissed < Long.MAX_VALUE;
+  }
+
+  private void sendAgain(Sent old, Post.Route way, long nowMs) {
+    old.atMs = nowMs;
+    old.detoured |= way.via() != null;
+    if (old.frame.sizeBytes() > BOTH_WAYS_BYTES) {
+      old.patienceMs = Math.min(2 * old.patienceMs, Math.max(old.patienceMs, 2000));
+    }
+    post.send(way, way.via() == null ? old.frame : old.frame.forDetour());
   }
 
   void forget(long firstKey, long lastKey) {
@@ -111,11 +126,12 @@ final class Outbox {
 
   private void dispatch(int rank, Frame frame) {
     long nowMs = scope.millis();
-    sent.computeIfAbsent(frame.key(), key -> new HashMap<>()).put(rank, new Sent(frame, nowMs));
+    Sent first = new Sent(frame, nowMs);
+    sent.computeIfAbsent(frame.key(), key -> new HashMap<>()).put(rank, first);
     post.send(peers[rank].address, frame);
     Post.Route detour = peers[rank].detour(frame.key(), nowMs);
     if (detour != null && frame.sizeBytes() <= BOTH_WAYS_BYTES) {
-      post.send(detour, frame.forDetour());
+      sendAgain(first, detour, nowMs);
     }
   }
 }

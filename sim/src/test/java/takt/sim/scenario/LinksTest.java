@@ -43,6 +43,18 @@ class LinksTest {
     assertThat(run.ledger().head().writtenBy().attempt()).as("all in the first attempt").isOne();
   }
 
+  @Test
+  void aStalledLinkCostsABatchOneWaitAndNotOneForEachShuffle() {
+    Trial trial = Runs.cluster(1, 9);
+    Run run = Runs.paced(trial, new Fraud(500), Traffic.steady(9, 16, 1), GRID).until(10);
+    run.sim().network().cutOneWay(List.of(worker(trial, 0)), List.of(worker(trial, 1)));
+    run.finish();
+    long worstMs = run.commits().stream().mapToLong(Run::latencyMs).max().orElseThrow();
+    assertThat(worstMs - Run.latencyMs(run.commits().get(10)))
+        .as("a wait is 20 ms or more")
+        .isBetween(20L, 39L);
+  }
+
   /** The cut outlasts the batches that a worker may run without news. */
   @Test
   void receiptsNewsAndReadersGetAroundTheCommittersDeadLinks() {
