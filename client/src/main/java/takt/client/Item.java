@@ -16,8 +16,9 @@ sealed interface Item {
    * A batch, which {@code pieces} items of rows follow; or {@code count} empty batches.
    *
    * @param stepMs the time from one batch's close to the next
+   * @param piecesBytes what the pieces weigh together
    */
-  record Start(Batch first, long count, long stepMs, int pieces) implements Item {
+  record Start(Batch first, long count, long stepMs, int pieces, long piecesBytes) implements Item {
     Batch batch(long index) {
       return new Batch(
           first.number() + index,

@@ -227,7 +227,8 @@ final class LogFollower {
             manifest.committedAtMs(),
             manifest.holdup());
     long stepMs = scheduled ? job.spec().settings().intervalMs() : 0;
-    items.add(new Item.Start(batch, through - first + 1, stepMs, pieces.size()));
+    long piecesBytes = pieces.stream().mapToLong(Item::weightBytes).sum();
+    items.add(new Item.Start(batch, through - first + 1, stepMs, pieces.size(), piecesBytes));
     items.addAll(pieces);
     pieces.clear();
     digest = 0;

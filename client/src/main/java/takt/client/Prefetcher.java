@@ -2,6 +2,7 @@ package takt.client;
 
 import io.netty.buffer.ByteBufUtil;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -18,7 +19,8 @@ import takt.store.Blocks;
 
 /**
  * Fetches the blocks of a {@link LogFollower}'s items side by side, and passes the items on in
- * order. What is on its way, or passed on and not yet {@link #consumed}, stays within a bound. Used
+ * order. A batch is passed on whole if it fits, so that a reader that fails has not seen a part of
+ * one. What is on its way, or passed on and not yet {@link #consumed}, stays within a bound. Used
  * on the loop.
  */
 final class Prefetcher {
@@ -47,6 +49,9 @@ final class Prefetcher {
   private final Deque<Item> waiting = new ArrayDeque<>();
   private final Deque<Slot> admitted = new ArrayDeque<>();
   private final Set<String> noticed = new HashSet<>();
+  private final List<Item> fetched = new ArrayList<>();
+  private Item.@Nullable Start current;
+  private int piecesLeft;
   private long heldBytes;
   private int requests;
   private long movedAtMs;
@@ -90,13 +95,36 @@ final class Prefetcher {
       admit(waiting.removeFirst());
     }
     while (!admitted.isEmpty() && admitted.getFirst().request == null) {
-      out.accept(admitted.removeFirst().item);
+      pass(admitted.removeFirst().item);
       movedAtMs = scope.millis();
       noticed.clear();
     }
     if (waiting.isEmpty()) {
       follower.demand();
     }
+  }
+
+  private void pass(Item item) {
+    if (item instanceof Item.Start start) {
+      current = start;
+      piecesLeft = start.pieces();
+    } else if (item instanceof Item.Rows) {
+      piecesLeft--;
+    }
+    fetched.add(item);
+    if (piecesLeft == 0 || passedInPart() != null) {
+      fetched.forEach(out);
+      fetched.clear();
+    }
+  }
+
+  /** The batch under way, if it is too large to be held back until it is whole. */
+  private @Nullable Batch passedInPart() {
+    return current != null
+            && piecesLeft > 0
+            && current.weightBytes() + current.piecesBytes() > MAX_BYTES
+        ? current.first()
+        : null;
   }
 
   private boolean hasRoomFor(Item item) {
@@ -131,11 +159,13 @@ final class Prefetcher {
     long waitedMs = scope.millis() - movedAtMs;
     List<BlockId> missing = blocks.missing().stream().filter(id -> id.job() == job.id()).toList();
     if (!admitted.isEmpty() && admitted.getFirst().item instanceof Item.Stored stored) {
-      if (waitedMs >= INQUIRY_MS) {
-        checkStillKept(stored);
-      }
-      if (waitedMs >= NOTICE_AFTER_MS || missing.contains(stored.block().id())) {
-        noticeMissing(stored.block().id());
+      BlockId id = stored.block().id();
+      Runnable tell =
+          waitedMs >= NOTICE_AFTER_MS || missing.contains(id) ? () -> noticeMissing(id) : () -> {};
+      if (inquiring) {
+        tell.run();
+      } else if (waitedMs >= INQUIRY_MS) {
+        checkStillKept(stored, tell);
       }
     } else if (follower.stalledMs() >= INQUIRY_MS && !missing.isEmpty()) {
       noticeMissing(missing.get(0));
@@ -145,10 +175,7 @@ final class Prefetcher {
     }
   }
 
-  private void checkStillKept(Item.Stored stored) {
-    if (inquiring) {
-      return;
-    }
+  private void checkStillKept(Item.Stored stored, Runnable ifKept) {
     inquiring = true;
     new Meta(scope)
         .recent(
@@ -163,13 +190,21 @@ final class Prefetcher {
                 abort(NotFoundException.deleted(job.spec().name()));
               } else if (head.firstKept() > stored.batch()) {
                 abort(follower.overtaken(head));
+              } else {
+                ifKept.run();
               }
             });
   }
 
   private void abort(TaktException cause) {
     close();
-    out.accept(new Item.End(cause));
+    Batch cut = passedInPart();
+    out.accept(
+        new Item.End(
+            cut == null
+                ? cause
+                : new NotFoundException(
+                    "batch " + cut.number() + " was read only in part: " + cause.getMessage())));
   }
 
   private void noticeMissing(BlockId block) {

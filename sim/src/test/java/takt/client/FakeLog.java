@@ -41,6 +41,10 @@ final class FakeLog implements Blocks {
   private static final long ID = 7;
 
   final Set<Long> unreachableBatches = new HashSet<>();
+
+  /** So many of the first blocks of those batches are in reach all the same. */
+  int reachableBlocks;
+
   long fetchedBytes;
   JobRecord job;
 
@@ -145,6 +149,10 @@ final class FakeLog implements Blocks {
     List.copyOf(waiting.keySet()).forEach(this::deliver);
   }
 
+  private boolean isUnreachable(BlockId id) {
+    return unreachableBatches.contains(id.batch()) && id.index() >= reachableBlocks;
+  }
+
   int openRequests() {
     return waiting.size();
   }
@@ -156,7 +164,7 @@ final class FakeLog implements Blocks {
     waiting.put(request, ref);
     callbacks.put(request, found);
     fetchedBytes += ref.sizeBytes();
-    if (!unreachableBatches.contains(ref.id().batch())) {
+    if (!isUnreachable(ref.id())) {
       reader.loop().schedule(reader.random().nextInt(20), () -> deliver(request));
     }
     return () -> waiting.remove(request);
@@ -164,10 +172,7 @@ final class FakeLog implements Blocks {
 
   @Override
   public List<BlockId> missing() {
-    return waiting.values().stream()
-        .map(BlockRef::id)
-        .filter(id -> unreachableBatches.contains(id.batch()))
-        .toList();
+    return waiting.values().stream().map(BlockRef::id).filter(this::isUnreachable).toList();
   }
 
   @Override

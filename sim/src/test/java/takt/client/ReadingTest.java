@@ -181,6 +181,34 @@ class ReadingTest {
   }
 
   @Test
+  void anOvertakenReaderHasSeenOnlyWholeBatches() {
+    overtakeInBatchOne(2);
+    assertThat(numbers()).containsExactly(0L);
+    assertThat(blocks).containsExactly("0.0");
+    assertThat(end.failure()).hasMessageStartingWith("retention has removed");
+    assertThat(notices).isEmpty();
+  }
+
+  @Test
+  void orIsToldWhichLargeBatchItHasSeenInPart() {
+    overtakeInBatchOne(20 << 20);
+    assertThat(blocks).containsExactly("0.0", "1.0");
+    assertThat(end.failure()).hasMessageStartingWith("batch 1 was read only in part: retention");
+  }
+
+  private void overtakeInBatchOne(int blockBytes) {
+    log = new FakeLog(sim, world, false);
+    log.commit(2);
+    log.commit(blockBytes, blockBytes);
+    log.commit(2);
+    log.unreachableBatches.add(1L);
+    log.reachableBlocks = 1;
+    read(Reading.from(0));
+    log.trimBefore(2);
+    sim.runFor(5000);
+  }
+
+  @Test
   void aFollowerOutlastsAnUpgradeAndEndsWithTheJobsFailure() {
     log = new FakeLog(sim, world, false);
     read(Reading.from(0).following(true));
