@@ -29,7 +29,7 @@ public final class Programs {
       job.define(definition, given);
     } catch (IllegalArgumentException e) {
       throw e;
-    } catch (RuntimeException | LinkageError | AssertionError | StackOverflowError e) {
+    } catch (RuntimeException | Error e) {
       throw new IllegalArgumentException("The job's define method failed: " + e, e);
     }
     given.requireAllAsked();

@@ -170,6 +170,37 @@ class SteeringTest {
   }
 
   @Test
+  void aJobThatLacksMemoryOrStackTakesNoNodeWithIt() throws IOException {
+    Path jar =
+        Jars.build(
+            folder,
+            "greedy",
+            """
+            public record Txn(long txnId, long timeMs, long card, long merchant, long amountCents, int mcc, short country, byte channel, byte label) {}
+            public record Limit(int depth) {}
+            static int descend(int depth) { return depth == 0 ? 0 : descend(depth - 1) + 1; }
+            """,
+            """
+            long[] table = new long[options.integer("table", 0, 0, Integer.MAX_VALUE)];
+            var limit = pipeline.parameter("limit", Limit.class, new Limit(0), it -> descend(it.depth()));
+            pipeline.source(Txn.class)
+                .map(Integer.class, (txn, context) -> new long[context.get(limit).depth() * Integer.MAX_VALUE].length)
+                .output("sizes");
+            """);
+    String source = new Traffic(7, 600).paced();
+    takt("submit", "--name", "g", "" + jar, "--source", source, "--option", "table=2147483647")
+        .failsWith("define", "OutOfMemoryError");
+    takt("submit", "--name", "g", "" + jar, "--source", source).ok();
+    takt("set", "--name", "g", "limit", "{\"depth\": -1}").failsWith("StackOverflowError");
+    takt("set", "--name", "g", "limit", "{\"depth\": 1}").ok();
+    Shared.await("the job to fail", () -> Shared.client().job("g").state() == JobState.FAILED);
+    assertThat(Shared.client().job("g").failure())
+        .contains("ran out of memory", "offset", "UserJob");
+    assertThat(Shared.cluster().nodes())
+        .allMatch(node -> Shared.cluster().pid(node.id()).isPresent());
+  }
+
+  @Test
   void mistakesAreNamedAndStartNothing() throws IOException {
     String source = new Traffic(7, 1).unpaced();
     Path notAJar = Files.writeString(folder.resolve("text.jar"), "not a zip");

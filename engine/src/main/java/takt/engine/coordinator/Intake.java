@@ -202,7 +202,7 @@ record Intake(Term term) {
           try {
             Tried tried = trial.call();
             term.scope().execute(() -> storeJar(tried, jar, ready));
-          } catch (Exception | LinkageError | StackOverflowError | AssertionError e) {
+          } catch (Exception | LinkageError | VirtualMachineError | AssertionError e) {
             String message =
                 e instanceof Exception && e.getMessage() != null ? e.getMessage() : e.toString();
             term.scope().execute(() -> refused.accept(new IllegalArgumentException(message, e)));

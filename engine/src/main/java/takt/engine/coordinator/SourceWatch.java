@@ -120,7 +120,7 @@ final class SourceWatch {
                     };
               } catch (InputLostException e) {
                 outcome = () -> job.fail(String.valueOf(e.getMessage()));
-              } catch (IOException | RuntimeException e) {
+              } catch (IOException | RuntimeException | LinkageError | VirtualMachineError e) {
                 outcome = () -> trouble = "the source: " + e.getMessage();
               }
               scope.execute(outcome);

@@ -75,7 +75,7 @@ public final class JobCode {
             LoadedJob job = loader.load(spec, jar);
             loaded = job;
             scope.execute(() -> onLoaded.accept(job));
-          } catch (IOException | RuntimeException | LinkageError e) {
+          } catch (IOException | RuntimeException | LinkageError | VirtualMachineError e) {
             LOG.warn("Cannot load job {}: {}", spec.name(), e.toString());
             scope.execute(
                 () -> {

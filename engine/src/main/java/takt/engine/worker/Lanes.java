@@ -17,6 +17,7 @@ import takt.engine.job.LoadedJob;
 import takt.engine.meta.Countdown;
 import takt.engine.meta.Scope;
 import takt.engine.shuffle.Parcels;
+import takt.runtime.JobFailedException;
 import takt.runtime.Lane;
 import takt.runtime.Parcel;
 
@@ -132,6 +133,8 @@ final class Lanes {
       }
     } catch (OutOfMemoryError e) {
       ranOut(e);
+    } catch (LinkageError | StackOverflowError e) {
+      reporter.execute(() -> onFailure.accept(new JobFailedException("A lane failed: " + e, e)));
     } catch (IOException | RuntimeException e) {
       if (e.getCause() instanceof OutOfMemoryError) {
         ranOut(e);

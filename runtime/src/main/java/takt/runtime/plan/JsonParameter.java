@@ -22,8 +22,8 @@ record JsonParameter(String name, Codec codec, Object initial, Consumer<Object> 
       Object value = codec.read(words);
       check.accept(value);
       return value;
-    } catch (RuntimeException e) {
-      String reason = e.getMessage() == null ? e.toString() : e.getMessage();
+    } catch (RuntimeException | Error e) {
+      String reason = e instanceof Error || e.getMessage() == null ? e.toString() : e.getMessage();
       throw new IllegalArgumentException("Bad value for parameter '" + name + "': " + reason, e);
     }
   }

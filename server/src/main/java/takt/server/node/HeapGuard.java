@@ -67,7 +67,7 @@ final class HeapGuard {
   void watch() {
     if (usedBytes() > alarmBytes || isFlooded()) {
       relieve();
-    } else if (usedBytes() < fullBytes) {
+    } else if (usedBytes() > alarmBytes / 4 && usedBytes() < fullBytes) {
       world.keepReserve(RESERVE_BYTES);
       reserve = reserve != null ? reserve : new byte[RESERVE_BYTES];
     }

@@ -73,8 +73,9 @@ public final class JvmFlags {
    */
   public static List<String> of(Role role, int cores, double share) {
     List<String> flags = new ArrayList<>();
-    if (role != Role.WORKER) {
-      flags.add("-XX:+ExitOnOutOfMemoryError"); // A worker stops a job instead.
+    if (role == Role.METASTORE || role == Role.KAFKA) {
+      flags.add(
+          "-XX:+ExitOnOutOfMemoryError"); // The others run users' code, and outlive its errors.
     }
     flags.addAll(
         switch (role) {

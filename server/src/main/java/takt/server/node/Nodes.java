@@ -28,6 +28,7 @@ public final class Nodes {
   /** Who a node is, and where. */
   public record Place(Access access, String id, Path dir, Endpoint listen, Endpoint advertised) {
     private RealWorld open() {
+      Thread.setDefaultUncaughtExceptionHandler(Nodes::threadDied);
       return RealWorld.node(access, dir, listen, advertised, RealWorld::halt);
     }
 
@@ -51,7 +52,6 @@ public final class Nodes {
     Loader loader = place.loader();
     Worker worker = world.call(() -> new Worker(world, config, loader, new Publishers(world)));
     world.loop().execute(new HeapGuard(world, lanes, worker::shedJob)::watch);
-    Thread.setDefaultUncaughtExceptionHandler(Nodes::threadDied);
     Tidier.start(() -> world.call(worker::hasJobs));
     LOG.info("{} listens on {}, with {} lanes", place.id, world.network().address(), lanes);
     try {
@@ -61,7 +61,7 @@ public final class Nodes {
     }
   }
 
-  /** A worker cannot tell what it lacks once the heap has ended one of its threads. */
+  /** A node cannot tell what it lacks once the heap has ended one of its threads. */
   private static void threadDied(Thread thread, Throwable cause) {
     if (cause instanceof OutOfMemoryError) {
       RealWorld.halt(cause);

@@ -34,8 +34,7 @@ class HeapGuardTest {
   }
 
   @Test
-  void aWorkerOutlivesALackOfMemoryAndItsCompiledCodeKeepsExceptionsMessages() {
-    assertThat(JvmFlags.of(Role.WORKER, 1, 1)).doesNotContain("-XX:+ExitOnOutOfMemoryError");
+  void compiledCodeKeepsTheMessagesThatBecomeRejectsReasons() {
     assertThat(JvmFlags.common()).contains("-XX:-OmitStackTraceInFastThrow");
   }
 
