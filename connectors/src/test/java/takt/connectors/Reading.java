@@ -29,7 +29,7 @@ public final class Reading {
   }
 
   public static Source open(String address, SourceContext context) throws IOException {
-    SourceProvider provider = Sources.providerOf(address, Reading.class.getClassLoader());
+    SourceProvider provider = Providers.source(address);
     return provider.open(provider.pin(address, context), context);
   }
 

@@ -10,7 +10,7 @@ import takt.api.connector.SourceContext;
 import takt.api.connector.SourceProvider;
 import takt.cli.Subcommand;
 import takt.cli.text.Milliseconds;
-import takt.connectors.Sources;
+import takt.connectors.Providers;
 import takt.engine.job.Settings;
 
 /** {@code takt log}. */
@@ -42,7 +42,7 @@ public final class LogCommand {
       }
       SourceContext context =
           new SourceContext("dump", 0, intervalMs, Dumper.Fields.class, Set.of("label"));
-      SourceProvider provider = Sources.providerOf(address, getClass().getClassLoader());
+      SourceProvider provider = Providers.source(address);
       try (Source source = provider.open(provider.pin(address, context), context)) {
         if (!source.bounded()) {
           throw new IllegalArgumentException(

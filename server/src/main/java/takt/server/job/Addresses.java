@@ -1,5 +1,7 @@
 package takt.server.job;
 
+import static takt.connectors.Providers.scheme;
+
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -37,10 +39,6 @@ public final class Addresses {
 
   private static boolean isInline(String address) {
     return address.startsWith("synthetic:{");
-  }
-
-  static String scheme(String address) {
-    return address.split(":", 2)[0];
   }
 
   /** The address without the parts that may hold a password. */

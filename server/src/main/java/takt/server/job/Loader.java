@@ -3,7 +3,6 @@ package takt.server.job;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.Function;
 import takt.api.connector.ShardProgress;
 import takt.api.connector.ShardWriter;
 import takt.api.connector.Sink;
@@ -11,6 +10,7 @@ import takt.api.connector.SinkContext;
 import takt.api.connector.SinkProvider;
 import takt.api.connector.SourceContext;
 import takt.api.connector.SourceProvider;
+import takt.connectors.Providers;
 import takt.engine.job.Endpoint;
 import takt.engine.job.Export;
 import takt.engine.job.JobLoader;
@@ -33,7 +33,7 @@ public final class Loader implements JobLoader {
       String address = submission.source();
       SourceContext context =
           code.sourceContext(submission.name(), jobId, submission.settings().intervalMs());
-      String pinned = sourceProvider(code, Addresses.scheme(address)).pin(address, context);
+      String pinned = sourceProvider(code, address).pin(address, context);
       return new Pinned(endpoint(address, pinned), pinSink(code, jobId, submission));
     }
   }
@@ -60,12 +60,7 @@ public final class Loader implements JobLoader {
         return own;
       }
     }
-    SinkProvider provider =
-        provider(
-            code.providers(SinkProvider.class),
-            SinkProvider::scheme,
-            Addresses.scheme(address),
-            "a sink is store or discard, or its address starts with");
+    SinkProvider provider = Providers.sink(code.providers(SinkProvider.class), address);
     Export from = submission.from();
     SinkContext context =
         code.sinkContext(submission.name(), from == null ? jobId : from.descent().firstId());
@@ -99,33 +94,11 @@ public final class Loader implements JobLoader {
     }
   }
 
-  private static SourceProvider sourceProvider(JobCode code, String scheme) {
-    return provider(
-        code.providers(SourceProvider.class),
-        SourceProvider::scheme,
-        scheme,
-        "a source's address starts with");
-  }
-
-  private static <P> P provider(
-      List<P> all, Function<P, String> schemeOf, String scheme, String rule) {
-    for (P provider : all) {
-      if (schemeOf.apply(provider).equals(scheme)) {
-        return provider;
-      }
-    }
-    List<String> known =
-        all.stream().map(provider -> schemeOf.apply(provider) + ":").sorted().toList();
-    throw new IllegalArgumentException(
-        "there is no connector for '"
-            + scheme
-            + "'; "
-            + rule
-            + " one of "
-            + String.join(" ", known));
+  private static SourceProvider sourceProvider(JobCode code, String address) {
+    return Providers.source(code.providers(SourceProvider.class), address);
   }
 
   private static Endpoint endpoint(String address, String pinned) {
-    return new Endpoint(Addresses.scheme(address), Addresses.label(address), pinned);
+    return new Endpoint(Providers.scheme(address), Addresses.label(address), pinned);
   }
 }

@@ -13,6 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.api.connector.Sink;
 import takt.api.connector.SinkProvider;
+import takt.connectors.Providers;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
 import takt.engine.job.LoadedJob;
@@ -127,12 +128,8 @@ final class JobPublisher {
   }
 
   private Sink openSink() throws IOException {
-    for (SinkProvider provider : code.providers(SinkProvider.class)) {
-      if (provider.scheme().equals(spec.sink().scheme())) {
-        return provider.open(spec.sink().pinned(), code.sinkContext(spec));
-      }
-    }
-    throw new IOException("there is no connector for '" + spec.sink().scheme() + "'");
+    return Providers.sink(code.providers(SinkProvider.class), spec.sink().scheme())
+        .open(spec.sink().pinned(), code.sinkContext(spec));
   }
 
   private void startReports() {
