@@ -67,6 +67,9 @@ final class Balancer {
   private long[] weights;
   private @Nullable Asked asked;
 
+  /** Why the attempt began, if in it starved workers gave their groups away. */
+  private @Nullable Wish handover;
+
   /** The batch that the last move followed. */
   private long movedAfter = -1;
 
@@ -140,6 +143,9 @@ final class Balancer {
     if (!wish.moves().isEmpty()) {
       movedAfter = committed;
     }
+    if (!wish.equals(handover) || wish.moves().isEmpty()) {
+      handover = null;
+    }
     if (asked != null && !asked.wish().equals(wish)) {
       asked = null;
     }
@@ -179,7 +185,10 @@ final class Balancer {
         + (seats.length == 1 ? singular : " and " + (seats.length - 1) + " more" + plural);
   }
 
-  /** It takes two attempts, since a worker hands its groups over in the first. */
+  /**
+   * It takes two attempts, since a worker hands its groups over in the first. The second is not
+   * weighed again.
+   */
   private @Nullable Wish sideline(Layout layout, BitSet sidelined, LaneLoads loads, Moment moment) {
     int[] seats = Arrays.stream(layout.seats()).filter(sidelined::get).toArray();
     if (seats.length == 0) {
@@ -187,7 +196,8 @@ final class Balancer {
       return null;
     }
     String reason = named(seats, " is", " are") + " short of CPU time";
-    if (!sidelined.intersects(layout.holders())) {
+    BitSet holders = layout.holders();
+    if (handover != null && Arrays.stream(seats).anyMatch(seat -> !holders.get(seat))) {
       return new Wish(reason);
     }
     int stolen =
@@ -196,17 +206,16 @@ final class Balancer {
             .max()
             .orElseThrow();
     // The slowest worker sets the pace, but a job that is on time gains only a little latency.
-    double gain = stolen / (onSchedule && moment.timing().lateForMs() == 0 ? 1000.0 : 100.0);
+    double gain = stolen / (pauses.isPromised(moment.timing()) ? 1000.0 : 100.0);
     long lastedMs = moment.lastedMs(starvedSinceMs);
     if (lastedMs < LASTING_MS) {
       return null;
     }
     loads.emptyLeavers();
-    return ask(
-        reason,
-        loads,
-        new Pauses.Case(gain, lastedMs, layout.seats().length, loads.movedBytes(), false),
-        moment);
+    Pauses.Case why =
+        new Pauses.Case(gain, lastedMs, layout.seats().length, loads.movedBytes(), false);
+    handover = ask(reason, loads, why, moment);
+    return handover;
   }
 
   private @Nullable Wish fillIdleLanes(

@@ -49,10 +49,15 @@ final class Pauses {
 
   boolean isWorthIt(Case move, Heartbeat.Timing timing) {
     long pauseMs = Math.max(move.guessMs() / 2, move.guessMs() + excessMs);
-    boolean promised = onSchedule && !move.saturated() && timing.lateForMs() < CATCH_UP_MS;
+    boolean promised = isPromised(timing) && !move.saturated();
     long lateMs = promised ? Math.max(0, pauseMs - timing.slackMs()) : 0;
     return move.gain() * move.lastedMs() >= PRICE * pauseMs + LATE_PRICE * lateMs
         || move.lastedMs() >= LONGEST_WAIT_MS;
+  }
+
+  /** Whether the job is on time, or may soon be again. */
+  boolean isPromised(Heartbeat.Timing timing) {
+    return onSchedule && timing.lateForMs() < CATCH_UP_MS;
   }
 
   /** A long pause is believed at once, and a short one by halves. */

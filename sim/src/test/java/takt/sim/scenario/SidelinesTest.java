@@ -45,6 +45,21 @@ class SidelinesTest {
   }
 
   @Test
+  void oneThatHasNoGroupsStillCostsNoAttemptJustAfterALoss() {
+    Settings fewGroups =
+        new Settings(100, 50, 32, 20_000, Settings.DAY_MS, Settings.Shuffling.AUTOMATIC, true);
+    workers.get(3).machine().steal(30);
+    trial.sim().runFor(2000);
+    Run run = Runs.paced(trial, new Fraud(500), Traffic.steady(4, 70, 1), fewGroups).until(2);
+    workers.get(3).machine().steal(0);
+    run.until(12);
+    workers.get(12).machine().kill();
+    run.until(16);
+    workers.get(3).machine().steal(15);
+    assertThat(run.until(55).ledger().record().fence().attempt()).isEqualTo(2);
+  }
+
+  @Test
   void noneLeavesWhereAllAreShort() {
     workers.forEach(worker -> worker.machine().steal(20));
     workers.get(3).machine().steal(40);
