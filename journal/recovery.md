@@ -167,6 +167,22 @@ lateness has a price and the wait has a limit.
   is back once the coordinator and one peer reach it. In 10 of 12 returns its attempt began with links still closed, for up to
   0.6 s more. It now waits 2 s.
 
+16769ce and bcbea6f in turn, three times, on a machine whose load average was 49 to 106. Every digest was checked.
+
+    takt bench --workers 6 --cores 1 --rate 1000000 --fault kill-worker,freeze-worker --times 2
+
+| | before | after |
+| --- | --- | --- |
+| attempts without a loss, in each run | 13, 12, 13 | 4, 4, 6 |
+| worst latency after a return | 412, 410, 392 ms | 365, 314, 240 ms |
+| worst catch-up from a fault | 3.0, 3.2, 3.2 s | 3.4, 3.4, 1.8 s |
+| the drill on 600, worst close to commit after each of two returns | 533, 491 ms | 139, 140 ms |
+
+The second fault of a run now often finds the last one's worker without its share, which may be why two runs were slower. An
+earlier run of the new rule, at a load of 130 and before the wait for links, had a batch of 537 ms after a return. With
+`benchmarks/cut-off` at 100,000 events a second, 11 of 12 returns made a batch late before and none of 8 after, but the first
+run had only 6 cores.
+
 **A cheap move was not built.** The plan: send the next layout ahead for a batch B, let workers switch by themselves when B
 is committed, and have the coordinator raise the fence and start only the committer and the two parties. It needs a fence
 that is used before it is stored, and each worker would still set an attempt up in cold code.

@@ -55,7 +55,7 @@ public final class Drill {
     HOST,
     /** The leading coordinator is cut off for 5 s. */
     LEADER,
-    /** All the workers that were struck start again, and get 10 s to take part. */
+    /** All the workers that were struck start again, and 10 s pass. */
     RETURN
   }
 
