@@ -55,6 +55,10 @@ final class Metrics {
     Each<Overview.Worker> each = new Each<>(all, "worker", Overview.Worker::id);
     each.add("up", "Whether the worker answers.", w -> w.standing().answers() ? 1 : 0);
     each.add("load_ratio", "The share of its lanes' time that jobs take.", Overview.Worker::load);
+    each.add(
+        "stolen_ratio",
+        "The share of wanted CPU time that its host kept.",
+        Overview.Worker::stolen);
     each.add("state_bytes", "Keyed state in memory.", Overview.Worker::stateBytes);
     each.add("stored_bytes", "Blocks on its disk.", w -> w.disk().storedBytes());
     each.add("free_bytes", "Room left on its disk.", w -> w.disk().freeBytes());

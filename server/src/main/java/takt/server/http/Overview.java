@@ -33,6 +33,7 @@ record Overview(
    * One worker.
    *
    * @param load the share of its lanes' time that all jobs take
+   * @param stolen the share of the CPU time that its machine wanted which its host kept back
    */
   record Worker(
       String id,
@@ -40,6 +41,7 @@ record Overview(
       Roster.Standing standing,
       int lanes,
       double load,
+      double stolen,
       long stateBytes,
       Heartbeat.DiskState disk,
       int missingBlocks) {}
@@ -98,6 +100,7 @@ record Overview(
         member.standing(),
         member.lanes(),
         micros / 1e6 / member.lanes(),
+        beat == null ? 0 : beat.stolenPercent() / 100.0,
         stateBytes,
         beat == null ? NO_DISK : beat.disk(),
         beat == null ? 0 : beat.missingBlocks().size());
