@@ -96,18 +96,29 @@ def judge_acknowledgements(verdict: Verdict, log: dict[Place, Logged], produced:
     verdict.note(3, "records " + "; ".join(f"{what}: {count:,}" for what, count in sorted(tally.items())))
 
 
+def stamped_by_a_wrong_clock(ingests: list[Entry], faults: list[Entry]) -> set[bytes]:
+    """A coordinator stamps the records that it ingests."""
+    starts_ms = [fault["at_ms"] for fault in faults if fault.get("skew_ms")]
+    return {value for request in ingests if starts_ms and request["answered_ms"] >= min(starts_ms)
+            for value in request["body"].encode().split(b"\n")}
+
+
 def cut_into_batches(verdict: Verdict, log: dict[Place, Logged], rows: Iterable[str], origin_ms: int,
-                     late_by_status: int) -> list[Input]:
+                     late_by_status: int, maybe_ahead: set[bytes]) -> list[Input]:
     """Gives each record the batch that its row names, since a late record's batch depends on timing.
 
-    All others must be in the batch of their partition's highest timestamp so far.
+    All others must be in the batch of their partition's highest timestamp so far. The timestamps of
+    `maybe_ahead` are from a wrong clock, and may or may not have been ignored.
     """
     batches = {(int(cells[1]), int(cells[2])): int(cells[0]) for cells in (row.split(",", 3) for row in rows)}
     highest_ms: Counter[int] = Counter()
+    highest_of_all_ms: Counter[int] = Counter()
     latest_batch: Counter[int] = Counter()
-    inputs, late = [], 0
+    inputs, late, surely_late = [], 0, 0
     for (partition, offset), (timestamp_ms, value) in sorted(log.items()):
-        highest_ms[partition] = max(highest_ms[partition], timestamp_ms)
+        highest_of_all_ms[partition] = max(highest_of_all_ms[partition], timestamp_ms)
+        if value not in maybe_ahead:
+            highest_ms[partition] = max(highest_ms[partition], timestamp_ms)
         batch = batches.get((partition, offset))
         if batch is None:
             verdict.breach(3, f"partition {partition}, offset {offset} is in the log but in no output")
@@ -116,9 +127,10 @@ def cut_into_batches(verdict: Verdict, log: dict[Place, Logged], rows: Iterable[
         if batch < max(due, latest_batch[partition]):
             verdict.breach(2, f"partition {partition}, offset {offset} is in batch {batch}, before its turn")
         late += batch > due
+        surely_late += batch > (highest_of_all_ms[partition] - origin_ms) // BATCH_MS
         latest_batch[partition] = batch
         inputs.append(Input(batch, partition, offset, decode(value), value))
-    if late != late_by_status:
+    if not surely_late <= late_by_status <= late:
         verdict.breach(1, f"{late} records are in a later batch than their own; status says {late_by_status}")
-    verdict.note(1, f"{late:,} records reached the log after their batch had closed, and went in a later one")
+    verdict.note(1, f"{late_by_status:,} records reached the log after their batch had closed, and went in a later one")
     return sorted(inputs, key=lambda record: record[:3])

@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Callable
 
 from outside.fraud import DEFAULT_WEIGHTS, Scorer, Transaction
-from outside.inputs import Logged, judge_acknowledgements
+from outside.inputs import Logged, cut_into_batches, judge_acknowledgements
 from outside.judge import judge
 from outside.outputs import Input, plain_loop
 from outside.tally import tallies
@@ -116,6 +116,14 @@ class DoctoredRecords(unittest.TestCase):
                     "in_flight": in_flight}
             judge_acknowledgements(verdict, log, [sent], [ingest], [{"at_ms": renamed_ms, "in_flight": in_flight}])
             self.assertEqual(breaches, verdict.breaches[3])
+
+    def test_only_a_timestamp_from_a_wrong_clock_may_be_ignored(self) -> None:
+        log = {(0, 0): Logged(5000, b"{}"), (0, 1): Logged(150, b"b")}
+        for maybe_ahead, batch, late, broken in (({b"{}"}, 1, 0, set()), (set(), 1, 0, {2}), ({b"{}"}, 0, 0, {2}),
+                                                 ({b"{}"}, 51, 1, {1}), (set(), 50, 1, {1})):
+            verdict = Verdict()
+            cut_into_batches(verdict, log, [f"{batch},0,0,", f"{batch},0,1,"], 0, late, maybe_ahead)
+            self.assertEqual(broken, set(verdict.breaches))
 
     def test_a_timer_or_window_that_is_lost_or_repeated_is_found(self) -> None:
         files = ["check-timed.bursts.*[el]", "check-timed.sales.*[el]", "shards.bursts.final"]
