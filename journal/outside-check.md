@@ -11,6 +11,9 @@ in another language. [Guarantees](../docs/guarantees.md) has its latest result. 
 | After a power loss on every machine, the metastore did not come back: ZooKeeper does not sync its snapshots. | `DataFolderTest`; only runs on machines cut real power |
 | A flipped bit in a broker's log lost acknowledged input, once all brokers had crashed. | `DurabilityTest` in `broker` |
 | A broker that was cut off from the others could make a job fail for lost input. It was found by reading, and never seen. | `InputSafetyTest` |
+| Without one `partition.metadata`, a broker set its log aside, was elected, and the other two cut theirs to nothing: 0 of 4,000 acknowledged records were left. | `TopicIds` in `checker/forms` |
+| A closed segment that one broker lacked was passed over in silence: a job took 1,668 of 3,000 records. It had been written down as a limit. | `Segments` in `checker/forms` |
+| A reader that retention overtook printed 7 of a batch's 30 rows, and then failed without naming that batch. It showed in two runs of three. | the frozen follower of every run |
 
 ## Earlier runs
 
@@ -61,6 +64,13 @@ was unanswered. It also gave up twice after all brokers had crashed.
 | five; repeats are ignored | It would miss a broker that forgot its producers. |
 | **both producers; a repeat is excused only if the one with five took a new epoch while the record was unanswered** | Chosen. |
 
+We had believed that one request in flight rules repeats out. On 16769ce, seed 465542, that producer wrote 7 records twice,
+and the run failed. The brokers had moved leaders back on their own, so the library had one request at the old leader and
+one at the new. A gap in one partition's sequence made it raise its epoch for all, and send another partition's stored batch
+again. That matches [librdkafka's issue 4953](https://github.com/confluentinc/librdkafka/issues/4953). The judge still calls it
+a breach, and ae60885 moves live leaders seldom. A client for each partition should avoid it, but would also lower the
+latency that is measured.
+
 ## Judges for the side jobs
 
 - **Timers** have a plain loop. **Windows** do not, since the watermark's rules would have had to be written again. Each
@@ -68,6 +78,12 @@ was unanswered. It also gave up twice after all brokers had crashed.
   watermark that is wrong in the same way in both runs would pass.
 - **The refit's** loop uses Python's `exp`, which need not equal `StrictMath`'s, so it allows 2^-24 and counts the exact
   models. So far all were exact.
+- **The tally's** loop takes each batch's version from its rows, since an upgrade does not say at which batch it took effect.
+  `takt replay` names each batch's revision, and the two must rise together.
+- **Damage** in a run hits half of a node's files, but of a broker only the newest segments. Its other files may stop it from
+  starting, which would hide what it does with its logs, so the forms damage those one kind at a time. Our first such test
+  passed for a wrong reason: its `cluster up` lacked an option, and it took that for the broker's refusal. A later one, after
+  a crash of all, passed on the faulty build too. So each broker now gets the fault in turn.
 - **A full disk** is a limit of 0 on file size, which needs no root. It also fails writes that a full disk would take.
 
 ## Wrong alarms
@@ -81,5 +97,11 @@ The run on 9599f80 broke promise 3 as judged: three records of the producer with
 A broker's segment showed the first copies under producer epoch 1 and the second under epoch 2, across a change of leader.
 So the library had sent them again, which is the excused case. The checker had watched the statistic `epoch_cnt`, which
 did not report it; it now watches the id and the epoch themselves. That fix has not yet met a real change of epoch.
+
+One run called 13 records lost that librdkafka had acknowledged with the offset -1001, which stands for none. All were in
+the log once. Such a record must now be in its partition.
+
+With the coordinators' clocks 5 s ahead, 232,791 records were "before their turn". Ingest had stamped its records by that
+clock, and the job had ignored those timestamps, as documented. After a wrong clock the judge now takes either reading of them.
 
 Until 7531c2a, `--busy-machine` printed "kept" above a list of misses.

@@ -119,11 +119,11 @@ class DoctoredRecords(unittest.TestCase):
 
     def test_only_a_timestamp_from_a_wrong_clock_may_be_ignored(self) -> None:
         log = {(0, 0): Logged(5000, b"{}"), (0, 1): Logged(150, b"b")}
-        for maybe_ahead, batch, late, broken in (({b"{}"}, 1, 0, set()), (set(), 1, 0, {2}), ({b"{}"}, 0, 0, {2}),
-                                                 ({b"{}"}, 51, 1, {1}), (set(), 50, 1, {1})):
+        for skewed, batch, late, broken in ((True, 1, 0, ""), (False, 1, 0, "2"), (True, 0, 0, "2"),
+                                            (True, 51, 1, "1"), (False, 50, 1, "1")):
             verdict = Verdict()
-            cut_into_batches(verdict, log, [f"{batch},0,0,", f"{batch},0,1,"], 0, late, maybe_ahead)
-            self.assertEqual(broken, set(verdict.breaches))
+            cut_into_batches(verdict, log, [f"{batch},0,0,", f"{batch},0,1,"], 0, late, {b"{}"} if skewed else set())
+            self.assertEqual(broken, "".join(map(str, verdict.breaches)))
 
     def test_a_timer_or_window_that_is_lost_or_repeated_is_found(self) -> None:
         files = ["check-timed.bursts.*[el]", "check-timed.sales.*[el]", "shards.bursts.final"]

@@ -57,6 +57,12 @@ class BrokerTest(ClusterTest):
         self.assertEqual(len(values), len(log))
         self.assertTrue(log == [b"%d %s" % each for each in enumerate(values)], "the records have changed")
 
+    def up_or_empty(self, disk: Path) -> None:
+        """A broker may refuse to start on files that it cannot read, and then gets an empty folder."""
+        if takt("cluster", "up", "--dir", self.folder, *self.shape).returncode:
+            shutil.rmtree(disk)
+            self.up()
+
     def partition(self, topic: str) -> Entry:
         partitions: list[Entry] = json.loads(self.kcat("-L", topic, "-J"))["topics"][0]["partitions"]
         return next(each for each in partitions if each["partition"] == 0)
@@ -64,7 +70,7 @@ class BrokerTest(ClusterTest):
 
 class Brokers(BrokerTest):
     def test_other_files_than_segments_cost_at_most_the_brokers_folder(self) -> None:
-        """The leader's are damaged after a crash of all. If it refuses to start, it gets an empty folder."""
+        """The leader's are damaged after a crash of all."""
         draw, values = random.Random(SEED), [b"%d" % number for number in range(2000)]
         names = ("*.metadata", "*index", "*.snapshot", "leader-epoch-checkpoint", "*-offset-checkpoint", "quorum-state")
         for index, (name, harm) in enumerate((name, harm) for name in names for harm in HARMS):
@@ -76,9 +82,21 @@ class Brokers(BrokerTest):
             self.down()
             done = [harm(path, draw) for path in sorted(disk.rglob(name))]
             with self.subTest(f"{harm.__name__} {name}", files=len(done), seed=SEED):
-                if takt("cluster", "up", "--dir", self.folder, *self.shape).returncode:
-                    shutil.rmtree(disk)
-                    self.up()
+                self.up_or_empty(disk)
+                self.require_log(topic, values)
+
+
+class TopicIds(BrokerTest):
+    def test_a_log_whose_id_one_broker_has_lost_is_kept(self) -> None:
+        """Each broker in turn, since the one that stopped last leads next."""
+        draw, values = random.Random(SEED), [b"%d" % number for number in range(2000)]
+        for index, (harm, victim) in enumerate((harm, victim) for harm in HARMS for victim in range(3)):
+            topic = f"topic{index}"
+            self.produce(topic, values)
+            self.down()
+            done = harm(next(self.folder.glob(f"kafka-{victim}/data/*/{topic}-0/partition.metadata")), draw)
+            with self.subTest(done, seed=SEED):
+                self.up_or_empty(self.folder / f"kafka-{victim}")
                 self.require_log(topic, values)
 
 
