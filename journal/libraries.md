@@ -21,6 +21,7 @@ decompiled, and only the methods that our use reaches.
 | Kafka | It cuts a damaged old segment that it indexes anew, and keeps the later ones. | See [Brokers](kafka-brokers.md#damage-in-old-segments). | reading | `DamageTest`, `DurabilityTest` |
 | Kafka | Its list of groups omits, without an error, those of a partition that is moving. | One job could trim input that another held. | reading | `InputSafetyTest`, with a list that we thin out |
 | Kafka | The client repeats a commit whose connection closed, and before 4.0 a broker cannot tell which transaction it is for. Our timeout of 2 s makes repeats likelier. | Half a transaction committed, and rows published twice. | reading the client and the broker | `TransactionsTest`, on a mock producer |
+| Kafka | 4.4.0 takes a partition without a leader for deleted, and completes a transaction without writing its marker there. | Publishing stopped for good after a broker's restart. By reading, a later abort would also drop those committed rows. | `KafkaJobsTest` failed once: the transaction log said complete, and two partitions had no marker | `PatchesTest`; fixed only in the brokers that Takt runs |
 | Netty | An `Error` in its I/O handler ends the loop's thread, which is only logged. | A node without sockets or timers that does not exit, so that nothing restarts it. | reading | `RealWorldTest` |
 | Netty | A channel whose registration failed throws on `connect`, inside a listener that only logs. | That peer is never dialed again. | reading | none; it needs the system to refuse `epoll_ctl` |
 | Linux | Under a CPU quota the JVM reports cores that a yield never finds crowded. | Spinning would use up the quota, and stop the whole process for the rest of each period. | reading | `CpuQuotaTest`, on files; never run under a real quota |

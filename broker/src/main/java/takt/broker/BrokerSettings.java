@@ -112,8 +112,8 @@ final class BrokerSettings {
     set("offsets.topic.num.partitions", 3);
     set("transaction.state.log.num.partitions", 3);
     set("group.initial.rebalance.delay.ms", 0);
-    // A fetcher fsyncs its partitions one after the other.
-    set("num.replica.fetchers", 4);
+    // A fetcher fsyncs its partitions one after the other, and starts only once it has one.
+    set("num.replica.fetchers", 12);
     set("replica.fetch.max.bytes", 4 << 20);
     set("replica.socket.receive.buffer.bytes", -1);
     set("socket.receive.buffer.bytes", -1);

@@ -25,8 +25,8 @@ import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
 /**
- * Changes two of Kafka's classes as they are loaded, where it has no setting. Both changes only
- * save time. A version of Kafka that they do not fit is refused, so an upgrade must look at them.
+ * Changes three of Kafka's classes as they are loaded, where it has no setting. A version of Kafka
+ * that they do not fit is refused, so an upgrade must look at them.
  */
 final class Patches {
   private static final String SYNCED = "synced";
@@ -43,7 +43,37 @@ final class Patches {
           "AbstractIndex",
           "OffsetPosition",
           Patches::syncOnlyIfChanged);
+      define(
+          "org.apache.kafka.metadata.",
+          "KRaftMetadataCache",
+          "LeaderConstants",
+          Patches::tellLeaderlessFromDeleted);
       applied = true;
+    }
+  }
+
+  /**
+   * Kafka 4.4.0 gives the same empty answer for a partition without a leader as for one that is
+   * deleted. A transaction's coordinator then leaves out that partition's marker, so its records
+   * hide all later ones, or share the fate of the next transaction. For "no node" it waits.
+   */
+  private static void tellLeaderlessFromDeleted(ClassNode cache) {
+    String optional = "java/util/Optional";
+    String node = "org/apache/kafka/common/Node";
+    String object = "Ljava/lang/Object;";
+    InsnList find = method(cache, "lambda$getPartitionLeaderEndpoint$1").instructions;
+    for (AbstractInsnNode step : find.toArray()) {
+      if (step.getOpcode() == Opcodes.ARETURN) {
+        InsnList orNoNode = new InsnList();
+        orNoNode.add(new MethodInsnNode(Opcodes.INVOKESTATIC, node, "noNode", "()L" + node + ";"));
+        orNoNode.add(
+            new MethodInsnNode(
+                Opcodes.INVOKEVIRTUAL, optional, "orElse", "(" + object + ")" + object));
+        orNoNode.add(
+            new MethodInsnNode(
+                Opcodes.INVOKESTATIC, optional, "of", "(" + object + ")L" + optional + ";"));
+        find.insertBefore(step, orNoNode);
+      }
     }
   }
 
