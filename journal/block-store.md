@@ -118,6 +118,9 @@ task on four one-lane workers, each with the state and rate of one of the 600. O
 were the scrub's steps, at up to 5 ms, and 11 while cold. They are now a quarter as large and four times as frequent.
 [The pause with that period](metastore.md#the-members-collector) was in the metastore.
 
+One cost grows with the cluster. The committer decodes and encodes each checkpoint's index on its loop: 14 to 30 ms for
+32,768 chunks in a scratch program. Passing the children's bytes on unread would save that, and is not built.
+
 On the disk, output has its own thread and files, and one slow holder of three delays nothing. What strikes all holders
 at once was only reasoned about: a new segment costs one more fsync, of the folder; a chunk's three copies are up to
 1 MiB in the way; and trimming deletes files on all workers together. Spreading those out in time was rejected on paper.

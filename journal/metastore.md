@@ -78,7 +78,8 @@ runs from a record's arrival to the reader; three runs of 30 s in turn, with loa
 | with spares (1fb0866) | 136, 128, 146 | 157, 177, 220 | none |
 
 Only the second run with spares shows a committer's move. In the others every worker's session stayed where it was, and
-the reader keeps no log. A node that moves often ends on the leader, and is not struck again.
+the reader keeps no log. A node that moves often ends on the leader, and is not struck again. Six more runs of 12 s, with
+TLS and loads of up to 115 (d64d7e7), had worst latencies of 164 to 205 ms. Workers moved in four of them.
 
 ## The members' collector
 
