@@ -29,7 +29,6 @@ import takt.runtime.Advance;
 import takt.runtime.Program;
 import takt.runtime.Step;
 import takt.store.BlockId;
-import takt.store.BlockRef;
 
 /**
  * The root of an attempt's tree. It confirms replayed batches, commits new ones in order, orders
@@ -186,19 +185,18 @@ public final class Committer {
   }
 
   /** Takes the index of the checkpoint that was ordered, all of whose chunks have their copies. */
-  public void checkpointStored(Checkpoint.Index index) {
+  public void checkpointStored(IndexParts index) {
     CheckpointOrder taken = requireNonNull(order);
-    long sizeBytes = index.chunks().stream().mapToLong(BlockRef::sizeBytes).sum();
     blocks.put(
         BlockId.Kind.CHECKPOINT,
         taken.batch(),
         -1,
-        Checkpoint.Index.FORMAT.encode(index),
+        () -> Checkpoint.Index.FORMAT.encode(index.whole()),
         block -> {
           List<Checkpoint.Layer> layers =
               new ArrayList<>(
                   taken.sinceBatch() < 0 ? List.of() : log.head().checkpoint().layers());
-          layers.add(new Checkpoint.Layer(block, sizeBytes));
+          layers.add(new Checkpoint.Layer(block, index.sizeBytes()));
           Checkpoint checkpoint =
               new Checkpoint(taken.batch(), job.spec().code().revision(), taken.atMs(), layers);
           log.edit(

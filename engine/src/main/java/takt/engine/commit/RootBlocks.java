@@ -2,6 +2,8 @@ package takt.engine.commit;
 
 import io.netty.buffer.Unpooled;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import takt.base.Strand;
 import takt.engine.job.JobRecord;
 import takt.engine.meta.Scope;
 import takt.store.BlockId;
@@ -12,9 +14,24 @@ import takt.store.BlockRef;
  * only once they have theirs.
  */
 record RootBlocks(Scope scope, Puts puts, JobRecord job, int seat) {
-  void put(BlockId.Kind kind, long batch, int index, byte[] bytes, Consumer<BlockRef> copied) {
+  /**
+   * @param encoder runs beside the loop, since on a large cluster it takes tens of milliseconds
+   */
+  void put(
+      BlockId.Kind kind,
+      long batch,
+      int index,
+      Supplier<byte[]> encoder,
+      Consumer<BlockRef> copied) {
     BlockId id =
         new BlockId(job.id(), job.fence(), kind, batch, puts.blocks().shelfOf(seat, batch), index);
-    puts.put(id, Unpooled.wrappedBuffer(bytes), ref -> {}, scope.guarded(copied));
+    Strand strand = scope.world().strand("encoder");
+    strand.execute(
+        () -> {
+          byte[] bytes = encoder.get();
+          scope.execute(
+              () -> puts.put(id, Unpooled.wrappedBuffer(bytes), ref -> {}, scope.guarded(copied)));
+        });
+    strand.close();
   }
 }

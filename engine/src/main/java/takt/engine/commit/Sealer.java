@@ -161,7 +161,8 @@ final class Sealer {
   }
 
   private void store(Segment segment, long firstBatch, int level, Consumer<BlockRef> copied) {
-    blocks.put(BlockId.Kind.LINEAGE, firstBatch, level, Segment.FORMAT.encode(segment), copied);
+    blocks.put(
+        BlockId.Kind.LINEAGE, firstBatch, level, () -> Segment.FORMAT.encode(segment), copied);
   }
 
   private static List<Page> splice(List<Page> pages, int at, int removed, Page added) {

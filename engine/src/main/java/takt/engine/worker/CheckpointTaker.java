@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import takt.base.Loop;
-import takt.engine.log.Checkpoint;
+import takt.engine.commit.IndexParts;
 import takt.engine.meta.Scope;
 import takt.engine.plan.CheckpointOrder;
 import takt.engine.plan.Control;
@@ -51,7 +51,7 @@ final class CheckpointTaker {
   private record Put(Blocks.Request request, int sizeBytes) {}
 
   /** The attempt in which it writes. */
-  private record Turn(Site site, BooleanSupplier behind, Consumer<Checkpoint.Index> atRoot) {}
+  private record Turn(Site site, BooleanSupplier behind, Consumer<IndexParts> atRoot) {}
 
   private final Scope scope;
   private final Lanes lanes;
@@ -139,7 +139,7 @@ final class CheckpointTaker {
    * Writes for as long as an attempt lasts. All of its groups must have run the batch, and that
    * must be committed.
    */
-  void write(Site site, BooleanSupplier behind, Consumer<Checkpoint.Index> atRoot) {
+  void write(Site site, BooleanSupplier behind, Consumer<IndexParts> atRoot) {
     turn = new Turn(site, behind, atRoot);
     dueMs = scope.millis();
     // Stored state takes about a third of the room of its tables.
@@ -265,10 +265,9 @@ final class CheckpointTaker {
         .tree
         .gather(
             Keys.checkpoint(order.batch()),
-            Checkpoint.Index.class,
-            new Checkpoint.Index(List.copyOf(stored.values())),
-            (parts, link) ->
-                new Checkpoint.Index(parts.stream().flatMap(p -> p.chunks().stream()).toList()),
+            IndexParts.class,
+            IndexParts.of(List.copyOf(stored.values())),
+            (parts, link) -> IndexParts.merge(parts),
             now.atRoot());
   }
 }

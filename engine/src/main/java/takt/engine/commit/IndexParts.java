@@ -1,0 +1,33 @@
+package takt.engine.commit;
+
+import java.util.List;
+import takt.base.Wire;
+import takt.engine.log.Checkpoint;
+import takt.store.BlockRef;
+
+/**
+ * Some workers' shares of a checkpoint's index. They stay encoded on their way up the tree, since
+ * decoding tens of thousands of entries at each level would hold up the batches.
+ *
+ * @param sizeBytes of all the chunks that they name
+ */
+public record IndexParts(List<byte[]> encoded, long sizeBytes) {
+  public static IndexParts of(List<BlockRef> chunks) {
+    return new IndexParts(
+        List.of(Wire.encode(new Checkpoint.Index(chunks))),
+        chunks.stream().mapToLong(BlockRef::sizeBytes).sum());
+  }
+
+  public static IndexParts merge(List<IndexParts> all) {
+    return new IndexParts(
+        all.stream().flatMap(parts -> parts.encoded.stream()).toList(),
+        all.stream().mapToLong(IndexParts::sizeBytes).sum());
+  }
+
+  Checkpoint.Index whole() {
+    return new Checkpoint.Index(
+        encoded.stream()
+            .flatMap(part -> Wire.decode(Checkpoint.Index.class, part).chunks().stream())
+            .toList());
+  }
+}
