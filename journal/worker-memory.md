@@ -92,6 +92,10 @@ Arrays of 3 MB fill all of G1's regions while a quarter of the heap counts as fr
 With the static list, timers on other threads met the error, and so did the lane while it reported its own. They now
 outlive it, and a lane frees a reserve first.
 
+With two lanes a worker, the static list still ended one worker in three. And a leak cost the sound job too: one worker
+had unloaded the leaking job, whose classes were not yet gone, and blamed the only job left. No job is now blamed within
+10 s of another's end.
+
 A stack overflow used to reject its record. With a recursion 25,000 deep, 284 of 3,000 like records were rejected, and
 the rest passed once the method was compiled. The same run showed a second fault of that kind: compiled code threw
 89,447 of 124,992 `NullPointerException`s without their message, which is the reject's reason.

@@ -47,6 +47,7 @@ final class JobHost {
   private @Nullable Holdings holdings;
   private @Nullable WarmUp warmUp;
   private long session;
+  private long closedAtMs = Long.MIN_VALUE;
   private Fence fence = Fence.NONE;
   private Control.@Nullable Stopped stopped;
   private @Nullable Attempt attempt;
@@ -182,6 +183,11 @@ final class JobHost {
     return holdings == null ? 0 : Arrays.stream(holdings.load().stateBytes()).sum();
   }
 
+  /** The least long while the job is open. */
+  long closedAtMs() {
+    return closedAtMs;
+  }
+
   boolean holdsMemory() {
     return holdings != null;
   }
@@ -216,6 +222,7 @@ final class JobHost {
     if (!scope.isOpen()) {
       return;
     }
+    closedAtMs = scope.millis();
     long committed = attempt != null ? attempt.done() : holdings != null ? holdings.batch() : -1;
     endAttempt();
     if (warmUp != null) {

@@ -24,10 +24,15 @@ import takt.store.Blocks;
  * passes each message to the job that it is for. Make it on the loop.
  */
 public final class Worker {
+  /** The time that a job gets to let go of its memory, before another is blamed. */
+  private static final long FREEING_MS = 10_000;
+
   private final Node node;
 
   /** In the order in which they were loaded. */
   private final Map<Long, JobHost> jobs = new LinkedHashMap<>();
+
+  private long unloadedAtMs = Long.MIN_VALUE;
 
   public Worker(World world, WorkerConfig config, JobLoader loader, Followers followers) {
     Post post = new Post(world);
@@ -72,21 +77,27 @@ public final class Worker {
   }
 
   /**
-   * Stops one job to free memory. The heap cannot tell whose its objects are, so this may be a
-   * guess: the job whose lane ran out; or the one with most state, if state is what fills the heap;
-   * or the one loaded last.
+   * Stops one job to free memory, unless one has just let go of its own. The heap cannot tell whose
+   * its objects are, so this may be a guess: the job whose lane ran out; or the one with most
+   * state, if state is what fills the heap; or the jar that was loaded last.
    */
   public void shedJob(long usedBytes) {
     List<JobHost> held = jobs.values().stream().filter(JobHost::holdsMemory).toList();
-    if (held.isEmpty() || held.stream().anyMatch(JobHost::maybeGiveUp)) {
+    long freedAtMs =
+        jobs.values().stream().mapToLong(JobHost::closedAtMs).reduce(unloadedAtMs, Math::max);
+    if (held.isEmpty()
+        || held.stream().anyMatch(JobHost::maybeGiveUp)
+        || node.world().loop().millis() < freedAtMs + FREEING_MS) {
       return;
     }
-    boolean byState = 3 * held.stream().mapToLong(JobHost::stateBytes).sum() > usedBytes;
+    List<JobHost> jars = held.stream().filter(job -> job.spec().code().jar() != null).toList();
+    boolean byState =
+        jars.isEmpty() || 3 * held.stream().mapToLong(JobHost::stateBytes).sum() > usedBytes;
     JobHost chosen =
         byState
             ? Collections.max(held, Comparator.comparingLong(JobHost::stateBytes))
-            : held.get(held.size() - 1);
-    String guess = byState ? "this job had the most state" : "this job was loaded last";
+            : jars.get(jars.size() - 1);
+    String guess = byState ? "this job had the most state" : "this job's jar was loaded last";
     chosen.giveUp("Its heap was full at %d MB, and %s.".formatted(usedBytes >> 20, guess));
   }
 
@@ -103,6 +114,7 @@ public final class Worker {
     JobHost job = jobs.remove(id);
     if (job != null) {
       job.close();
+      unloadedAtMs = Math.max(unloadedAtMs, job.closedAtMs());
       node.coordinators().report();
     }
   }

@@ -26,9 +26,6 @@ final class HeapGuard {
   private static final long QUIET_MS = 200;
   private static final long MOST_STILL_MS = 120_000;
 
-  /** The time that a job gets to let go of its memory, before another is blamed. */
-  private static final long GRACE_MS = 10_000;
-
   private final RealWorld world;
   private final Loop loop;
   private final LongConsumer shedJob;
@@ -40,7 +37,6 @@ final class HeapGuard {
   /** What the loop lives on if a job holds all the rest. The world's reserve is for the lanes. */
   private byte @Nullable [] reserve;
 
-  private long graceEndsMs;
   private long lowSinceMs;
   private long lowBytes = Long.MAX_VALUE;
 
@@ -55,7 +51,6 @@ final class HeapGuard {
     alarmBytes = maxBytes - Math.min(maxBytes / 4, Math.max(LEAST_MARGIN_BYTES, maxBytes / 20));
     // With less room than this, the usual garbage would raise the alarm again and again.
     fullBytes = alarmBytes - (JvmFlags.youngMb(maxBytes >> 20, lanes) << 20) - maxBytes / 50;
-    graceEndsMs = loop.millis();
     collections(); // The first call links native code, and so allocates.
   }
 
@@ -98,8 +93,7 @@ final class HeapGuard {
     System.gc();
     long usedBytes = usedBytes();
     lowBytes = usedBytes;
-    if (usedBytes > fullBytes && loop.millis() >= graceEndsMs) {
-      graceEndsMs = loop.millis() + GRACE_MS;
+    if (usedBytes > fullBytes) {
       shedJob.accept(usedBytes);
     }
   }

@@ -19,6 +19,9 @@ import takt.base.Fence;
 import takt.base.Roster;
 import takt.engine.job.Settings;
 import takt.engine.job.Settings.Shuffling;
+import takt.engine.worker.Followers;
+import takt.engine.worker.Worker;
+import takt.engine.worker.WorkerConfig;
 import takt.sim.cluster.Node;
 import takt.sim.cluster.SimCluster;
 import takt.sim.input.SimLog;
@@ -337,6 +340,31 @@ class RecoveryTest {
     recordsLeft.set(1);
     assertThatThrownBy(run::finish)
         .hasMessageContainingAll("failed", "ran out of memory", "Stage 0 (source)", "offset");
+  }
+
+  @Test
+  void aFullHeapStopsAJobButNotWhileAnotherIsLettingGoOfItsMemory() {
+    Trial trial = Runs.cluster(1, 3);
+    List<Runnable> alarm = new ArrayList<>();
+    WorkerConfig config = new WorkerConfig("full", "full", 1, 0);
+    trial
+        .cluster()
+        .add(
+            config.id(),
+            config.host(),
+            world -> {
+              Worker worker = new Worker(world, config, trial.cluster().loader(), Followers.NONE);
+              alarm.add(() -> world.loop().execute(() -> worker.shedJob(1 << 30)));
+            });
+    Traffic traffic = Traffic.steady(4, 400, 1);
+    Run leaky = Runs.paced(trial, new Fraud(50), traffic, Settings.DEFAULT);
+    Run sound = Runs.paced(trial, new Fraud(50), traffic, Settings.DEFAULT).until(20);
+    leaky.owner().wish(Owner.Wish.CANCEL);
+    sound.until(50);
+    alarm.get(0).run();
+    sound.until(160);
+    alarm.get(0).run();
+    assertThatThrownBy(() -> sound.until(180)).hasMessageContaining("full ran out of memory");
   }
 
   @Test
