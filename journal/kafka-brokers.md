@@ -69,6 +69,37 @@ start comes from Kafka's list of leader epochs, which it trims with the log. Tha
 before the first segment is filled if possible and never waited for; a job that needs it fails and says so. A running
 Kafka would not see a new file, so the patrol only reports.
 
+## Every other file
+
+The outside check deleted `partition.metadata` on one stopped broker, and all three lost the partition. Our comparison
+found the copies equal. Then Kafka put the folder aside as stray, led with an empty log, and the followers cut theirs. The
+mistake was general: we compared the logs as they lay on disk, and not as Kafka would load them. Reading `LogLoader`
+showed more ways. A raised log start deletes segments. A closed segment's transaction index is never checked, and a missing
+one means no aborts. After a clean shutdown, no producer snapshot means no open transaction. Our own code formatted over a
+folder that lacked `meta.properties`, and could not mend a closed segment that ended within a batch.
+
+| option | why not, or why |
+| --- | --- |
+| Patch the follower never to cut below its high watermark | Saves two copies, but the partition then stands still, and a leader that hides or shows the wrong records is not noticed. Not built. |
+| Any doubt empties the log | Simplest, but a sole broker would lose all for a file of 43 bytes, and a missing transaction index raises no doubt. Kept for what cannot be derived. |
+| Delete all indexes at each start | Reads every log at every start. Not built. |
+| **Derive the small files; keep checksums of the indexes** | A start reads only the indexes, and the segments closed in the last 10 s. |
+
+A seal would bless an index that was harmed while its segment was open, which can be days. So the indexes are first held
+against the batch heads. That check errs toward doubt, which costs one segment's reading at the next start.
+
+A compacted log has honest gaps, but Kafka renames a segment before its indexes. So an index without its segment shows a
+loss, and a time index that reaches past the segment's end shows a cut.
+
+With more than three brokers, one that was never given a log could take it first. Its owner then saw three copies and took
+none. It now also asks the metadata. This was found by reading, and is tested on files alone.
+
+`FileSweepTest` gives each kind of file a topic, all led by one broker, with committed, aborted and open transactions.
+Its first form harmed everything at once, which proved little: a missing recovery point makes Kafka derive all indexes.
+
+Still open: a flipped offset in a sealed segment is served until the patrol gets there. A `quorum-state` that names the
+wrong leader should halt a broker that restarts alone; we did not try it.
+
 ## Moving leaders back
 
 Kafka gave a broker its partitions back within a minute of its return. In one outside check, that put 7 records in the

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,6 +27,7 @@ public final class Broker implements Closeable {
   private final FileChannel lock;
   private final CatchUpServer catchUp;
   private final Patrol patrol;
+  private final Seals seals;
   private final Leaders leaders;
   private final KafkaRaftServer kafka;
 
@@ -33,29 +35,44 @@ public final class Broker implements Closeable {
       FileChannel lock,
       CatchUpServer catchUp,
       Patrol patrol,
+      Seals seals,
       Leaders leaders,
       KafkaRaftServer kafka) {
     this.lock = lock;
     this.catchUp = catchUp;
     this.patrol = patrol;
+    this.seals = seals;
     this.leaders = leaders;
     this.kafka = kafka;
   }
 
-  /** Takes the folder, the index and the ensemble of a broker on loopback. */
+  /**
+   * Takes the folder, the index and the ensemble of a broker on loopback, then NAME=VALUE settings.
+   */
   public static void main(String[] args) throws IOException, InterruptedException {
+    Map<String, String> overrides = new HashMap<>();
+    for (int at = 3; at < args.length; at++) {
+      String[] setting = args[at].split("=", 2);
+      overrides.put(setting[0], setting[1]);
+    }
     run(
         new BrokerOptions(
             Path.of(args[0]),
             Integer.parseInt(args[1]),
             Ensemble.parse(args[2]),
             Optional.empty(),
-            false));
+            false),
+        overrides);
   }
 
   /** Runs a broker until the process ends. */
   public static void run(BrokerOptions options) throws IOException, InterruptedException {
-    try (Broker broker = start(options, Map.of())) {
+    run(options, Map.of());
+  }
+
+  private static void run(BrokerOptions options, Map<String, String> overrides)
+      throws IOException, InterruptedException {
+    try (Broker broker = start(options, overrides)) {
       Runtime.getRuntime().addShutdownHook(new Thread(broker::handOver));
       broker.kafka.awaitShutdown();
     }
@@ -72,15 +89,21 @@ public final class Broker implements Closeable {
     Patches.apply();
     FileChannel lock = lock(options.dir());
     LogFolder folder = new LogFolder(options.dir());
-    folder.formatIfEmpty(options.ensemble().clusterId(), options.index());
-    folder.cutAtDamage();
+    Seals seals;
+    try {
+      seals = new Seals(folder);
+      new Survey(options, folder, seals).run();
+    } catch (IOException | RuntimeException e) {
+      lock.close();
+      throw e;
+    }
     CatchUpServer catchUp = new CatchUpServer(options, folder);
     try {
       List<Mender.Donor> donors = new ArrayList<>(Peer.of(options));
       donors.add(folder); // It may still hold what is damaged in a log that is taken in its place.
       Path scratch = options.dir().resolve("patch");
       Mender mender = new Mender(donors, scratch);
-      new CatchUp(options, folder, mender, new Refill(donors, scratch)).await();
+      new CatchUp(options, folder, mender, new Refill(donors, scratch), seals).await();
       var settings = BrokerSettings.of(options, folder.root());
       settings.putAll(overrides);
       KafkaRaftServer kafka = startKafka(KafkaConfig.fromProps(settings, false), options.dir());
@@ -88,9 +111,10 @@ public final class Broker implements Closeable {
       LOG.info("Broker {} serves clients on {}", options.index(), options.self().clientAddress());
       Patrol patrol = new Patrol(folder, mender);
       patrol.start();
+      seals.start();
       Leaders leaders = new Leaders(options);
       leaders.start();
-      return new Broker(lock, catchUp, patrol, leaders, kafka);
+      return new Broker(lock, catchUp, patrol, seals, leaders, kafka);
     } catch (IOException | RuntimeException | InterruptedException e) {
       catchUp.close();
       lock.close();
@@ -103,6 +127,7 @@ public final class Broker implements Closeable {
     try (lock;
         catchUp;
         patrol;
+        seals;
         leaders) {
       kafka.shutdown();
       kafka.awaitShutdown();
@@ -130,6 +155,7 @@ public final class Broker implements Closeable {
     shutdown.start();
     try {
       shutdown.join(HANDOVER_MS);
+      seals.round();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

@@ -43,16 +43,18 @@ final class CatchUp {
   private final LogFolder folder;
   private final Mender mender;
   private final Refill refill;
+  private final Seals seals;
   private final List<Peer> peers;
   private final long startNanos = System.nanoTime();
   private long reportedNanos = startNanos;
 
-  CatchUp(BrokerOptions options, LogFolder folder, Mender mender, Refill refill)
+  CatchUp(BrokerOptions options, LogFolder folder, Mender mender, Refill refill, Seals seals)
       throws IOException {
     this.options = options;
     this.folder = folder;
     this.mender = mender;
     this.refill = refill;
+    this.seals = seals;
     peers = Peer.of(options);
   }
 
@@ -62,6 +64,8 @@ final class CatchUp {
       try {
         if (tryOnce()) {
           refillAll();
+          seals.dropUnsealed(this::mendClosed);
+          Checkpoints.rewrite(folder);
           return;
         }
       } catch (IOException e) {
@@ -160,14 +164,26 @@ final class CatchUp {
     }
     // The metadata goes last, so that a crash here does not make an old disk look new.
     List<Holding> metadataHolders = holders.remove(LogFolder.METADATA_LOG);
+    Map<String, List<Holding>> elsewhere = new TreeMap<>();
     for (var entry : holders.entrySet()) {
       boolean mayBeOurs = entry.getValue().size() < options.ensemble().copies();
       if (mayBeOurs || ours.containsKey(entry.getKey())) {
         takeIfAhead(entry.getKey(), entry.getValue(), ours);
+      } else {
+        elsewhere.put(entry.getKey(), entry.getValue());
       }
     }
     if (metadataHolders != null) {
       takeIfAhead(LogFolder.METADATA_LOG, metadataHolders, ours);
+    }
+    // A broker that was never given one of our logs may have taken it already, as above.
+    if (!elsewhere.isEmpty()) {
+      KnownTopics topics = new KnownTopics(folder);
+      for (var entry : elsewhere.entrySet()) {
+        if (topics.wasGivenTo(entry.getKey(), options.index())) {
+          takeIfAhead(entry.getKey(), entry.getValue(), ours);
+        }
+      }
     }
   }
 
@@ -211,6 +227,18 @@ final class CatchUp {
         }
         LOG.warn(loss);
       }
+    }
+  }
+
+  private void mendClosed(String log, Path segment, long endOffset) throws IOException {
+    try {
+      mender.mend(log, segment, endOffset, true, unused -> {});
+    } catch (IOException e) {
+      if (!options.withoutMissing()) {
+        throw new IOException(
+            e.getMessage() + ". With --without-missing, the rest of that segment is dropped", e);
+      }
+      LOG.warn(e.getMessage());
     }
   }
 

@@ -1,9 +1,6 @@
 package takt.broker;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,8 +23,6 @@ final class Gaps {
     }
   }
 
-  private static final int INDEX_ENTRY_BYTES = 8;
-
   private Gaps() {}
 
   /** Reads only the end of each segment, unless that is in doubt. Compaction leaves gaps too. */
@@ -47,7 +42,7 @@ final class Gaps {
   /** A damaged segment is left to {@link Mender#mend}, and counts as ending where it should. */
   private static long end(Path path, long expected) throws IOException {
     try (Segment segment = new Segment(path)) {
-      for (Batch next = segment.at(lastIndexed(path));
+      for (Batch next = segment.at(Indexes.positionBefore(path, expected));
           next != null;
           next = segment.at(next.end())) {
         if (next.nextOffset() == expected) {
@@ -56,19 +51,6 @@ final class Gaps {
       }
       Batch last = segment.lastSound(segment.start(), any -> true);
       return last.end() == segment.sizeBytes ? last.nextOffset() : expected;
-    }
-  }
-
-  /** Where a batch near the end starts, by the last entry of Kafka's index, which is unchecked. */
-  private static long lastIndexed(Path segment) throws IOException {
-    Path path = Segment.beside(segment, ".index");
-    if (!Files.exists(path)) {
-      return 0;
-    }
-    try (FileChannel index = FileChannel.open(path)) {
-      ByteBuffer entry = ByteBuffer.allocate(INDEX_ENTRY_BYTES);
-      index.read(entry, Math.max(0, index.size() - INDEX_ENTRY_BYTES));
-      return Math.max(0, entry.getInt(Integer.BYTES));
     }
   }
 }

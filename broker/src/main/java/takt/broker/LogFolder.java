@@ -1,13 +1,9 @@
 package takt.broker;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.PrintStream;
-import java.io.Reader;
-import java.io.Writer;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -18,17 +14,16 @@ import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Properties;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
-import org.apache.kafka.common.Uuid;
-import org.apache.kafka.metadata.storage.Formatter;
 import org.apache.kafka.raft.ElectionState;
 import org.apache.kafka.raft.FileQuorumStateStore;
 import org.apache.kafka.server.common.KRaftVersion;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A broker's partitions on disk: one folder, a log, for each. */
 final class LogFolder implements Mender.Donor {
@@ -37,8 +32,9 @@ final class LogFolder implements Mender.Donor {
   /** Without this file Kafka checks its logs, and the controller doubts this broker's copies. */
   static final String CLEAN_SHUTDOWN = ".kafka_cleanshutdown";
 
-  private static final String IDENTITY = "meta.properties";
-  private static final String TOPIC_ID = "partition.metadata";
+  static final String TOPIC_ID = "partition.metadata";
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogFolder.class);
   private static final String VOTE = "quorum-state";
   private static final int TAIL_BYTES = 64 << 10;
   private static final Pattern LOG = Pattern.compile("[a-zA-Z0-9._-]+-\\d+");
@@ -71,48 +67,45 @@ final class LogFolder implements Mender.Donor {
     return names(root, LOG);
   }
 
-  /** Prepares an empty disk for Kafka, all at once or not at all. */
-  void formatIfEmpty(String clusterId, int index) throws IOException {
-    if (Files.exists(root.resolve(IDENTITY))) {
-      return;
-    }
-    Path fresh = stage();
-    try {
-      new Formatter()
-          .setPrintStream(new PrintStream(OutputStream.nullOutputStream(), false, UTF_8))
-          .setClusterId(clusterId)
-          .setNodeId(index)
-          .setControllerListenerName(BrokerSettings.CONTROLLER_LISTENER)
-          .setMetadataLogDirectory(fresh.toString())
-          .addDirectory(fresh.toString())
-          .run();
-    } catch (Exception e) {
-      throw new IOException("cannot format " + fresh + ": " + e.getMessage(), e);
-    }
-    // The cluster knows replicas by their folder's id, so a refilled disk must keep it.
-    Properties identity = new Properties();
-    try (Reader in = Files.newBufferedReader(fresh.resolve(IDENTITY))) {
-      identity.load(in);
-    }
-    identity.setProperty("directory.id", new Uuid(1, index).toString());
-    try (Writer out = Files.newBufferedWriter(fresh.resolve(IDENTITY))) {
-      identity.store(out, null);
-    }
-    publish(root);
+  /** Every log but the metadata's. */
+  List<String> partitions() throws IOException {
+    return logs().stream().filter(log -> !log.equals(METADATA_LOG)).toList();
   }
 
-  /** Turns damaged logs into old ones, before any broker is told how far they go. */
-  void cutAtDamage() throws IOException {
-    Scrub scrub = new Scrub(root);
-    for (String log : logs()) {
-      scrub.cutAtDamage(log);
+  /** Makes a log count as empty. Its files are kept, in case no other broker has them. */
+  void setAside(String log, String reason) throws IOException {
+    Path kept = Files.createDirectories(root.resolveSibling("doubted"));
+    Path target = Files.createTempDirectory(kept, log + ".");
+    LOGGER.warn("{} counts as empty, since {}. Its files are now in {}", log, reason, target);
+    forgetCleanShutdown();
+    Files.move(root.resolve(log), target, StandardCopyOption.ATOMIC_MOVE);
+    if (Files.exists(target.resolve(VOTE))) {
+      Path vote = Files.createDirectory(root.resolve(log)).resolve(VOTE);
+      write(vote, Files.readAllBytes(target.resolve(VOTE)));
+    }
+    sync(root);
+  }
+
+  void forgetCleanShutdown() throws IOException {
+    if (Files.deleteIfExists(root.resolve(CLEAN_SHUTDOWN))) {
+      sync(root);
+    }
+  }
+
+  /** The broker is then like one on an empty disk, which {@link CatchUp} provides for. */
+  void forgetUnreadableVote() throws IOException {
+    try {
+      votes().readElectionState();
+    } catch (RuntimeException e) {
+      LOGGER.warn("{} is damaged, and is dropped: {}", VOTE, e.toString());
+      Files.delete(root.resolve(METADATA_LOG).resolve(VOTE));
     }
   }
 
   /** The gaps that compaction cannot explain, in a log's folder here or in one that is staged. */
   List<Gaps.Gap> losses(String log, Path folder) throws IOException {
     List<Gaps.Gap> gaps = Gaps.in(folder);
-    return gaps.isEmpty() || new Compaction(this).mayHaveThinned(log) ? List.of() : gaps;
+    return gaps.isEmpty() || new KnownTopics(this).mayHaveThinned(log) ? List.of() : gaps;
   }
 
   /** The logs here, by name; only the metadata log unless {@code all}. */
@@ -185,7 +178,7 @@ final class LogFolder implements Mender.Donor {
     if (Files.exists(target.resolve(VOTE))) {
       Files.copy(target.resolve(VOTE), staging.resolve(VOTE));
     }
-    Files.deleteIfExists(root.resolve(CLEAN_SHUTDOWN));
+    forgetCleanShutdown();
     publish(target);
   }
 
@@ -223,11 +216,24 @@ final class LogFolder implements Mender.Donor {
 
   /** The id of the topic that a log's folder belongs to; empty while Kafka has not noted it. */
   static String topicIn(Path log) throws IOException {
+    return textOf(log.resolve(TOPIC_ID));
+  }
+
+  /** Empty if the file is missing. */
+  static String textOf(Path file) throws IOException {
     try {
-      return Files.readString(log.resolve(TOPIC_ID), ISO_8859_1);
-    } catch (NoSuchFileException notYetWritten) {
+      return Files.readString(file, ISO_8859_1);
+    } catch (NoSuchFileException missing) {
       return "";
     }
+  }
+
+  /** A crash leaves the old file or the new one. */
+  static void write(Path file, byte[] bytes) throws IOException {
+    Path unfinished = Files.write(file.resolveSibling(file.getFileName() + ".tmp"), bytes);
+    sync(unfinished);
+    Files.move(unfinished, file, StandardCopyOption.ATOMIC_MOVE);
+    sync(file.toAbsolutePath().resolveSibling(""));
   }
 
   private static String checked(String name, Pattern form) throws IOException {
@@ -237,7 +243,7 @@ final class LogFolder implements Mender.Donor {
     return name;
   }
 
-  private static List<String> names(Path folder, Pattern form) throws IOException {
+  static List<String> names(Path folder, Pattern form) throws IOException {
     try (Stream<Path> files = Files.list(folder)) {
       return files
           .map(file -> file.getFileName().toString())

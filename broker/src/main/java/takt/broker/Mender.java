@@ -97,8 +97,11 @@ final class Mender {
     try (Segment patch = new Segment(scratch)) {
       Batch start = new Batch(0, 0, sound.offset(), sound.nextOffset(), sound.epoch(), 0);
       Batch last = patch.lastSound(start, possible);
-      boolean whole =
-          closed ? sound.end() + last.end() == ours.sizeBytes : last.nextOffset() == endOffset;
+      long sizeBytes = sound.end() + last.end();
+      boolean reachesEnd = last.nextOffset() == endOffset;
+      boolean cutShort =
+          reachesEnd && sizeBytes > ours.sizeBytes && ours.endsWithStartOf(sound.end(), patch);
+      boolean whole = closed ? sizeBytes == ours.sizeBytes || cutShort : reachesEnd;
       if (!whole || last.end() != patch.sizeBytes || !agree(ours, sound.end(), patch)) {
         return false;
       }

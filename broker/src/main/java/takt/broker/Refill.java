@@ -96,7 +96,7 @@ final class Refill {
       theirs.copy(from, to, file);
       file.force(true);
     }
-    Files.deleteIfExists(Segment.beside(segment, ".index"));
+    Indexes.delete(segment);
     Files.move(unfinished, segment, ATOMIC_MOVE);
     LogFolder.sync(folder);
   }

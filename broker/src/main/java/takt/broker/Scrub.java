@@ -1,16 +1,13 @@
 package takt.broker;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.broker.Segment.Batch;
@@ -23,23 +20,13 @@ import takt.broker.Segment.Batch;
  */
 final class Scrub {
   private static final Logger LOG = LoggerFactory.getLogger(Scrub.class);
-  private static final Pattern RECOVERY_POINT = Pattern.compile("(?m)^(\\S+) (\\d+) (\\d{1,18})$");
 
   private final Path root;
-  private final Map<String, Long> recoveryPoints = new HashMap<>();
+  private final Map<String, Long> recoveryPoints;
 
   Scrub(Path root) throws IOException {
     this.root = root;
-    Path points = root.resolve("recovery-point-offset-checkpoint");
-    if (Files.exists(points)) {
-      RECOVERY_POINT
-          .matcher(Files.readString(points, ISO_8859_1))
-          .results()
-          .forEach(
-              line ->
-                  recoveryPoints.put(
-                      line.group(1) + "-" + line.group(2), Long.parseLong(line.group(3))));
-    }
+    recoveryPoints = Checkpoints.read(root.resolve(Checkpoints.RECOVERY_POINTS));
   }
 
   void cutAtDamage(String log) throws IOException {
@@ -75,7 +62,8 @@ final class Scrub {
       }
       boolean doubted =
           last.offset() != before.nextOffset()
-              || new Epochs(path.resolveSibling("")).endBefore(last.epoch());
+              || (last.epoch() != before.epoch()
+                  && new Epochs(path.resolveSibling("")).endBefore(last.epoch()));
       return doubted ? before.end() : last.end();
     }
   }

@@ -27,6 +27,7 @@ final class Segment implements Closeable {
   private static final int CHECKED_FROM = 21;
   private static final int LAST_DELTA_AT = 23;
   private static final int HEAD_BYTES = 27;
+  private static final int CONTROL_FLAG = 0x20;
 
   /** Where a batch lies, and what its head says. */
   record Batch(long position, int sizeBytes, long offset, long nextOffset, int epoch, int crc) {
@@ -83,6 +84,11 @@ final class Segment implements Closeable {
         position, size, offset, nextOffset, head.getInt(EPOCH_AT), head.getInt(CRC_AT));
   }
 
+  /** Whether a batch holds one of Kafka's markers instead of records. */
+  boolean isControl(Batch batch) throws IOException {
+    return (read(batch.position + CHECKED_FROM, Short.BYTES).getShort() & CONTROL_FLAG) != 0;
+  }
+
   boolean matchesChecksum(Batch batch) throws IOException {
     CRC32C crc = new CRC32C();
     for (long at = batch.position + CHECKED_FROM; at < batch.end(); at += buffer.capacity()) {
@@ -124,6 +130,17 @@ final class Segment implements Closeable {
         }
       }
     }
+  }
+
+  /** Whether another file starts with all that this one holds from a position on. */
+  boolean endsWithStartOf(long position, Segment other) throws IOException {
+    for (long at = position; at < sizeBytes; at += buffer.capacity()) {
+      int length = (int) Math.min(buffer.capacity(), sizeBytes - at);
+      if (!read(at, length).equals(other.read(at - position, length))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   @Override

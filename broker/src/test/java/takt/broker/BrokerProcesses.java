@@ -16,10 +16,12 @@ import java.util.stream.Stream;
 final class BrokerProcesses implements AutoCloseable {
   final Ensemble ensemble;
   private final Path root;
+  private final List<String> settings;
   private final Process[] processes;
 
-  BrokerProcesses(Path root, int count) throws IOException {
+  BrokerProcesses(Path root, int count, String... settings) throws IOException {
     this.root = root;
+    this.settings = List.of(settings);
     ensemble = onFreePorts(count);
     processes = new Process[count];
   }
@@ -48,10 +50,15 @@ final class BrokerProcesses implements AutoCloseable {
     return root.resolve("broker-" + index);
   }
 
+  /** Leaves alone those that run. */
   void start(int... indexes) throws IOException {
     for (int index : indexes) {
-      processes[index] =
-          new ProcessBuilder(
+      if (processes[index] != null && processes[index].isAlive()) {
+        continue;
+      }
+      List<String> command =
+          new ArrayList<>(
+              List.of(
                   Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                   "-Xmx512m",
                   "-XX:TieredStopAtLevel=1",
@@ -61,7 +68,10 @@ final class BrokerProcesses implements AutoCloseable {
                   Broker.class.getName(),
                   dir(index).toString(),
                   String.valueOf(index),
-                  ensemble.toString())
+                  ensemble.toString()));
+      command.addAll(settings);
+      processes[index] =
+          new ProcessBuilder(command)
               .redirectErrorStream(true)
               .redirectOutput(
                   ProcessBuilder.Redirect.appendTo(root.resolve(index + ".txt").toFile()))
@@ -76,6 +86,15 @@ final class BrokerProcesses implements AutoCloseable {
   void kill(int... indexes) {
     for (int index : indexes) {
       processes[index].destroyForcibly();
+    }
+    for (int index : indexes) {
+      processes[index].onExit().join();
+    }
+  }
+
+  void stop(int... indexes) {
+    for (int index : indexes) {
+      processes[index].destroy();
     }
     for (int index : indexes) {
       processes[index].onExit().join();

@@ -57,7 +57,7 @@ class DamageTest {
         continue; // That misleads nobody, and is not worth the whole log. The patrol mends it.
       }
       Files.write(segment, damaged);
-      folder.cutAtDamage();
+      new Scrub(folder.root()).cutAtDamage(LOG);
 
       byte[] left = Files.readAllBytes(segment);
       int batchBytes = whole.length / BATCHES;

@@ -95,6 +95,11 @@ class DurabilityTest {
           bytes[new String(bytes, ISO_8859_1).indexOf("record ", bytes.length / 3)] ^= 1;
           Files.write(segment, bytes);
         }
+        // Kafka would drop the one whole copy for this.
+        Path whole = brokers.dir((partition + 2 - partition / 3) % 3).resolve("topics");
+        Files.delete(whole.resolve(TOPIC + "-" + partition).resolve(LogFolder.TOPIC_ID));
+        Files.deleteIfExists(whole.resolve("meta.properties"));
+        Files.writeString(whole.resolve("replication-offset-checkpoint"), "0\n7\n");
       }
       brokers.start(0, 1, 2);
       brokers.awaitReady();

@@ -1,0 +1,83 @@
+package takt.broker;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+
+/** The files in which Kafka indexes a segment. They have no checksums, so they are only hints. */
+final class Indexes {
+  static final String OFFSETS = ".index";
+  static final String ABORTS = ".txnindex";
+  private static final String TIMES = ".timeindex";
+  private static final int TIME_BYTES = 12;
+  private static final List<String> ALL = List.of(OFFSETS, TIMES, ABORTS);
+  private static final Pattern OFFSETS_NAME = Pattern.compile("\\d{20}\\.index");
+
+  private Indexes() {}
+
+  /** Where a batch starts that ends before an offset, as near to it as is indexed. */
+  static long positionBefore(Path segment, long offset) throws IOException {
+    ByteBuffer entries = read(segment, OFFSETS);
+    long base = Segment.baseOffset(segment);
+    long position = 0;
+    while (entries.remaining() >= 2 * Integer.BYTES && base + entries.getInt() < offset) {
+      position = Math.max(position, entries.getInt());
+    }
+    return position;
+  }
+
+  /** The offset of a closed segment's latest record, which is mostly its last; -1 if unknown. */
+  static long lastTimedOffset(Path segment) throws IOException {
+    ByteBuffer last = lastTime(segment);
+    return last.getLong() == 0 ? -1 : Segment.baseOffset(segment) + last.getInt();
+  }
+
+  /** The time by which Kafka lets a closed segment expire; 0 if unknown. */
+  static long latestMs(Path segment) throws IOException {
+    return lastTime(segment).getLong();
+  }
+
+  private static ByteBuffer lastTime(Path segment) throws IOException {
+    ByteBuffer entries = read(segment, TIMES);
+    int size = entries.limit();
+    return (size == 0 || size % TIME_BYTES != 0)
+        ? ByteBuffer.allocate(TIME_BYTES)
+        : entries.position(size - TIME_BYTES);
+  }
+
+  /** Kafka renames a segment before its indexes, and only then deletes them. */
+  static boolean anyWithoutSegment(Path log) throws IOException {
+    return LogFolder.names(log, OFFSETS_NAME).stream()
+        .map(name -> name.replace(OFFSETS, Segment.SUFFIX))
+        .anyMatch(
+            segment ->
+                Stream.of("", ".deleted", ".swap")
+                    .noneMatch(state -> Files.exists(log.resolve(segment + state))));
+  }
+
+  static long checksum(Path segment) throws IOException {
+    CRC32C crc = new CRC32C();
+    for (String suffix : ALL) {
+      crc.update(Files.exists(Segment.beside(segment, suffix)) ? 1 : 0);
+      crc.update(read(segment, suffix));
+    }
+    return crc.getValue();
+  }
+
+  /** Kafka then makes them anew as it starts, and cuts the segment at any damage that it meets. */
+  static void delete(Path segment) throws IOException {
+    for (String suffix : ALL) {
+      Files.deleteIfExists(Segment.beside(segment, suffix));
+    }
+  }
+
+  static ByteBuffer read(Path segment, String suffix) throws IOException {
+    Path path = Segment.beside(segment, suffix);
+    return ByteBuffer.wrap(Files.exists(path) ? Files.readAllBytes(path) : new byte[0]);
+  }
+}
