@@ -96,6 +96,8 @@ none. It now also asks the metadata. This was found by reading, and is tested on
 
 `FileSweepTest` gives each kind of file a topic, all led by one broker, with committed, aborted and open transactions.
 Its first form harmed everything at once, which proved little: a missing recovery point makes Kafka derive all indexes.
+All five sweeps of dd3dc6b passed, in one run each with a seed of its own. Before that commit, the two that harm the files
+beside the segments failed: one read the wrong records, and in the other the broker was not ready after 90 s.
 
 Still open: a flipped offset in a sealed segment is served until the patrol gets there. A `quorum-state` that names the
 wrong leader should halt a broker that restarts alone; we did not try it.
