@@ -13,7 +13,7 @@ in another language. [Guarantees](../docs/guarantees.md) has its latest result. 
 | A broker that was cut off from the others could make a job fail for lost input. It was found by reading, and never seen. | `InputSafetyTest` |
 | Without one `partition.metadata`, a broker set its log aside, was elected, and the other two cut theirs to nothing: 0 of 4,000 acknowledged records were left. | `TopicIds` in `checker/forms` |
 | A closed segment that one broker lacked was passed over in silence: a job took 1,668 of 3,000 records. It had been written down as a limit. | `Segments` in `checker/forms` |
-| A reader that retention overtook printed 7 of a batch's 30 rows, and then failed without naming that batch. It showed in two runs of three. | the frozen follower of every run |
+| A reader that retention overtook printed 7 of a batch's 30 rows, and then failed without naming that batch. It showed in two runs of three, until 81fcc7e. | the frozen follower of every run |
 
 ## Earlier runs
 
@@ -30,6 +30,11 @@ Up to 624b7ed it ran only the two fraud jobs, with one producer. Latency was tak
 | one machine, at a load of 35 or more while latency was taken | be9f0e2 | kept | 625, 189 over 185 s | 1.2 s at most |
 | the same, at a load of about 60 | 9599f80 | kept, but for three repeats; see below | 983, 236 over 187 s | Kafka 14 s, store 1.4 s |
 | 12 nodes with TLS, a third job and all clients on 8 cores, with a shared disk | 9c3dd28 | kept | 14,989, 11,102 | not measured |
+| one machine, begun by a06466b | be9f0e2 | kept | | |
+| one machine, seed 465542 | 16769ce | 7 repeats; see [the producer](#the-producer) | 218, 170 over 25 s | 1.3 s at most |
+| the first with damaged files, at a load of 60 to 110 on 32 cores | 16769ce | kept, but for a wrong alarm | 519, 179 over 26 s | Kafka 13 s, store 1.2 s |
+| 18 nodes in network namespaces, with TLS, partitions and wrong clocks, at that load | f712c73 | kept | 486, 281 over 16 s | Kafka 14 s, store 2.3 s |
+| one machine at that load, begun by 16769ce | f712c73 | kept | 1,560 over 26 s, not measured | Kafka 14 s |
 
 Three runs before 204aad1 had 516 ms to 6.3 s for Kafka. A run on 1b00f81 was ended halfway, unjudged, since the code had
 changed. A saturated machine says nothing of latency, but it is a good storm: workers are given up that nobody touched.
