@@ -5,7 +5,7 @@ core there. What matters is whatever takes the only core away from any one worke
 [Shuffle routing](shuffle-routing.md) covers the messages.
 
 All figures are from VMs on shared hosts. In any 10 s, 13 to 35 of the 600 lost over a tenth of their core to the host,
-and up to four lost over 30%. Which ones changed about every half minute, so we did not try to leave slow machines out.
+and up to four lost over 30%. Most changed about every half minute; [the worst stay](starved-machines.md).
 
 ## The compiler
 
