@@ -99,5 +99,67 @@ delay overstates a real disk, where syncing an unchanged index took 0.08 ms and 
 | three, on one broker | 226 ms |
 | three on three brokers, with `transaction.version=1`, which adds them at once | 148 ms |
 
-The last was not taken, since it [lets a repeated commit through](libraries.md). Not tried: two transactional ids in
-turn, so that one transaction starts while the last is marked; and not syncing indexes, which Kafka has no setting for.
+The last was not taken, since it [lets a repeated commit through](libraries.md).
+
+## The miss on virtual machines
+
+The outside check later saw 718 ms. We ran its recorder, with its usual load, on six virtual machines of 2 AMD EPYC cores,
+with TLS: three brokers, two for all of Takt's nodes, and one for the clients. Under load a round trip took 3 ms or more, an
+fsync 1 to 1.5 ms, and one round of replication 12 to 19 ms. There were three causes.
+
+- **Nagle's algorithm.** A trace showed librdkafka making two TLS writes for each record. All but the first waited for the
+  broker's delayed acknowledgement. We had put those 120 ms down to the producer's one request in flight, and to syncs.
+- **Rounds in a row.** Under `transaction.version=2` each broker adds its partitions to a transaction by itself, and the
+  coordinator takes them one at a time. With four partitions that is up to eight rounds, longer than a batch, so rows queued.
+- **Five syncs an append,** four of them for unchanged indexes.
+
+One run each, on one set of machines, as p50 and p99 in ms for seconds 75 to 90 of the job:
+
+| build | due until acknowledged, one in flight | due until the consumer has the row |
+| --- | --- | --- |
+| 16769ce | 178, 251 | 358, 582 |
+| prompt acknowledgements, and one sync | 51, 135 | 366, 568 |
+| also one leader for the sink's partitions, and two ids in turn | 41, 93 | 199, 289 |
+
+We guessed that the second row would be enough. But a producer that is answered sooner sends more and smaller requests, and
+publishing got slower by what the input gained. The changes within a row were not timed apart.
+
+Then settings, on another set of machines, for seconds 45 to 60. The publisher landed on either worker, and hosts kept back
+up to a third of a broker's time in the first three rows, so only large differences mean anything:
+
+| brokers | a transaction's adding and writing, p50 | end to end |
+| --- | --- | --- |
+| 4 fetchers | 62 | 389, 609 |
+| only the quick compiler | 74 | 366, 560 |
+| 1 fetcher | 62 | 335, 442 |
+| 4 fetchers; from here on the coordinator, which shared a worker's cores, had only the quick compiler | 47 | 266, 357 |
+| 1 fetcher, 1 network thread, 4 request threads | 45 | 267, 428 |
+| **12 fetchers** | 37 | 236, 345; again 246, 459 |
+| 12, and a low priority for the compilers | | 262, 475 |
+| the same, for the workers too | | 266, 439 |
+
+Three longer runs on those machines followed, as p50 and p99. The recorder's readers of the store ran at a low priority.
+
+| build | second 15 to about 220 | from second 60 |
+| --- | --- | --- |
+| 02e3589 | 218, **401** | 208, 308 |
+| 16769ce | 356, **689** | 335, 540 |
+| 02e3589 | 221, **575** | 211, 307 |
+
+**The first 45 s still miss.** On those cores the job took 5 s or more to publish anything, then had a backlog, and every JVM
+was still compiling. We aimed at 300 ms from the start, and found no flag that got there. The first run went on through two
+power losses on all brokers, and the judge found promises 1 to 4 kept. It also killed one of the two workers. The publisher
+was back in 3.4 s, but neither job committed until that worker returned, so the catch-up of 21 s says nothing of a larger cluster.
+
+`benchmarks/kafka 500000 30 4`, once each on an otherwise idle machine, gave 171 and 336 ms at 4835246, and then 200 and 418 ms
+at 16769ce. Why both are slower than the 264 ms of 8d53d89, on another machine of the same kind, is not known.
+
+| not built | why |
+| --- | --- |
+| No fsync for the sink's topics | After a power loss the rows, their markers and the progress would each end somewhere else, and consumers' offsets would lie beyond the end. It would save about 3 ms of a round of 12. |
+| Adding the partitions before the batch commits | Kafka's producer adds a partition only with a record. Going behind its back would mix two versions of the protocol. |
+| Writing the next transaction while the last commits | `ShardWriter.commit` promises that all is stored when it returns. |
+| No transactions: go on from each partition's end | Kafka fences only transactional writers. |
+
+Two ids are safe because a claim takes them in a fixed order, and then commits through the first. Whoever passes that test
+later has taken both ids later.

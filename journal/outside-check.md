@@ -55,7 +55,9 @@ The miss in [Guarantees](../docs/guarantees.md#the-outside-check), split up, as 
 
 The producer with one in flight costs 120 ms that are not Takt's, but the other misses too. Its tail comes from publishing,
 which was slow in the first 30 s, and again from about second 200 to 240; there the commit-to-consumer median was 284 ms. The
-cause of that second stretch is not known. It began before the first fault, at second 218.
+cause of that second stretch is not known. It began before the first fault, at second 218. The side jobs start at the end of
+the calm, and later runs slowed there too. The 120 ms turned out to be [the brokers' to
+fix](kafka-publishing.md#the-miss-on-virtual-machines), like most of the rest.
 
 ## The producer
 
