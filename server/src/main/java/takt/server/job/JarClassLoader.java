@@ -39,6 +39,18 @@ final class JarClassLoader extends ClassLoader implements Closeable {
   }
 
   static JarClassLoader open(String name, byte[] bytes, Path scratch) throws IOException {
+    try {
+      return openCopy(name, bytes, scratch);
+    } catch (IOException e) {
+      throw new IOException(
+          "a node cannot write '%s' to its folder %s (%s); see whether that disk is full"
+              .formatted(name, scratch, e.getMessage()),
+          e);
+    }
+  }
+
+  private static JarClassLoader openCopy(String name, byte[] bytes, Path scratch)
+      throws IOException {
     Path file = Files.createTempFile(Files.createDirectories(scratch), "job", ".jar");
     try {
       Files.write(file, bytes);
