@@ -75,9 +75,13 @@ set of pieces. In `CompactionTest`, 4,000 values grow to 4 KB: the slabs held 19
 | Pages of one size each, given back when empty | One straggler pins a page. Not built. |
 | **Move what is in use to new slabs** | Only its entry points to a piece, so this needs no care for undo or checkpoints. |
 
-Once a third of a store's pieces is free, each batch moves twice as many entries as it has records, and the old slabs
-then go to the collector. The test now ends with 25 MB. A write that keeps its size does no more than before; one that
+Once a third of a store's pieces is free, each batch moves up to twice as many entries as it has records, and the old slabs
+then go to the collector. The test then ended with 25 MB. A write that keeps its size does no more than before; one that
 changes it also tests a bit and counts words. Pages of entries never move, so those stay at a key group's peak.
+
+The first version freed no old slab until all was moved, so it held the old slabs and a second copy of what was in use.
+Giving key groups away also leaves holes, so adding workers to a cluster that was short of memory could have filled the
+heaps of the others. Old slabs are now emptied a quarter at a time, in four passes over the entries.
 
 ## Sizes
 

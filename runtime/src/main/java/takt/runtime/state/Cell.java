@@ -96,13 +96,16 @@ final class Cell {
     return Pieces.rounded(length(reference));
   }
 
-  void moveIfRetired(long[] slab, int entry) {
+  /** Returns whether the cell lay in a slab that is being emptied. */
+  boolean maybeMove(long[] slab, int entry) {
     long reference = inline ? 0 : slab[entry + offset];
-    if (reference != 0 && pieces.isRetired((int) reference)) {
+    boolean moves = reference != 0 && pieces.mustMove((int) reference);
+    if (moves) {
       Words old = view(slab, entry);
       free(slab, entry);
       fill(slab, entry, old.array, old.at, length(reference));
     }
+    return moves;
   }
 
   /** The length and address of what lies outside an entry, or zero if there is no entry. */

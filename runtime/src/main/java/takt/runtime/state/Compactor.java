@@ -13,7 +13,7 @@ final class Compactor {
   private final KeyedStore store;
   private final Pieces pieces;
 
-  /** The number of groups while there is nothing to do. */
+  /** The number of groups between passes. */
   private int group;
 
   private int scanned;
@@ -24,31 +24,39 @@ final class Compactor {
     group = store.tables.length;
   }
 
-  /** Looks at twice as many entries as the batch could write, so that it keeps up. */
+  /**
+   * Moves up to twice as many entries as the batch could write, so that it keeps up. Each pass
+   * looks at all entries, so one that stays counts for less.
+   */
   void compact(int records) {
     @Nullable Table[] tables = store.tables;
     if (group == tables.length) {
-      if (!pieces.isWasteful()) {
+      if (!pieces.isRetiring() && pieces.isWasteful()) {
+        pieces.retire();
+      }
+      if (!pieces.isRetiring()) {
         return;
       }
-      pieces.retire();
+      pieces.beginPass();
       group = 0;
     }
-    long budget = MIN_ENTRIES_PER_BATCH + 2L * records;
+    long budget = Pieces.PASSES * (MIN_ENTRIES_PER_BATCH + 2L * records);
     for (; group < tables.length; group++, scanned = 0) {
       Table table = tables[group];
       for (; table != null && scanned < table.carved; scanned++) {
-        if (budget-- == 0) {
+        if (budget <= 0) {
           return;
         }
         long[] slab = store.arena.slab(table.entry(scanned));
         int entry = Arena.place(table.entry(scanned));
+        boolean moved = false;
         if (slab[entry] != Table.FREE) {
-          store.keys.moveIfRetired(slab, entry);
-          store.values.moveIfRetired(slab, entry);
+          moved = store.keys.maybeMove(slab, entry);
+          moved |= store.values.maybeMove(slab, entry);
         }
+        budget -= moved ? Pieces.PASSES : 1;
       }
     }
-    pieces.freeRetired();
+    pieces.endPass();
   }
 }

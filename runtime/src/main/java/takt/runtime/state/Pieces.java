@@ -6,9 +6,12 @@ import java.util.BitSet;
 /**
  * Cuts pieces from slabs of its own. Freed pieces wait in a list for their size, and are never
  * merged. If too many wait in vain, a {@link Compactor} has the slabs retired, moves what is in use
- * out of them, and lets them go.
+ * out of them, and lets them go. It takes a part of them in each pass, since both copies of what it
+ * moves are held until the pass ends.
  */
 final class Pieces {
+  static final int PASSES = 4;
+
   /** A larger piece is a slab of its own. */
   private static final int SHARED_WORDS = 1 << 15;
 
@@ -19,6 +22,11 @@ final class Pieces {
   private final int[] freeLists = new int[sizeClass(SHARED_WORDS) + 1];
   private final BitSet slabs = new BitSet();
   private final BitSet retired = new BitSet();
+
+  /** The retired slabs that this pass empties. */
+  private final BitSet emptying = new BitSet();
+
+  private int slabsAPass;
   private int open;
   private int openWords;
   private int used;
@@ -73,7 +81,7 @@ final class Pieces {
   void free(int address, int words) {
     if (words > SHARED_WORDS) {
       arena.freeSlab(Arena.slabNumber(address));
-    } else if (!isRetired(address)) {
+    } else if (!retired.get(Arena.slabNumber(address))) {
       arena.slab(address)[Arena.place(address)] = freeLists[sizeClass(words)];
       freeLists[sizeClass(words)] = address;
       freeWords += rounded(words);
@@ -91,6 +99,7 @@ final class Pieces {
   void retire() {
     retired.or(slabs);
     slabs.clear();
+    slabsAPass = (retired.cardinality() + PASSES - 1) / PASSES;
     Arrays.fill(freeLists, 0);
     openWords = (int) Math.min(Arena.SLAB_WORDS, (cutWords - freeWords) / 4);
     used = openWords;
@@ -98,13 +107,22 @@ final class Pieces {
     freeWords = 0;
   }
 
-  boolean isRetired(int address) {
-    return retired.get(Arena.slabNumber(address));
+  boolean isRetiring() {
+    return !retired.isEmpty();
   }
 
-  /** Nothing may point into them any more. */
-  void freeRetired() {
-    retired.stream().forEach(arena::freeSlab);
-    retired.clear();
+  void beginPass() {
+    retired.stream().limit(slabsAPass).forEach(emptying::set);
+  }
+
+  boolean mustMove(int address) {
+    return emptying.get(Arena.slabNumber(address));
+  }
+
+  /** Nothing may point into the pass's slabs any more. */
+  void endPass() {
+    emptying.stream().forEach(arena::freeSlab);
+    retired.andNot(emptying);
+    emptying.clear();
   }
 }
