@@ -16,6 +16,8 @@ NOTHING_STORED = (307, 400, 409, 413, 415, 429)
 NOTICE_MS = 1000
 # librdkafka gives this for a record whose own answer was lost, once a later answer shows it to be stored.
 UNKNOWN_OFFSET = -1001
+# Only a timestamp over 200 ms ahead may be ignored. Half of that is left for the error of the recorder's clock.
+AHEAD_MS = 100
 
 
 class Logged(NamedTuple):
@@ -96,11 +98,14 @@ def judge_acknowledgements(verdict: Verdict, log: dict[Place, Logged], produced:
     verdict.note(3, "records " + "; ".join(f"{what}: {count:,}" for what, count in sorted(tally.items())))
 
 
-def stamped_by_a_wrong_clock(ingests: list[Entry], faults: list[Entry]) -> set[bytes]:
-    """A coordinator stamps the records that it ingests."""
+def stamped_by_a_wrong_clock(log: dict[Place, Logged], ingests: list[Entry], faults: list[Entry]) -> set[bytes]:
+    """The records that a coordinator ingested once a clock was wrong, and stamped ahead of their request."""
     starts_ms = [fault["at_ms"] for fault in faults if fault.get("skew_ms")]
-    return {value for request in ingests if starts_ms and request["answered_ms"] >= min(starts_ms)
-            for value in request["body"].encode().split(b"\n")}
+    sent_ms = {value: request["sent_ms"] for request in ingests
+               if starts_ms and request["answered_ms"] >= min(starts_ms)
+               for value in request["body"].encode().split(b"\n")}
+    return {value for timestamp_ms, value in log.values()
+            if value in sent_ms and timestamp_ms > sent_ms[value] + AHEAD_MS}
 
 
 def cut_into_batches(verdict: Verdict, log: dict[Place, Logged], rows: Iterable[str], origin_ms: int,

@@ -65,7 +65,7 @@ def _judge_kafka_job(folder: Path) -> Verdict:
     origin_ms = outputs.batches_of(folder / f"{KAFKA_JOB}.batches.final")[0].closed_at_ms - BATCH_MS
     rows = chain.from_iterable(outputs.rows_of_read(folder / f"{KAFKA_JOB}.{output}.{reading}", output, False)
                                for output in outputs.COLUMNS for reading in READINGS)
-    maybe_ahead = inputs.stamped_by_a_wrong_clock(_requests(folder, "ingest"), list(entries(folder / "faults")))
+    maybe_ahead = inputs.stamped_by_a_wrong_clock(log, _requests(folder, "ingest"), list(entries(folder / "faults")))
     expected = outputs.plain_loop(inputs.cut_into_batches(verdict, log, rows, origin_ms, job["late"], maybe_ahead), job)
     _judge_reads(verdict, folder, job, expected)
     for reading in READINGS:

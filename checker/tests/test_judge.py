@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Callable
 
 from outside.fraud import DEFAULT_WEIGHTS, Scorer, Transaction
-from outside.inputs import Logged, cut_into_batches, judge_acknowledgements
+from outside.inputs import Logged, cut_into_batches, judge_acknowledgements, stamped_by_a_wrong_clock
 from outside.judge import judge
 from outside.outputs import Input, plain_loop
 from outside.tally import tallies
@@ -124,6 +124,13 @@ class DoctoredRecords(unittest.TestCase):
             verdict = Verdict()
             cut_into_batches(verdict, log, [f"{batch},0,0,", f"{batch},0,1,"], 0, late, {b"{}"} if skewed else set())
             self.assertEqual(broken, "".join(map(str, verdict.breaches)))
+
+    def test_a_wrong_clock_excuses_only_later_timestamps_that_are_ahead(self) -> None:
+        stamps = {"before": (0, 5000), "right": (2000, 2050), "behind": (2000, 0), "ahead": (2000, 2300)}
+        log = {(0, offset): Logged(stamps[body][1], body.encode()) for offset, body in enumerate(stamps)}
+        ingests = [{"body": body, "sent_ms": ms, "answered_ms": ms + 60} for body, (ms, _) in stamps.items()]
+        self.assertEqual({b"ahead"}, stamped_by_a_wrong_clock(log, ingests, [{"at_ms": 1000, "skew_ms": 5000}]))
+        self.assertEqual(set(), stamped_by_a_wrong_clock(log, ingests, [{"at_ms": 1000}]))
 
     def test_a_timer_or_window_that_is_lost_or_repeated_is_found(self) -> None:
         files = ["check-timed.bursts.*[el]", "check-timed.sales.*[el]", "shards.bursts.final"]
