@@ -24,6 +24,7 @@ import org.slf4j.LoggerFactory;
 final class Seals implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Seals.class);
   private static final Duration BETWEEN_ROUNDS = Duration.ofSeconds(10);
+  private static final String VERSION = "version 1\n";
   private static final Pattern LINE = Pattern.compile("(?m)^(\\S+ \\d+) (\\d{1,10})$");
   private static final Pattern PRODUCERS = Pattern.compile("\\d+\\.snapshot");
 
@@ -43,7 +44,8 @@ final class Seals implements AutoCloseable {
   Seals(LogFolder folder) throws IOException {
     this.folder = folder;
     file = folder.root().resolveSibling("seals");
-    LINE.matcher(LogFolder.textOf(file))
+    String text = LogFolder.textOf(file);
+    LINE.matcher(text.startsWith(VERSION) ? text : "")
         .results()
         .forEach(line -> checksums.put(line.group(1), Long.valueOf(line.group(2))));
   }
@@ -110,7 +112,7 @@ final class Seals implements AutoCloseable {
         }
       }
       if (!now.equals(checksums)) {
-        StringBuilder text = new StringBuilder();
+        StringBuilder text = new StringBuilder(VERSION);
         now.forEach((key, checksum) -> text.append(key + " " + checksum + "\n"));
         LogFolder.write(file, text.toString().getBytes(ISO_8859_1));
         checksums = now;

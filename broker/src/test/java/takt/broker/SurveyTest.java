@@ -161,6 +161,19 @@ class SurveyTest {
   }
 
   @Test
+  void sealsKeepTheirFormAndCountOnlyInAKnownVersion() throws IOException {
+    Path file = folder.root().resolveSibling("seals");
+    Path oldest = Segment.list(log).get(0);
+    new Seals(folder).round();
+    String text = Files.readString(file);
+    assertThat(text).startsWith("version 1\ninput-0/00000000000000000000.log 475 3307548932\n");
+    assertThat(new Seals(folder).vouchFor(oldest)).isTrue();
+
+    Files.writeString(file, text.replace("version 1", "version 2"));
+    assertThat(new Seals(folder).vouchFor(oldest)).isFalse();
+  }
+
+  @Test
   void aSegmentIsSealedOnlyWithItsAborts() throws IOException {
     Path segment = log.resolve("%020d.log".formatted(30));
     var record = new SimpleRecord(0, new byte[10]);

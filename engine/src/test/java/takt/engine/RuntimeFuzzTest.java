@@ -181,7 +181,7 @@ class RuntimeFuzzTest {
       run.run((partition, into) -> sell(into), job.equals(ITERATING));
       saved = run.checkpoint();
     }
-    assertThat(saved.chunks()).isNotEmpty();
+    assertThat(saved.chunks()).hasSizeGreaterThan(job.equals(KEYED) ? 1 : 0);
     int rounds = Fuzzer.ROUNDS / 4 / saved.chunks().size();
     for (LocalRun.Chunk chunk : saved.chunks()) {
       byte[] body = Arrays.copyOf(chunk.bytes(), chunk.bytes().length - Integer.BYTES);
