@@ -30,6 +30,7 @@ Up to 624b7ed it ran only the two fraud jobs, with one producer. Latency was tak
 | one machine, at a load of 35 or more while latency was taken | be9f0e2 | kept | 625, 189 over 185 s | 1.2 s at most |
 | the same, at a load of about 60 | 9599f80 | kept, but for three repeats; see below | 983, 236 over 187 s | Kafka 14 s, store 1.4 s |
 | 12 nodes with TLS, a third job and all clients on 8 cores, with a shared disk | 9c3dd28 | kept | 14,989, 11,102 | not measured |
+| 20 machines, with full disks, three machines destroyed and four power losses on all | 9599f80 | kept | [718](#kafkas-latency-on-20-machines), 184 over 203 s | Kafka 14 s, store 3.0 s |
 | one machine, begun by a06466b | be9f0e2 | kept | | |
 | one machine, seed 465542 | 16769ce | 7 repeats; see [the producer](#the-producer) | 218, 170 over 25 s | 1.3 s at most |
 | the first with damaged files, at a load of 60 to 110 on 32 cores | 16769ce | kept, but for a wrong alarm | 519, 179 over 26 s | Kafka 13 s, store 1.2 s |
@@ -41,7 +42,10 @@ changed. A saturated machine says nothing of latency, but it is a good storm: wo
 
 ## Kafka's latency on 20 machines
 
-The miss in [Guarantees](../docs/guarantees.md#the-outside-check), split up, as p50 and p99 in ms:
+The run on 9599f80 had 7.4 M records, and a fifth job at 200,000 a second, whose 148 M gave the digests of a run without
+faults. It missed promise 5 from Kafka to Kafka. Catch-up counted as missed because some records took over 400 ms with no
+fault at all; latency was back under the calm run's worst of 1,095 ms 1.9 to 3.7 s after each fault. Here is the miss, split
+up, as p50 and p99 in ms:
 
 | part | all 203 s | each 30 s from second 30 to 180 |
 | --- | --- | --- |
@@ -58,6 +62,9 @@ which was slow in the first 30 s, and again from about second 200 to 240; there 
 cause of that second stretch is not known. It began before the first fault, at second 218. The side jobs start at the end of
 the calm, and later runs slowed there too. The 120 ms turned out to be [the brokers' to
 fix](kafka-publishing.md#the-miss-on-virtual-machines), like most of the rest.
+
+On bce0ac7, the p99 was 263 ms. Besides the fixes, that run had no fifth job, warmed the cluster up first, and started its
+side jobs only after the first faults, so the two are not a like-for-like pair.
 
 ## The producer
 
@@ -110,5 +117,10 @@ the log once. Such a record must now be in its partition.
 
 With the coordinators' clocks 5 s ahead, 232,791 records were "before their turn". Ingest had stamped its records by that
 clock, and the job had ignored those timestamps, as documented. After a wrong clock the judge now takes either reading of them.
+
+On bce0ac7, two metastore members logged ZooKeeper's "First digest mismatch" as they rejoined. Each time it was for a write
+made 135 ms before, while the member was catching up, as in [the earlier case](libraries.md). Each later restarted from its
+own disk, and logged no mismatch. So we take it for writes applied over a snapshot that already held them; the trees
+themselves were not compared.
 
 Until 7531c2a, `--busy-machine` printed "kept" above a list of misses.
