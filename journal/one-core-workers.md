@@ -59,9 +59,8 @@ The main job, each time on new VMs, so the hosts differ too.
 | 52f0b2d: the collector's changes, and the default compiler | 37 s | 89 and 217 ms | 4.1 s, replaying 52 | 65 ms |
 
 Only the last run's digests were checked; the second's recording was lost. The rebuild took 32 ms a batch before and 16
-after. **The median did not move,** so the collector was not what stands between our 89 ms and the bare program's 32. What is
-left to suspect: TLS and the tunnel on each of 13 hops, the hottest merchant's 26,000 records on one core, and stolen time.
-Why the refit got slower is not known.
+after. **The median did not move,** so the collector was not what stands between our 89 ms and the bare program's 32. [Tracing the
+slowest path](starved-machines.md) later showed what does. Why the refit got slower is not known.
 
 ## Wrong guesses
 

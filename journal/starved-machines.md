@@ -51,6 +51,28 @@ worker's start gives a figure before any job, and leaving it out of a new job co
 
 **Why not take only their load.** Their lanes took 2% of the core. The rest is messages, and every worker has the same number.
 
+## The next run on 600
+
+Other VMs each time, one run each, with every digest checked. The second also has the metastore's new collector and spare
+members, and checkpoints every 5 to 10 s.
+
+| | 52f0b2d | dd3dc6b |
+| --- | --- | --- |
+| close to commit, p50 and p99 | 89, 217 ms | 54, 165 ms |
+| latency, p99 and worst | 304, 575 ms | 257, 406 ms |
+| late batches without a fault | one in 30 s | one in 355 s |
+| the backlog after a kill, a freeze, a mute worker, ten frozen | 3.2, 4.1, 6.2, 5.1 s | 1.5, 3.1, 3.3, 2.7 s |
+| the highest rate under 400 ms | 12 million | 16 million |
+| a refit's iteration | 65 ms | 43 ms |
+| the bare program, p50 and p99 | 32, 145 ms, on other VMs | 37, 184 ms |
+
+**This does not show what leaving machines out gains.** The second cluster had one or two machines above the mark, where the 270
+had five, and only one was left out. Much of the median's fall may be better hosts. Old and new never ran in turn on one
+large cluster.
+
+Our p99 is now below the bare program's on the same machines, though that ran for only 25 s. Of the 68 batches over 150 ms, 58
+waited longest for a frame, spread over many workers. So what is left of the tail is mostly the network's.
+
 ## Tried beside it, and not kept
 
 Each on a quarter of the 270 workers.
