@@ -73,6 +73,22 @@ large cluster.
 Our p99 is now below the bare program's on the same machines, though that ran for only 25 s. Of the 68 batches over 150 ms, 58
 waited longest for a frame, spread over many workers. So what is left of the tail is mostly the network's.
 
+## On one machine
+
+Whether all of that, and the new rule for checkpoints, cost a small cluster anything. Old and new ran in turn on 16 cores, with
+the answers not checked.
+
+| `benchmarks/figure` | 16769ce | new |
+| --- | --- | --- |
+| `unpaced`, million events a second, at d7b31d4 | 23.1, 24.5, 25.8 | 26.5, 26.2, 29.1 |
+| `steady` for 180 s, p99 in ms, at bce0ac7 | 229, 217, 239 | 224, 433, 267 |
+| the same for 90 s | 187, 222, 231 | 200, 220, 270 |
+
+The host kept back 105 s of CPU time in the run of 433 ms, and 49 s in that of 217. Without those two, the mean p99 is 222 ms
+before and 236 after, inside the spread of either. So a small loss is possible, and not shown. The first thing to try would be
+0a3eff1, since which a checkpoint gives way to the job for less long. The unpaced runs all got faster as the host did, so they
+show only that nothing was lost.
+
 ## Tried beside it, and not kept
 
 Each on a quarter of the 270 workers.
