@@ -115,11 +115,7 @@ class DurabilityTest {
   void nothingAcknowledgedIsLostWhenOldSegmentsAreDamaged(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path root) throws Exception {
     try (BrokerProcesses brokers = new BrokerProcesses(root, 3)) {
-      startWithTopic(brokers);
-      fillSegments();
-      brokers.kill(2);
-      produce(600);
-      brokers.kill(0, 1);
+      crashWithOldSegments(brokers);
       // Broker 2 must take the logs from the others, and broker 1 keeps its own.
       Map<Path, byte[]> whole = damageOldSegments(brokers.dir(1), 0);
       whole.putAll(damageOldSegments(brokers.dir(2), 1));
@@ -142,11 +138,7 @@ class DurabilityTest {
   void nothingAcknowledgedIsLostWhenOldSegmentsAreMissing(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path root) throws Exception {
     try (BrokerProcesses brokers = new BrokerProcesses(root, 3)) {
-      startWithTopic(brokers);
-      fillSegments();
-      brokers.kill(2);
-      produce(600);
-      brokers.kill(0, 1);
+      crashWithOldSegments(brokers);
       for (int partition = 0; partition < PARTITIONS; partition++) {
         for (int broker = 0; broker < 2; broker++) {
           Path log = brokers.dir(broker).resolve("topics").resolve(TOPIC + "-" + partition);
@@ -158,6 +150,15 @@ class DurabilityTest {
 
       assertThat(consume().equals(acknowledged)).as("all is read").isTrue();
     }
+  }
+
+  /** Leaves every broker down with several segments of each log, and broker 2 behind. */
+  private void crashWithOldSegments(BrokerProcesses brokers) throws Exception {
+    startWithTopic(brokers);
+    fillSegments();
+    brokers.kill(2);
+    produce(600);
+    brokers.kill(0, 1);
   }
 
   private void fillSegments() throws Exception {

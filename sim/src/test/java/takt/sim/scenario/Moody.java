@@ -1,15 +1,11 @@
 package takt.sim.scenario;
 
-import java.util.List;
 import takt.api.Job;
 import takt.api.StateSpec;
-import takt.sim.workload.Workload;
 import takt.sim.world.Simulation;
 
 /** A job that writes the time into its state, and so breaks the rule for user code. */
-record Moody() implements Workload {
-  public record Key(long value) {}
-
+record Moody() implements Mute {
   @Override
   public Job job() {
     return (pipeline, options) ->
@@ -21,15 +17,5 @@ record Moody() implements Workload {
                 Key.class,
                 (key, state, out) -> state.set(Simulation.strandNanos()))
             .output("nothing");
-  }
-
-  @Override
-  public Record decode(long bits) {
-    return new Key(bits);
-  }
-
-  @Override
-  public PlainLoop newLoop(long intervalMs) {
-    return (batch, records, parameters) -> List.of();
   }
 }
