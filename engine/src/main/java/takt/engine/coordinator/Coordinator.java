@@ -17,6 +17,7 @@ import takt.engine.plan.ClusterClock;
 import takt.engine.plan.Control;
 import takt.engine.plan.Heartbeat;
 import takt.engine.plan.Layout;
+import takt.engine.plan.Reasons;
 import takt.engine.plan.Start;
 import takt.store.BlockClient;
 
@@ -43,7 +44,8 @@ public final class Coordinator {
             new BlockClient(world, post),
             loader,
             new Sightings(scope),
-            new Events(clock));
+            new Events(clock),
+            new Reasons(clock::millis));
     lease =
         new Lease(
             scope,
@@ -89,6 +91,11 @@ public final class Coordinator {
 
   public Admin admin() {
     return admin;
+  }
+
+  /** Where this process says what it waits for. Users see that while it leads. */
+  public Reasons reasons() {
+    return office.reasons();
   }
 
   public long messagesSent() {

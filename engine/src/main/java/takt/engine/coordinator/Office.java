@@ -4,6 +4,7 @@ import takt.base.Post;
 import takt.engine.job.JobLoader;
 import takt.engine.meta.Scope;
 import takt.engine.plan.ClusterClock;
+import takt.engine.plan.Reasons;
 import takt.store.Blocks;
 
 /** The parts of a coordinator that outlast its terms as leader. */
@@ -15,4 +16,5 @@ record Office(
     Blocks blocks,
     JobLoader loader,
     Sightings sightings,
-    Events events) {}
+    Events events,
+    Reasons reasons) {}

@@ -17,6 +17,7 @@ import takt.store.BlockId;
  * @param stolenPercent see {@link takt.base.World#stolenPercent}
  * @param storedJobs the jobs that it holds blocks of; listed only now and then
  * @param missingBlocks blocks that it waits for and no worker in reach has
+ * @param reasons what its parts have long been waiting for
  */
 public record Heartbeat(
     Roster.Member self,
@@ -28,7 +29,8 @@ public record Heartbeat(
     int stolenPercent,
     List<Job> jobs,
     long[] storedJobs,
-    List<BlockId> missingBlocks) {
+    List<BlockId> missingBlocks,
+    List<Reason> reasons) {
   /**
    * The time between a worker's heartbeats, which keeps a coordinator's load the same for any large
    * cluster.

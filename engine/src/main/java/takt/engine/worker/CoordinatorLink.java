@@ -18,6 +18,8 @@ import takt.engine.meta.Scope;
 import takt.engine.plan.ClusterClock;
 import takt.engine.plan.Control;
 import takt.engine.plan.Heartbeat;
+import takt.engine.plan.Reason;
+import takt.engine.plan.Reasons;
 import takt.store.BlockServer;
 import takt.store.Blocks;
 
@@ -29,6 +31,7 @@ import takt.store.Blocks;
 final class CoordinatorLink {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorLink.class);
   private static final long LIST_STORED_JOBS_MS = 5000;
+  private static final long REASONS_MS = 500;
   private static final int MISSING_BLOCKS_NAMED = 3;
 
   private final Scope scope;
@@ -38,6 +41,8 @@ final class CoordinatorLink {
   private final BlockServer store;
   private final Roster.Member self;
   private final Supplier<List<Heartbeat.Job>> jobs;
+  private final Reasons reasons;
+  private List<Reason> toldReasons = List.of();
   private List<Coordinators.Entry> coordinators = List.of();
   private @Nullable String leader;
   private long epoch;
@@ -62,6 +67,7 @@ final class CoordinatorLink {
     this.blocks = blocks;
     this.jobs = jobs;
     scope = new Scope(world);
+    reasons = new Reasons(clock::millis);
     self =
         new Roster.Member(
             config.id(),
@@ -75,6 +81,11 @@ final class CoordinatorLink {
     on(Control.Ping.class, Control.Ping::epoch, this::answer);
     world.metastore().watch(Paths.COORDINATORS, this::findCoordinators);
     findCoordinators();
+    scope.every(REASONS_MS, this::maybeReportReasons);
+  }
+
+  Reasons reasons() {
+    return reasons;
   }
 
   BlockServer store() {
@@ -131,6 +142,13 @@ final class CoordinatorLink {
     }
   }
 
+  /** Heartbeats are seconds apart in a large cluster. */
+  private void maybeReportReasons() {
+    if (!reasons.lasting().equals(toldReasons)) {
+      report();
+    }
+  }
+
   private void answer(Control.Ping latest) {
     ping = Math.max(ping, latest.number());
     report();
@@ -164,6 +182,7 @@ final class CoordinatorLink {
     Heartbeat.DiskState disk =
         new Heartbeat.DiskState(
             health.storedBytes(), health.freeBytes(), health.stalledMs(), health.blocksShort());
+    toldReasons = reasons.lasting();
     return new Heartbeat(
         self,
         ++sequence,
@@ -174,7 +193,8 @@ final class CoordinatorLink {
         stolenPercent,
         jobs.get(),
         stored,
-        blocks.missing().stream().limit(MISSING_BLOCKS_NAMED).toList());
+        blocks.missing().stream().limit(MISSING_BLOCKS_NAMED).toList(),
+        toldReasons);
   }
 
   private void findCoordinators() {

@@ -4,6 +4,7 @@ import takt.base.Post;
 import takt.base.World;
 import takt.engine.job.JobLoader;
 import takt.engine.plan.ClusterClock;
+import takt.engine.plan.Reasons;
 import takt.store.BlockServer;
 import takt.store.Blocks;
 
@@ -17,4 +18,8 @@ record Node(
     BlockServer store,
     JobLoader loader,
     Followers followers,
-    CoordinatorLink coordinators) {}
+    CoordinatorLink coordinators) {
+  Reasons reasons() {
+    return coordinators.reasons();
+  }
+}

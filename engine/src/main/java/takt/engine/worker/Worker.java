@@ -114,6 +114,7 @@ public final class Worker {
     JobHost job = jobs.remove(id);
     if (job != null) {
       job.close();
+      node.reasons().clearAll(id);
       unloadedAtMs = Math.max(unloadedAtMs, job.closedAtMs());
       node.coordinators().report();
     }
