@@ -6,7 +6,7 @@ import java.util.zip.CRC32C;
 
 /**
  * A record type that outlives a release. Its bytes are a version byte, the {@link Wire} form, and a
- * CRC-32C of both.
+ * CRC-32C of both. Earlier versions lack the components that are marked {@link Since}.
  */
 public record StoredFormat<M extends Record>(String name, int version, Class<M> type) {
   public StoredFormat {
@@ -26,7 +26,7 @@ public record StoredFormat<M extends Record>(String name, int version, Class<M> 
     if (end < 1 || ByteBuffer.wrap(bytes).getInt(end) != checksum(bytes, end)) {
       throw new DamagedException("a stored " + name + " is damaged: its checksum is wrong");
     }
-    if (bytes[0] != version) {
+    if (bytes[0] < 1 || bytes[0] > version) {
       throw new DamagedException(
           "a stored "
               + name
@@ -36,7 +36,8 @@ public record StoredFormat<M extends Record>(String name, int version, Class<M> 
               + version
               + "; run the release that wrote it, or a later one");
     }
-    return Wire.decode(type, Unpooled.wrappedBuffer(bytes, 1, end - 1));
+    return (bytes[0] == version ? Wire.of(type) : Wire.of(type).asOf(bytes[0]))
+        .readWhole(Unpooled.wrappedBuffer(bytes, 1, end - 1));
   }
 
   private static int checksum(byte[] bytes, int length) {

@@ -12,6 +12,8 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 
@@ -25,12 +27,13 @@ import java.util.zip.InflaterInputStream;
  */
 public final class Wire<M extends Record> {
   private static final int MAX_UNPACKED_BYTES = 16 << 20;
+  private static final int LATEST = Integer.MAX_VALUE;
 
   private static final ClassValue<Wire<?>> ALL =
       new ClassValue<>() {
         @Override
         protected Wire<?> computeValue(Class<?> type) {
-          return new Wire<>(type.asSubclass(Record.class));
+          return new Wire<>(type.asSubclass(Record.class), LATEST);
         }
       };
 
@@ -38,12 +41,13 @@ public final class Wire<M extends Record> {
   private final Constructor<M> constructor;
   private final Method[] accessors;
   private final WireField[] fields;
+  private final Map<Integer, Wire<M>> older = new ConcurrentHashMap<>();
 
-  private Wire(Class<M> type) {
+  private Wire(Class<M> type, int version) {
     this.type = type;
     RecordComponent[] components = type.getRecordComponents();
     accessors = Arrays.stream(components).map(RecordComponent::getAccessor).toArray(Method[]::new);
-    fields = Arrays.stream(components).map(WireField::of).toArray(WireField[]::new);
+    fields = Arrays.stream(components).map(c -> WireField.of(c, version)).toArray(WireField[]::new);
     try {
       constructor =
           type.getDeclaredConstructor(
@@ -58,6 +62,11 @@ public final class Wire<M extends Record> {
   @SuppressWarnings("unchecked") // ALL maps each type to its own Wire.
   static <M extends Record> Wire<M> of(Class<M> type) {
     return (Wire<M>) ALL.get(type);
+  }
+
+  /** The form that this type had in a version of a stored format. It is only for reading. */
+  Wire<M> asOf(int version) {
+    return version == LATEST ? this : older.computeIfAbsent(version, v -> new Wire<>(type, v));
   }
 
   /** Looks into some record types ahead of their first use. */
@@ -81,7 +90,11 @@ public final class Wire<M extends Record> {
 
   /** Reads a record that fills the buffer, or throws {@link DamagedException}. */
   public static <M extends Record> M decode(Class<M> type, ByteBuf bytes) {
-    M value = of(type).read(bytes);
+    return of(type).readWhole(bytes);
+  }
+
+  M readWhole(ByteBuf bytes) {
+    M value = read(bytes);
     if (bytes.isReadable()) {
       throw new DamagedException(
           type.getSimpleName() + " is followed by " + bytes.readableBytes() + " stray bytes");

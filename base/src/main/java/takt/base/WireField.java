@@ -1,6 +1,7 @@
 package takt.base;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 /** How {@link Wire} writes and reads a value of one type. */
 record WireField(
     BiConsumer<Object, WireWriter> writer, Function<ByteBuf, @Nullable Object> reader) {
+  /** What a component is read from if the bytes are older than it. */
+  private static final byte[] ZEROS = new byte[256];
+
   private static final WireField BYTES =
       new WireField(
           (v, out) -> {
@@ -72,14 +76,17 @@ record WireField(
                     return values;
                   }));
 
-  static WireField of(RecordComponent component) {
-    WireField field = of(component.getGenericType());
-    return component.getAnnotatedType().isAnnotationPresent(Nullable.class)
-        ? nullable(field)
-        : field;
+  static WireField of(RecordComponent component, int version) {
+    WireField plain = of(component.getGenericType(), version);
+    WireField field =
+        component.getAnnotatedType().isAnnotationPresent(Nullable.class) ? nullable(plain) : plain;
+    Since since = component.getAnnotation(Since.class);
+    return since == null || since.value() <= version
+        ? field
+        : new WireField(field.writer, in -> field.reader.apply(Unpooled.wrappedBuffer(ZEROS)));
   }
 
-  private static WireField of(Type type) {
+  private static WireField of(Type type, int version) {
     WireField plain = PLAIN.get(type);
     if (plain != null) {
       return plain;
@@ -87,17 +94,17 @@ record WireField(
     if (type instanceof ParameterizedType generic) {
       Type[] arguments = generic.getActualTypeArguments();
       if (generic.getRawType() == List.class) {
-        return list(of(arguments[0]));
+        return list(of(arguments[0], version));
       }
       if (generic.getRawType() == Map.class) {
-        return map(of(arguments[0]), of(arguments[1]));
+        return map(of(arguments[0], version), of(arguments[1], version));
       }
     } else if (type instanceof Class<?> named && named.isEnum()) {
       Object[] constants = named.getEnumConstants();
       return new WireField(
           (v, out) -> out.number(((Enum<?>) v).ordinal()), in -> constants[integer(in)]);
     } else if (type instanceof Class<?> named && named.isRecord()) {
-      Wire<?> wire = Wire.of(named.asSubclass(Record.class));
+      Wire<?> wire = Wire.of(named.asSubclass(Record.class)).asOf(version);
       return new WireField(wire::writeFields, wire::read);
     }
     throw new IllegalArgumentException("no wire form for " + type);

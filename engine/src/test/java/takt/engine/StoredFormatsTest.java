@@ -14,8 +14,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import takt.api.connector.Semantics;
 import takt.base.DamagedException;
 import takt.base.StoredFormat;
+import takt.engine.job.JobRecord;
 
 /**
  * A golden file has a record's bytes in hex, then what each of its fields must read as. Once a
@@ -32,7 +34,7 @@ class StoredFormatsTest {
   @MethodSource("formats")
   <M extends Record> void goldenBytesAreReadAndWrittenAsTheyWere(StoredFormat<M> format)
       throws IOException {
-    Path file = GOLDEN.resolve(format.name().replace(' ', '-') + "-v" + format.version() + ".txt");
+    Path file = goldenFile(format, format.version());
     if (!Files.exists(file)) {
       Files.createDirectories(GOLDEN);
       Files.write(file, lines(format, Samples.of(format.type(), new SplittableRandom(1))));
@@ -42,6 +44,25 @@ class StoredFormatsTest {
 
     assertThat(lines(format, format.decode(HexFormat.of().parseHex(golden.get(0)))))
         .isEqualTo(golden);
+  }
+
+  @ParameterizedTest
+  @MethodSource("formats")
+  <M extends Record> void earlierVersionsKeepEveryField(StoredFormat<M> format) throws IOException {
+    for (int version = 1; version < format.version(); version++) {
+      List<String> golden = Files.readAllLines(goldenFile(format, version));
+
+      assertThat(lines(format, format.decode(HexFormat.of().parseHex(golden.get(0)))))
+          .containsSubsequence(golden.subList(1, golden.size()));
+    }
+  }
+
+  @Test
+  void aJobOfTheFirstReleaseKeepsItsSemantics() throws IOException {
+    String hex = Files.readAllLines(goldenFile(JobRecord.FORMAT, 1)).get(0);
+
+    assertThat(JobRecord.FORMAT.decode(HexFormat.of().parseHex(hex)).spec().code().semantics())
+        .isEqualTo(Semantics.V1);
   }
 
   @ParameterizedTest
@@ -66,6 +87,10 @@ class StoredFormatsTest {
     assertThat(formats()).hasSize(declared);
     assertThat(Files.readString(Path.of("..", "docs", "formats", "README.md")))
         .contains(formats().stream().map(StoredFormat::name).toList());
+  }
+
+  private static Path goldenFile(StoredFormat<?> format, int version) {
+    return GOLDEN.resolve(format.name().replace(' ', '-') + "-v" + version + ".txt");
   }
 
   private static <M extends Record> List<String> lines(StoredFormat<M> format, M value) {

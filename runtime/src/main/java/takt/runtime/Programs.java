@@ -3,6 +3,7 @@ package takt.runtime;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import takt.api.Job;
+import takt.api.connector.Semantics;
 import takt.runtime.plan.Definition;
 import takt.runtime.plan.GivenOptions;
 
@@ -23,7 +24,13 @@ public final class Programs {
    *     every record counts the same
    */
   public static Program compile(Job job, Map<String, String> options, LongSupplier nanoClock) {
-    Definition definition = new Definition();
+    return compile(job, options, Semantics.LATEST, nanoClock);
+  }
+
+  /** Makes a program that computes as it did in the release that had these semantics. */
+  public static Program compile(
+      Job job, Map<String, String> options, Semantics semantics, LongSupplier nanoClock) {
+    Definition definition = new Definition(semantics);
     GivenOptions given = new GivenOptions(options);
     try {
       job.define(definition, given);

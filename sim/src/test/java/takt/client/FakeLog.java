@@ -62,7 +62,7 @@ final class FakeLog implements Blocks {
     this.sim = sim;
     this.reader = reader;
     writer = sim.addMachine("writer").start();
-    Code code = new Code("test", null, Map.of(), 0, "", List.of());
+    Code code = Code.untried("test", Map.of(), 0);
     JobSpec spec =
         new JobSpec(ID, "j", code, Endpoint.STORE, Endpoint.STORE, Settings.DEFAULT, null);
     JobRecord.Traits traits =

@@ -11,4 +11,18 @@ import java.util.Set;
  *     null
  */
 public record SourceContext(
-    String jobName, long jobId, long intervalMs, Class<?> recordType, Set<String> optionalFields) {}
+    String jobName,
+    long jobId,
+    long intervalMs,
+    Class<?> recordType,
+    Set<String> optionalFields,
+    Semantics semantics) {
+  public SourceContext(
+      String jobName,
+      long jobId,
+      long intervalMs,
+      Class<?> recordType,
+      Set<String> optionalFields) {
+    this(jobName, jobId, intervalMs, recordType, optionalFields, Semantics.LATEST);
+  }
+}

@@ -55,7 +55,7 @@ record Intake(Term term) {
     Heir heir = submission.from() == null ? null : new Heir(submission.from());
     Descent descent = heir == null ? null : heir.from().descent();
     int keyGroups = keyGroups();
-    Code code = new Code(submission.code(), null, submission.options(), 0, "", List.of());
+    Code code = Code.untried(submission.code(), submission.options(), 0);
     term.reserved().put(id, name);
     Callable<Tried> trial =
         () -> {
@@ -91,8 +91,7 @@ record Intake(Term term) {
       CompletableFuture<Void> done) {
     JobRecord old = job.record();
     Code from = old.spec().code();
-    JobSpec next =
-        old.spec().with(new Code(name, null, options, from.revision() + 1, "", List.of()));
+    JobSpec next = old.spec().with(Code.untried(name, options, from.revision() + 1));
     Callable<Tried> trial =
         () ->
             tryOut(
@@ -172,14 +171,7 @@ record Intake(Term term) {
       }
       Code code = spec.code();
       return new Tried(
-          spec.with(
-              new Code(
-                  code.name(),
-                  null,
-                  code.options(),
-                  code.revision(),
-                  program.shape(),
-                  program.stages(program.firstCarry()))),
+          spec.with(code.withShape(program.shape(), program.stages(program.firstCarry()))),
           new JobRecord.Traits(
               program.outputs(),
               program.iterates(),
@@ -235,18 +227,7 @@ record Intake(Term term) {
                 .guarded(
                     block ->
                         ready.accept(
-                            new Tried(
-                                tried
-                                    .spec()
-                                    .with(
-                                        new Code(
-                                            code.name(),
-                                            block,
-                                            code.options(),
-                                            code.revision(),
-                                            code.shape(),
-                                            code.stages())),
-                                tried.traits()))),
+                            new Tried(tried.spec().with(code.withJar(block)), tried.traits()))),
             () -> {});
   }
 

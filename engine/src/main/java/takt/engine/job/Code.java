@@ -3,6 +3,8 @@ package takt.engine.job;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import takt.api.connector.Semantics;
+import takt.base.Since;
 import takt.store.BlockRef;
 
 /**
@@ -19,4 +21,19 @@ public record Code(
     Map<String, String> options,
     int revision,
     String shape,
-    List<String> stages) {}
+    List<String> stages,
+    @Since(2) Semantics semantics) {
+
+  /** Code that has not been loaded or stored yet. */
+  public static Code untried(String name, Map<String, String> options, int revision) {
+    return new Code(name, null, options, revision, "", List.of(), Semantics.LATEST);
+  }
+
+  public Code withJar(@Nullable BlockRef block) {
+    return new Code(name, block, options, revision, shape, stages, semantics);
+  }
+
+  public Code withShape(String itsShape, List<String> itsStages) {
+    return new Code(name, jar, options, revision, itsShape, itsStages, semantics);
+  }
+}

@@ -31,7 +31,7 @@ public record JobRecord(
     List<Parameter> parameters,
     List<Code> earlierCode) {
   public static final StoredFormat<JobRecord> FORMAT =
-      new StoredFormat<>("job record", 1, JobRecord.class);
+      new StoredFormat<>("job record", 2, JobRecord.class);
   public static final long NO_ORIGIN = Long.MIN_VALUE;
 
   /** Every start of an attempt carries the record, so the oldest revisions go beyond this. */
@@ -85,7 +85,7 @@ public record JobRecord(
     List<Code> earlier = new ArrayList<>(earlierCode);
     Code old = spec.code();
     if (current.revision() != old.revision()) {
-      earlier.add(new Code(old.name(), old.jar(), old.options(), old.revision(), "", List.of()));
+      earlier.add(old.withShape("", List.of()));
       while (earlier.stream().mapToInt(code -> Wire.encode(code).length).sum()
           > MAX_EARLIER_CODE_BYTES) {
         earlier.remove(0);

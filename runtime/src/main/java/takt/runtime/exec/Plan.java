@@ -3,6 +3,7 @@ package takt.runtime.exec;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import takt.api.connector.Semantics;
 import takt.runtime.rows.Output;
 import takt.runtime.shuffle.Edge;
 import takt.runtime.state.StoreShape;
@@ -24,4 +25,5 @@ public record Plan(
     List<StoreShape> stores,
     List<Output> outputs,
     Output rejects,
-    Feedback feedback) {}
+    Feedback feedback,
+    Semantics semantics) {}

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import takt.api.connector.Semantics;
 import takt.runtime.DamagedDataException;
 import takt.runtime.Parcel;
 import takt.runtime.StageResult;
@@ -38,6 +39,7 @@ public final class Stage {
   public final Frame frame;
   private final JobLane lane;
   private final Feedback feedback;
+  private final Semantics semantics;
   private final int depth;
   private final List<Operator> operators;
   private final List<Operator.Task> tasks = new ArrayList<>();
@@ -65,6 +67,7 @@ public final class Stage {
   Stage(JobLane lane, Plan plan, int depth, List<Operator> operators) {
     this.lane = lane;
     this.feedback = plan.feedback();
+    this.semantics = plan.semantics();
     this.depth = depth;
     this.operators = operators;
     frame = new Frame(plan.settings());
@@ -74,6 +77,10 @@ public final class Stage {
     for (Operator operator : operators) {
       tasks.add(operator.open(this));
     }
+  }
+
+  public Semantics semantics() {
+    return semantics;
   }
 
   public LaneState state() {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import takt.api.Parameter;
 import takt.api.Pipeline;
 import takt.api.Stream;
+import takt.api.connector.Semantics;
 import takt.runtime.OutputSchema;
 import takt.runtime.Program;
 import takt.runtime.Step;
@@ -51,6 +52,7 @@ public final class Definition implements Pipeline {
     }
   }
 
+  final Semantics semantics;
   final Codecs codecs = new Codecs();
   private final List<List<List<Operator>>> phases = new ArrayList<>();
   private final List<Edge> edges = new ArrayList<>();
@@ -66,7 +68,8 @@ public final class Definition implements Pipeline {
   private boolean finished;
   boolean hasWatermarks;
 
-  public Definition() {
+  public Definition(Semantics semantics) {
+    this.semantics = semantics;
     operators(Feedback.SOURCE_PHASE, 0);
   }
 
@@ -216,7 +219,8 @@ public final class Definition implements Pipeline {
             stores,
             outputs,
             new Output(Output.REJECTS, codecs.of(Output.Reject.class), true),
-            feedback);
+            feedback,
+            semantics);
     return new PlannedProgram(plan, parameters, nanoClock);
   }
 }

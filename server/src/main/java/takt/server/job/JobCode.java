@@ -9,6 +9,7 @@ import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 import java.util.function.Supplier;
 import takt.api.Job;
+import takt.api.connector.Semantics;
 import takt.api.connector.SinkContext;
 import takt.api.connector.SourceContext;
 import takt.runtime.OutputSchema;
@@ -16,17 +17,24 @@ import takt.runtime.Program;
 import takt.runtime.Programs;
 
 /** A compiled job, and the class loader that finds its connectors. */
-record JobCode(Program program, ClassLoader classes) implements Closeable {
+record JobCode(Program program, ClassLoader classes, Semantics semantics) implements Closeable {
   /** The jar is empty for a built-in job. */
-  static JobCode open(String name, byte[] jar, Map<String, String> options, Path scratch)
+  static JobCode open(
+      String name, byte[] jar, Map<String, String> options, Semantics semantics, Path scratch)
       throws IOException {
     if (jar.length == 0) {
       return new JobCode(
-          Programs.compile(BuiltInJobs.named(name), options), JobCode.class.getClassLoader());
+          Programs.compile(BuiltInJobs.named(name), options, semantics, System::nanoTime),
+          JobCode.class.getClassLoader(),
+          semantics);
     }
     JarClassLoader classes = JarClassLoader.open(name, jar, scratch);
     try {
-      return new JobCode(linking(() -> Programs.compile(jobOf(name, classes), options)), classes);
+      return new JobCode(
+          linking(
+              () -> Programs.compile(jobOf(name, classes), options, semantics, System::nanoTime)),
+          classes,
+          semantics);
     } catch (RuntimeException | Error e) {
       classes.close();
       throw e;
@@ -40,7 +48,7 @@ record JobCode(Program program, ClassLoader classes) implements Closeable {
 
   SourceContext sourceContext(String jobName, long jobId, long intervalMs) {
     return new SourceContext(
-        jobName, jobId, intervalMs, program.inputType(), program.optionalInputFields());
+        jobName, jobId, intervalMs, program.inputType(), program.optionalInputFields(), semantics);
   }
 
   SinkContext sinkContext(String jobName, long jobId) {

@@ -3,6 +3,7 @@ package takt.server.job;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import takt.api.connector.Semantics;
 import takt.api.connector.ShardProgress;
 import takt.api.connector.ShardWriter;
 import takt.api.connector.Sink;
@@ -29,7 +30,8 @@ public final class Loader implements JobLoader {
   @Override
   public Pinned pin(long jobId, Submission submission) throws IOException {
     try (JobCode code =
-        JobCode.open(submission.code(), submission.jar(), submission.options(), scratch)) {
+        JobCode.open(
+            submission.code(), submission.jar(), submission.options(), Semantics.LATEST, scratch)) {
       String address = submission.source();
       SourceContext context =
           code.sourceContext(submission.name(), jobId, submission.settings().intervalMs());
@@ -40,7 +42,9 @@ public final class Loader implements JobLoader {
 
   @Override
   public OpenJob load(JobSpec spec, byte[] jar) throws IOException {
-    JobCode code = JobCode.open(spec.code().name(), jar, spec.code().options(), scratch);
+    JobCode code =
+        JobCode.open(
+            spec.code().name(), jar, spec.code().options(), spec.code().semantics(), scratch);
     try {
       SourceContext context =
           code.sourceContext(spec.name(), spec.id(), spec.settings().intervalMs());
