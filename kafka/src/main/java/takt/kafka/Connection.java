@@ -13,6 +13,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
@@ -80,6 +81,21 @@ public record Connection(String bootstrap, Map<String, String> settings) {
                 false));
     merged.remove("group.id");
     return create(() -> new KafkaConsumer<>(merged, keys, new ByteArrayDeserializer()));
+  }
+
+  /** The settings of a {@link Wire}, which uses only those for the network and the login. */
+  ConsumerConfig wireConfig() {
+    Class<?> unused = ByteArrayDeserializer.class;
+    return new ConsumerConfig(
+        merge(
+            Map.of(),
+            Map.of(
+                "key.deserializer",
+                unused,
+                "value.deserializer",
+                unused,
+                "enable.auto.commit",
+                false)));
   }
 
   /** A producer whose records count once all replicas in sync have them, and never twice. */
