@@ -14,6 +14,7 @@ import takt.runtime.OutputSchema;
  * @param committedBatch -1 before the first
  * @param iterates whether the batches are iterations, which follow a load
  * @param failure empty unless the job has failed
+ * @param waitingFor why the job or its sink stands still, since when, and what to do; else empty
  * @param job a built-in job's name, or the jar's file name
  * @param revision 0 at submit, and one more with each upgrade
  * @param attempt the epoch and a count, which every recovery raises
@@ -29,6 +30,7 @@ public record JobStatus(
     long committedBatch,
     boolean iterates,
     String failure,
+    String waitingFor,
     String job,
     int revision,
     String source,
@@ -49,7 +51,12 @@ public record JobStatus(
     long submittedAtMs,
     List<Parameter> parameters) {
 
+  /** From the metastore alone, which does not know what the job waits for. */
   public static JobStatus of(JobRecord job, Head head) {
+    return of(job, head, "");
+  }
+
+  public static JobStatus of(JobRecord job, Head head, String waitingFor) {
     boolean iterates = job.traits().iterates();
     long zero = !iterates ? 0 : head.firstIteration() < 0 ? Long.MAX_VALUE : head.firstIteration();
     return new JobStatus(
@@ -58,6 +65,7 @@ public record JobStatus(
         head.shownCommitted(iterates),
         iterates,
         job.failure(),
+        waitingFor,
         job.spec().code().name(),
         job.spec().code().revision(),
         job.spec().source().label(),

@@ -11,9 +11,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import takt.base.Roster;
 import takt.base.World;
 import takt.client.ClusterStatus.Node;
+import takt.engine.job.JobRecord;
+import takt.engine.log.Head;
 import takt.engine.meta.Coordinators;
 import takt.engine.meta.Leader;
 import takt.platform.Access;
@@ -31,20 +35,25 @@ final class Survey {
   private static final Executor OWN_THREAD = task -> Daemons.start("takt-survey", task);
 
   private record Stored(
-      Optional<Leader> leader, List<Node> nodes, List<JobStatus> jobs, boolean known) {
-    static final Stored UNKNOWN = new Stored(Optional.empty(), List.of(), List.of(), false);
+      Optional<Leader> leader, List<Node> nodes, Supplier<List<JobStatus>> jobs, boolean known) {
+    static final Stored UNKNOWN = new Stored(Optional.empty(), List.of(), List::of, false);
   }
 
   private Survey() {}
 
   /** See {@link TaktClient#status(List)}. */
   static ClusterStatus take(
-      Access access, World world, Breakdown breakdown, Pinger pinger, List<Node> known) {
+      Access access,
+      World world,
+      Breakdown breakdown,
+      Pinger pinger,
+      Standstills standstills,
+      List<Node> known) {
     CompletableFuture<List<MemberStatus>> members =
         CompletableFuture.supplyAsync(() -> MemberProbe.askAll(access), OWN_THREAD);
     CompletableFuture<Stored> reading =
         CompletableFuture.supplyAsync(
-            () -> read(new Catalog(world, PATIENCE, breakdown)), OWN_THREAD);
+            () -> read(new Catalog(world, PATIENCE, breakdown), standstills), OWN_THREAD);
     CompletableFuture<Set<String>> knownAnswers = pinger.ask(addresses(known));
     CompletableFuture<Set<String>> otherAnswers =
         reading.thenCompose(
@@ -82,7 +91,7 @@ final class Survey {
         "",
         stored.leader().map(leader -> leader.coordinator().http()).orElse(""),
         nodes,
-        stored.jobs(),
+        stored.jobs().get(),
         stored.known() ? null : problem(quorum, silent));
   }
 
@@ -93,11 +102,19 @@ final class Survey {
             + String.join(" or ", silent);
   }
 
-  private static Stored read(Catalog catalog) {
+  private static Stored read(Catalog catalog, Standstills standstills) {
     try {
       // Comes first, since it brings the later reads up to date.
-      List<JobStatus> jobs =
-          catalog.jobs().stream().map(job -> JobStatus.of(job, catalog.head(job))).toList();
+      List<JobRecord> records = catalog.jobs();
+      List<Head> heads = records.stream().map(catalog::head).toList();
+      Optional<Leader> leader = catalog.leader();
+      CompletableFuture<Standstills.Answer> why = standstills.ask(leader);
+      // Later, so that a silent leader is waited for beside the pings, not before them.
+      Supplier<List<JobStatus>> jobs =
+          () ->
+              IntStream.range(0, records.size())
+                  .mapToObj(i -> Waits.get(why).statusOf(records.get(i), heads.get(i)))
+                  .toList();
       List<Node> nodes = new ArrayList<>();
       for (Coordinators.Entry entry : catalog.coordinators()) {
         nodes.add(
@@ -108,7 +125,7 @@ final class Survey {
         nodes.add(
             new Node(member.id(), "worker", member.address(), null, null, false, false, standing));
       }
-      return new Stored(catalog.leader(), nodes, jobs, true);
+      return new Stored(leader, nodes, jobs, true);
     } catch (UnavailableException e) {
       return Stored.UNKNOWN;
     }

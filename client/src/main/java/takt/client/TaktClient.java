@@ -22,6 +22,7 @@ import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
 import takt.engine.job.Parameter;
 import takt.engine.job.Submission;
+import takt.engine.log.Head;
 import takt.engine.meta.Rosters;
 import takt.platform.Access;
 import takt.platform.RealWorld;
@@ -34,6 +35,7 @@ import takt.store.Blocks;
  */
 public final class TaktClient implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final Duration BRIEF_PATIENCE = Duration.ofSeconds(3);
   private static final long POLL_MS = 20;
 
   private final Access access;
@@ -42,6 +44,7 @@ public final class TaktClient implements AutoCloseable {
   private final RealWorld world;
   private final Catalog catalog;
   private final Pinger pinger;
+  private final Standstills standstills;
   private final Blocks blocks;
   private @Nullable LeaderLink link;
 
@@ -52,6 +55,7 @@ public final class TaktClient implements AutoCloseable {
     catalog = new Catalog(world, PATIENCE, breakdown);
     Post post = world.call(() -> new Post(world));
     pinger = world.call(() -> new Pinger(world, post, breakdown));
+    standstills = world.call(() -> new Standstills(world, post, breakdown));
     blocks = world.call(() -> watchRoster(world, new BlockClient(world, post)));
   }
 
@@ -75,7 +79,7 @@ public final class TaktClient implements AutoCloseable {
 
   /** Also asks these workers and coordinators, which the metastore may not be able to name. */
   public ClusterStatus status(List<ClusterStatus.Node> known) {
-    return Survey.take(access, world, breakdown, pinger, known);
+    return Survey.take(access, world, breakdown, pinger, standstills, known);
   }
 
   /** What the leader knows of load and progress; see {@code /v1/overview} in docs/http-api.md. */
@@ -84,9 +88,32 @@ public final class TaktClient implements AutoCloseable {
         link().send("GET", "/v1/overview", "", Optional::empty), JsonNode.class);
   }
 
+  /** Needs no coordinator, and so leaves {@link JobStatus#waitingFor} empty. */
   public JobStatus job(String name) {
     JobRecord job = catalog.jobOrThrow(name);
     return JobStatus.of(job, catalog.head(job));
+  }
+
+  /** Like {@link #job}, but also asks the leader what the job waits for. */
+  public JobStatus inspect(String name) {
+    JobRecord job = catalog.jobOrThrow(name);
+    Head head = catalog.head(job);
+    return Waits.get(standstills.ask(catalog.leader())).statusOf(job, head);
+  }
+
+  /**
+   * Why a request may be taking long: the metastore or the leader is silent, or a job stands still.
+   * Empty if none of that is so. Answers within seconds.
+   *
+   * @param job the name of the job that the request is about, or empty for any
+   */
+  public String waitingFor(String job) {
+    Catalog brief = new Catalog(world, BRIEF_PATIENCE, breakdown);
+    try {
+      return Waits.get(standstills.ask(brief.leader())).about(job);
+    } catch (UnavailableException e) {
+      return "The metastore does not answer. Check with 'takt status' that most of its members run.";
+    }
   }
 
   public JobReader read(String name, Reading reading) {

@@ -15,6 +15,15 @@ public interface SourceReader extends Closeable {
   }
 
   /**
+   * What the reader waits for while {@link #ready} says false, as a noun phrase for the job's
+   * status, such as "partition 3, which has no leader". Empty if it cannot tell. Called from
+   * another thread. Must not block.
+   */
+  default String waitingFor() {
+    return "";
+  }
+
+  /**
    * Whether {@link #ready} would always say true. An unpaced job then need not ask it, and keeps
    * its cores busier by queuing several batches at once. Called from another thread.
    */

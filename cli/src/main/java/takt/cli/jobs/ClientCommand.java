@@ -25,9 +25,17 @@ abstract class ClientCommand extends Subcommand {
   public final Integer call() throws IOException {
     try (TaktClient client = TaktClient.connect(cluster)) {
       prepare(client.access());
-      run(client);
+      try (WaitNotices unused =
+          new WaitNotices(() -> waitingFor(client), why -> tell("takt: " + why))) {
+        run(client);
+      }
       return 0;
     }
+  }
+
+  /** Why the command may be taking long; empty if no reason is known. */
+  String waitingFor(TaktClient client) {
+    return client.waitingFor("");
   }
 
   /** Fails at once, rather than after a wait, if the cluster is local and not running. */

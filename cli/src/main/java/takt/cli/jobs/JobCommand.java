@@ -21,6 +21,11 @@ abstract class JobCommand extends ClientCommand {
 
   private long toldAtNanos = System.nanoTime();
 
+  @Override
+  final String waitingFor(TaktClient client) {
+    return client.waitingFor(name);
+  }
+
   /** Waits until the job is no longer at work, and tells of its progress meanwhile. */
   final JobStatus awaitEnd(TaktClient client) {
     toldAtNanos = System.nanoTime();

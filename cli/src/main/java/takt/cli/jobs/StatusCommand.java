@@ -20,6 +20,12 @@ public final class StatusCommand extends ClientCommand {
   @Override
   void prepare(Access access) {}
 
+  /** The result says it. */
+  @Override
+  String waitingFor(TaktClient client) {
+    return "";
+  }
+
   @Override
   void run(TaktClient client) throws IOException {
     ClusterStatus status = LocalNodes.status(client);
@@ -47,6 +53,8 @@ public final class StatusCommand extends ClientCommand {
     for (JobStatus job : status.jobs()) {
       if (job.state() == JobState.FAILED) {
         print("\n" + job.name() + " has failed: " + job.failure());
+      } else if (!job.waitingFor().isEmpty()) {
+        print("\n" + job.name() + ": " + job.waitingFor());
       }
     }
   }

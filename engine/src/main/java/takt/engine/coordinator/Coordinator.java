@@ -71,6 +71,12 @@ public final class Coordinator {
         Control.LayoutIs.class,
         (from, m) -> inTerm(now -> now.withJob(m.job(), job -> job.layoutIs(m))));
     post.on(Control.Suspect.class, (from, m) -> inTerm(now -> now.suspect(m)));
+    post.on(
+        Control.StandstillsAsked.class,
+        (from, m) ->
+            inTerm(
+                now ->
+                    post.send(from, new Control.StandstillsAre(m.question(), now.standstills()))));
     post.onBroken(
         (address, refused) -> {
           lease.linkBroke(address, refused);

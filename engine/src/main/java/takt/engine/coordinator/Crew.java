@@ -2,8 +2,12 @@ package takt.engine.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -12,10 +16,11 @@ import takt.base.Fence;
 import takt.base.Roster;
 import takt.engine.job.JobSpec;
 import takt.engine.plan.Heartbeat;
+import takt.engine.plan.Reason;
 import takt.store.BlockId;
 
 /** Which workers have a job loaded, and so can take part in its next attempt. */
-record Crew(Term term, Supplier<JobSpec> spec) {
+record Crew(Term term, Supplier<JobSpec> spec, Exclusions exclusions) {
   /** How long a job that runs nowhere waits for as many workers again as it has. */
   private static final long GATHER_MS = 3000;
 
@@ -40,7 +45,7 @@ record Crew(Term term, Supplier<JobSpec> spec) {
   /** A worker's session of the job, or 0 if it cannot take part. */
   long sessionOn(int seat) {
     Heartbeat.Job state = stateOn(seat);
-    return state == null ? 0 : state.session();
+    return state == null || exclusions.has(seat) ? 0 : state.session();
   }
 
   /** The sessions of all who can take part, by seat. */
@@ -83,29 +88,99 @@ record Crew(Term term, Supplier<JobSpec> spec) {
     return waitedMs >= Math.min(LONGEST_WAIT_MS, loadMs + GATHER_MS * missing / ready.size());
   }
 
-  /** A reason that some worker gives for not going on, or empty. */
-  String trouble() {
+  /**
+   * Leaves out those who alone cannot reach an outside system, and returns whether there are new
+   * ones.
+   */
+  boolean maybeExclude() {
+    Map<Integer, Reason> complaints = new TreeMap<>();
+    reasonsBySeat()
+        .forEach(
+            (seat, reasons) ->
+                reasons.stream()
+                    .filter(Reason::othersMayServe)
+                    .min(Comparator.comparingLong(Reason::sinceMs))
+                    .ifPresent(oldest -> complaints.put(seat, oldest)));
+    if (complaints.isEmpty() && exclusions.isEmpty()) {
+      return false;
+    }
+    int workers = term.roster().seats(Roster.Standing::answers).length;
+    List<Integer> excluded = exclusions.review(complaints, workers, term.office().clock().millis());
+    for (int seat : excluded) {
+      String text =
+          "goes on without %s, which waits for %s"
+              .formatted(
+                  term.roster().member(seat).id(), requireNonNull(complaints.get(seat)).what());
+      term.office().events().add(Insight.Kind.WORKER, spec.get().name(), text);
+    }
+    return !excluded.isEmpty();
+  }
+
+  /** By the node's id, what this coordinator and the workers that the job needs wait for. */
+  Map<String, List<Reason>> reasons() {
+    Map<String, List<Reason>> all = new TreeMap<>();
+    List<Reason> own = forJob(term.office().reasons().lasting());
+    if (!own.isEmpty()) {
+      all.put(term.office().config().id(), own);
+    }
+    reasonsBySeat()
+        .forEach(
+            (seat, reasons) -> {
+              if (!exclusions.has(seat)) {
+                all.put(term.roster().member(seat).id(), reasons);
+              }
+            });
+    return all;
+  }
+
+  /** A failure that some worker has met, or a block that a node waits for. */
+  Optional<Cause> trouble() {
     for (int seat : term.roster().seats(Roster.Standing::answers)) {
       Roster.Member member = term.roster().member(seat);
       Heartbeat heartbeat = term.office().sightings().of(member);
       Heartbeat.Job state = stateOn(seat);
-      if (state != null && state.trouble() != null) {
-        return member.id() + ": " + state.trouble().message();
+      if (state != null && state.trouble() != null && !exclusions.has(seat)) {
+        return Optional.of(
+            new Cause(
+                member.id() + ", which says: " + state.trouble().message(),
+                "Its log has more. It keeps trying."));
       }
-      for (BlockId block : heartbeat == null ? List.<BlockId>of() : heartbeat.missingBlocks()) {
-        if (block.job() == spec.get().id()) {
-          return missing(block);
-        }
+      Optional<Cause> block = missing(heartbeat == null ? List.of() : heartbeat.missingBlocks());
+      if (block.isPresent()) {
+        return block;
       }
     }
-    return term.office().blocks().missing().stream()
-        .filter(block -> block.job() == spec.get().id())
-        .map(Crew::missing)
-        .findFirst()
-        .orElse("");
+    return missing(term.office().blocks().missing());
   }
 
-  private static String missing(BlockId block) {
-    return "no worker in reach has a copy of " + block;
+  private Optional<Cause> missing(Collection<BlockId> blocks) {
+    return blocks.stream()
+        .filter(block -> block.job() == spec.get().id())
+        .findFirst()
+        .map(
+            block ->
+                new Cause(
+                    "a stored block: no worker in reach has a copy of " + block,
+                    "Bring back the workers that are down, with their disks."));
+  }
+
+  private Map<Integer, List<Reason>> reasonsBySeat() {
+    Map<Integer, List<Reason>> bySeat = new TreeMap<>();
+    for (String id : term.office().sightings().waiting()) {
+      int seat = term.roster().seatOf(id);
+      Heartbeat heartbeat =
+          seat >= 0 && term.roster().member(seat).standing().answers()
+              ? term.office().sightings().of(term.roster().member(seat))
+              : null;
+      List<Reason> reasons = heartbeat == null ? List.of() : forJob(heartbeat.reasons());
+      if (!reasons.isEmpty()) {
+        bySeat.put(seat, reasons);
+      }
+    }
+    return bySeat;
+  }
+
+  private List<Reason> forJob(List<Reason> reasons) {
+    return reasons.stream().filter(reason -> reason.concerns(spec.get().id())).toList();
   }
 }

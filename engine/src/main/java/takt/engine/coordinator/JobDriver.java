@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
   static final int MAX_RECORD_BYTES = 600_000;
 
   private static final long CHECK_MS = 50;
+  private static final long REVIEW_MS = 250;
   private static final int SPENT_KEPT = 8;
   private static final long COLD_MS = 60_000;
 
@@ -45,6 +47,7 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
   private final Scope scope;
   private final Crew crew;
   private final Afterlife afterlife;
+  private final Standstill standstill;
   private final List<Edit> edits = new ArrayList<>();
   private final List<Setting> settings = new ArrayList<>();
   private final Deque<Floors.Spent> spent = new ArrayDeque<>();
@@ -67,7 +70,9 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
     this.record = record;
     this.version = version;
     scope = term.scope().child();
-    crew = new Crew(term, () -> this.record.spec());
+    crew = new Crew(term, () -> this.record.spec(), new Exclusions());
+    standstill = new Standstill(term, scope, crew, this::record, this::cause);
+    scope.every(REVIEW_MS, this::review);
     afterlife = new Afterlife(term, scope, record.id());
     fitToState();
     scope.execute(this::takeOn);
@@ -78,21 +83,12 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
     return record;
   }
 
+  String waitingFor() {
+    return standstill.sentence();
+  }
+
   Insight.Job insight() {
-    String waitingFor = "";
-    if (record.state().isActive()) {
-      String idle =
-          attempt != null
-              ? attempt.waitingFor()
-              : record.originMs() == JobRecord.NO_ORIGIN && workersReady()
-                  ? "the source's first record"
-                  : "workers to load the job";
-      waitingFor =
-          java.util.stream.Stream.of(crew.trouble(), source == null ? "" : source.trouble(), idle)
-              .filter(text -> !text.isEmpty())
-              .findFirst()
-              .orElse("");
-    }
+    String waitingFor = waitingFor();
     return attempt != null
         ? attempt.insight(waitingFor)
         : new Insight.Job(record, waitingFor, "", 0, 0, 0, -1);
@@ -177,6 +173,9 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
         term.membership().doubt(seat);
       }
     }
+    if (state != null && state.committer() != null) {
+      standstill.committed(state.committer().committed());
+    }
     if (attempt != null) {
       cold &= !attempt.isOnTime();
       attempt.heard(seat);
@@ -247,6 +246,27 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
     endAttempt();
     wish = why;
     proceed();
+  }
+
+  private void review() {
+    if (record.state().isActive() && crew.maybeExclude()) {
+      rosterChanged();
+    }
+    standstill.review();
+  }
+
+  private Cause cause() {
+    Cause own =
+        attempt != null
+            ? attempt.cause()
+            : writing
+                ? Cause.METASTORE
+                : record.originMs() == JobRecord.NO_ORIGIN && workersReady()
+                    ? Cause.FIRST_RECORD
+                    : new Cause("workers to load the job", Cause.CHECK_WORKERS);
+    return crew.trouble()
+        .or(() -> Optional.ofNullable(source).flatMap(SourceWatch::cause))
+        .orElse(own);
   }
 
   private void takeOn() {
@@ -330,6 +350,7 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
 
   private void fenced(Fence over, Metastore.Found found) {
     Head head = Head.FORMAT.decode(found.data());
+    standstill.committed(head.committed());
     // A later attempt may finish the checkpoint of any batch that is committed.
     spent.add(new Floors.Spent(over, head.committed(), head.committed()));
     if (spent.size() > SPENT_KEPT) {

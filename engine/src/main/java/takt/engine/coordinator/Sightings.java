@@ -1,7 +1,9 @@
 package takt.engine.coordinator;
 
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import takt.base.Roster;
 import takt.engine.meta.Scope;
@@ -21,6 +23,9 @@ final class Sightings {
 
   private final Scope scope;
   private final Map<String, Sighting> byWorker = new TreeMap<>();
+
+  /** The few workers whose latest heartbeat gives a reason. */
+  private final Set<String> waiting = new TreeSet<>();
 
   Sightings(Scope scope) {
     this.scope = scope;
@@ -45,7 +50,16 @@ final class Sightings {
       next = new Sighting(heartbeat, nowMs, last.heartbeat().self().incarnation());
     }
     byWorker.put(heartbeat.self().id(), next);
+    if (heartbeat.reasons().isEmpty()) {
+      waiting.remove(heartbeat.self().id());
+    } else {
+      waiting.add(heartbeat.self().id());
+    }
     return true;
+  }
+
+  Set<String> waiting() {
+    return waiting;
   }
 
   /** The latest heartbeat of this very process, if there is one. */

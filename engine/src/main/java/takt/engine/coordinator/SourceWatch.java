@@ -3,6 +3,7 @@ package takt.engine.coordinator;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -58,16 +59,20 @@ final class SourceWatch {
             term.office().loader(),
             spec,
             this::loaded,
-            why -> trouble = why);
+            why -> trouble = "the coordinator, which " + why);
   }
 
   int revision() {
     return revision;
   }
 
-  /** Why the source gives no answer; empty if it does. */
-  String trouble() {
-    return trouble;
+  /** Why the source gives this coordinator no answer, if it does not. */
+  Optional<Cause> cause() {
+    return trouble.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            new Cause(
+                trouble, "Check that the source runs, and that the coordinators can reach it."));
   }
 
   /** Calls back once the code is loaded, or with null once it no longer will be. */
@@ -121,7 +126,7 @@ final class SourceWatch {
               } catch (InputLostException e) {
                 outcome = () -> job.fail(String.valueOf(e.getMessage()));
               } catch (IOException | RuntimeException | LinkageError | VirtualMachineError e) {
-                outcome = () -> trouble = "the source: " + e.getMessage();
+                outcome = () -> trouble = "the source, which failed with: " + e.getMessage();
               }
               scope.execute(outcome);
               scope.execute(() -> scope.after(pauseMs, () -> ask(source)));

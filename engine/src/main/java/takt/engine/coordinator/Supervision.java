@@ -156,14 +156,29 @@ final class Supervision {
         "epoch " + term.epoch() + " takes over attempt " + job.fence() + " as it runs");
   }
 
-  String waitingFor() {
-    if (running == null) {
-      return recovery == null ? "" : recovery.waitingFor();
+  /** What the attempt waits for, if it does not commit and no worker says why. */
+  Cause cause() {
+    if (running == null || commits == null) {
+      return new Cause(
+          running == null && recovery != null ? recovery.waitingFor() : "the workers to start",
+          Cause.CHECK_WORKERS);
+    }
+    if (commits.metastoreStalledMs() > 0) {
+      return Cause.METASTORE;
     }
     if (ending) {
-      return job.spec().sink().isOutside() ? "the sink to take the last batches" : "";
+      return job.spec().sink().isOutside() ? Standstill.SINK : Cause.METASTORE;
     }
-    return commits != null && commits.rebuilding() ? "key groups to be rebuilt" : "";
+    if (commits.rebuilding()) {
+      return new Cause(
+          "key groups to be rebuilt from batch " + (checkpointed + 1),
+          "That ends by itself, and sooner with a shorter --checkpoint.");
+    }
+    return job.state() == JobState.STOPPING
+        ? new Cause("its last checkpoint to be stored", "Check the workers' disks.")
+        : new Cause(
+            "the workers to finish and store its next batch",
+            "If batches are not meant to take so long, check the workers' load, disks and logs.");
   }
 
   Insight.Job insight(String waitingFor) {

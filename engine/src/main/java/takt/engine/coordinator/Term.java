@@ -167,6 +167,13 @@ final class Term {
     }
   }
 
+  List<Control.StandstillsAre.Job> standstills() {
+    return jobs.values().stream()
+        .map(job -> new Control.StandstillsAre.Job(job.record().spec().name(), job.waitingFor()))
+        .filter(job -> !job.why().isEmpty())
+        .toList();
+  }
+
   void suspect(Control.Suspect report) {
     withJob(
         report.job(),

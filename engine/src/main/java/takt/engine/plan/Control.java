@@ -86,6 +86,15 @@ public final class Control {
   /** A packed {@link Layout}. */
   public record LayoutIs(long job, Fence fence, byte[] layout) {}
 
+  /** A client asks why jobs stand still. Only a leader answers. */
+  public record StandstillsAsked(long question) {}
+
+  /** The jobs that stand still. */
+  public record StandstillsAre(long question, List<Job> jobs) {
+    /** One of them, with a sentence for its user. */
+    public record Job(String name, String why) {}
+  }
+
   /** Send a heartbeat now, with this number in it. Numbers rise within an epoch. */
   public record Ping(long epoch, long number) {}
 

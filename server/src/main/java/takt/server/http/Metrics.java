@@ -95,6 +95,10 @@ final class Metrics {
         "backlog_seconds",
         "Input that is due and not committed.",
         job -> job.backlogBatches() * job.status().batchMs() / 1e3);
+    each.add(
+        "waiting",
+        "1 while the job or its sink stands still.",
+        job -> job.waitingFor().isEmpty() ? 0 : 1);
     each.add("group_batches", "The size of the group that runs.", Overview.Job::groupSize);
     each.add("records_total", "Input records in committed batches.", job -> job.status().records());
     each.add("rejects_total", "Those that were rejected.", job -> job.status().rejects());

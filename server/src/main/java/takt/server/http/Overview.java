@@ -114,7 +114,7 @@ record Overview(
   private static Job job(Insight.Job job, Head head, Insight insight) {
     JobRecord record = job.record();
     return new Job(
-        JobStatus.of(record, head),
+        JobStatus.of(record, head, job.waitingFor()),
         record.spec().code().stages(),
         record.traits().paced(),
         record.traits().iterates(),

@@ -63,7 +63,9 @@ final class ReadRoutes {
   void addTo(Routes routes) {
     routes.add("GET", "/v1/status", request -> request.reply(200, client.status()));
     routes.add(
-        "GET", "/v1/jobs/{name}", request -> request.reply(200, client.job(request.path("name"))));
+        "GET",
+        "/v1/jobs/{name}",
+        request -> request.reply(200, client.inspect(request.path("name"))));
     routes.add("GET", "/v1/jobs/{name}/batches", this::batches, QUERY);
     routes.add("GET", "/v1/jobs/{name}/outputs/{output}", this::rows, QUERY);
     routes.add("GET", "/v1/jobs/{name}/explanation", this::explain, "last", "late_ms");

@@ -196,7 +196,7 @@ function drawJob(job, overview) {
   const events = overview.events.filter((event) => event.job === name || event.job === '');
   const width = Math.max(600, part('timeline').clientWidth);
   show('job-name', name);
-  show('job-trouble', failure || (job.waiting_for && `Waiting: ${job.waiting_for}`));
+  show('job-trouble', failure || job.waiting_for);
   drawTiles(job, seen.batches, overview.now_ms);
   drawGraph(job);
   show(

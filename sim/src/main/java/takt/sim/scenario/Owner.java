@@ -43,6 +43,7 @@ public final class Owner {
     ledger = new Ledger(cluster, job);
     reader = new Reader(ledger);
     cluster.add("r-" + job.name(), "r-" + job.name(), reader::main);
+    new Explanations(cluster, ledger).watch();
     tick();
   }
 

@@ -1,0 +1,117 @@
+package takt.client;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import takt.base.Post;
+import takt.base.World;
+import takt.engine.job.JobRecord;
+import takt.engine.log.Head;
+import takt.engine.meta.Leader;
+import takt.engine.meta.Scope;
+import takt.engine.plan.Control;
+import takt.engine.plan.Reasons;
+
+/** Asks the leading coordinator why jobs stand still. */
+final class Standstills {
+  private static final long SILENCE_MS = 1500;
+  private static final long RESEND_MS = 250;
+
+  /**
+   * What the leader said.
+   *
+   * @param sentences by the job's name; empty if no leader has answered
+   */
+  record Answer(Optional<Map<String, String>> sentences) {
+    JobStatus statusOf(JobRecord job, Head head) {
+      return JobStatus.of(
+          job,
+          head,
+          sentences
+              .map(all -> all.getOrDefault(job.spec().name(), ""))
+              .orElseGet(() -> withoutLeader(job, head)));
+    }
+
+    /** See {@link TaktClient#waitingFor}. */
+    String about(String job) {
+      if (sentences.isEmpty()) {
+        return "No leading coordinator answers. Check with 'takt status' that a coordinator runs.";
+      }
+      return new TreeMap<>(sentences.get())
+          .entrySet().stream()
+              .filter(one -> job.isEmpty() || one.getKey().equals(job))
+              .map(one -> one.getKey() + ": " + one.getValue())
+              .findFirst()
+              .orElse("");
+    }
+
+    /** Workers go on for a while by the plans that they have. */
+    private static String withoutLeader(JobRecord job, Head head) {
+      boolean onTime =
+          job.traits().onSchedule()
+              && job.originMs() != JobRecord.NO_ORIGIN
+              && !job.isBehind(head.committed(), System.currentTimeMillis() - Reasons.LASTING_MS);
+      return onTime || !job.state().isActive()
+          ? ""
+          : "The job waits for a leading coordinator, since batch %d. Check that a coordinator runs, and can reach the metastore."
+              .formatted(head.shownCommitted(job.traits().iterates()) + 1);
+    }
+  }
+
+  private final World world;
+  private final Post post;
+  private final Breakdown breakdown;
+  private final Map<Long, CompletableFuture<Answer>> open = new HashMap<>();
+  private long questions;
+
+  /** Made on the loop. */
+  Standstills(World world, Post post, Breakdown breakdown) {
+    this.world = world;
+    this.post = post;
+    this.breakdown = breakdown;
+    post.on(
+        Control.StandstillsAre.class,
+        (from, m) -> settle(m.question(), Optional.of(byName(m.jobs()))));
+  }
+
+  /** Answers within two seconds. May be called on any thread. */
+  CompletableFuture<Answer> ask(Optional<Leader> leader) {
+    if (leader.isEmpty()) {
+      return CompletableFuture.completedFuture(new Answer(Optional.empty()));
+    }
+    CompletableFuture<Answer> answer = breakdown.guard(new CompletableFuture<>());
+    Scope scope = new Scope(world);
+    scope.execute(
+        () -> {
+          long question = questions++;
+          open.put(question, answer);
+          send(scope, leader.get().coordinator().address(), question);
+          scope.after(SILENCE_MS, () -> settle(question, Optional.empty()));
+        });
+    return answer;
+  }
+
+  private void send(Scope scope, String address, long question) {
+    if (open.containsKey(question)) {
+      post.send(address, new Control.StandstillsAsked(question));
+      scope.after(RESEND_MS, () -> send(scope, address, question));
+    }
+  }
+
+  private void settle(long question, Optional<Map<String, String>> sentences) {
+    CompletableFuture<Answer> answer = open.remove(question);
+    if (answer != null) {
+      answer.complete(new Answer(sentences));
+    }
+  }
+
+  private static Map<String, String> byName(List<Control.StandstillsAre.Job> jobs) {
+    return jobs.stream()
+        .collect(
+            Collectors.toMap(Control.StandstillsAre.Job::name, Control.StandstillsAre.Job::why));
+  }
+}

@@ -1,0 +1,18 @@
+package takt.engine.coordinator;
+
+/**
+ * What the coordinator sees a job wait for.
+ *
+ * @param what a noun phrase
+ * @param remedy a whole sentence
+ */
+record Cause(String what, String remedy) {
+  static final String CHECK_WORKERS = "Check that the workers run, and read their logs.";
+
+  static final Cause METASTORE =
+      new Cause(
+          "the metastore", "Check that most of its members run, and have room on their disks.");
+
+  static final Cause FIRST_RECORD =
+      new Cause("the source's first record", "It starts by itself when one comes.");
+}

@@ -1,0 +1,171 @@
+package takt.engine.coordinator;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import takt.engine.job.JobRecord;
+import takt.engine.job.JobState;
+import takt.engine.log.Published;
+import takt.engine.meta.Meta;
+import takt.engine.meta.Scope;
+import takt.engine.plan.Heartbeat;
+import takt.engine.plan.Reason;
+import takt.engine.plan.Reasons;
+
+/**
+ * Notices that a job or its sink does not move, and says why in a sentence. A reason that a node
+ * gives comes first. Progress is also watched from here, so a part that stops in silence shows too.
+ */
+final class Standstill {
+  /** Publishers store their progress about once a second. */
+  private static final long SINK_STILL_MS = 4000;
+
+  private static final long ASK_SINK_MS = 1000;
+
+  static final Cause SINK =
+      new Cause(
+          "its sink to take committed batches",
+          "Check that the sink runs, and that the workers can reach it.");
+
+  private record Finding(String subject, String what, long sinceMs, String remedy) {}
+
+  private final Term term;
+  private final Scope scope;
+  private final Crew crew;
+  private final Supplier<JobRecord> job;
+  private final Supplier<Cause> cause;
+  private long committed = Long.MIN_VALUE;
+  private long movedAtMs;
+  private long published = Long.MIN_VALUE;
+
+  /** When the sink last moved, or had nothing to take. */
+  private long sinkMovedAtMs;
+
+  private long askSinkAtMs;
+  private @Nullable Finding finding;
+
+  /**
+   * @param cause what the coordinator would blame if the job stood still now
+   */
+  Standstill(Term term, Scope scope, Crew crew, Supplier<JobRecord> job, Supplier<Cause> cause) {
+    this.term = term;
+    this.scope = scope;
+    this.crew = crew;
+    this.job = job;
+    this.cause = cause;
+    movedAtMs = nowMs();
+    sinkMovedAtMs = movedAtMs;
+  }
+
+  /** Empty while the job and its sink move. */
+  String sentence() {
+    if (finding == null || !job.get().state().isActive()) {
+      return "";
+    }
+    Instant since = Instant.ofEpochMilli(finding.sinceMs()).truncatedTo(ChronoUnit.SECONDS);
+    return "%s for %s, since %s. %s"
+        .formatted(finding.subject(), finding.what(), since, finding.remedy());
+  }
+
+  /** Says how far the log is. The first word only tells where the job stands. */
+  void committed(long batch) {
+    if (batch > committed) {
+      movedAtMs = committed == Long.MIN_VALUE ? movedAtMs : nowMs();
+      committed = batch;
+    }
+  }
+
+  /** Looks again, and logs what has changed. */
+  void review() {
+    JobRecord record = job.get();
+    Finding before = finding;
+    if (!record.state().isActive()) {
+      movedAtMs = nowMs();
+      sinkMovedAtMs = movedAtMs;
+      finding = null;
+      return;
+    }
+    maybeAskSink(record);
+    finding = find(record);
+    if (finding != null && (before == null || !before.what().equals(finding.what()))) {
+      term.office().events().add(Insight.Kind.JOB, record.spec().name(), sentence());
+    } else if (finding == null && before != null) {
+      term.office().events().add(Insight.Kind.JOB, record.spec().name(), "no longer waits");
+    }
+  }
+
+  private @Nullable Finding find(JobRecord record) {
+    Finding given = given();
+    if (given != null) {
+      return given;
+    }
+    long stillSinceMs = Math.max(movedAtMs, dueAtMs(record));
+    // The committer's word may be as old as its last heartbeat.
+    if (nowMs() - stillSinceMs
+        >= Reasons.LASTING_MS + Heartbeat.intervalMs(term.roster().members().size())) {
+      return seen(cause.get(), stillSinceMs);
+    }
+    return nowMs() - sinkMovedAtMs >= SINK_STILL_MS ? seen(SINK, sinkMovedAtMs) : null;
+  }
+
+  private static Finding seen(Cause cause, long sinceMs) {
+    return new Finding("The job waits", cause.what(), sinceMs, cause.remedy());
+  }
+
+  /** The oldest reason is the likeliest to have caused the others. */
+  private @Nullable Finding given() {
+    Map<String, List<Reason>> all = crew.reasons();
+    Map.Entry<String, Reason> oldest =
+        all.entrySet().stream()
+            .flatMap(node -> node.getValue().stream().map(one -> Map.entry(node.getKey(), one)))
+            .min(Comparator.comparingLong(given -> given.getValue().sinceMs()))
+            .orElse(null);
+    if (oldest == null) {
+      return null;
+    }
+    Reason reason = oldest.getValue();
+    long alike =
+        all.values().stream()
+            .filter(its -> its.stream().anyMatch(one -> one.remedy().equals(reason.remedy())))
+            .count();
+    String subject =
+        oldest.getKey() + (alike == 1 ? " waits" : " and " + (alike - 1) + " more wait");
+    return new Finding(subject, reason.what(), reason.sinceMs(), reason.remedy());
+  }
+
+  /** A job that runs by the clock does not wait before its next batch has closed. */
+  private long dueAtMs(JobRecord record) {
+    boolean scheduled =
+        record.traits().onSchedule()
+            && record.state() == JobState.RUNNING
+            && record.originMs() != JobRecord.NO_ORIGIN
+            && committed != Long.MIN_VALUE;
+    return scheduled ? record.closesAtMs(committed + 1) : Long.MIN_VALUE;
+  }
+
+  private void maybeAskSink(JobRecord record) {
+    if (!record.spec().sink().isOutside() || published >= committed) {
+      sinkMovedAtMs = nowMs();
+    } else if (nowMs() >= askSinkAtMs) {
+      askSinkAtMs = Long.MAX_VALUE;
+      Published.read(
+          new Meta(scope),
+          record.spec(),
+          through -> {
+            askSinkAtMs = nowMs() + ASK_SINK_MS;
+            if (through > published) {
+              published = through;
+              sinkMovedAtMs = nowMs();
+            }
+          });
+    }
+  }
+
+  private long nowMs() {
+    return term.office().clock().millis();
+  }
+}
