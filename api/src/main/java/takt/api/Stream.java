@@ -31,12 +31,13 @@ public interface Stream<T> {
 
   /**
    * Lets these records move the job's watermark, which closes windows and fires timers on event
-   * time. It is the time that every partition has reached, less the lag. A partition's time leaps
-   * ahead only when three records in a row agree. A job calls this once, before any shuffle.
+   * time. It is the time that every partition has reached, less the lag. A partition's time follows
+   * a record far ahead only after a wait in which later records may contradict it. A job calls this
+   * once, before any shuffle.
    *
    * @param lag how far a record may lie behind those before it without being late
    * @param idleAfter a partition that has had no record for this long on {@link Context#clockMs}
-   *     does not hold the watermark back
+   *     does not hold the watermark back, unless it has unread input from before the job's submit
    */
   Stream<T> watermarks(ToLongFunction<? super T> timeMs, Duration lag, Duration idleAfter);
 

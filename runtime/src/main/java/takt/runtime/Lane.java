@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import takt.api.connector.RecordSink;
 
@@ -103,6 +104,11 @@ public interface Lane extends AutoCloseable {
   interface Input {
     /** Asks for a sink for each partition in turn, in rising order, and fills it. */
     void read(IntFunction<RecordSink> sinkOfPartition) throws IOException;
+
+    /** What is left of each partition after {@link #read}. A replay need not say. */
+    default Map<Integer, Remainder> remainders() {
+      return Map.of();
+    }
   }
 
   /** Takes over chunks of state. */

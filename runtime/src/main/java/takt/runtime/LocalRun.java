@@ -12,7 +12,9 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.RecordSink;
 import takt.api.connector.Source;
@@ -26,6 +28,11 @@ public final class LocalRun implements AutoCloseable {
   public interface Input {
     /** Hands over a partition's records in the order of their offsets. */
     void read(int partition, RecordSink into) throws IOException;
+
+    /** What is left of a partition after the batch. */
+    default Remainder remainder(int partition) {
+      return Remainder.LIVE;
+    }
   }
 
   /** What a batch made, over all lanes and stages. The fields are those of {@link StageResult}. */
@@ -64,6 +71,7 @@ public final class LocalRun implements AutoCloseable {
   private Map<String, String> parameters = Map.of();
   private byte[] carry;
   private long nextBatch;
+  private long originMs = Step.UNDATED;
   private @Nullable Checkpoint lastCheckpoint;
 
   /**
@@ -103,6 +111,16 @@ public final class LocalRun implements AutoCloseable {
     return carry;
   }
 
+  /** Goes on with the carry that was recorded, in place of the one that the last batch made. */
+  public void setCarry(byte[] recorded) {
+    carry = recorded;
+  }
+
+  /** Sets the Unix time at which batch 0 opens. */
+  public void setOrigin(long unixMs) {
+    originMs = unixMs;
+  }
+
   /** The JSON value of each parameter that has been set. */
   public Map<String, String> parameters() {
     return parameters;
@@ -128,7 +146,7 @@ public final class LocalRun implements AutoCloseable {
 
   /** Runs the next batch on the partitions that the source had at the time. */
   public Batch run(int partitions, Input input, boolean inputEnded) throws IOException {
-    Step step = new Step(nextBatch, intervalMs, carry, parameters);
+    Step step = new Step(nextBatch, intervalMs, carry, parameters, originMs);
     Sum sum = new Sum();
     try {
       for (int stage = 0; stage < program.stages(carry).size(); stage++) {
@@ -151,12 +169,23 @@ public final class LocalRun implements AutoCloseable {
   }
 
   private Lane.Input share(int partitions, Input input, int lane) {
-    return sinks -> {
-      for (int partition = 0; partition < partitions; partition++) {
-        int group = Routing.groupOfPartition(partition, routing.laneOfGroup().length);
-        if (routing.laneOfGroup()[group] == lane) {
+    int[] laneOfGroup = routing.laneOfGroup();
+    List<Integer> own =
+        IntStream.range(0, partitions)
+            .filter(p -> laneOfGroup[Routing.groupOfPartition(p, laneOfGroup.length)] == lane)
+            .boxed()
+            .toList();
+    return new Lane.Input() {
+      @Override
+      public void read(IntFunction<RecordSink> sinks) throws IOException {
+        for (int partition : own) {
           input.read(partition, sinks.apply(partition));
         }
+      }
+
+      @Override
+      public Map<Integer, Remainder> remainders() {
+        return own.stream().collect(Collectors.toMap(partition -> partition, input::remainder));
       }
     };
   }

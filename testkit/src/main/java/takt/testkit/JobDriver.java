@@ -1,6 +1,7 @@
 package takt.testkit;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +28,7 @@ public final class JobDriver<T extends Record> {
     private final Class<T> inputType;
     private final Map<String, String> options = new HashMap<>();
     private long intervalMs = 100;
+    private Instant startTime = Instant.now();
     private boolean crashes = true;
 
     private Builder(Job job, Class<T> inputType) {
@@ -46,6 +48,15 @@ public final class JobDriver<T extends Record> {
             "The batch interval is " + interval + "; give at least 1 ms");
       }
       intervalMs = interval.toMillis();
+      return this;
+    }
+
+    /**
+     * When the first batch opens, which decides what event times lie in the future. Now, by
+     * default.
+     */
+    public Builder<T> startTime(Instant time) {
+      startTime = time;
       return this;
     }
 
@@ -79,7 +90,13 @@ public final class JobDriver<T extends Record> {
     options = Map.copyOf(settings.options);
     intervalMs = settings.intervalMs;
     input = new SentRecords(settings.inputType);
-    runner = new Runner(compile(settings.job), input, intervalMs, settings.crashes);
+    runner =
+        new Runner(
+            compile(settings.job),
+            input,
+            intervalMs,
+            settings.startTime.toEpochMilli(),
+            settings.crashes);
   }
 
   public static <T extends Record> Builder<T> of(Job job, Class<T> inputType) {

@@ -19,18 +19,20 @@ final class Runner {
 
   private final SentRecords input;
   private final long intervalMs;
+  private final long originMs;
   private final boolean crashes;
   private Program program;
   private LocalRun run;
   private Checkpoint saved;
   private int restarts;
 
-  Runner(Program program, SentRecords input, long intervalMs, boolean crashes) {
+  Runner(Program program, SentRecords input, long intervalMs, long originMs, boolean crashes) {
     this.program = program;
     this.input = input;
     this.intervalMs = intervalMs;
+    this.originMs = originMs;
     this.crashes = crashes;
-    run = new LocalRun(program, input, intervalMs, KEY_GROUPS, 1);
+    run = newRun(1);
     saved = new Checkpoint(-1, program.firstCarry(), Map.of(), List.of());
   }
 
@@ -89,10 +91,16 @@ final class Runner {
 
   private void restart(long nextBatch) {
     LocalRun lost = run;
-    run = new LocalRun(program, input, intervalMs, KEY_GROUPS, 1 + ++restarts % MAX_LANES);
+    run = newRun(1 + ++restarts % MAX_LANES);
     run.restore(new Checkpoint(saved.batch(), saved.carry(), lost.parameters(), saved.chunks()));
     run.skipTo(nextBatch);
     lost.close();
+  }
+
+  private LocalRun newRun(int lanes) {
+    LocalRun fresh = new LocalRun(program, input, intervalMs, KEY_GROUPS, lanes);
+    fresh.setOrigin(originMs);
+    return fresh;
   }
 
   private static AssertionError differs(String what, LocalRun.Batch batch) {

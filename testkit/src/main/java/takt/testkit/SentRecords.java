@@ -13,6 +13,7 @@ import takt.api.connector.RecordSink;
 import takt.api.connector.Source;
 import takt.api.connector.SourceReader;
 import takt.runtime.LocalRun;
+import takt.runtime.Remainder;
 import takt.runtime.codec.Codec;
 import takt.runtime.codec.Codecs;
 import takt.runtime.codec.Trees;
@@ -74,6 +75,13 @@ final class SentRecords implements Source, LocalRun.Input {
     for (byte[] json : partitions.get(partition).records) {
       into.accept(offset++, json, 0, json.length);
     }
+  }
+
+  /** A partition that the test has never sent to is no part of the source. */
+  @Override
+  public Remainder remainder(int partition) {
+    Partition sent = partitions.get(partition);
+    return sent.firstOffset == 0 && sent.records.isEmpty() ? Remainder.NONE : Remainder.LIVE;
   }
 
   @Override

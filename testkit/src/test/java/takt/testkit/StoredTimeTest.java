@@ -11,9 +11,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import org.junit.jupiter.api.Test;
+import takt.api.Job;
 import takt.api.StateSpec;
 import takt.api.Timer;
 import takt.api.Windows;
+import takt.api.connector.Semantics;
 import takt.runtime.LocalRun;
 import takt.runtime.Program;
 import takt.runtime.Programs;
@@ -21,27 +23,27 @@ import takt.testkit.Jobs.Event;
 
 /** The timers, windows and watermarks that version 1 stored must always open. */
 class StoredTimeTest {
-  private final Program program =
-      Programs.compile(
-          Jobs.job(
-              source -> {
-                var events = source.watermarks(Event::timeMs, SECOND).keyBy(Event::key);
-                Jobs.count(events.window("t", Windows.tumbling(SECOND), Event::timeMs)).output("t");
-                Jobs.count(events.window("s", Windows.sessions(SECOND), Event::timeMs)).output("s");
-                events
-                    .<Long, Long>process(
-                        StateSpec.of("p", Long.class),
-                        Long.class,
-                        (event, state, key) -> {
-                          key.set(Timer.atClock(300));
-                          key.set(Timer.atEventTime(event.timeMs()));
-                        },
-                        (timer, state, key) -> key.emit(timer.timeMs()))
-                    .output("p");
-              }),
-          Map.of());
+  private static final Job JOB =
+      Jobs.job(
+          source -> {
+            var events = source.watermarks(Event::timeMs, SECOND).keyBy(Event::key);
+            Jobs.count(events.window("t", Windows.tumbling(SECOND), Event::timeMs)).output("t");
+            Jobs.count(events.window("s", Windows.sessions(SECOND), Event::timeMs)).output("s");
+            events
+                .<Long, Long>process(
+                    StateSpec.of("p", Long.class),
+                    Long.class,
+                    (event, state, key) -> {
+                      key.set(Timer.atClock(300));
+                      key.set(Timer.atEventTime(event.timeMs()));
+                    },
+                    (timer, state, key) -> key.emit(timer.timeMs()))
+                .output("p");
+          });
+
+  private final Program program = Programs.compile(JOB, Map.of());
   private final SentRecords input = new SentRecords(Event.class);
-  private final LocalRun run = new LocalRun(program, input, 100, 256, 2);
+  private LocalRun run = new LocalRun(program, input, 100, 256, 2);
   private final Properties golden = new Properties();
 
   StoredTimeTest() throws IOException {
@@ -58,6 +60,8 @@ class StoredTimeTest {
 
   @Test
   void digestsThatAReplayIsCheckedAgainstStayTheSame() throws IOException {
+    Program released = Programs.compile(JOB, Map.of(), Semantics.V1, System::nanoTime);
+    run = new LocalRun(released, input, 100, 256, 2);
     assertThat(runBatch(5000, 5000, 5000).workDigests()).hasToString(golden.getProperty("digests"));
   }
 

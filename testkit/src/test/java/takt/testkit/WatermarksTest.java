@@ -6,8 +6,10 @@ import static takt.testkit.Jobs.SECOND;
 import static takt.testkit.Jobs.at;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import takt.api.StateSpec;
 import takt.api.Stream;
@@ -18,85 +20,144 @@ import takt.testkit.Jobs.Event;
 
 class WatermarksTest {
   private static final Duration IDLE = Duration.ofSeconds(10);
+  private static final Instant START = Instant.parse("2026-06-01T00:00:00Z");
+  private static final long YEAR_2099_MS = Instant.parse("2099-01-01T00:00:00Z").toEpochMilli();
+  private static final long HOUR_MS = 3_600_000;
 
   /** Writes the watermark in every batch. */
   private final JobDriver<Event> job =
-      Jobs.start(
-          events ->
-              events
-                  .watermarks(Event::timeMs, SECOND, IDLE)
-                  .keyBy(Event::key)
-                  .<Long, Long>process(
-                      StateSpec.of("s", Long.class),
-                      Long.class,
-                      (event, state, key) -> key.set(Timer.atClock(0)),
-                      (timer, state, key) -> {
-                        key.emit(key.watermarkMs());
-                        key.set(timer);
-                      })
-                  .output("out"));
+      JobDriver.of(
+              Jobs.job(
+                  events ->
+                      events
+                          .watermarks(Event::timeMs, SECOND, IDLE)
+                          .keyBy(Event::key)
+                          .<Long, Long>process(
+                              StateSpec.of("s", Long.class),
+                              Long.class,
+                              (event, state, key) -> key.set(Timer.atClock(0)),
+                              (timer, state, key) -> {
+                                key.emit(key.watermarkMs());
+                                key.set(timer);
+                              })
+                          .output("out")),
+              Event.class)
+          .startTime(START)
+          .start();
 
-  /** The watermark that the next batch ends with. */
-  private long runBatch() {
-    List<Long> seen = job.runBatch().runBatch().take("out", Long.class);
+  /** The watermark once the next batch has run and this much time has passed. */
+  private long after(Duration time) {
+    List<Long> seen = job.advance(time).runBatch().take("out", Long.class);
     return seen.get(seen.size() - 1);
+  }
+
+  private static Event[] run(long firstMs, long stepMs, int count) {
+    return at(LongStream.range(0, count).map(i -> firstMs + i * stepMs).toArray());
   }
 
   @Test
   void aBatchUsesTheWatermarkThatTheOneBeforeEndedWith() {
-    job.send(at(5000, 5000, 5000)).runBatch().send(at(5800)).runBatch().runBatch();
-    assertThat(job.take("out", Long.class)).containsExactly(Long.MIN_VALUE, 4000L, 4800L);
+    job.send(at(5000, 5000));
+    assertThat(after(SECOND)).isEqualTo(4000);
+    job.send(at(5800)).runBatch().runBatch();
+    assertThat(job.take("out", Long.class)).containsExactly(4000L, 4800L);
   }
 
   @Test
   void theSlowestPartitionHoldsItBackUntilItIsIdle() {
-    job.sendTo(0, at(5000, 5000, 5000)).sendTo(700, at(9000, 9000, 9000));
-    assertThat(runBatch()).isEqualTo(4000);
-    job.advance(Duration.ofSeconds(9)).sendTo(700, at(9500));
-    assertThat(runBatch()).isEqualTo(4000);
-    job.advance(SECOND);
-    assertThat(runBatch()).isEqualTo(8500);
+    job.sendTo(0, at(5000, 5000)).sendTo(700, at(9000, 9000));
+    assertThat(after(SECOND)).isEqualTo(4000);
+    job.advance(Duration.ofSeconds(8)).sendTo(700, at(9500));
+    assertThat(after(Duration.ZERO)).isEqualTo(4000);
+    assertThat(after(SECOND)).isEqualTo(8500);
   }
 
   @Test
   void itStopsAtTheFastestPartitionWhenAllAreIdleAndNeverFalls() {
-    job.sendTo(0, at(5000, 5000, 5000)).sendTo(1, at(9000, 9000, 9000)).advance(IDLE);
-    assertThat(runBatch()).isEqualTo(8000);
+    job.sendTo(0, at(5000, 5000)).sendTo(1, at(9000, 9000));
+    assertThat(after(IDLE)).isEqualTo(8000);
     job.sendTo(0, at(5100));
-    assertThat(runBatch()).isEqualTo(8000);
+    assertThat(after(SECOND)).isEqualTo(8000);
   }
 
   @Test
-  void aFarFutureTimeDoesNotPushItEvenInTheOnlyPartition() {
-    job.send(at(Long.MAX_VALUE));
-    assertThat(runBatch()).isEqualTo(Long.MIN_VALUE);
-    job.send(at(5000, 5000, 5000));
-    assertThat(runBatch()).isEqualTo(4000);
-    job.send(at(60_000));
-    assertThat(runBatch()).isEqualTo(4000);
-    job.send(at(Long.MAX_VALUE, 5500, Long.MIN_VALUE, Long.MAX_VALUE)).advance(IDLE);
-    assertThat(runBatch()).isEqualTo(4500);
+  void wrongTimesThatLaterRecordsContradictMoveNothing() {
+    job.send(at(5000, 5000)).advance(SECOND);
+    long rightMs = 5000;
+    for (long wrongMs : new long[] {60_000, HOUR_MS, 1_000_000_000_000L, Long.MAX_VALUE - 99}) {
+      job.send(run(wrongMs, 1, 50)).advance(Duration.ofMillis(500));
+      job.send(at(++rightMs));
+      assertThat(after(IDLE.multipliedBy(2))).isEqualTo(rightMs - 1000);
+      job.send(run(rightMs + 1, 1, 10));
+      rightMs += 10;
+    }
   }
 
   @Test
-  void aLeapCountsOnceThreeRecordsInARowAgree() {
-    job.send(at(5000, 5000, 5000, 90_000, 80_000));
-    assertThat(runBatch()).isEqualTo(4000);
-    job.send(at(85_000));
-    assertThat(runBatch()).isEqualTo(79_000);
+  void noNumberOfTimesFarInTheFutureMovesIt() {
+    job.send(at(5000, 5000)).advance(SECOND);
+    for (int second = 0; second < 15; second++) {
+      job.send(run(YEAR_2099_MS + 1000L * second, 10, 100)).advance(SECOND);
+    }
+    assertThat(after(SECOND)).isEqualTo(4000);
+    job.send(run(6000, 100, 11));
+    assertThat(after(Duration.ZERO)).isEqualTo(6000);
+  }
+
+  @Test
+  void wrongFirstRecordsMoveNothing() {
+    job.send(run(YEAR_2099_MS, 1, 5));
+    assertThat(after(IDLE.multipliedBy(2))).isEqualTo(Long.MIN_VALUE);
+    job.send(at(5000, 5000));
+    assertThat(after(SECOND)).isEqualTo(4000);
+  }
+
+  @Test
+  void aWrongTimeZoneMovesNothingInASparseLiveStream() {
+    long nowMs = START.toEpochMilli();
+    job.send(at(nowMs, nowMs)).advance(SECOND).send(run(nowMs + HOUR_MS, 1, 3));
+    assertThat(after(Duration.ofMinutes(1))).isEqualTo(nowMs - 1000);
+  }
+
+  @Test
+  void eachRecordOfASparseStreamMovesIt() {
+    job.send(at(0)).advance(SECOND);
+    for (long timeMs = 60_000; timeMs < 400_000; timeMs += 60_000) {
+      job.send(at(timeMs));
+      assertThat(after(SECOND)).isEqualTo(timeMs - 1000);
+    }
+  }
+
+  @Test
+  void stepsThatAreUsualForAPartitionWaitOneSecondHoweverLong() {
+    job.send(run(0, 24 * HOUR_MS, 40));
+    assertThat(after(SECOND)).isEqualTo(39 * 24 * HOUR_MS - 1000);
+    job.send(at(40 * 24 * HOUR_MS));
+    assertThat(after(SECOND)).isEqualTo(40 * 24 * HOUR_MS - 1000);
+  }
+
+  @Test
+  void aLongGapInADenseStreamCountsAfterTenSecondsDespiteOutliers() {
+    long resumedMs = 1000 * HOUR_MS;
+    job.send(at(5000, 5000)).advance(SECOND);
+    for (int i = 0; i < 20; i++) {
+      job.send(at(YEAR_2099_MS, 0, 5000)).send(run(resumedMs + 20L * i, 1, 20));
+    }
+    assertThat(after(Duration.ofSeconds(9))).isEqualTo(4000);
+    assertThat(after(SECOND)).isEqualTo(resumedMs + 399 - 1000);
   }
 
   @Test
   void aPartitionThatLeaptByMistakeComesBack() {
-    job.sendTo(0, at(5000, 5000, 5000)).sendTo(1, at(99_000, 99_000, 99_000)).runBatch();
-    job.sendTo(1, at(6000, 6000, 6000)).advance(IDLE);
-    assertThat(runBatch()).isEqualTo(5000);
+    job.sendTo(0, at(5000, 5000)).sendTo(1, at(99_000, 99_000)).advance(SECOND);
+    job.sendTo(1, at(6000, 6000, 6000));
+    assertThat(after(IDLE)).isEqualTo(5000);
   }
 
   @Test
-  void oneRecordIsEnoughWhenTheClockHasMovedAsFar() {
-    job.send(at(5000, 5000, 5000)).advance(Duration.ofSeconds(8)).send(at(13_000));
-    assertThat(runBatch()).isEqualTo(12_000);
+  void aRecordCountsAtOnceWhenTheClockHasMovedAsFar() {
+    job.send(at(5000, 5000)).advance(Duration.ofSeconds(8)).send(at(13_000));
+    assertThat(after(Duration.ZERO)).isEqualTo(12_000);
   }
 
   @Test

@@ -6,6 +6,7 @@ import static takt.testkit.Jobs.SECOND;
 import static takt.testkit.Jobs.at;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import takt.api.Aggregator;
@@ -39,13 +40,13 @@ class WindowsTest {
   @Test
   void aRecordIsLateOnlyAfterItsWindowHasGivenItsResult() {
     JobDriver<Event> job = start(Windows.tumbling(TEN));
-    job.send(at(1, 15_000, 15_000, 15_000)).runBatch();
+    job.send(at(1, 9000)).advance(Duration.ofSeconds(7)).send(at(15_000, 15_000)).runBatch();
     job.send(at(2)).runBatch();
     job.send(at(3, 10_000)).endInput();
     assertThat(job.take("out", Count.class))
-        .containsExactly(new Count(1, 0, 10_000, 2), new Count(1, 10_000, 20_000, 4));
+        .containsExactly(new Count(1, 0, 10_000, 3), new Count(1, 10_000, 20_000, 3));
     assertThat(job.take("w-late", Late.class))
-        .containsExactly(new Late(2, 5, 3, "{\"key\":1,\"time_ms\":3}"));
+        .containsExactly(new Late(73, 5, 3, "{\"key\":1,\"time_ms\":3}"));
   }
 
   @Test
@@ -72,6 +73,41 @@ class WindowsTest {
     assertThat(job.take("out", Count.class))
         .containsExactly(new Count(1, 0, 10_000, 1), new Count(1, 10_000, 21_000, 4));
     assertThat(job.take("w-late", Late.class)).extracting(Late::timeMs).containsExactly(9999L);
+  }
+
+  /** Moves the watermark to a second before this time, through another key. */
+  private static void reach(JobDriver<Event> job, long timeMs) {
+    job.send(new Event(2, timeMs), new Event(2, timeMs)).advance(SECOND).runBatch();
+  }
+
+  private static List<Count> ofKey1(JobDriver<Event> job) {
+    return job.take("out", Count.class).stream().filter(count -> count.key() == 1).toList();
+  }
+
+  @Test
+  void aRecordBehindTheWatermarkJoinsASessionThatIsOpen() {
+    JobDriver<Event> job = start(Windows.sessions(TEN)).send(at(20_000, 28_000, 36_000));
+    reach(job, 45_000);
+    job.send(at(21_000, 12_000, 2000)).endInput();
+    assertThat(ofKey1(job)).containsExactly(new Count(1, 12_000, 46_000, 5));
+    assertThat(job.take("w-late", Late.class)).extracting(Late::timeMs).containsExactly(2000L);
+  }
+
+  @Test
+  void aRecordBehindTheWatermarkOpensASessionUnlessItBelongsToAClosedOne() {
+    JobDriver<Event> job = start(Windows.sessions(TEN)).send(at(0));
+    reach(job, 16_000);
+    job.send(at(9000, 10_000)).runBatch();
+    reach(job, 60_000);
+    job.send(at(19_000, 49_000, 49_001)).endInput();
+    assertThat(ofKey1(job))
+        .containsExactly(
+            new Count(1, 0, 10_000, 1),
+            new Count(1, 10_000, 20_000, 1),
+            new Count(1, 49_001, 59_001, 1));
+    assertThat(job.take("w-late", Late.class))
+        .extracting(Late::timeMs)
+        .containsExactly(9000L, 19_000L, 49_000L);
   }
 
   @Test

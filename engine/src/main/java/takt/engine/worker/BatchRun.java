@@ -145,12 +145,13 @@ final class BatchRun {
       throws IOException {
     Loop loop = scope.world().loop();
     long startedNanos = loop.nanos();
-    Feed.Cuts[] cuts = {Feed.Cuts.NONE};
-    StageResult result =
-        stage > 0
-            ? lane.run(step, stage, parcels)
-            : lane.runFirst(step, sinks -> cuts[0] = site.feeds[index].read(step.batch(), sinks));
-    return new BatchSums.Part(result, cuts[0], loop.nanos() - startedNanos);
+    if (stage > 0) {
+      StageResult result = lane.run(step, stage, parcels);
+      return new BatchSums.Part(result, Feed.Cuts.NONE, loop.nanos() - startedNanos);
+    }
+    Feed.Reading input = site.feeds[index].new Reading(step.batch());
+    StageResult result = lane.runFirst(step, input);
+    return new BatchSums.Part(result, input.cuts, loop.nanos() - startedNanos);
   }
 
   private void stageDone(int stage, long startedMs) {

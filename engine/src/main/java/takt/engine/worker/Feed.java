@@ -19,7 +19,10 @@ import takt.api.connector.ReaderContext;
 import takt.api.connector.RecordSink;
 import takt.api.connector.Source;
 import takt.api.connector.SourceReader;
+import takt.engine.job.JobRecord;
 import takt.engine.plan.Start;
+import takt.runtime.Lane;
+import takt.runtime.Remainder;
 
 /**
  * One lane's partitions of the source, for one attempt. It runs on the lane's thread, unless a
@@ -37,6 +40,44 @@ final class Feed {
     static final Cuts NONE = new Cuts(List.of(), Cut.ENDED, 0);
   }
 
+  /** One live batch's input. */
+  final class Reading implements Lane.Input {
+    private final long batch;
+    private final long[] nextBatches = new long[live.size()];
+
+    /** Known once the lane has read it. */
+    Cuts cuts = Cuts.NONE;
+
+    Reading(long batch) {
+      this.batch = batch;
+    }
+
+    @Override
+    public void read(IntFunction<RecordSink> sinks) throws IOException {
+      long nextBatch = Cut.ENDED;
+      long late = 0;
+      int index = 0;
+      for (Map.Entry<Integer, Position> partition : live.entrySet()) {
+        Cut cut =
+            requireNonNull(reader)
+                .read(batch, partition.getValue(), sinks.apply(partition.getKey()));
+        partition.setValue(cut.end());
+        nextBatches[index++] = cut.nextBatch();
+        nextBatch = Math.min(nextBatch, cut.nextBatch());
+        late += cut.late();
+      }
+      cuts = new Cuts(List.copyOf(live.values()), nextBatch, late);
+    }
+
+    @Override
+    public Map<Integer, Remainder> remainders() {
+      Map<Integer, Remainder> remainders = new HashMap<>();
+      live.keySet().forEach(p -> remainders.put(p, remainder(nextBatches[remainders.size()])));
+      return remainders;
+    }
+  }
+
+  private final JobRecord job;
   private final Source source;
   private final NavigableMap<Integer, Position> live = new TreeMap<>();
   private final Map<Integer, Position> replayed = new HashMap<>();
@@ -44,6 +85,7 @@ final class Feed {
 
   Feed(Source source, int[] partitions, Start start) {
     this.source = source;
+    job = start.job();
     for (int partition : partitions) {
       live.put(partition, source.start(partition));
     }
@@ -72,17 +114,19 @@ final class Feed {
     return open == null || open.isAlwaysReady();
   }
 
-  Cuts read(long batch, IntFunction<RecordSink> sinks) throws IOException {
-    long nextBatch = Cut.ENDED;
-    long late = 0;
-    for (Map.Entry<Integer, Position> partition : live.entrySet()) {
-      Cut cut =
-          requireNonNull(reader).read(batch, partition.getValue(), sinks.apply(partition.getKey()));
-      partition.setValue(cut.end());
-      nextBatch = Math.min(nextBatch, cut.nextBatch());
-      late += cut.late();
+  /**
+   * Input that came after the submit is no backlog even if it is there already. Otherwise a delay
+   * would change the watermark, and so the output.
+   */
+  private Remainder remainder(long nextBatch) {
+    if (nextBatch == Cut.ENDED) {
+      return Remainder.NONE;
     }
-    return new Cuts(List.copyOf(live.values()), nextBatch, late);
+    JobRecord.Traits traits = job.traits();
+    long submittedBatch =
+        Math.floorDiv(traits.submittedAtMs() - job.originMs(), job.spec().settings().intervalMs());
+    boolean backlog = traits.paced() ? nextBatch < submittedBatch : traits.bounded();
+    return backlog ? Remainder.BACKLOG : Remainder.LIVE;
   }
 
   /** Reads a committed batch again, in those of the given partitions that are this lane's. */

@@ -130,7 +130,7 @@ final class Site {
       Map<String, String> values = Parameter.valuesAt(job.parameters(), batch);
       parameters = values.equals(parameters) ? parameters : values;
     }
-    return new Step(batch, job.spec().settings().intervalMs(), carry, parameters);
+    return new Step(batch, job.spec().settings().intervalMs(), carry, parameters, job.originMs());
   }
 
   boolean isTooMuch(long openBytes) {

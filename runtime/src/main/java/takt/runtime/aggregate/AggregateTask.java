@@ -35,10 +35,18 @@ abstract class AggregateTask implements Operator.Task {
 
   @Override
   public void run(Arrivals arrivals) {
+    mergeParts(arrivals);
+    finish();
+  }
+
+  final void mergeParts(Arrivals arrivals) {
     store.begin(stage.frame.step());
     while (arrivals.next()) {
       addAll(arrivals);
     }
+  }
+
+  final void finish() {
     emitDue();
     stage.addWork(store.digest());
   }

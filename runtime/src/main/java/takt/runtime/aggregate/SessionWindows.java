@@ -7,16 +7,22 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import takt.api.Timer;
 import takt.api.Window;
+import takt.api.Windows;
 import takt.runtime.codec.Codec;
 import takt.runtime.codec.Type;
 import takt.runtime.codec.Words;
 import takt.runtime.exec.Stage;
+import takt.runtime.shuffle.Arrivals;
 import takt.runtime.state.StoreCursor;
 import takt.runtime.state.StoreShape;
+import takt.runtime.time.EventTime;
 
 /**
  * Session windows. All of a key's open sessions are one entry, so that a session that grows leaves
  * no cleared entries behind.
+ *
+ * <p>Where {@link Stragglers} are taken, an entry also has a <em>floor</em>, a time after which
+ * none of the key's closed sessions ends. It outlasts the last session by the gap.
  */
 public final class SessionWindows extends WindowTask {
   /** The head's bits that say that the bounds and the values are there. */
@@ -25,7 +31,8 @@ public final class SessionWindows extends WindowTask {
   /**
    * How an entry is encoded.
    *
-   * @param bounds of a {@code long[]}: each session's start and end
+   * @param bounds of a {@code long[]}: each session's start and end, and then the floor if there is
+   *     one
    * @param values of an array of the aggregate's values
    */
   public record Layout(Codec bounds, Codec values) {
@@ -40,8 +47,16 @@ public final class SessionWindows extends WindowTask {
 
   private final Layout layout;
   private final long gapMs;
+  private final boolean takesStragglers;
   private final Words encoded = new Words();
 
+  /** Of the entry that was decoded last. */
+  private long floorMs;
+
+  /**
+   * @param takesStragglers whether a {@link Stragglers} runs after this task, and finishes its
+   *     batch
+   */
   public SessionWindows(
       Stage stage,
       Aggregation aggregation,
@@ -49,7 +64,8 @@ public final class SessionWindows extends WindowTask {
       Results results,
       Timer.Kind kind,
       Layout layout,
-      long gapMs) {
+      long gapMs,
+      boolean takesStragglers) {
     super(
         stage,
         aggregation,
@@ -58,6 +74,38 @@ public final class SessionWindows extends WindowTask {
         kind);
     this.layout = layout;
     this.gapMs = gapMs;
+    this.takesStragglers = takesStragglers;
+  }
+
+  @Override
+  public void run(Arrivals arrivals) {
+    mergeParts(arrivals);
+    if (!takesStragglers) {
+      finish();
+    }
+  }
+
+  @Override
+  public long nextBatch() {
+    return takesStragglers ? Long.MAX_VALUE : super.nextBatch();
+  }
+
+  /** Closes the sessions that are due, and returns the next batch that would close any. */
+  long finishAfterStragglers() {
+    finish();
+    return super.nextBatch();
+  }
+
+  /** Whether a record behind the watermark belongs to a session that is open, and to no other. */
+  boolean hasRoomFor(Words key, long timeMs) {
+    store.seek(key);
+    List<Session> open = decode(store.value());
+    long reachMs = open.isEmpty() ? closedMs() : Math.min(closedMs(), open.get(0).startMs);
+    return timeMs >= floorMs && timeMs + gapMs > reachMs;
+  }
+
+  private long closedMs() {
+    return Math.max(-Windows.MAX_MS, EventTime.of(stage.frame.step()).closedMs());
   }
 
   @Override
@@ -89,9 +137,13 @@ public final class SessionWindows extends WindowTask {
     try {
       sessions = decode(requireNonNull(store.value()));
       while (ended < sessions.size() && sessions.get(ended).endMs <= nowMs) {
-        ended++;
+        floorMs = sessions.get(ended++).endMs;
       }
-      keep(sessions.subList(ended, sessions.size()));
+      if (ended < sessions.size() || (takesStragglers && floorMs + gapMs > nowMs)) {
+        keep(sessions.subList(ended, sessions.size()));
+      } else {
+        store.clear();
+      }
     } catch (Throwable failure) {
       throw aggregation.failed(failure);
     }
@@ -102,10 +154,14 @@ public final class SessionWindows extends WindowTask {
 
   private List<Session> decode(@Nullable Words entry) {
     List<Session> sessions = new ArrayList<>();
-    if (entry != null) {
+    if (entry == null) {
+      floorMs = takesStragglers ? closedMs() - gapMs : 0;
+    } else {
       entry.take(2);
       long[] bounds = (long[]) layout.bounds.read(entry);
       Object[] values = (Object[]) layout.values.read(entry);
+      // An entry of version 1 has no floor, and sessions that have closed end before its first.
+      floorMs = bounds[bounds.length % 2 == 0 ? 0 : bounds.length - 1];
       for (int i = 0; i < values.length; i++) {
         sessions.add(new Session(bounds[2 * i], bounds[2 * i + 1], values[i]));
       }
@@ -114,11 +170,8 @@ public final class SessionWindows extends WindowTask {
   }
 
   private void keep(List<Session> sessions) {
-    if (sessions.isEmpty()) {
-      store.clear();
-      return;
-    }
-    long[] bounds = new long[2 * sessions.size()];
+    long[] bounds = new long[2 * sessions.size() + (takesStragglers ? 1 : 0)];
+    bounds[bounds.length - 1] = floorMs;
     Object[] values = new Object[sessions.size()];
     for (int i = 0; i < values.length; i++) {
       bounds[2 * i] = sessions.get(i).startMs;
@@ -126,7 +179,7 @@ public final class SessionWindows extends WindowTask {
       values[i] = sessions.get(i).value;
     }
     encoded.clear();
-    encoded.add(bounds[1]);
+    encoded.add(sessions.isEmpty() ? floorMs + gapMs : bounds[1]);
     encoded.add(BOTH_PRESENT);
     layout.bounds.write(bounds, encoded);
     layout.values.write(values, encoded);

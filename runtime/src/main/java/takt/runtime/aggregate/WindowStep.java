@@ -7,12 +7,11 @@ import takt.api.Windows;
 import takt.runtime.exec.Frame;
 import takt.runtime.exec.Receiver;
 import takt.runtime.exec.Stage;
-import takt.runtime.exec.Tape;
 import takt.runtime.time.EventTime;
 
 /**
- * Sends records to their windows, and late ones aside. Every lane knows the watermark, so this is
- * decided before the shuffle, while the record is still whole. A {@link
+ * Sends records to their windows, and those behind the watermark aside. Every lane knows the
+ * watermark, so this is decided before the shuffle, while the record is still whole. A {@link
  * takt.runtime.exec.Template}.
  */
 public final class WindowStep implements Receiver, Runnable {
@@ -20,25 +19,24 @@ public final class WindowStep implements Receiver, Runnable {
   private final @Nullable ToLongFunction<Object> timeMs;
   private final Windows windows;
   private final PartSink parts;
-  private final Tape lateCount;
-  private final Receiver late;
+  private final Receiver missed;
   private long closedMs;
 
   /**
    * @param timeMs null for windows on the batch clock
+   * @param missed takes the records that are late, or for sessions that may be
    */
   WindowStep(
       Stage stage,
       @Nullable ToLongFunction<Object> timeMs,
       Windows windows,
       PartSink parts,
-      Receiver late) {
+      Receiver missed) {
     this.frame = stage.frame;
     this.timeMs = timeMs;
     this.windows = windows;
     this.parts = parts;
-    this.lateCount = stage.lateTape();
-    this.late = late;
+    this.missed = missed;
     stage.onBegin(this);
   }
 
@@ -61,7 +59,6 @@ public final class WindowStep implements Receiver, Runnable {
     }
   }
 
-  /** Such a record is late for a session, since it could belong to one that has closed. */
   private void acceptBehind(Object record, long time) {
     if (windows instanceof Windows.Sliding sliding) {
       if (SlidingWindows.lastEndMs(sliding, time) > closedMs) {
@@ -71,8 +68,7 @@ public final class WindowStep implements Receiver, Runnable {
         return;
       }
     }
-    lateCount.append().add(0);
-    late.accept(record);
+    missed.accept(record);
   }
 
   private static RejectedException outOfRange(long time) {

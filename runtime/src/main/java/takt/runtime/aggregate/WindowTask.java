@@ -41,7 +41,7 @@ abstract class WindowTask extends AggregateTask {
   }
 
   @Override
-  public final long nextBatch() {
+  public long nextBatch() {
     return nextBatch;
   }
 }

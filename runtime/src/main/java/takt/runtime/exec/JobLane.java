@@ -31,6 +31,9 @@ public final class JobLane implements Lane {
   LaneState state;
   Inbox inbox;
 
+  /** That of the last batch that was begun. */
+  Input input = sinks -> {};
+
   private final Plan plan;
   private final LongSupplier nanoClock;
   private final Router router;
@@ -93,6 +96,7 @@ public final class JobLane implements Lane {
     if (feed == null) {
       throw new IllegalStateException("The lane is closed");
     }
+    this.input = input;
     boolean reads = plan.feedback().phase(step.carry()) == Feedback.SOURCE_PHASE;
     if (!reads) {
       state.maybeDropLoadStores(step.batch() - Carries.iteration(step.carry()), step.batch());

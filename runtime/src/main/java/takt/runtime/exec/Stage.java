@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import takt.api.connector.Semantics;
 import takt.runtime.DamagedDataException;
 import takt.runtime.Parcel;
+import takt.runtime.Remainder;
 import takt.runtime.StageResult;
 import takt.runtime.Step;
 import takt.runtime.codec.ByteWriter;
@@ -85,6 +86,11 @@ public final class Stage {
 
   public LaneState state() {
     return lane.state;
+  }
+
+  /** In stage 0, what is left of the lane's partitions after the batch. Empty in a replay. */
+  public Map<Integer, Remainder> remainders() {
+    return lane.input.remainders();
   }
 
   /** Adds a tape, which is drained whenever it is full and when the stage ends. */

@@ -35,7 +35,7 @@ final class Watermarks {
         Windows.MAX_MS);
     job.hasWatermarks = true;
     job.setFeedback(TimeFeedback.INSTANCE);
-    Codec codec = job.codecs.of(Fronts.Front.class);
+    Codec codec = job.codecs.of(Fronts.storedType(job.semantics));
     StoreShape shape =
         job.addOwnStore(
             new StoreShape(

@@ -1,9 +1,11 @@
 package takt.runtime.plan;
 
+import static java.util.Objects.requireNonNull;
 import static takt.runtime.plan.Definition.require;
 
 import java.lang.invoke.MethodType;
 import java.math.BigInteger;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import takt.api.Aggregator;
@@ -12,15 +14,21 @@ import takt.api.Stream;
 import takt.api.Timer;
 import takt.api.WindowedStream;
 import takt.api.Windows;
+import takt.api.connector.Semantics;
 import takt.runtime.aggregate.Aggregation;
 import takt.runtime.aggregate.SessionWindows;
 import takt.runtime.aggregate.SlidingWindows;
+import takt.runtime.aggregate.Stragglers;
 import takt.runtime.aggregate.WindowStep;
 import takt.runtime.codec.Codec;
 import takt.runtime.codec.Shapes;
 import takt.runtime.codec.Trees;
 import takt.runtime.codec.Type;
 import takt.runtime.codec.Words;
+import takt.runtime.exec.Receiver;
+import takt.runtime.exec.Stage;
+import takt.runtime.exec.Tape;
+import takt.runtime.shuffle.Edge;
 import takt.runtime.state.StoreShape;
 import takt.runtime.time.TimeFeedback;
 
@@ -38,6 +46,10 @@ final class WindowedFlow<K, T> implements WindowedStream<K, T> {
   private final @Nullable ToLongFunction<? super T> timeMs;
   private final Timer.Kind kind;
   private final Flow<T> late;
+
+  /** Whether a record behind the watermark goes to its key's owner, who decides if it is late. */
+  private final boolean takesStragglers;
+
   private boolean aggregated;
 
   /**
@@ -55,7 +67,10 @@ final class WindowedFlow<K, T> implements WindowedStream<K, T> {
     this.windows = windows;
     this.timeMs = timeMs;
     kind = timeMs == null ? Timer.Kind.CLOCK : Timer.Kind.EVENT_TIME;
-    late = new Flow<>(job, input.type, input.phase, input.stage, input.repeats);
+    takesStragglers =
+        windows instanceof Windows.Sessions && timeMs != null && job.semantics != Semantics.V1;
+    int lateStage = takesStragglers ? input.stage + 1 : input.stage;
+    late = new Flow<>(job, input.type, input.phase, lateStage, input.repeats);
     job.setFeedback(TimeFeedback.INSTANCE);
     job.atEnd(this::finish);
   }
@@ -92,7 +107,15 @@ final class WindowedFlow<K, T> implements WindowedStream<K, T> {
     Aggregation aggregation = ends.aggregation;
     var parts = ends.parts(paneMs());
     var step = Flow.copy(WindowStep.class);
-    keyed.input().use(lane -> step.make(lane, timeMs, windows, parts.apply(lane), late.open(lane)));
+    Consumer<Link> divide =
+        missed ->
+            keyed
+                .input()
+                .use(
+                    lane -> step.make(lane, timeMs, windows, parts.apply(lane), missed.open(lane)));
+    if (!takesStragglers) {
+      divide.accept(this::openLate);
+    }
     if (windows instanceof Windows.Sliding sliding) {
       String cut = "windows of " + sliding.sizeMs() + " ms every " + sliding.slideMs() + " ms";
       StoreShape shape = addStore(cut, aggregation.codec().type);
@@ -104,10 +127,43 @@ final class WindowedFlow<K, T> implements WindowedStream<K, T> {
     Class<?> values = MethodType.methodType(aggregator.type()).wrap().returnType().arrayType();
     var layout = new SessionWindows.Layout(job.codecs.of(long[].class), job.codecs.of(values));
     StoreShape shape = addStore("sessions with a gap of " + paneMs() + " ms", layout.type());
-    return ends.addOperator(
-        type,
-        result,
-        (lane, out) -> new SessionWindows(lane, aggregation, shape, out, kind, layout, paneMs()));
+    Flow<R> results =
+        ends.addOperator(
+            type,
+            result,
+            (lane, out) ->
+                new SessionWindows(
+                    lane, aggregation, shape, out, kind, layout, paneMs(), takesStragglers));
+    if (takesStragglers) {
+      divide.accept(addStragglers(aggregation.edge().operator()));
+    }
+    return results;
+  }
+
+  /** Adds the operator that follows the one at this index, and gives what sends records to it. */
+  @SuppressWarnings("unchecked")
+  private Link addStragglers(int sessions) {
+    Edge edge = job.addEdge(job.nextSite(late.phase, late.stage), keyed.keyCodec().type.words());
+    Codec codec = late.codec();
+    var time = (ToLongFunction<Object>) requireNonNull(timeMs);
+    job.addOperator(
+        late.phase,
+        late.stage,
+        name,
+        lane ->
+            new Stragglers(
+                lane, edge, codec, time, (SessionWindows) lane.task(sessions), openLate(lane)));
+    return keyed.sender().apply(edge);
+  }
+
+  /** Counts late records, and passes them on. */
+  private Receiver openLate(Stage lane) {
+    Tape count = lane.lateTape();
+    Receiver next = late.open(lane);
+    return record -> {
+      count.append().add(0);
+      next.accept(record);
+    };
   }
 
   /** The longest step of time within which a key's records all have the same windows. */

@@ -59,6 +59,6 @@ public record EventTime(long closedMs, long watermarkMs) {
     if (dueMs <= nowMs(kind, step)) {
       return step.batch() + 1;
     }
-    return kind == Timer.Kind.CLOCK ? (dueMs - 1) / step.intervalMs() + 1 : Long.MAX_VALUE;
+    return kind == Timer.Kind.CLOCK ? step.batchesIn(dueMs) : Long.MAX_VALUE;
   }
 }

@@ -3,7 +3,11 @@ package takt.runtime.time;
 import static java.util.Objects.requireNonNull;
 
 import java.util.BitSet;
-import takt.api.Windows;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import takt.api.connector.Semantics;
+import takt.runtime.Remainder;
 import takt.runtime.Step;
 import takt.runtime.codec.Codec;
 import takt.runtime.codec.Words;
@@ -13,30 +17,16 @@ import takt.runtime.exec.Tape;
 import takt.runtime.shuffle.Arrivals;
 import takt.runtime.state.StoreCursor;
 import takt.runtime.state.StoreShape;
-import takt.runtime.time.TimeFeedback.Reach;
 
 /**
- * Follows the event time of each of a lane's partitions, its <em>front</em>. Fronts are state of
- * the partitions' key groups, so partials and carries stay a few bytes however many there are.
+ * Keeps the {@link Front} of each of a lane's partitions, and says which watermark they allow.
+ * Fronts are state of the partitions' key groups, so partials and carries stay a few bytes however
+ * many there are.
  *
- * <p>A record moves the front to its own time if that is plausible: at most the lag, and the time
- * that has passed on the batch clock, ahead. Further than that, the front goes only as far as three
- * records in a row all do. It comes back if a batch's last three all lie more than the lag behind.
+ * <p>What remains of a partition goes into the partial only, never into state. A replay therefore
+ * needs no more than the recorded carries.
  */
 public final class Fronts implements Operator.Task {
-  /** Below every time, and far enough from the end of the range to add and subtract. */
-  private static final long UNKNOWN = -4 * Windows.MAX_MS;
-
-  /**
-   * A partition's state.
-   *
-   * @param lastMs with {@code secondMs} and {@code thirdMs}, the times of its last three records
-   */
-  public record Front(
-      long timeMs, long movedBatch, long heardBatch, long lastMs, long secondMs, long thirdMs) {
-    static final Front NEW = new Front(UNKNOWN, 0, 0, UNKNOWN, UNKNOWN, UNKNOWN);
-  }
-
   /** Takes each record's partition and then its time. */
   public final Tape tape;
 
@@ -47,14 +37,12 @@ public final class Fronts implements Operator.Task {
   private final long idleMs;
   private final Words encoded = new Words();
   private long partition = -1;
-  private Front before = Front.NEW;
-  private Front current = Front.NEW;
-  private long plausibleMs;
+  private @Nullable Follower follower;
   private Reach reach = Reach.NOTHING;
   private long nextBatch;
 
   /**
-   * @param codec of {@link Front}
+   * @param codec of {@link #storedType}
    */
   public Fronts(Stage stage, StoreShape shape, Codec codec, long lagMs, long idleMs) {
     this.stage = stage;
@@ -66,64 +54,59 @@ public final class Fronts implements Operator.Task {
     stage.onBegin(
         () -> {
           partition = -1;
+          follower = null;
           fronts.begin(stage.frame.step());
         });
     stage.addPartial(() -> reach.toPartial());
   }
 
+  public static Class<? extends Record> storedType(Semantics semantics) {
+    return semantics == Semantics.V1 ? FollowerV1.Stored.class : Front.class;
+  }
+
   private void observe(Words times) {
     for (int at = 0; at < times.size; ) {
-      if (times.array[at] != partition) {
-        closePartition();
-        openPartition(times.array[at]);
-      }
-      at = observeRun(times.array, at, times.size);
+      Follower open = times.array[at] == partition ? follower : openPartition(times.array[at]);
+      at = observeRun(requireNonNull(open), times.array, at, times.size);
     }
   }
 
   /** Takes records while they are of the open partition, and returns where they end. */
-  private int observeRun(long[] times, int start, int end) {
-    long front = current.timeMs;
-    long last = current.lastMs;
-    long second = current.secondMs;
-    long third = current.thirdMs;
+  private int observeRun(Follower open, long[] times, int start, int end) {
     int at = start;
     for (; at < end && times[at] == partition; at += 2) {
-      third = second;
-      second = last;
-      last = Math.max(-Windows.MAX_MS, Math.min(Windows.MAX_MS, times[at + 1]));
-      boolean plausible = last <= Math.max(plausibleMs, front + lagMs);
-      front = Math.max(front, plausible ? last : Math.min(last, Math.min(second, third)));
+      open.take(times[at + 1]);
     }
-    current = new Front(front, 0, 0, last, second, third);
     return at;
   }
 
-  private void openPartition(long next) {
+  private Follower openPartition(long next) {
+    closePartition();
     Step step = stage.frame.step();
     partition = next;
     fronts.seek(new Words(new long[] {next}, 0, 1));
     Words stored = fronts.value();
-    before = stored == null ? Front.NEW : (Front) codec.read(stored);
-    current = before;
-    long byClock = before.timeMs + (step.batch() - before.movedBatch) * step.intervalMs();
-    long byOthers = Math.min(Windows.MAX_MS, EventTime.of(step).watermarkMs()) + lagMs;
-    plausibleMs = Math.max(byClock, byOthers) + lagMs;
+    Front before = stored == null ? Front.firstHeardIn(step.batch()) : read(stored);
+    follower =
+        stage.semantics() == Semantics.V1
+            ? new FollowerV1(before, step, lagMs)
+            : new Follower(before, step, lagMs);
+    return follower;
   }
 
   private void closePartition() {
-    if (partition < 0) {
-      return;
+    if (follower != null) {
+      encoded.clear();
+      codec.write(follower.stored(follower.finish()), encoded);
+      fronts.set(encoded);
     }
-    long batch = stage.frame.batch();
-    long newest = Math.max(current.lastMs, Math.max(current.secondMs, current.thirdMs));
-    long front = newest + lagMs < current.timeMs ? newest : current.timeMs;
-    long moved = front == before.timeMs ? before.movedBatch : batch;
-    encoded.clear();
-    codec.write(
-        new Front(front, moved, batch, current.lastMs, current.secondMs, current.thirdMs), encoded);
-    fronts.set(encoded);
+    follower = null;
     partition = -1;
+  }
+
+  private Front read(Words stored) {
+    Object state = codec.read(stored);
+    return state instanceof FollowerV1.Stored old ? old.front() : (Front) state;
   }
 
   @Override
@@ -132,22 +115,34 @@ public final class Fronts implements Operator.Task {
     closePartition();
     reach = Reach.NOTHING;
     nextBatch = Long.MAX_VALUE;
+    Map<Integer, Remainder> unheard = new HashMap<>(stage.remainders());
+    Runnable include = () -> include(unheard.remove((int) fronts.key().next()));
     BitSet groups = stage.state().groups();
-    Runnable include = this::include;
     for (int group = groups.nextSetBit(0); group >= 0; group = groups.nextSetBit(group + 1)) {
       fronts.forEach(group, include);
     }
+    unheard.values().forEach(remainder -> reach = reach.and(Reach.ofUnheard(remainder)));
     stage.addWork(fronts.digest());
   }
 
-  private void include() {
+  /**
+   * @param remainder null in a replay
+   */
+  private void include(@Nullable Remainder remainder) {
     Step step = stage.frame.step();
-    Front front = (Front) codec.read(requireNonNull(fronts.value()));
-    long allowedMs = front.timeMs == UNKNOWN ? EventTime.NONE : front.timeMs - lagMs;
-    long idleBatch = front.heardBatch + (idleMs - 1) / step.intervalMs() + 1;
-    boolean idle = step.batch() >= idleBatch;
-    reach = reach.and(new Reach(idle ? Long.MAX_VALUE : allowedMs, allowedMs));
-    nextBatch = idle ? nextBatch : Math.min(nextBatch, idleBatch);
+    Front front = read(requireNonNull(fronts.value()));
+    Follower now = new Follower(front, step, lagMs);
+    now.followLeaps(step.batch(), front.heardBatch());
+    long idleBatch = front.heardBatch() + step.batchesIn(idleMs);
+    long patientBefore = front.firstBatch() + step.batchesIn(idleMs);
+    boolean holds =
+        remainder == Remainder.BACKLOG || (remainder != Remainder.NONE && step.batch() < idleBatch);
+    long allowedMs = now.allowedMs();
+    reach =
+        reach.and(new Reach(holds ? allowedMs : Long.MAX_VALUE, allowedMs, patientBefore, false));
+    for (long wake : new long[] {idleBatch, patientBefore, now.nextLeapBatch()}) {
+      nextBatch = wake > step.batch() ? Math.min(nextBatch, wake) : nextBatch;
+    }
   }
 
   @Override

@@ -84,6 +84,10 @@ final class Rerun implements Closeable {
               + job.spec().source().label()
               + " as it was");
     }
+    if (!job.traits().iterates()) {
+      // A watermark also depends on what input was unread, which only the carry records.
+      run.setCarry(manifest.carry());
+    }
     long[] work = made.workDigests().stream().mapToLong(Long::longValue).toArray();
     int stage = Arrays.mismatch(work, manifest.replay().work());
     if (stage >= 0
@@ -149,6 +153,7 @@ final class Rerun implements Closeable {
       run =
           new LocalRun(
               code.program(), code.source(), settings.intervalMs(), settings.keyGroups(), 1);
+      run.setOrigin(job.originMs());
       reader =
           code.source()
               .open(

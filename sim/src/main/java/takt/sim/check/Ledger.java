@@ -168,8 +168,7 @@ public final class Ledger {
 
   private void accept(JobRecord now, Head next, Manifest manifest) {
     boolean iteration = next.firstIteration() >= 0 && manifest.batch() >= next.firstIteration();
-    List<Row> rows =
-        oracle.rows(manifest, iteration, Parameter.valuesAt(now.parameters(), manifest.batch()));
+    List<Row> rows = oracle.rows(manifest, iteration, now);
     Violation.unless(
         digest(rows) == manifest.digest(),
         () -> "the digest of batch " + manifest.batch() + " is not the plain loop's");

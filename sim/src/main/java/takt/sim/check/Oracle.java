@@ -4,7 +4,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import takt.api.connector.Cut;
 import takt.api.connector.Position;
+import takt.engine.job.JobRecord;
+import takt.engine.job.Parameter;
 import takt.engine.log.Manifest;
 import takt.sim.cluster.SimJob;
 import takt.sim.input.SimLog;
@@ -28,7 +32,7 @@ final class Oracle {
   }
 
   /** The right rows of the next manifest. */
-  List<Row> rows(Manifest manifest, boolean iteration, Map<String, String> parameters) {
+  List<Row> rows(Manifest manifest, boolean iteration, JobRecord job) {
     if (iteration) {
       Violation.unless(hasReadAll(), () -> "an iteration ran before all input was loaded");
       iterations++;
@@ -40,7 +44,11 @@ final class Oracle {
         () -> "it counts " + manifest.totals().records() + " records, not " + records.size());
     Violation.unless(
         records.isEmpty() || !manifest.isRun(), () -> "a run of empty batches took records");
-    List<Row> rows = loop.run(manifest.batch(), records, parameters);
+    Map<Integer, Workload.Left> left = new TreeMap<>();
+    manifest.cuts().forEach(cut -> left.put(cut.partition(), left(cut, manifest.batch(), job)));
+    loop.expect(job.originMs(), left);
+    List<Row> rows =
+        loop.run(manifest.batch(), records, Parameter.valuesAt(job.parameters(), manifest.batch()));
     long late = rows.stream().filter(row -> row.output().endsWith("-late")).count();
     Violation.unless(
         manifest.totals().lateForWindows() == late,
@@ -54,6 +62,16 @@ final class Oracle {
   /** Whether all input has been read, and all iterations run. */
   boolean isComplete() {
     return hasReadAll() && iterations == loop.iterations() && !loop.owesBatch();
+  }
+
+  private Workload.Left left(Position cut, long batch, JobRecord job) {
+    long due = Math.max(batch + 1, traffic.batchOf(cut.partition(), cut.offset()));
+    if (due == Cut.ENDED) {
+      return log.kind() == SimLog.Kind.LIVE ? Workload.Left.WHATEVER_COMES : Workload.Left.NOTHING;
+    }
+    return log.kind() == SimLog.Kind.UNPACED || job.closesAtMs(due) <= job.traits().submittedAtMs()
+        ? Workload.Left.INPUT_FROM_BEFORE_THE_SUBMIT
+        : Workload.Left.WHATEVER_COMES;
   }
 
   private boolean hasReadAll() {

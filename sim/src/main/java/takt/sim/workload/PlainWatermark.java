@@ -2,51 +2,74 @@ package takt.sim.workload;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import takt.sim.workload.Workload.Left;
 
-/** The watermark as the manual defines it, with no part of the runtime. */
+/** The watermark as the manual defines it, with no part of the runtime. Every batch is run. */
 final class PlainWatermark {
   private static final long NONE = Long.MIN_VALUE;
+  private static final long DAY_MS = 86_400_000;
+
+  private static final class Leap {
+    long startMs;
+    long reachMs;
+    long stepMs;
+    long atMs;
+    int votes = 1;
+  }
 
   private static final class Partition {
     final List<Long> times = new ArrayList<>();
+    final List<Leap> leaps = new ArrayList<>();
     long frontMs = NONE;
+    long usualStepMs;
     long movedAtMs;
     long heardAtMs;
-
-    List<Long> lastThree() {
-      return times.subList(Math.max(0, times.size() - 3), times.size());
-    }
   }
 
   private final long lagMs;
   private final long idleMs;
+  private final long intervalMs;
   private final Map<Integer, Partition> partitions = new TreeMap<>();
+  private long firstHeardAtMs = Long.MAX_VALUE;
+  Map<Integer, Left> left = Map.of();
+  long originMs;
 
   /** The one that the batch before had. */
   long closedMs = NONE;
 
   long nowMs = NONE;
 
-  PlainWatermark(long lagMs, long idleMs) {
+  PlainWatermark(long lagMs, long idleMs, long intervalMs) {
     this.lagMs = lagMs;
     this.idleMs = idleMs;
+    this.intervalMs = intervalMs;
   }
 
   void endBatch(long clockMs, Map<Integer, List<Long>> timesByPartition) {
+    partitions.values().forEach(partition -> followLeaps(partition, clockMs - intervalMs));
     timesByPartition.forEach(
         (number, times) ->
             hear(partitions.computeIfAbsent(number, n -> new Partition()), times, clockMs));
+    partitions.values().forEach(partition -> followLeaps(partition, clockMs));
     long frontMs =
-        partitions.values().stream()
-            .filter(partition -> clockMs - partition.heardAtMs < idleMs)
-            .mapToLong(partition -> partition.frontMs)
+        left.keySet().stream()
+            .filter(number -> holdsBack(number, clockMs))
+            .mapToLong(number -> partitions.getOrDefault(number, new Partition()).frontMs)
             .min()
             .orElse(partitions.values().stream().mapToLong(p -> p.frontMs).max().orElse(NONE));
     closedMs = nowMs;
     nowMs = frontMs == NONE ? nowMs : Math.max(nowMs, frontMs - lagMs);
+  }
+
+  private boolean holdsBack(int number, long clockMs) {
+    Partition partition = partitions.get(number);
+    long silentMs = clockMs - (partition == null ? firstHeardAtMs : partition.heardAtMs);
+    return left.get(number) == Left.INPUT_FROM_BEFORE_THE_SUBMIT
+        || (left.get(number) == Left.WHATEVER_COMES && silentMs < idleMs);
   }
 
   private void hear(Partition partition, List<Long> times, long clockMs) {
@@ -54,17 +77,88 @@ final class PlainWatermark {
     long expectedMs = Math.max(beforeMs + (clockMs - partition.movedAtMs), nowMs + lagMs);
     for (long timeMs : times) {
       partition.times.add(timeMs);
-      if (timeMs <= Math.max(expectedMs, partition.frontMs) + lagMs) {
-        partition.frontMs = Math.max(partition.frontMs, timeMs);
-      } else if (partition.times.size() >= 3) {
-        partition.frontMs = Math.max(partition.frontMs, Collections.min(partition.lastThree()));
+      if (timeMs <= partition.frontMs) {
+        continue;
+      }
+      for (Leap leap : partition.leaps) {
+        leap.votes = Math.min(100, leap.votes + (timeMs + lagMs >= leap.startMs ? 1 : -10));
+      }
+      if (partition.leaps.removeIf(leap -> leap.votes <= 0)) {
+        partition.usualStepMs = 0;
+      }
+      long nearMs = Math.max(expectedMs, partition.frontMs);
+      if (timeMs <= nearMs + lagMs) {
+        partition.frontMs = timeMs;
+        partition.usualStepMs = 0;
+      } else {
+        addLeap(partition.leaps, timeMs, nearMs, clockMs);
       }
     }
-    long newestMs = Collections.max(partition.lastThree());
+    int count = partition.times.size();
+    long newestMs = Collections.max(partition.times.subList(Math.max(0, count - 3), count));
     if (newestMs + lagMs < partition.frontMs) {
       partition.frontMs = newestMs;
     }
+    partition.leaps.removeIf(leap -> leap.reachMs <= partition.frontMs);
+    List<Long> steps = partition.leaps.stream().map(leap -> leap.stepMs).sorted().toList();
+    partition.usualStepMs = steps.size() >= 5 ? steps.get(steps.size() / 2) : partition.usualStepMs;
     partition.movedAtMs = partition.frontMs == beforeMs ? partition.movedAtMs : clockMs;
     partition.heardAtMs = clockMs;
+    firstHeardAtMs = Math.min(firstHeardAtMs, clockMs);
+  }
+
+  private void addLeap(List<Leap> leaps, long timeMs, long nearMs, long clockMs) {
+    Leap top = leaps.isEmpty() ? null : leaps.get(leaps.size() - 1);
+    if (top != null && timeMs <= top.reachMs + lagMs) {
+      top.reachMs = Math.max(top.reachMs, timeMs);
+      return;
+    }
+    Leap leap = new Leap();
+    leap.startMs = timeMs;
+    leap.reachMs = timeMs;
+    leap.atMs = clockMs;
+    leap.stepMs = top != null ? timeMs - top.reachMs : nearMs < NONE / 2 ? 0 : timeMs - nearMs;
+    if (leaps.size() == 16) {
+      Comparator<Leap> bySize = Comparator.comparingLong(each -> each.stepMs);
+      int at =
+          leaps.indexOf(
+              Collections.min(
+                  leaps.subList(1, 16), bySize.thenComparingLong(each -> -each.startMs)));
+      leaps.get(at - 1).reachMs = leaps.remove(at).reachMs;
+    }
+    leaps.add(leap);
+  }
+
+  private void followLeaps(Partition partition, long clockMs) {
+    long lastMs = partition.times.get(partition.times.size() - 1);
+    while (!partition.leaps.isEmpty()) {
+      Leap leap = partition.leaps.get(0);
+      boolean contradicted = lastMs + lagMs < leap.startMs && lastMs + lagMs >= partition.frontMs;
+      long stoodMs = clockMs == leap.atMs ? 0 : clockMs + intervalMs - leap.atMs;
+      if (contradicted || stoodMs < waitMs(partition, leap)) {
+        return;
+      }
+      partition.frontMs = Math.max(partition.frontMs, partition.leaps.remove(0).reachMs);
+      partition.movedAtMs = partition.heardAtMs;
+    }
+  }
+
+  private long waitMs(Partition partition, Leap leap) {
+    long unixMs = originMs + leap.atMs;
+    long futureMs = leap.startMs - unixMs - 3_650 * DAY_MS;
+    if (leap.stepMs > 0) {
+      futureMs =
+          partition.frontMs > unixMs + DAY_MS ? 0 : Math.min(leap.stepMs, leap.startMs - unixMs);
+      if (leap.stepMs / 2 <= partition.usualStepMs) {
+        return 1_000;
+      }
+      if (futureMs > DAY_MS) {
+        return futureMs;
+      }
+    } else if (leap.votes < 2) {
+      return Long.MAX_VALUE;
+    }
+    long waitMs = Math.max(1_000, Math.max(leap.stepMs / 360, futureMs / 10));
+    return leap.votes == 100 ? Math.min(waitMs, 10_000) : waitMs;
   }
 }

@@ -30,14 +30,16 @@ final class TimedLoop implements Workload.PlainLoop {
       new PlainWindows(
           Timed.SLIDING_MS, Timed.SLIDE_MS, items -> items.stream().mapToLong(Item::value).sum());
   private final Map<Long, List<Long>> sessionTimes = new TreeMap<>();
+  private final Map<Long, Long> sessionFloors = new HashMap<>();
   private final Map<Long, Long> buckets = new HashMap<>();
   private final long[] totals = new long[2];
   private long nextBatch;
+  private Map<Integer, Workload.Left> leftAfterNext = Map.of();
 
   TimedLoop(Timed job, long intervalMs) {
     this.job = job;
     this.intervalMs = intervalMs;
-    watermark = new PlainWatermark(Timed.LAG_MS, job.idleMs());
+    watermark = new PlainWatermark(Timed.LAG_MS, job.idleMs(), intervalMs);
   }
 
   private static long chain(List<Item> items) {
@@ -53,7 +55,14 @@ final class TimedLoop implements Workload.PlainLoop {
       }
     }
     nextBatch = batch + 1;
+    watermark.left = leftAfterNext;
     return new Batch(batch).run(records);
+  }
+
+  @Override
+  public void expect(long originMs, Map<Integer, Workload.Left> partitions) {
+    watermark.originMs = originMs;
+    leftAfterNext = partitions;
   }
 
   @Override
@@ -70,6 +79,7 @@ final class TimedLoop implements Workload.PlainLoop {
     private final long batch;
     private final long clockMs;
     private final List<Row> rows = new ArrayList<>();
+    private final List<Made> stragglers = new ArrayList<>();
     private final Set<Integer> touchedTotals = new TreeSet<>();
 
     Batch(long batch) {
@@ -91,6 +101,7 @@ final class TimedLoop implements Workload.PlainLoop {
           ringing.take(input);
         }
       }
+      stragglers.forEach(this::addStraggler);
       ringing.made.forEach(made -> fold(made, 31));
       ringing.made.clear();
       for (Item item : tumbling.close(watermark.nowMs)) {
@@ -105,6 +116,12 @@ final class TimedLoop implements Workload.PlainLoop {
       rows.addAll(ringing.rejects);
       sessionTimes.forEach(this::closeSessions);
       sessionTimes.values().removeIf(List::isEmpty);
+      sessionFloors
+          .entrySet()
+          .removeIf(
+              floor ->
+                  !sessionTimes.containsKey(floor.getKey())
+                      && floor.getValue() + Timed.GAP_MS <= watermark.nowMs);
       write("coarse", coarse.close(watermark.nowMs));
       write("counts", counts.close(watermark.nowMs == Long.MAX_VALUE ? Long.MAX_VALUE : clockMs));
       write("totals", touchedTotals.stream().map(key -> new Item(key, 0, totals[key])).toList());
@@ -121,10 +138,34 @@ final class TimedLoop implements Workload.PlainLoop {
         late("sliding", input);
       }
       if (item.timeMs() < watermark.closedMs) {
-        late("sessions", input);
+        stragglers.add(input);
       } else {
-        sessionTimes.computeIfAbsent(item.key(), key -> new ArrayList<>()).add(item.timeMs());
+        addToSessions(item);
       }
+    }
+
+    private void addStraggler(Made input) {
+      Item item = input.item();
+      long endMs = item.timeMs() + Timed.GAP_MS;
+      boolean open =
+          endMs > watermark.closedMs
+              || sessionTimes.getOrDefault(item.key(), List.of()).stream().anyMatch(t -> t < endMs);
+      if (open && item.timeMs() >= floorMs(item.key())) {
+        addToSessions(item);
+      } else {
+        late("sessions", input);
+      }
+    }
+
+    /** The end of the key's last closed session, or the latest that a forgotten one can have. */
+    private long floorMs(long key) {
+      long forgottenMs = Math.max(watermark.closedMs, Long.MIN_VALUE / 2) - Timed.GAP_MS;
+      return sessionFloors.getOrDefault(key, forgottenMs);
+    }
+
+    private void addToSessions(Item item) {
+      sessionFloors.put(item.key(), floorMs(item.key()));
+      sessionTimes.computeIfAbsent(item.key(), key -> new ArrayList<>()).add(item.timeMs());
     }
 
     private void late(String window, Made input) {
@@ -153,6 +194,7 @@ final class TimedLoop implements Workload.PlainLoop {
           return;
         }
         rows.add(Row.of("sessions", "k" + key, times.get(0), endMs, (long) count));
+        sessionFloors.put(key, endMs);
         times.subList(0, count).clear();
       }
     }

@@ -27,10 +27,20 @@ public interface Workload {
   /** One record of the input. */
   record Input(int partition, long offset, long bits) {}
 
+  /** What a partition has after a batch. */
+  enum Left {
+    INPUT_FROM_BEFORE_THE_SUBMIT,
+    WHATEVER_COMES,
+    NOTHING
+  }
+
   /** Does the job on one thread, with no part of the runtime. */
   interface PlainLoop {
     /** Takes a batch's records in the order (partition, offset), and gives its rows. */
     List<Row> run(long batch, List<Input> records, Map<String, String> parameters);
+
+    /** Hears when batch 0 opened, and what is left of each partition after the coming batch. */
+    default void expect(long originMs, Map<Integer, Left> partitions) {}
 
     /** Hears that a bounded source has no record after the batch that has just run. */
     default void endInput() {}

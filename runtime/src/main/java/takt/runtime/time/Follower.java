@@ -1,0 +1,169 @@
+package takt.runtime.time;
+
+import static takt.runtime.time.Front.UNKNOWN;
+
+import java.util.ArrayList;
+import java.util.List;
+import takt.api.Windows;
+import takt.runtime.Step;
+
+/**
+ * Moves one partition's {@link Front} through one batch.
+ *
+ * <p>A record moves the front to its own time if that is plausible: at most the lag, and the time
+ * that has passed on the batch clock, ahead. One that lies further ahead is a {@link Leap}. The
+ * front comes back if a batch's last three records all lie more than the lag behind it.
+ */
+class Follower {
+  /** At this bound, the smallest leap becomes part of the one before it. */
+  private static final int MAX_LEAPS = 16;
+
+  /** With this many leaps waiting, their middle size is usual for the partition. */
+  private static final int LEAPS_OF_A_SPARSE_STREAM = 5;
+
+  private final Step step;
+  private final long lagMs;
+  private final Front before;
+  private final List<Leap> leaps = new ArrayList<>();
+  private long usualStepMs;
+  private long movedBatch;
+  private final long plausibleMs;
+  long frontMs;
+  long lastMs;
+  long secondMs;
+  long thirdMs;
+
+  Follower(Front before, Step step, long lagMs) {
+    this.step = step;
+    this.lagMs = lagMs;
+    this.before = before;
+    frontMs = before.timeMs();
+    movedBatch = before.movedBatch();
+    lastMs = before.lastMs();
+    secondMs = before.secondMs();
+    thirdMs = before.thirdMs();
+    usualStepMs = before.usualStepMs();
+    if (before.leaps() != null) {
+      leaps.addAll(before.leaps());
+    }
+    followLeaps(step.batch() - 1, before.heardBatch());
+    long byClock = frontMs + (step.batch() - movedBatch) * step.intervalMs();
+    long byOthers = Math.min(Windows.MAX_MS, EventTime.of(step).watermarkMs()) + lagMs;
+    plausibleMs = Math.max(byClock, byOthers) + lagMs;
+  }
+
+  /** The state to store for a front. */
+  Record stored(Front front) {
+    return front;
+  }
+
+  final void take(long timeMs) {
+    thirdMs = secondMs;
+    secondMs = lastMs;
+    lastMs = Math.max(-Windows.MAX_MS, Math.min(Windows.MAX_MS, timeMs));
+    if (!leaps.isEmpty()) {
+      vote();
+    }
+    if (lastMs > Math.max(plausibleMs, frontMs + lagMs)) {
+      leap();
+    } else if (lastMs > frontMs) {
+      frontMs = lastMs;
+      movedBatch = step.batch();
+      usualStepMs = 0;
+    }
+  }
+
+  /** A record that is not ahead of the front, as from a clock that is stuck, has no vote. */
+  private void vote() {
+    for (int i = leaps.size() - 1; i >= 0 && lastMs > frontMs; i--) {
+      Leap leap = leaps.get(i);
+      leap = isBehind(leap) ? leap.opposed() : leap.seconded();
+      if (leap.votes() > 0) {
+        leaps.set(i, leap);
+      } else {
+        leaps.remove(i);
+        usualStepMs = 0;
+      }
+    }
+  }
+
+  private boolean isBehind(Leap leap) {
+    return lastMs + lagMs < leap.startMs();
+  }
+
+  /** Takes the last record, which lies too far ahead to move the front. */
+  void leap() {
+    int top = leaps.size() - 1;
+    long fromMs = top < 0 ? Math.max(frontMs, plausibleMs - lagMs) : leaps.get(top).reachMs();
+    if (top >= 0 && lastMs <= fromMs + lagMs) {
+      leaps.set(top, leaps.get(top).reaching(lastMs));
+      return;
+    }
+    if (leaps.size() == MAX_LEAPS) {
+      mergeSmallestLeap();
+    }
+    long stepMs = fromMs < -Windows.MAX_MS ? 0 : lastMs - fromMs;
+    leaps.add(new Leap(lastMs, lastMs, stepMs, step.batch(), 1));
+  }
+
+  private void mergeSmallestLeap() {
+    int smallest = 1;
+    for (int i = 2; i < leaps.size(); i++) {
+      smallest = leaps.get(i).stepMs() <= leaps.get(smallest).stepMs() ? i : smallest;
+    }
+    long reachMs = leaps.remove(smallest).reachMs();
+    leaps.set(smallest - 1, leaps.get(smallest - 1).reaching(reachMs));
+  }
+
+  /** The front after the batch, which had records of this partition. */
+  final Front finish() {
+    long newestMs = Math.max(lastMs, Math.max(secondMs, thirdMs));
+    if (newestMs + lagMs < frontMs) {
+      frontMs = newestMs;
+      movedBatch = step.batch();
+    }
+    leaps.removeIf(leap -> leap.reachMs() <= frontMs);
+    if (leaps.size() >= LEAPS_OF_A_SPARSE_STREAM) {
+      usualStepMs = leaps.stream().mapToLong(Leap::stepMs).sorted().toArray()[leaps.size() / 2];
+    }
+    return new Front(
+        frontMs,
+        frontMs == before.timeMs() ? before.movedBatch() : movedBatch,
+        step.batch(),
+        lastMs,
+        secondMs,
+        thirdMs,
+        before.firstBatch(),
+        usualStepMs,
+        List.copyOf(leaps));
+  }
+
+  /** Lets the leaps count that have waited long enough at the end of this batch. */
+  final void followLeaps(long batch, long heardBatch) {
+    while (nextLeapBatch() <= batch) {
+      frontMs = Math.max(frontMs, leaps.remove(0).reachMs());
+      movedBatch = heardBatch;
+    }
+  }
+
+  /** The batch with which the lowest leap counts if no record comes. */
+  final long nextLeapBatch() {
+    if (leaps.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    Leap leap = leaps.get(0);
+    long unixMs = step.originMs() + leap.batch() * step.intervalMs();
+    long waitMs = leap.waitMs(frontMs, usualStepMs, unixMs);
+    boolean inDoubt = isBehind(leap) && lastMs + lagMs >= frontMs;
+    if (waitMs == Leap.NEVER || inDoubt) {
+      return Long.MAX_VALUE;
+    }
+    // Its own batch is part of the wait, but never all of it.
+    return leap.batch() + Math.max(1, step.batchesIn(waitMs) - 1);
+  }
+
+  /** The watermark that the front allows. */
+  final long allowedMs() {
+    return frontMs == UNKNOWN ? EventTime.NONE : frontMs - lagMs;
+  }
+}

@@ -1,0 +1,31 @@
+package takt.runtime.time;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import takt.api.Windows;
+
+/**
+ * How far one partition's event time has come.
+ *
+ * @param lastMs with {@code secondMs} and {@code thirdMs}, the times of its last three records
+ * @param firstBatch the one that had its first record
+ * @param usualStepMs how far apart its records have lately been, if they are sparse; otherwise 0
+ * @param leaps those that do not count yet, lowest first; null in state of version 1
+ */
+public record Front(
+    long timeMs,
+    long movedBatch,
+    long heardBatch,
+    long lastMs,
+    long secondMs,
+    long thirdMs,
+    long firstBatch,
+    long usualStepMs,
+    @Nullable List<Leap> leaps) {
+  /** Below every time, and far enough from the end of the range to add and subtract. */
+  static final long UNKNOWN = -4 * Windows.MAX_MS;
+
+  static Front firstHeardIn(long batch) {
+    return new Front(UNKNOWN, 0, 0, UNKNOWN, UNKNOWN, UNKNOWN, batch, 0, List.of());
+  }
+}
