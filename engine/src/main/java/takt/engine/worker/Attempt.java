@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -87,7 +88,12 @@ final class Attempt implements Committer.Host {
         HOLDERS_MS,
         () -> Arrays.stream(node.blocks().silentHolders()).forEach(seat -> suspect(seat, true)));
     site.tree.onNews(Progress.class, this::announce);
-    node.followers().follow(site.job, holdings.code(), node.blocks(), routes.self(), routes.size());
+    List<String> workers =
+        IntStream.range(0, routes.size())
+            .mapToObj(rank -> node.coordinators().roster().member(routes.seat(rank)).address())
+            .toList();
+    node.followers()
+        .follow(site.job, holdings.code(), new Followers.Place(routes.self(), workers, onFailure));
     if (start.checkpoint() == null) {
       holdings.abandonCheckpoint();
     } else {

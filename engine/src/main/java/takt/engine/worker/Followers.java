@@ -1,7 +1,12 @@
 package takt.engine.worker;
 
+import java.util.List;
+import java.util.function.Consumer;
+import takt.base.Post;
 import takt.engine.job.JobRecord;
 import takt.engine.job.LoadedJob;
+import takt.engine.plan.ClusterClock;
+import takt.engine.plan.Reasons;
 import takt.store.Blocks;
 
 /**
@@ -12,26 +17,41 @@ public interface Followers {
   Followers NONE =
       new Followers() {
         @Override
-        public void follow(JobRecord job, LoadedJob code, Blocks blocks, int rank, int workers) {}
+        public void join(Host host) {}
 
         @Override
-        public void unfollow(long job, Runnable done) {
+        public void follow(JobRecord job, LoadedJob code, Place place) {}
+
+        @Override
+        public void unfollow(LoadedJob code, Runnable done) {
           done.run();
         }
       };
 
-  /**
-   * Tells this worker's place in an attempt, at the start of each. A worker that has been cut off
-   * may go on with an old place, so followers must fence each other.
-   *
-   * @param rank 0 to {@code workers - 1}
-   */
-  void follow(JobRecord job, LoadedJob code, Blocks blocks, int rank, int workers);
+  /** The parts of a worker that followers use. */
+  record Host(Post post, ClusterClock clock, Blocks blocks, Reasons reasons) {}
 
   /**
-   * The job has left this worker.
+   * A worker's place in an attempt.
    *
-   * @param done to be called, on any thread, once its code is no longer in use
+   * @param workers their addresses, by rank
+   * @param failJob stops the job with the exception's message
    */
-  void unfollow(long job, Runnable done);
+  record Place(int rank, List<String> workers, Consumer<Exception> failJob) {}
+
+  /** Called once, as the worker starts. */
+  void join(Host host);
+
+  /**
+   * Tells this worker's place in an attempt, at the start of each. A worker that has been cut off
+   * may go on with an old place, so followers must be safe beside each other.
+   */
+  void follow(JobRecord job, LoadedJob code, Place place);
+
+  /**
+   * One loading of a job has left this worker. A later one may be followed already.
+   *
+   * @param done to be called, on any thread, once the code is no longer in use
+   */
+  void unfollow(LoadedJob code, Runnable done);
 }

@@ -233,7 +233,8 @@ final class JobHost {
     if (holdings == null) {
       code.close();
     } else {
-      holdings.close(() -> node.followers().unfollow(spec.id(), code::close));
+      LoadedJob loaded = holdings.code();
+      holdings.close(() -> node.followers().unfollow(loaded, code::close));
     }
   }
 

@@ -47,6 +47,7 @@ public final class Worker {
             blocks,
             () -> jobs.values().stream().map(JobHost::state).toList());
     node = new Node(world, config, post, clock, blocks, link.store(), loader, followers, link);
+    followers.join(new Followers.Host(post, clock, blocks, node.reasons()));
 
     new Neighbours(new Scope(world), config.id(), link::roster).start();
 

@@ -16,7 +16,6 @@ import takt.api.connector.SinkProvider;
 import takt.connectors.Providers;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
-import takt.engine.job.LoadedJob;
 import takt.platform.Daemons;
 import takt.server.job.OpenJob;
 
@@ -59,10 +58,6 @@ final class JobPublisher {
     this.code = code;
     spec = log.job().spec();
     control = Executors.newSingleThreadExecutor(Daemons.named("publish-" + spec.name()));
-  }
-
-  boolean runs(LoadedJob loaded) {
-    return code.equals(loaded);
   }
 
   void place(JobRecord attempt, int rank, int workers) {

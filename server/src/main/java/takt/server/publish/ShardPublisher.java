@@ -8,6 +8,7 @@ import takt.api.connector.ShardWriter;
 import takt.api.connector.Sink;
 import takt.client.JobReader;
 import takt.client.Reading;
+import takt.engine.job.JobRecord;
 
 /**
  * Claims a shard and fills it, until something fails.
@@ -35,6 +36,7 @@ final class ShardPublisher implements Chore.Work {
   @Override
   public void run() throws IOException {
     try {
+      JobRecord attempt = log.job();
       if (!log.isCurrent()) {
         Thread.sleep(ASK_AGAIN_MS);
         return;
@@ -48,7 +50,10 @@ final class ShardPublisher implements Chore.Work {
             writer.claimedAt().nextBatch());
         new Pump(reader, writer, shard == 0, this::wholeBefore).run();
       }
-      Thread.sleep(Long.MAX_VALUE); // All is published; the job is about to leave this worker.
+      // The job has ended, but may be resumed before it has left this worker.
+      while (log.job().fence().equals(attempt.fence())) {
+        Thread.sleep(ASK_AGAIN_MS);
+      }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
