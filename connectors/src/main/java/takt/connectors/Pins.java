@@ -23,11 +23,16 @@ public final class Pins {
     return JSON.writeValueAsString(object);
   }
 
+  public static int version(String pinned) throws IOException {
+    return JSON.readTree(pinned).path("version").asInt();
+  }
+
+  /** Reads this version or an earlier one, whose missing keys are then zero, false or null. */
   public static <T extends Record> T read(String pinned, int version, Class<T> type)
       throws IOException {
     ObjectNode object = JSON.readValue(pinned, ObjectNode.class);
     JsonNode found = object.remove("version");
-    if (found == null || found.asInt() != version) {
+    if (found == null || found.asInt() < 1 || found.asInt() > version) {
       throw new IOException(
           "the job's source is stored in version %s, and this Takt reads version %d: upgrade Takt"
               .formatted(found, version));

@@ -17,7 +17,7 @@ public final class EmptyIterationJob implements Job {
     int iterations = options.integer("iterations", 2000, 0, Integer.MAX_VALUE);
     Iteration<Transaction, Long> loop =
         pipeline
-            .source(Transaction.class, "label")
+            .source(Transaction.class)
             .filter(txn -> false)
             .iterate("nothing", 1, Long.class, 0L);
     Reduced<long[]> count =

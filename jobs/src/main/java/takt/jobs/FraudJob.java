@@ -24,7 +24,7 @@ public final class FraudJob implements Job {
     long[] initial = {20000, 55000, 3500, 280000, -35000, 45000, 110000, 400, 900};
     Parameter<long[]> weights = pipeline.parameter(WEIGHTS, long[].class, initial, FraudJob::check);
     pipeline
-        .source(Transaction.class, "label")
+        .source(Transaction.class)
         .map(Transaction.class, Transaction::checked)
         .keyBy(Transaction::card)
         .map(CARDS, WithCard.class, FraudJob::addCard)

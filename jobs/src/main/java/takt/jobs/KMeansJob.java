@@ -26,7 +26,7 @@ public final class KMeansJob implements Job {
     int iterations = options.integer("iterations", 100, 0, Integer.MAX_VALUE);
     Iteration<Point, Model> loop =
         pipeline
-            .source(Transaction.class, "label")
+            .source(Transaction.class)
             .map(Point.class, txn -> Point.of(txn.checked()))
             .iterate("points", 1, Model.class, Model.spread(clusters));
     Reduced<long[]> totals =

@@ -37,8 +37,8 @@ public final class RefitJob implements Job {
     int slices = options.integer("slices", 100, 1, Integer.MAX_VALUE);
     Iteration<Sample, Model> loop =
         pipeline
-            .source(Transaction.class)
-            .map(Transaction.class, Transaction::checkedWithLabel)
+            .source(Transaction.Labelled.class)
+            .map(Transaction.class, Transaction.Labelled::checked)
             .keyBy(Transaction::card)
             .map(FraudJob.CARDS, WithCard.class, RefitJob::addCard)
             .keyBy(WithCard::merchant)

@@ -1,5 +1,6 @@
 package takt.jobs;
 
+import takt.api.Lenient;
 import takt.api.RejectedException;
 
 /**
@@ -9,7 +10,7 @@ import takt.api.RejectedException;
  * @param mcc the merchant's category code
  * @param country ISO 3166, numeric
  * @param channel 0 for chip, 1 for contactless, 2 for online
- * @param label 1 for a payment known to be fraud; only a refit reads it
+ * @param label plays no part here; a refit reads it through {@link Labelled}
  */
 public record Transaction(
     long txnId,
@@ -20,7 +21,7 @@ public record Transaction(
     int mcc,
     short country,
     byte channel,
-    byte label) {
+    @Lenient byte label) {
   static final byte ONLINE = 2;
 
   /** Returns this transaction, or rejects it. */
@@ -35,9 +36,27 @@ public record Transaction(
     return this;
   }
 
-  Transaction checkedWithLabel() {
-    check("label", label, 0, 1);
-    return checked();
+  /**
+   * A transaction whose label counts.
+   *
+   * @param label 1 for a payment known to be fraud
+   */
+  record Labelled(
+      long txnId,
+      long timeMs,
+      long card,
+      long merchant,
+      long amountCents,
+      int mcc,
+      short country,
+      byte channel,
+      byte label) {
+    Transaction checked() {
+      check("label", label, 0, 1);
+      return new Transaction(
+              txnId, timeMs, card, merchant, amountCents, mcc, country, channel, label)
+          .checked();
+    }
   }
 
   private static void check(String field, long value, long min, long max) {

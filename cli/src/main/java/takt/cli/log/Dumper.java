@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
+import takt.api.Lenient;
 import takt.api.connector.Cut;
 import takt.api.connector.Decoder;
 import takt.api.connector.Position;
@@ -33,7 +34,7 @@ final class Dumper {
       int mcc,
       short country,
       byte channel,
-      @Nullable Byte label) {}
+      @Lenient @Nullable Byte label) {}
 
   private record Due(long batch, Position from) {}
 

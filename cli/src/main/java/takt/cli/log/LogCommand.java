@@ -41,7 +41,7 @@ public final class LogCommand {
         throw new IllegalArgumentException("--batch is " + intervalMs + "ms; give 1ms to 1d");
       }
       SourceContext context =
-          new SourceContext("dump", 0, intervalMs, Dumper.Fields.class, Set.of("label"));
+          new SourceContext("dump", 0, intervalMs, Dumper.Fields.class, Set.of());
       SourceProvider provider = Providers.source(address);
       try (Source source = provider.open(provider.pin(address, context), context)) {
         if (!source.bounded()) {

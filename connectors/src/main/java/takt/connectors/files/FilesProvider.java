@@ -8,8 +8,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import takt.api.connector.InputLostException;
+import takt.api.connector.Semantics;
 import takt.api.connector.Source;
 import takt.api.connector.SourceContext;
 import takt.api.connector.SourceProvider;
@@ -17,19 +18,13 @@ import takt.connectors.PathAddress;
 import takt.connectors.Pins;
 import takt.connectors.format.DecodeException;
 
-/** Serves {@code files:DIR?records=N&delimiter=C}. The list of files is fixed at submit. */
+/** Serves {@code files:DIR?OPTIONS}. The list of files is fixed at submit. */
 public final class FilesProvider implements SourceProvider {
-  private static final int VERSION = 1;
-
-  /** The list is stored with the job, in one metastore entry. */
-  private static final int MAX_FILES = 4096;
-
+  private static final List<String> OPTIONS = List.of("records", "delimiter", "include", "format");
   private static final int MAX_RECORDS_PER_BATCH = 10_000_000;
 
   /** Bounds how long a submit takes. Files beyond it are known by size and time alone. */
   private static final long MAX_CHECKSUMMED_BYTES = 1L << 30;
-
-  record Pin(String folder, int records, char delimiter, List<PinnedFile> files) {}
 
   @Override
   public String scheme() {
@@ -38,95 +33,95 @@ public final class FilesProvider implements SourceProvider {
 
   @Override
   public String pin(String address, SourceContext context) throws IOException {
-    PathAddress parsed = PathAddress.parse(address, List.of("records", "delimiter"));
-    int records = records(parsed.options().getOrDefault("records", "10000"));
-    char delimiter = delimiter(parsed.options().getOrDefault("delimiter", ","));
+    PathAddress parsed = PathAddress.parse(address, OPTIONS);
+    Map<String, String> options = parsed.options();
+    int records = records(options.getOrDefault("records", "10000"));
+    char delimiter = delimiter(options.getOrDefault("delimiter", ","));
+    boolean anyDelimiter = !options.containsKey("delimiter");
+    Layout unnamed = format(options.get("format"));
     Path path = parsed.path();
-    Path folder = Files.isRegularFile(path) ? Objects.requireNonNull(path.getParent()) : path;
+    if (!Files.exists(path)) {
+      throw new IllegalArgumentException("there is no folder at " + path);
+    }
+    boolean single = !Files.isDirectory(path);
+    Path folder = single ? Objects.requireNonNull(path.getParent()) : path;
+    List<String> names =
+        single
+            ? List.of(String.valueOf(path.getFileName()))
+            : Listing.of(folder, options.get("include"), unnamed != null);
     List<PinnedFile> files = new ArrayList<>();
     long budgetBytes = MAX_CHECKSUMMED_BYTES;
-    for (String name : names(path)) {
-      Path file = folder.resolve(name);
-      if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
-        throw new IllegalArgumentException(file + " is not a file that the cluster can read");
+    for (String name : names) {
+      Layout usual = Layout.usualFor(name);
+      Layout layout = usual != null ? usual : unnamed;
+      if (layout == null) {
+        throw Listing.unreadable(folder, name);
       }
-      BasicFileAttributes now = Files.readAttributes(file, BasicFileAttributes.class);
-      long checksum = PinnedFile.NO_CHECKSUM;
-      if (now.size() <= budgetBytes) {
-        budgetBytes -= now.size();
-        checksum = PinnedFile.checksumOf(file);
+      if (layout.isCsv() && !anyDelimiter) {
+        layout = Layout.separatedBy(delimiter);
       }
-      PinnedFile pinned =
-          new PinnedFile(name, now.size(), now.lastModifiedTime().toMillis(), checksum);
-      checkHeader(new InputFile(folder, pinned, delimiter), file, context);
-      files.add(pinned);
+      PinnedFile file = asItIsNow(folder, name, layout, budgetBytes);
+      budgetBytes -= file.checksum() == PinnedFile.NO_CHECKSUM ? 0 : file.sizeBytes();
+      try {
+        files.add(FileCheck.check(folder, file, anyDelimiter, context));
+      } catch (InputLostException e) {
+        throw new IllegalArgumentException(e.getMessage(), e);
+      }
     }
-    return Pins.write(VERSION, new Pin(folder.toString(), records, delimiter, files));
+    return new FilesPin(folder.toString(), records, delimiter, files).write();
   }
 
   @Override
   public Source open(String pinned, SourceContext context) throws IOException {
-    Pin pin = Pins.read(pinned, VERSION, Pin.class);
+    FilesPin pin = FilesPin.read(pinned);
     Path folder = Path.of(pin.folder());
     List<InputFile> files =
-        pin.files().stream().map(file -> new InputFile(folder, file, pin.delimiter())).toList();
-    return new FilesSource(files, pin.records(), context.optionalFields(), identity(pin));
+        pin.files().stream().map(file -> new InputFile(folder, file, context)).toList();
+    if (Pins.version(pinned) == 1 && context.semantics() != Semantics.V1) {
+      requireHeaders(files, context);
+    }
+    return new FilesSource(files, pin.records(), pin.identity());
   }
 
-  /** Leaves out the folder and the files' times, so that a copy elsewhere is the same input. */
-  private static Map<String, String> identity(Pin pin) {
-    String listing =
-        pin.files().stream()
-            .map(file -> file.name() + "/" + file.sizeBytes() + "/" + file.checksum())
-            .collect(Collectors.joining("/"));
-    return Map.of(
-        "option 'records'", Integer.toString(pin.records()),
-        "delimiter", "'" + pin.delimiter() + "'",
-        "content", pin.files().size() + " files with " + Pins.fingerprint(listing));
-  }
-
-  private static List<String> names(Path path) throws IOException {
-    if (!Files.exists(path)) {
-      throw new IllegalArgumentException("there is no folder at " + path);
-    }
-    List<String> names;
-    try (Stream<Path> entries = Files.isDirectory(path) ? Files.list(path) : Stream.of(path)) {
-      names =
-          entries
-              .filter(entry -> !Files.isDirectory(entry))
-              .map(entry -> String.valueOf(entry.getFileName()))
-              .filter(
-                  n -> PinnedFile.hasExtension(n, ".csv") || PinnedFile.hasExtension(n, ".jsonl"))
-              .limit(MAX_FILES + 1)
-              .sorted()
-              .toList();
-    }
-    if (names.isEmpty()) {
-      throw new IllegalArgumentException(
-          "there is no .csv or .jsonl file at "
-              + path
-              + "; JSON must have one object a line, in a file whose name ends in .jsonl");
-    }
-    if (names.size() > MAX_FILES) {
-      throw new IllegalArgumentException(
-          path + " has more than " + MAX_FILES + " input files: join them into fewer");
-    }
-    return names;
-  }
-
-  private static void checkHeader(InputFile input, Path file, SourceContext context)
+  /** These headers were checked at submit by older rules, which let some ambiguous ones pass. */
+  private static void requireHeaders(List<InputFile> files, SourceContext context)
       throws IOException {
-    try {
-      input.decoder(context.recordType(), context.optionalFields());
-    } catch (DecodeException e) {
+    for (InputFile file : files) {
+      try {
+        file.decoder(context.recordType());
+      } catch (DecodeException e) {
+        throw new IllegalArgumentException(file.path() + " has a bad header: " + e.getMessage(), e);
+      } catch (InputLostException reportedOnceItIsNeeded) {
+        // A finished job's files may be gone.
+      }
+    }
+  }
+
+  private static PinnedFile asItIsNow(Path folder, String name, Layout layout, long budgetBytes)
+      throws IOException {
+    Path file = folder.resolve(name);
+    if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
       throw new IllegalArgumentException(
           file
-              + " has a bad header: "
-              + e.getMessage()
-              + ". The first line must name the columns, in UTF-8. If commas do not separate"
-              + " them, add the option ?delimiter=; or ?delimiter=tab",
-          e);
+              + " is not a file that the cluster can read"
+              + (name.contains("\uFFFD") ? "; give it a name in UTF-8" : ""));
     }
+    BasicFileAttributes now = Files.readAttributes(file, BasicFileAttributes.class);
+    long checksum =
+        now.size() <= budgetBytes ? PinnedFile.checksumOf(file) : PinnedFile.NO_CHECKSUM;
+    return new PinnedFile(name, now.size(), now.lastModifiedTime().toMillis(), checksum, layout);
+  }
+
+  private static @Nullable Layout format(@Nullable String text) {
+    if (text == null) {
+      return null;
+    }
+    return switch (text) {
+      case "csv" -> Layout.COMMAS;
+      case "json" -> Layout.JSON_LINES;
+      default ->
+          throw new IllegalArgumentException("format is '" + text + "', but must be csv or json");
+    };
   }
 
   private static int records(String text) {

@@ -3,12 +3,9 @@ package takt.connectors.files;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import takt.api.connector.Cut;
 import takt.api.connector.Decoder;
 import takt.api.connector.Position;
 import takt.api.connector.ReaderContext;
-import takt.api.connector.RecordSink;
 import takt.api.connector.Source;
 import takt.api.connector.SourceReader;
 
@@ -16,18 +13,12 @@ import takt.api.connector.SourceReader;
 final class FilesSource implements Source {
   private final List<InputFile> files;
   private final int recordsPerBatch;
-  private final Set<String> optionalFields;
   private final Map<String, String> identity;
 
-  FilesSource(
-      List<InputFile> files,
-      int recordsPerBatch,
-      Set<String> optionalFields,
-      Map<String, String> identity) {
+  FilesSource(List<InputFile> files, int recordsPerBatch, Map<String, String> identity) {
     this.identity = identity;
     this.files = files;
     this.recordsPerBatch = recordsPerBatch;
-    this.optionalFields = optionalFields;
   }
 
   @Override
@@ -52,27 +43,11 @@ final class FilesSource implements Source {
 
   @Override
   public <T> Decoder<T> decoder(int partition, Class<T> type) throws IOException {
-    return files.get(partition).decoder(type, optionalFields);
+    return files.get(partition).decoder(type);
   }
 
   @Override
   public SourceReader open(List<Position> starts, ReaderContext context) {
-    RecordScanner.Buffer buffer = new RecordScanner.Buffer();
-    return new SourceReader() {
-      @Override
-      public boolean isAlwaysReady() {
-        return true;
-      }
-
-      @Override
-      public Cut read(long batch, Position from, RecordSink into) throws IOException {
-        return files.get(from.partition()).read(from, recordsPerBatch, batch + 1, buffer, into);
-      }
-
-      @Override
-      public void reread(Position from, Position to, RecordSink into) throws IOException {
-        files.get(from.partition()).read(from, to.offset() - from.offset(), 0, buffer, into);
-      }
-    };
+    return new FilesReader(files, recordsPerBatch);
   }
 }

@@ -1,92 +1,145 @@
 package takt.connectors.files;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.util.Set;
-import takt.api.connector.Cut;
+import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import takt.api.connector.Decoder;
 import takt.api.connector.InputLostException;
-import takt.api.connector.Position;
 import takt.api.connector.RecordSink;
+import takt.api.connector.Semantics;
+import takt.api.connector.SourceContext;
 import takt.connectors.format.CsvDecoder;
 import takt.connectors.format.DecodeException;
 import takt.connectors.format.Format;
 
 /**
- * One partition of the file source. A position's mark is a byte position, and 0 lies before the
- * header. The file is open only during a call, so a folder may have any number. Thread-safe.
+ * One partition of the file source. A position's mark is a byte position in the file's text, after
+ * unpacking, and 0 lies before the header. Thread-safe.
  */
 final class InputFile {
   private final Path path;
   private final PinnedFile pinned;
-  private final boolean csv;
-  private final char delimiter;
+  private final SourceContext job;
 
   /** The last modification time at which the content was known to be the pinned one. */
   private volatile long trustedModifiedMs;
 
-  InputFile(Path folder, PinnedFile pinned, char delimiter) {
+  InputFile(Path folder, PinnedFile pinned, SourceContext job) {
     this.path = folder.resolve(pinned.name());
     this.pinned = pinned;
-    this.csv = PinnedFile.hasExtension(pinned.name(), ".csv");
-    this.delimiter = delimiter;
+    this.job = job;
     this.trustedModifiedMs = pinned.modifiedMs();
   }
 
+  Path path() {
+    return path;
+  }
+
+  Layout layout() {
+    return pinned.layout();
+  }
+
+  boolean isCompressed() {
+    return Layout.isGzip(pinned.name()) && pinned.sizeBytes() > 0;
+  }
+
   /** Throws {@link DecodeException} if the file's header cannot serve the type. */
-  <T> Decoder<T> decoder(Class<T> type, Set<String> optionalFields) throws IOException {
-    byte[] header = csv ? scan(0, new RecordScanner.Buffer(), RecordScanner::nextCopy) : null;
+  <T> Decoder<T> decoder(Class<T> type) throws IOException {
+    byte[] header = layout().isCsv() ? firstRecord() : new byte[0];
     Decoder<T> decoder =
-        header == null || header.length == 0
-            ? (csv ? Format.CSV : Format.JSON).decoder(type, optionalFields)
-            : CsvDecoder.withHeader(type, optionalFields, header, delimiter);
+        header.length == 0
+            ? (layout().isCsv() ? Format.CSV : Format.JSON).decoder(type, job)
+            : CsvDecoder.withHeader(type, job, header, layout().delimiter());
+    // In a file of one column, a value may well be the same word as the header.
+    boolean refusesHeader =
+        job.semantics() != Semantics.V1
+            && new String(header, ISO_8859_1).indexOf(layout().delimiter()) >= 0;
+    int headerLength = refusesHeader ? header.length : -1;
     return (bytes, start, length) -> {
       if (length > RecordScanner.MAX_RECORD_BYTES) {
         throw new DecodeException("longer than 1 MiB; only its start is shown");
+      }
+      if (length == headerLength
+          && Arrays.equals(bytes, start, start + length, header, 0, length)) {
+        throw new DecodeException("the header is repeated");
       }
       return decoder.decode(bytes, start, length);
     };
   }
 
-  /** Hands over up to {@code count} records. The cut says whether more follow. */
-  Cut read(Position from, long count, long nextBatch, RecordScanner.Buffer buffer, RecordSink into)
-      throws IOException {
-    return scan(
-        from.mark(),
-        buffer,
-        scanner -> {
-          if (csv && from.mark() == 0) {
-            scanner.nextCopy();
-          }
-          long offset = from.offset();
-          while (offset - from.offset() < count && scanner.hasNext()) {
-            scanner.next(offset++, into);
-          }
-          boolean more = scanner.hasNext();
-          Position end = new Position(from.partition(), offset, scanner.position());
-          return new Cut(end, more ? nextBatch : Cut.ENDED, 0);
-        });
-  }
-
-  private interface Scan<R> {
-    R run(RecordScanner scanner) throws IOException;
-  }
-
-  private <R> R scan(long position, RecordScanner.Buffer buffer, Scan<R> scan) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
-      R result = scan.run(new RecordScanner(channel, position, csv, delimiter, buffer));
-      requireUnchanged(); // Afterwards, so that a change during the read is seen too.
-      return result;
-    } catch (NoSuchFileException e) {
-      throw lost("is missing on a worker; every worker needs it at that path");
+  /** The header or the first line of JSON, or no bytes if the file is blank. */
+  byte[] firstRecord() throws IOException {
+    try (RecordScanner scanner = scanner(0, RecordScanner.Buffer.small())) {
+      scanner.skipByteOrderMark();
+      byte[] first = scanner.nextCopy();
+      requireUnchanged();
+      return first;
     }
   }
 
-  private void requireUnchanged() throws IOException {
+  /** Hands over the first records for as long as they are wanted, and says whether more follow. */
+  boolean readWhile(BooleanSupplier wanted, RecordSink into) throws IOException {
+    try (RecordScanner scanner = records(0, RecordScanner.Buffer.small())) {
+      for (long offset = 0; wanted.getAsBoolean() && scanner.hasNext(); offset++) {
+        scanner.next(offset, into);
+      }
+      return scanner.hasNext();
+    }
+  }
+
+  /** Opens the file before the first record that follows a mark. */
+  RecordScanner records(long mark, RecordScanner.Buffer buffer) throws IOException {
+    RecordScanner scanner = scanner(mark, buffer);
+    try {
+      if (mark == 0) {
+        scanner.skipByteOrderMark();
+        if (layout().isCsv()) {
+          scanner.nextCopy();
+        }
+      }
+      return scanner;
+    } catch (IOException e) {
+      scanner.close();
+      throw e;
+    }
+  }
+
+  private RecordScanner scanner(long mark, RecordScanner.Buffer buffer) throws IOException {
+    FileChannel channel;
+    try {
+      channel = FileChannel.open(path);
+    } catch (NoSuchFileException e) {
+      throw missing();
+    }
+    InputStream text =
+        isCompressed()
+            ? new GzipText(channel, mark, path)
+            : Channels.newInputStream(channel.position(mark));
+    return new RecordScanner(text, mark, layout(), job.semantics(), buffer);
+  }
+
+  void requireUnchanged() throws IOException {
+    try {
+      compareWithPinned();
+    } catch (NoSuchFileException e) {
+      throw missing();
+    }
+  }
+
+  private InputLostException missing() {
+    return lost("is missing on a worker; every worker needs it at that path");
+  }
+
+  private void compareWithPinned() throws IOException {
     BasicFileAttributes now = Files.readAttributes(path, BasicFileAttributes.class);
     if (now.size() != pinned.sizeBytes()) {
       throw lost("has " + now.size() + " bytes, and had " + pinned.sizeBytes() + " at submit");

@@ -5,20 +5,20 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Locale;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 
 /**
  * A file as it was at submit.
  *
+ * @param name its path within the folder
  * @param checksum the content's CRC-32C, or {@link #NO_CHECKSUM}
  */
-record PinnedFile(String name, long sizeBytes, long modifiedMs, long checksum) {
+record PinnedFile(String name, long sizeBytes, long modifiedMs, long checksum, Layout layout) {
   static final long NO_CHECKSUM = -1;
 
-  static boolean hasExtension(String name, String extension) {
-    return name.toLowerCase(Locale.ROOT).endsWith(extension);
+  PinnedFile as(Layout other) {
+    return new PinnedFile(name, sizeBytes, modifiedMs, checksum, other);
   }
 
   static long checksumOf(Path file) throws IOException {

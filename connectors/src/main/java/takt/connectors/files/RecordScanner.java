@@ -1,32 +1,49 @@
 package takt.connectors.files;
 
 import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
+import java.io.InputStream;
 import java.util.Arrays;
 import takt.api.connector.RecordSink;
+import takt.api.connector.Semantics;
 
 /**
  * Finds the records in a file's bytes, without decoding them, so that a bad record spoils no other.
- * It skips a byte order mark and blank lines. A line ends with LF, CR or both.
+ * It skips a byte order mark and blank lines, to which CSV rows without any value count. A line
+ * ends with LF, CR or both.
  */
-final class RecordScanner {
+final class RecordScanner implements Closeable {
   /** A longer record is handed over cut to one byte more than this. */
   static final int MAX_RECORD_BYTES = 1 << 20;
 
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
   private static final int FIRST_READ_BYTES = 4 << 10;
-  private static final int MAX_READ_BYTES = 128 << 10;
 
-  /** Space that one thread's scanners use in turn. */
+  /** The space that a scanner reads into. */
   static final class Buffer {
+    private final int maxReadBytes;
     private byte[] bytes = new byte[FIRST_READ_BYTES];
+
+    private Buffer(int maxReadBytes) {
+      this.maxReadBytes = maxReadBytes;
+    }
+
+    /** For one thread's scanners to use in turn. */
+    static Buffer shared() {
+      return new Buffer(128 << 10);
+    }
+
+    /** For one scanner, of which there may be thousands. */
+    static Buffer small() {
+      return new Buffer(8 << 10);
+    }
   }
 
-  private final FileChannel file;
+  private final InputStream file;
   private final boolean csv;
   private final char delimiter;
+  private final boolean skipsEmptyRows;
   private final Buffer buffer;
   private int readBytes = FIRST_READ_BYTES;
 
@@ -37,17 +54,21 @@ final class RecordScanner {
   private int limit;
   private boolean atEnd;
 
-  RecordScanner(FileChannel file, long position, boolean csv, char delimiter, Buffer buffer)
-      throws IOException {
+  /** Takes a stream that stands at this position of the file's text. */
+  RecordScanner(
+      InputStream file, long position, Layout layout, Semantics semantics, Buffer buffer) {
     this.file = file;
     this.base = position;
-    this.csv = csv;
-    this.delimiter = delimiter;
+    this.csv = layout.isCsv();
+    this.delimiter = layout.delimiter();
+    this.skipsEmptyRows = csv && semantics != Semantics.V1;
     this.buffer = buffer;
+  }
+
+  /** To be called first, at the start of a file. */
+  void skipByteOrderMark() throws IOException {
     int mark = BYTE_ORDER_MARK.length;
-    if (position == 0
-        && fill()
-        && Arrays.equals(buffer.bytes, 0, Math.min(mark, limit), BYTE_ORDER_MARK, 0, mark)) {
+    if (fill() && Arrays.equals(buffer.bytes, 0, Math.min(mark, limit), BYTE_ORDER_MARK, 0, mark)) {
       start = mark;
     }
   }
@@ -68,13 +89,30 @@ final class RecordScanner {
       if (RecordEnds.isLineEnd(next)) {
         start += blanks + 1;
         blanks = 0;
-      } else if (next == ' ' || next == '\t') {
+      } else if (next == ' ' || next == '\t' || (skipsEmptyRows && next == delimiter)) {
         blanks++;
+      } else if (next == '"' && skipsEmptyRows && isEmptyCellOfSeveral(blanks)) {
+        blanks += 2;
       } else {
         break;
       }
     }
     return true;
+  }
+
+  /** Whether the quote at this distance from the start opens {@code ""}, beside a delimiter. */
+  private boolean isEmptyCellOfSeveral(int distance) throws IOException {
+    if (limit - start < distance + 3) {
+      fill();
+    }
+    byte[] bytes = buffer.bytes;
+    int at = start + distance;
+    if (at + 1 == limit || bytes[at + 1] != '"') {
+      return false;
+    }
+    byte after = at + 2 < limit ? bytes[at + 2] : (byte) '\n';
+    return after == delimiter
+        || (RecordEnds.isLineEnd(after) && distance > 0 && bytes[at - 1] == delimiter);
   }
 
   /** Hands over the record that {@link #hasNext} found, without its line end. */
@@ -120,10 +158,15 @@ final class RecordScanner {
     System.arraycopy(old, start, buffer.bytes, 0, kept);
     base += start;
     start = 0;
-    int count = file.read(ByteBuffer.wrap(buffer.bytes, kept, readBytes), base + kept);
-    atEnd = count < 0;
-    limit = kept + Math.max(0, count);
-    readBytes = Math.min(MAX_READ_BYTES, 2 * readBytes);
+    int count = file.readNBytes(buffer.bytes, kept, readBytes);
+    atEnd = count == 0;
+    limit = kept + count;
+    readBytes = Math.min(buffer.maxReadBytes, 2 * readBytes);
     return !atEnd;
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
   }
 }

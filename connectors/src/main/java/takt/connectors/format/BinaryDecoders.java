@@ -10,7 +10,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import takt.api.connector.Decoder;
 
 /**
@@ -27,7 +26,7 @@ final class BinaryDecoders {
       new ClassValue<>() {
         @Override
         protected Decoder<?> computeValue(Class<?> type) {
-          RecordShape shape = new RecordShape(type, Set.of());
+          RecordShape shape = new RecordShape(type);
           FixedLayout layout = FixedLayout.of(shape);
           return layout != null ? fixed(layout) : variable(shape);
         }

@@ -5,21 +5,23 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Decoder;
+import takt.api.connector.Semantics;
+import takt.api.connector.SourceContext;
 
 /** Decodes one CSV record. A cell for an array, a list or a nested record holds JSON. */
 public final class CsvDecoder<T> implements Decoder<T> {
-  private static final int MAX_COLUMNS_SHOWN = 12;
-
   private final Class<T> type;
   private final RecordShape shape;
   private final CsvSplitter cells;
   private final PlainText plain = new PlainText();
   private final char delimiter;
   private final int columns;
+
+  /** A row with fewer cells is torn. */
+  private final int leastCells;
 
   /** The column of each field, or -1. */
   private final int[] columnOf;
@@ -28,11 +30,17 @@ public final class CsvDecoder<T> implements Decoder<T> {
   private final int[] fieldOf;
 
   private CsvDecoder(
-      Class<T> type, RecordShape shape, char delimiter, int columns, int[] columnOf) {
+      Class<T> type,
+      RecordShape shape,
+      char delimiter,
+      int columns,
+      int leastCells,
+      int[] columnOf) {
     this.type = type;
     this.shape = shape;
     this.delimiter = delimiter;
     this.columns = columns;
+    this.leastCells = leastCells;
     this.columnOf = columnOf;
     cells = new CsvSplitter(delimiter);
     fieldOf = new int[columns];
@@ -44,53 +52,36 @@ public final class CsvDecoder<T> implements Decoder<T> {
     }
   }
 
-  static <T> CsvDecoder<T> inComponentOrder(Class<T> type, Set<String> optionalFields) {
-    RecordShape shape = new RecordShape(type, optionalFields);
+  /** Without a header, a record may leave out optional fields at its end. */
+  static <T> CsvDecoder<T> inComponentOrder(Class<T> type, RecordShape shape) {
     int[] columnOf = IntStream.range(0, shape.size()).toArray();
-    return new CsvDecoder<>(type, shape, ',', shape.size(), columnOf);
+    return new CsvDecoder<>(type, shape, ',', shape.size(), 0, columnOf);
   }
 
   /**
-   * Makes a decoder that finds its columns by a header line, whatever their order, letter case and
-   * padding. A space in a name counts as an underscore.
+   * Makes a decoder that finds its columns by a header line, in any order.
    *
    * @throws DecodeException if the header is not CSV, or lacks or repeats a needed column
    */
   public static <T> CsvDecoder<T> withHeader(
-      Class<T> type, Set<String> optionalFields, byte[] header, char delimiter)
-      throws DecodeException {
-    RecordShape shape = new RecordShape(type, optionalFields);
+      Class<T> type, SourceContext job, byte[] header, char delimiter) throws DecodeException {
+    RecordShape shape = new RecordShape(type, job.optionalFields(), job.semantics());
     CsvSplitter cells = new CsvSplitter(delimiter);
     int columns = cells.split(header, 0, header.length);
     List<String> names = new ArrayList<>();
     for (int column = 0; column < columns; column++) {
       int start = cells.trimmedStart(column);
-      String name = new String(cells.text(), start, cells.trimmedEnd(column, start) - start);
-      names.add(name.toLowerCase(Locale.ROOT).replace(' ', '_'));
+      names.add(new String(cells.text(), start, cells.trimmedEnd(column, start) - start));
     }
-    int[] columnOf = new int[shape.size()];
-    Arrays.setAll(columnOf, field -> names.indexOf(shape.field(field).name()));
-    List<String> missing = new ArrayList<>();
-    for (int i = 0; i < columnOf.length; i++) {
-      RecordShape.Field field = shape.field(i);
-      if (columnOf[i] != names.lastIndexOf(field.name())) {
-        throw new DecodeException("the column " + field.name() + " appears twice");
-      }
-      if (columnOf[i] < 0 && field.required()) {
-        missing.add(field.name());
-      }
+    if (job.semantics() == Semantics.V1) {
+      names.replaceAll(name -> name.toLowerCase(Locale.ROOT).replace(' ', '_'));
+      int[] columnOf = new int[shape.size()];
+      Arrays.setAll(columnOf, field -> names.indexOf(shape.field(field).name()));
+      return new CsvDecoder<>(type, shape, delimiter, columns, 0, columnOf);
     }
-    if (!missing.isEmpty()) {
-      throw new DecodeException(
-          "no column named " + String.join(", ", missing) + " among " + shown(names));
-    }
-    return new CsvDecoder<>(type, shape, delimiter, columns, columnOf);
-  }
-
-  private static String shown(List<String> names) {
-    List<String> first =
-        names.stream().limit(MAX_COLUMNS_SHOWN).map(DecodeException::quoted).toList();
-    return String.join(", ", first) + (names.size() > first.size() ? ", ..." : "");
+    int[] columnOf = shape.names().columns(names);
+    return new CsvDecoder<>(
+        type, shape, delimiter, columns, FieldNames.namedWidth(names), columnOf);
   }
 
   @Override
@@ -137,6 +128,10 @@ public final class CsvDecoder<T> implements Decoder<T> {
   /** Decodes any record, plain or not. */
   T parse(byte[] bytes, int start, int length) throws IOException {
     int count = cells.split(bytes, start, length);
+    if (count < leastCells) {
+      throw new DecodeException(
+          count + " values for " + leastCells + " columns; the row is cut off");
+    }
     for (int surplus = columns; surplus < count; surplus++) {
       // A stray delimiter, as in 1,234, has moved the values after it to the wrong columns.
       if (cells.trimmedStart(surplus) < cells.end(surplus)) {
@@ -153,7 +148,7 @@ public final class CsvDecoder<T> implements Decoder<T> {
       try {
         values[i] = value(field, column);
       } catch (DecodeException e) {
-        if (!field.optional()) {
+        if (!field.lenient()) {
           throw e.in(field.name());
         }
       }

@@ -4,6 +4,8 @@ import java.util.Locale;
 import java.util.OptionalInt;
 import java.util.Set;
 import takt.api.connector.Decoder;
+import takt.api.connector.Semantics;
+import takt.api.connector.SourceContext;
 
 /** How a record is laid out in bytes. */
 public enum Format {
@@ -11,7 +13,7 @@ public enum Format {
   BINARY,
   /** One line of comma-separated values, with the components in order. */
   CSV,
-  /** One object, whose keys are the components' names in snake case. */
+  /** One object, whose keys are the components' names. */
   JSON;
 
   /** The format that an address names, such as {@code json}. */
@@ -27,21 +29,30 @@ public enum Format {
   /**
    * Makes a decoder for use by one thread. It throws {@link DecodeException} for a bad record.
    *
-   * @param optionalFields components, by either spelling, that read as zero or null when a text
-   *     record lacks them or holds a bad value for them
+   * @param optionalFields components, by either spelling, that a text record may lack
    * @throws IllegalArgumentException with a message for the user, if the class cannot be decoded
    */
   public <T> Decoder<T> decoder(Class<T> type, Set<String> optionalFields) {
+    return decoder(type, optionalFields, Semantics.LATEST);
+  }
+
+  /** Makes a decoder that reads a job's input by the job's rules. */
+  public <T> Decoder<T> decoder(Class<T> type, SourceContext job) {
+    return decoder(type, job.optionalFields(), job.semantics());
+  }
+
+  private <T> Decoder<T> decoder(Class<T> type, Set<String> optionalFields, Semantics semantics) {
     return switch (this) {
       case BINARY -> BinaryDecoders.of(type);
-      case CSV -> CsvDecoder.inComponentOrder(type, optionalFields);
-      case JSON -> new JsonDecoder<>(type, optionalFields);
+      case CSV ->
+          CsvDecoder.inComponentOrder(type, new RecordShape(type, optionalFields, semantics));
+      case JSON -> new JsonDecoder<>(type, new RecordShape(type, optionalFields, semantics));
     };
   }
 
   /** The size of a class's records in the binary format, if they all have the same. */
   public static OptionalInt binarySizeBytes(Class<?> type) {
-    FixedLayout layout = FixedLayout.of(new RecordShape(type, Set.of()));
+    FixedLayout layout = FixedLayout.of(new RecordShape(type));
     return layout == null ? OptionalInt.empty() : OptionalInt.of(layout.sizeBytes());
   }
 

@@ -2,28 +2,42 @@ package takt.connectors.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import java.io.IOException;
 import java.nio.CharBuffer;
-import java.util.Arrays;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Decoder;
 
 /** Decodes one JSON object. Keys that the record class lacks are ignored. */
 final class JsonDecoder<T> implements Decoder<T> {
+  private static final int NOT_PLAIN = -2;
+
   private final Class<T> type;
   private final RecordShape shape;
   private final Utf8Buffer utf8 = new Utf8Buffer();
   private final PlainText plain = new PlainText();
 
-  /** Each field's name in quotes. */
+  /** Each field's name in quotes, as the input last spelled it. */
   private final byte[][] keys;
 
-  JsonDecoder(Class<T> type, Set<String> optionalFields) {
+  /** Each field's {@link PlainText#nameHash}. */
+  private final int[] hashes;
+
+  JsonDecoder(Class<T> type, RecordShape shape) {
     this.type = type;
-    this.shape = new RecordShape(type, optionalFields);
+    this.shape = shape;
     keys = new byte[shape.size()][];
-    Arrays.setAll(keys, i -> ('"' + shape.field(i).name() + '"').getBytes(UTF_8));
+    hashes = new int[shape.size()];
+    for (int i = 0; i < keys.length; i++) {
+      keys[i] = quoted(shape.field(i).name());
+      byte[] folded = FieldNames.fold(shape.field(i).name()).getBytes(UTF_8);
+      hashes[i] = PlainText.nameHash(folded, 0, folded.length);
+    }
+  }
+
+  private static byte[] quoted(String name) {
+    return ('"' + new String(JsonStringEncoder.getInstance().quoteAsString(name)) + '"')
+        .getBytes(UTF_8);
   }
 
   @Override
@@ -47,8 +61,8 @@ final class JsonDecoder<T> implements Decoder<T> {
     int likely = 0;
     do {
       plain.skipSpaces();
-      int field = readKey(likely);
-      if ((field < 0 && !plain.skipQuoted()) || !plain.skip(':')) {
+      int field = likely < keys.length && plain.skip(keys[likely]) ? likely : readKey();
+      if (field == NOT_PLAIN || !plain.skip(':')) {
         return false;
       }
       plain.skipSpaces();
@@ -61,19 +75,31 @@ final class JsonDecoder<T> implements Decoder<T> {
     return plain.skip('}') && plain.isAtEnd();
   }
 
-  /** Moves past a field's key and gives its index, or stays and gives -1. */
-  private int readKey(int likely) {
-    for (int field = likely; field < keys.length; field++) {
-      if (plain.skip(keys[field])) {
-        return field;
+  /** Moves past a key, and gives its field, {@link FieldNames#NONE} or {@link #NOT_PLAIN}. */
+  private int readKey() {
+    int start = plain.position();
+    if (!plain.skipQuoted()) {
+      return NOT_PLAIN;
+    }
+    int hash = plain.nameHashSince(start);
+    for (int field = 0; field < hashes.length; field++) {
+      if (hashes[field] == hash) {
+        return plain.hasReadSince(start, keys[field]) ? field : learn(plain.quotedSince(start));
       }
     }
-    for (int field = 0; field < likely; field++) {
-      if (plain.skip(keys[field])) {
-        return field;
-      }
+    return FieldNames.NONE;
+  }
+
+  private int learn(String key) {
+    int field = shape.resembledBy(key);
+    if (field == FieldNames.NONE) {
+      return field;
     }
-    return -1;
+    if (!shape.names().takes(field, key)) {
+      return NOT_PLAIN;
+    }
+    keys[field] = quoted(key);
+    return field;
   }
 
   private boolean readValue(int field, @Nullable Object[] values) {

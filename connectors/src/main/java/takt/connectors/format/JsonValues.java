@@ -8,6 +8,8 @@ import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Reads JSON text as a value of a given type. No kind of token is converted to another. */
@@ -74,16 +76,24 @@ final class JsonValues {
     JsonStreamContext object = parser.getParsingContext();
     @Nullable Object[] values = new Object[shape.size()];
     boolean[] seen = new boolean[shape.size()];
+    Map<Integer, String> misspelled = null;
     int likely = 0;
     while (true) {
       // Matching the expected key is much cheaper than looking one up.
       boolean inOrder = parser.nextFieldName(shape.jsonKey(likely));
       if (parser.hasToken(JsonToken.END_OBJECT)) {
+        requireSeen(misspelled, seen, shape);
         return shape.make(values);
       }
-      int index = inOrder && likely < seen.length ? likely : shape.indexOf(parser.currentName());
+      String key = parser.currentName();
+      int index = inOrder && likely < seen.length ? likely : shape.resembledBy(key);
       JsonToken token = parser.nextToken();
-      if (index < 0) {
+      if (index != FieldNames.NONE && !shape.names().takes(index, key)) {
+        misspelled = misspelled != null ? misspelled : new TreeMap<>();
+        misspelled.put(index, key);
+        index = FieldNames.NONE;
+      }
+      if (index == FieldNames.NONE) {
         parser.skipChildren();
         continue;
       }
@@ -96,11 +106,24 @@ final class JsonValues {
         seen[index] = true;
         values[index] = token == JsonToken.VALUE_NULL ? null : value(field.type(), parser);
       } catch (DecodeException e) {
-        if (!field.optional()) {
+        if (!field.lenient()) {
           throw e.in(field.name());
         }
         values[index] = null;
         skipBackTo(object, parser);
+      }
+    }
+  }
+
+  /** A key that only resembles a field's exact name is ignored if the field has its own key too. */
+  private static void requireSeen(
+      @Nullable Map<Integer, String> misspelled, boolean[] seen, RecordShape shape)
+      throws DecodeException {
+    if (misspelled != null) {
+      for (Map.Entry<Integer, String> key : misspelled.entrySet()) {
+        if (!seen[key.getKey()]) {
+          throw shape.names().misspelled(key.getKey(), key.getValue());
+        }
       }
     }
   }

@@ -60,6 +60,35 @@ final class PlainText {
     return found;
   }
 
+  int position() {
+    return at;
+  }
+
+  boolean hasReadSince(int start, byte[] expected) {
+    return Arrays.equals(bytes, start, at, expected, 0, expected.length);
+  }
+
+  /** The text in quotes that was skipped from this position on. */
+  String quotedSince(int start) {
+    return new String(bytes, start + 1, at - start - 2, ISO_8859_1);
+  }
+
+  int nameHashSince(int start) {
+    return nameHash(bytes, start, at);
+  }
+
+  /** Is the same for all ASCII spellings of a name, as it takes only letters and digits. */
+  static int nameHash(byte[] name, int start, int end) {
+    int hash = 0;
+    for (int i = start; i < end; i++) {
+      int lower = name[i] | 0x20;
+      if ((lower >= 'a' && lower <= 'z') || (name[i] >= '0' && name[i] <= '9')) {
+        hash = 31 * hash + lower;
+      }
+    }
+    return hash;
+  }
+
   void skipSpaces() {
     while (isAt(' ')) {
       at++;

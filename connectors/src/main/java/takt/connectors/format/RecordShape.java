@@ -11,38 +11,47 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import takt.api.Lenient;
+import takt.api.Named;
+import takt.api.connector.Semantics;
 
 /** A record class as a list of named fields, and the way to make one. Thread-safe. */
 final class RecordShape implements ValueType {
   /**
    * One component.
    *
-   * @param optional whether a bad value counts as no value
+   * @param lenient whether a bad value counts as no value
    * @param required whether a record without a value is an error
    * @param absent what no value reads as
    */
   record Field(
-      String name, ValueType type, boolean optional, boolean required, @Nullable Object absent) {}
+      String name, ValueType type, boolean lenient, boolean required, @Nullable Object absent) {}
 
   private static final NamingBase SNAKE_CASE = new SnakeCaseStrategy();
 
   private final Class<?> type;
   private final Field[] fields;
   private final SerializedString[] jsonKeys;
-  private final Map<String, Integer> indexByName = new HashMap<>();
+  private final FieldNames names;
+  private final Semantics semantics;
   private final MethodHandle constructor;
   private final MethodHandle spreadConstructor;
 
-  RecordShape(Class<?> type, Set<String> optionalFields) {
-    this(type, optionalFields, List.of());
+  /** For the binary format, in which every field has a value and none has a name. */
+  RecordShape(Class<?> type) {
+    this(type, Set.of(), Semantics.LATEST);
   }
 
-  RecordShape(Class<?> type, Set<String> optionalFields, List<Class<?>> enclosing) {
+  RecordShape(Class<?> type, Set<String> optionalFields, Semantics semantics) {
+    this(type, optionalFields, semantics, List.of());
+  }
+
+  RecordShape(
+      Class<?> type, Set<String> optionalFields, Semantics semantics, List<Class<?>> enclosing) {
     if (!type.isRecord()) {
       throw new IllegalArgumentException(
           "input is decoded to a record class, and " + type.getName() + " is not one");
@@ -52,17 +61,17 @@ final class RecordShape implements ValueType {
           type.getName() + " contains itself, so input cannot be decoded to it");
     }
     this.type = type;
+    this.semantics = semantics;
     List<Class<?>> path = new ArrayList<>(enclosing);
     path.add(type);
     RecordComponent[] components = type.getRecordComponents();
     fields = new Field[components.length];
-    for (int i = 0; i < fields.length; i++) {
-      fields[i] = describe(components[i], optionalFields, path);
-      if (indexByName.put(fields[i].name(), i) != null) {
-        throw new IllegalArgumentException(
-            type.getName() + " has two components that read the field " + fields[i].name());
-      }
-    }
+    Arrays.setAll(fields, i -> describe(components[i], optionalFields, path));
+    names =
+        new FieldNames(
+            IntStream.range(0, fields.length)
+                .mapToObj(i -> outline(components[i], fields[i]))
+                .toList());
     jsonKeys = new SerializedString[fields.length + 1];
     Arrays.setAll(jsonKeys, i -> new SerializedString(i < fields.length ? fields[i].name() : ""));
     constructor = canonicalConstructor(type);
@@ -73,18 +82,43 @@ final class RecordShape implements ValueType {
   }
 
   private Field describe(RecordComponent component, Set<String> optionals, List<Class<?>> path) {
-    String name = SNAKE_CASE.translate(component.getName());
+    Named named = component.getAnnotation(Named.class);
+    String own = SNAKE_CASE.translate(component.getName());
+    String name = named == null ? own : named.value();
     String place = type.getSimpleName() + "." + component.getName();
-    boolean optional = optionals.contains(name) || optionals.contains(component.getName());
-    boolean nullable =
-        Arrays.stream(component.getAnnotatedType().getAnnotations())
-            .anyMatch(mark -> mark.annotationType().getSimpleName().equals("Nullable"));
+    boolean optional = optionals.contains(own) || optionals.contains(component.getName());
+    boolean lenient = component.isAnnotationPresent(Lenient.class);
+    boolean nullable = NullableMarks.isOnType(component);
+    if (semantics == Semantics.V1) {
+      lenient |= optional;
+    } else {
+      optional |= optionals.contains(name);
+      nullable |= NullableMarks.isInClassFile(component);
+    }
     return new Field(
         name,
-        ValueType.of(component.getGenericType(), place, path),
-        optional,
-        !optional && !nullable,
+        ValueType.of(component.getGenericType(), place, semantics, path),
+        lenient,
+        !optional && !lenient && !nullable,
         Array.get(Array.newInstance(component.getType(), 1), 0));
+  }
+
+  /** Fields whose names differ only in spelling can be told apart only by their exact names. */
+  private InputField outline(RecordComponent component, Field field) {
+    if (Arrays.stream(fields).filter(each -> each.name().equals(field.name())).count() > 1) {
+      throw new IllegalArgumentException(
+          type.getName() + " has two components that read the field " + field.name());
+    }
+    String folded = FieldNames.fold(field.name());
+    boolean hasTwin =
+        Arrays.stream(fields).filter(each -> FieldNames.fold(each.name()).equals(folded)).count()
+            > 1;
+    Class<?> values = component.getType();
+    return new InputField(
+        field.name(),
+        values == String.class || values.isEnum(),
+        field.required(),
+        hasTwin || component.isAnnotationPresent(Named.class));
   }
 
   private static MethodHandle canonicalConstructor(Class<?> type) {
@@ -119,9 +153,18 @@ final class RecordShape implements ValueType {
     return jsonKeys[index];
   }
 
-  /** The index of the field with this snake-case name, or -1. */
-  int indexOf(String name) {
-    return indexByName.getOrDefault(name, -1);
+  FieldNames names() {
+    return names;
+  }
+
+  /** The field that a JSON key resembles, or {@link FieldNames#NONE}. */
+  int resembledBy(String key) {
+    int field = names.resembledBy(key);
+    return field != FieldNames.NONE
+            && semantics == Semantics.V1
+            && !fields[field].name().equals(key)
+        ? FieldNames.NONE
+        : field;
   }
 
   MethodHandle constructor() {

@@ -5,6 +5,7 @@ import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.util.List;
 import java.util.Set;
+import takt.api.connector.Semantics;
 
 /** The Java types that input can be decoded to. */
 sealed interface ValueType permits Scalar, RecordShape, ValueType.Sequence {
@@ -15,16 +16,17 @@ sealed interface ValueType permits Scalar, RecordShape, ValueType.Sequence {
    *
    * @param enclosing the records being described, outermost first
    */
-  static ValueType of(Type type, String place, List<Class<?>> enclosing) {
+  static ValueType of(Type type, String place, Semantics semantics, List<Class<?>> enclosing) {
     if (type instanceof ParameterizedType generic && generic.getRawType().equals(List.class)) {
-      return new Sequence(List.class, of(generic.getActualTypeArguments()[0], place, enclosing));
+      return new Sequence(
+          List.class, of(generic.getActualTypeArguments()[0], place, semantics, enclosing));
     }
     if (type instanceof Class<?> plain) {
       if (plain.isArray()) {
-        return new Sequence(plain, of(plain.getComponentType(), place, enclosing));
+        return new Sequence(plain, of(plain.getComponentType(), place, semantics, enclosing));
       }
       if (plain.isRecord()) {
-        return new RecordShape(plain, Set.of(), enclosing);
+        return new RecordShape(plain, Set.of(), semantics, enclosing);
       }
       Scalar scalar = Scalar.of(plain);
       if (scalar != null) {

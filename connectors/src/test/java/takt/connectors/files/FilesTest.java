@@ -1,17 +1,24 @@
 package takt.connectors.files;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.UUID;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,8 +28,10 @@ import takt.api.connector.Decoder;
 import takt.api.connector.InputLostException;
 import takt.api.connector.Position;
 import takt.api.connector.RecordSink;
+import takt.api.connector.Semantics;
 import takt.api.connector.Source;
 import takt.api.connector.SourceContext;
+import takt.api.connector.SourceReader;
 import takt.connectors.Reading;
 
 class FilesTest {
@@ -69,6 +78,8 @@ class FilesTest {
         "\uFEFFsale_id,item\r\n1,tea\r\n2,é\r\n3,jam",
         "\uFEFF\"sale_id\",\"item\"\r\"1\",\"tea\"\r\" 2 \",\"é\"\r\"3\",\"jam\"",
         "\n \t\n Item , note, SALE_ID \n\n tea ,\"a,\n\n\"\"b\"\"\", 1\n  \r\né,5\" nail,2\njam,,3\n\n",
+        ";;\nsaleId;Item\n1;tea\n;\n\"\";\"\"\n2;é\n3;jam\n ; ;",
+        "SALE-ID\titem\n1\ttea\n\t\n2\té\n3\tjam\n",
         "Sale ID,item,,\n 1 , \"tea\" ,,\n2,é,,,\n+3,jam\n"
       })
   void aMessyFileReadsTheSameAsACleanOne(String text) throws IOException {
@@ -105,8 +116,9 @@ class FilesTest {
             "0 0 6 7/ok");
   }
 
-  @Test
-  void recordsAreTheSameWhereverCutsAndBuffersEnd() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recordsAreTheSameWhereverCutsAndBuffersEnd(boolean packed) throws IOException {
     Random random = new Random(4);
     StringBuilder text = new StringBuilder("sale_id,item\r\n");
     List<String> items = new ArrayList<>();
@@ -116,15 +128,19 @@ class FilesTest {
       items.add(i + " " + i + "/" + item);
       text.append(i).append(",\"").append(item.toString().replace("\"", "\"\"")).append("\" \r\n");
     }
-    write("a.csv", text.toString());
-    for (int size : new int[] {3, 997, 50_000}) {
+    Files.write(
+        folder.resolve(packed ? "a.csv.gz" : "a.csv"),
+        packed ? gzip(text.toString()) : text.toString().getBytes(UTF_8));
+    for (int size : new int[] {packed ? 401 : 3, 997, 50_000}) {
       Source source = open("?records=" + size);
       Decoder<Sale> decoder = source.decoder(0, Sale.class);
       List<String> read = new ArrayList<>();
       List<String> again = new ArrayList<>();
       Position from = source.start(0);
       for (Cut cut : Reading.readAll(source, 0, batch -> noting("", decoder, read))) {
-        source.open(List.of(), Reading.READER).reread(from, cut.end(), noting("", decoder, again));
+        try (SourceReader reader = source.open(List.of(), Reading.READER)) {
+          reader.reread(from, cut.end(), noting("", decoder, again));
+        }
         from = cut.end();
       }
       assertThat(read).isEqualTo(items);
@@ -168,7 +184,115 @@ class FilesTest {
             .replace("/data", folder.toString());
     assertThat(records(new FilesProvider().open(pinned, CONTEXT)))
         .containsExactly("0 0 0 1/tea", "1 0 1 2/jam");
-    assertThatThrownBy(() -> new FilesProvider().open("{\"version\":2}", CONTEXT))
-        .hasMessageContaining("version 2");
+    assertThatThrownBy(() -> new FilesProvider().open("{\"version\":3}", CONTEXT))
+        .hasMessageContaining("version 3");
+  }
+
+  @Test
+  void aStoredSourceOfVersionTwoStillOpens() throws IOException {
+    Files.write(folder.resolve("a.csv"), "sale_id;item\n1;tea\n2;jam\n".getBytes(UTF_8));
+    String pinned =
+        Files.readString(Path.of("src/test/resources/files-v2.json"))
+            .replace("/data", folder.toString());
+    assertThat(records(new FilesProvider().open(pinned, CONTEXT)))
+        .containsExactly("0 0 0 1/tea", "1 0 1 2/jam");
+  }
+
+  @Test
+  void aTornRowOrARepeatedHeaderIsRejectedButNotInAReplayOfTheFirstRules() throws IOException {
+    write("a.csv", "item,sale_id,label\ntea,1,0\n,,\nitem,sale_id,label\njam,2");
+    String pinned = new FilesProvider().pin("files:" + folder, CONTEXT);
+    assertThat(records(new FilesProvider().open(pinned, CONTEXT)))
+        .containsExactly(
+            "0 0 0 1/tea",
+            "0 0 1 the header is repeated",
+            "0 0 2 2 values for 3 columns; the row is cut off");
+    var first = new SourceContext("test", 1, 100, Sale.class, Set.of("label"), Semantics.V1);
+    assertThat(records(new FilesProvider().open(pinned, first))).hasSize(4).endsWith("0 0 3 2/jam");
+  }
+
+  private static byte[] gzip(String text) throws IOException {
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    try (GZIPOutputStream out = new GZIPOutputStream(packed)) {
+      out.write(text.getBytes(UTF_8));
+    }
+    return packed.toByteArray();
+  }
+
+  @Test
+  void usualExtensionsAreReadAndLeftoversAreNot() throws IOException {
+    Path joined = Files.write(folder.resolve("a.csv.gz"), gzip("sale_id,item\n1,a\n"));
+    Files.write(joined, gzip("2,b\n"), StandardOpenOption.APPEND);
+    write("b.tsv", "sale_id\titem\n3\tc\n");
+    write("c.ndjson", "{\"sale_id\":4,\"item\":\"d\"}");
+    Files.createDirectory(folder.resolve("_temporary"));
+    for (String name :
+        List.of(
+            ".a.csv",
+            "_tmp.csv",
+            "~$a.csv",
+            "b.tsv~",
+            "d.csv.tmp",
+            "_temporary/a.csv",
+            "README.md")) {
+      write(name, "sale_id,item\n9,z\n");
+    }
+    assertThat(records(open("?records=1")))
+        .containsExactly("0 0 0 1/a", "1 0 1 2/b", "0 1 0 3/c", "0 2 0 4/d");
+  }
+
+  @Test
+  void whatMightBeInputIsRefusedByNameUntilTheAddressDecides() throws IOException {
+    write("a.csv", "sale_id,item\n1,a\n");
+    write("b.txt", "sale_id,item\n2,b\n");
+    Files.createDirectory(folder.resolve("old"));
+    write("old/c.csv", "sale_id,item\n3,c\n");
+    assertThatThrownBy(() -> open("")).hasMessageContaining("cannot tell how to read b.txt");
+    assertThatThrownBy(() -> open("?format=csv")).hasMessageContaining("subfolders: old/c.csv");
+    assertThat(records(open("?include=*.csv"))).containsExactly("0 0 0 1/a");
+    assertThat(records(open("?include=**&format=csv"))).hasSize(3).endsWith("0 2 0 3/c");
+    Files.write(folder.resolve("a.csv.gz"), gzip("sale_id,item\n1,a\n"));
+    assertThatThrownBy(() -> open("?include=a*")).hasMessageContaining("both a.csv and a.csv.gz");
+  }
+
+  @Test
+  void aFileOfWhichNothingCanBeReadIsRefusedWithTheCause() throws IOException {
+    String line = "{\"sale_id\":1,\"item\":\"a\"}";
+    assertRefused("a.jsonl", (line + "\n").getBytes(UTF_16), "UTF-16");
+    assertRefused("a.csv", "sale_id,item\n1,a\n".getBytes(UTF_16), "UTF-16");
+    assertRefused("a.json", ("[" + line + "]").getBytes(UTF_8), "one object a line");
+    assertRefused(
+        "a.json", ("[\n" + line + ",\n" + line + "\n]").getBytes(UTF_8), "one object a line");
+    assertRefused("a.csv", "sale_id;item\n1,0;a\n2,0;b".getBytes(UTF_8), "'1,0' is not a whole");
+    assertRefused("a.csv.gz", Arrays.copyOf(gzip("sale_id,item\n1,a\n"), 20), "cut off");
+  }
+
+  private void assertRefused(String name, byte[] content, String cause) throws IOException {
+    Path file = Files.write(folder.resolve(name), content);
+    assertThatThrownBy(() -> open(""))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContainingAll(name, cause);
+    Files.delete(file);
+  }
+
+  @Test
+  void theLongestListOfFilesFitsInAJobsRecord() throws IOException {
+    Random random = new Random(1);
+    List<PinnedFile> files = new ArrayList<>();
+    for (int i = 0; i < Listing.MAX_FILES; i++) {
+      String name =
+          "day=2027-01-05/part-%05d-%s-c000.csv.gz"
+              .formatted(i, new UUID(random.nextLong(), random.nextLong()));
+      files.add(
+          new PinnedFile(
+              name,
+              random.nextInt(1 << 30),
+              random.nextLong(1L << 41),
+              random.nextLong(1L << 32),
+              Layout.COMMAS));
+    }
+    FilesPin pin = new FilesPin("/data", 1, ',', files);
+    assertThat(pin.write().length()).isLessThan(250_000);
+    assertThat(FilesPin.read(pin.write())).isEqualTo(pin);
   }
 }

@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.lang.annotation.ElementType;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -16,7 +20,11 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import takt.api.Lenient;
+import takt.api.Named;
 import takt.api.connector.Decoder;
+import takt.api.connector.Semantics;
+import takt.api.connector.SourceContext;
 
 class FormatTest {
   private enum Colour {
@@ -112,7 +120,7 @@ class FormatTest {
           JSON | {"txn_id":1,"country":2,"txn_id":1} | txn_id: given twice
           JSON | {"txn_id":1,"country":2}{}          | not JSON: more follows the first value
           JSON | {"txn_id":1,"country":2             | not JSON: Unexpected end-of-input
-          JSON | {"label":[[1                        | not JSON: Unexpected end-of-input
+          JSON | {"other":[[1                        | not JSON: Unexpected end-of-input
           JSON | [1]                                 | expected an object, found '['
           """)
   void aBadRecordHasAShortReasonAndLeavesTheDecoderUsable(Format format, String text, String reason)
@@ -132,15 +140,84 @@ class FormatTest {
   }
 
   @Test
-  void anOptionalFieldNeverRejectsARecord() throws IOException {
-    Flat expected = new Flat(1, (short) 2, (byte) 0);
-    for (String label : List.of("", ",", ",yes", ",999", ",0.5")) {
-      assertThat(decode(Format.CSV, Flat.class, "1,2" + label)).isEqualTo(expected);
+  void anOptionalFieldMayBeAbsentButNotBad() throws IOException {
+    Flat absent = new Flat(1, (short) 2, (byte) 0);
+    for (String label : List.of("", ",")) {
+      assertThat(decode(Format.CSV, Flat.class, "1,2" + label)).isEqualTo(absent);
     }
-    for (String label : List.of("null", "true", "\"x\"", "999", "{\"a\":[1]}", "1,\"label\":1")) {
+    assertThat(decode(Format.JSON, Flat.class, "{\"txn_id\":1,\"label\":null,\"country\":2}"))
+        .isEqualTo(absent);
+    var released = new SourceContext("test", 1, 100, Flat.class, Set.of("label"), Semantics.V1);
+    for (String label : List.of("1.0", "true", "\"x\"", "999", "{\"a\":[1]}", "1,\"label\":1")) {
       String json = "{\"txn_id\":1,\"label\":" + label + ",\"country\":2}";
-      assertThat(decode(Format.JSON, Flat.class, json)).isEqualTo(expected);
+      assertThatThrownBy(() -> decode(Format.JSON, Flat.class, json))
+          .hasMessageStartingWith("label: ");
+      assertThat(decode(Format.JSON.decoder(Flat.class, released), json.getBytes(UTF_8)))
+          .isEqualTo(absent);
     }
+    assertThatThrownBy(() -> decode(Format.CSV, Flat.class, "1,2,1.0"))
+        .hasMessage("label: '1.0' is not a whole number");
+  }
+
+  @Test
+  void aBadPartOfAnOptionalRecordRejectsItUnlessItIsLenient() throws IOException {
+    record Strict(Point label) {}
+    record Loose(@Lenient @Nullable Point label) {}
+    String json = "{\"label\":{\"x\":1.5,\"y\":2}}";
+    assertThatThrownBy(() -> decode(Format.JSON, Strict.class, json))
+        .hasMessageStartingWith("label: x: ");
+    assertThat(decode(Format.JSON, Loose.class, json).label()).isNull();
+  }
+
+  @Test
+  void aKeyMayBeSpelledInAnyWayButOnlyOnce() throws IOException {
+    Decoder<Flat> decoder = Format.JSON.decoder(Flat.class, Set.of("label"));
+    for (String key : List.of("txnId", "txn_id", "TxnID", "TXN-ID", " Txn Id", "txn\u00a0id")) {
+      String json = "{\"_label\":9,\"%s\":1,\"Country\":2,\"LABEL\":3}".formatted(key);
+      assertThat(decode(decoder, json.getBytes(UTF_8))).isEqualTo(new Flat(1, (short) 2, (byte) 3));
+    }
+    assertThatThrownBy(
+            () -> decode(decoder, "{\"txnId\":1,\"txn_id\":1,\"country\":2}".getBytes(UTF_8)))
+        .hasMessage("txn_id: given twice");
+    assertThat(
+            decode(
+                    Format.JSON,
+                    Rich.class,
+                    "{\"userName\":\"a\",\"colour\":\"RED\",\"path\":[{\"X\":1,\"Y\":2}]}")
+                .path())
+        .containsExactly(new Point(1, 2));
+  }
+
+  @Test
+  void aNamedComponentAndTwinsTakeOnlyTheirExactNames() throws IOException {
+    record Exact(@Named("Fee (€)") @Nullable Long fee, long userId, long userid) {}
+    assertThat(
+            decode(
+                Format.JSON,
+                Exact.class,
+                "{\"fee (€)\":9,\"Fee (€)\":1,\"userid\":3,\"user_id\":2}"))
+        .isEqualTo(new Exact(1L, 2, 3));
+    assertThatThrownBy(
+            () -> decode(Format.JSON, Exact.class, "{\"fee (€)\":9,\"userid\":3,\"user_id\":2}"))
+        .hasMessage("'fee (€)' must be spelled exactly 'Fee (€)'");
+  }
+
+  private interface Declared {
+    @Retention(RetentionPolicy.RUNTIME)
+    @interface Nullable {}
+  }
+
+  private interface NotKept {
+    @Target({ElementType.METHOD, ElementType.PARAMETER})
+    @interface Nullable {}
+  }
+
+  @Test
+  void anyLibrarysNullableCounts() throws IOException {
+    record Marked(@Declared.Nullable Long a, @NotKept.Nullable Long b) {}
+    record Elements(List<@Nullable Long> c) {}
+    assertThat(decode(Format.JSON, Marked.class, "{\"a\":null}")).isEqualTo(new Marked(null, null));
+    assertThatThrownBy(() -> decode(Format.JSON, Elements.class, "{}")).hasMessage("c: no value");
   }
 
   @Test

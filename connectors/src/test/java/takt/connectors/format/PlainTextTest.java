@@ -7,12 +7,15 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Random;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import takt.api.Lenient;
+import takt.api.Named;
 import takt.api.connector.Decoder;
+import takt.connectors.Reading;
 
 /** The short way through a record gives what the parser gives: the same value or complaint. */
 class PlainTextTest {
@@ -36,11 +39,11 @@ class PlainTextTest {
   private record Row(
       long id,
       short small,
-      byte tiny,
+      @Lenient byte tiny,
       double ratio,
       boolean on,
       Colour colour,
-      String text,
+      @Named("text") String text,
       @Nullable Integer count) {}
 
   private final Random random = new Random(1);
@@ -48,7 +51,8 @@ class PlainTextTest {
   @Test
   void csvIsDecodedAsTheParserWould() throws IOException {
     byte[] header = String.join(",", NAMES).getBytes(UTF_8);
-    CsvDecoder<Row> decoder = CsvDecoder.withHeader(Row.class, Set.of("tiny"), header, ',');
+    CsvDecoder<Row> decoder =
+        CsvDecoder.withHeader(Row.class, Reading.context(Row.class, 100), header, ',');
     int rows = 0;
     for (int i = 0; i < RECORDS; i++) {
       String line = String.join(",", values(random.nextBoolean() ? "\"" : ""));
@@ -59,14 +63,15 @@ class PlainTextTest {
 
   @Test
   void jsonIsDecodedAsTheParserWould() {
-    JsonDecoder<Row> decoder = new JsonDecoder<>(Row.class, Set.of("tiny"));
+    JsonDecoder<Row> decoder = new JsonDecoder<>(Row.class, new RecordShape(Row.class));
     int rows = 0;
     for (int i = 0; i < RECORDS; i++) {
       List<String> values = values("\"");
       String space = random.nextBoolean() ? " " : "";
       List<String> members = new ArrayList<>();
       IntStream.range(0, values.size())
-          .forEach(at -> members.add('"' + NAMES.get(at) + "\":" + space + values.get(at)));
+          .forEach(
+              at -> members.add('"' + spelled(NAMES.get(at)) + "\":" + space + values.get(at)));
       if (random.nextInt(4) == 0) {
         Collections.shuffle(members, random);
         members.set(0, members.get(random.nextInt(2)));
@@ -74,6 +79,15 @@ class PlainTextTest {
       rows += compare("{" + String.join("," + space, members) + "}", decoder, decoder::parse);
     }
     assertThat(rows).isBetween(RECORDS / 4, RECORDS * 3 / 4);
+  }
+
+  private String spelled(String name) {
+    return switch (random.nextInt(150)) {
+      case 0, 1, 2 -> name.toUpperCase(Locale.ROOT);
+      case 3, 4, 5 -> name.charAt(0) + "-" + name.substring(1);
+      case 6 -> "_" + name;
+      default -> name;
+    };
   }
 
   private List<String> values(String quote) {

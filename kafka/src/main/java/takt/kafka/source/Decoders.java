@@ -32,7 +32,7 @@ final class Decoders {
    */
   static <T> Decoder<T> of(String format, String className, Class<T> type, SourceContext job) {
     if (className.isEmpty()) {
-      return Format.named(format).decoder(type, job.optionalFields());
+      return Format.named(format).decoder(type, job);
     }
     Decoder<?> own;
     try {

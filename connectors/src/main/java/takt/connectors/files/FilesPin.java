@@ -1,0 +1,94 @@
+package takt.connectors.files;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
+import takt.connectors.Pins;
+
+/**
+ * All that is fixed about a folder at submit, and its stored form.
+ *
+ * @param delimiter the address's option, or a comma
+ */
+record FilesPin(String folder, int records, char delimiter, List<PinnedFile> files) {
+  private static final int VERSION = 2;
+
+  /** The list must fit in the job's record, so it is deflated. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Stored(String folder, int records, char delimiter, byte[] listing) {}
+
+  /** Like values side by side deflate best. */
+  private record Columns(
+      List<String> names,
+      List<Long> sizesBytes,
+      List<Long> modifiedMs,
+      List<Long> checksums,
+      List<Layout> layouts) {
+    PinnedFile file(int i) {
+      return new PinnedFile(
+          names.get(i), sizesBytes.get(i), modifiedMs.get(i), checksums.get(i), layouts.get(i));
+    }
+  }
+
+  private record Version1(String folder, int records, char delimiter, List<File> files) {
+    record File(String name, long sizeBytes, long modifiedMs, long checksum) {}
+
+    PinnedFile pinned(File file) {
+      boolean csv = Layout.usualFor(file.name) == Layout.COMMAS;
+      Layout layout = csv ? Layout.separatedBy(delimiter) : Layout.JSON_LINES;
+      return new PinnedFile(file.name, file.sizeBytes, file.modifiedMs, file.checksum, layout);
+    }
+  }
+
+  String write() throws IOException {
+    Columns columns =
+        new Columns(
+            files.stream().map(PinnedFile::name).toList(),
+            files.stream().map(PinnedFile::sizeBytes).toList(),
+            files.stream().map(PinnedFile::modifiedMs).toList(),
+            files.stream().map(PinnedFile::checksum).toList(),
+            files.stream().map(PinnedFile::layout).toList());
+    ByteArrayOutputStream listing = new ByteArrayOutputStream();
+    try (OutputStream out = new DeflaterOutputStream(listing)) {
+      out.write(Pins.write(VERSION, columns).getBytes(UTF_8));
+    }
+    return Pins.write(VERSION, new Stored(folder, records, delimiter, listing.toByteArray()));
+  }
+
+  static FilesPin read(String pinned) throws IOException {
+    if (Pins.version(pinned) == 1) {
+      Version1 old = Pins.read(pinned, 1, Version1.class);
+      return new FilesPin(
+          old.folder, old.records, old.delimiter, old.files.stream().map(old::pinned).toList());
+    }
+    Stored stored = Pins.read(pinned, VERSION, Stored.class);
+    try (InputStream in = new InflaterInputStream(new ByteArrayInputStream(stored.listing))) {
+      Columns columns = Pins.read(new String(in.readAllBytes(), UTF_8), VERSION, Columns.class);
+      List<PinnedFile> files =
+          IntStream.range(0, columns.names.size()).mapToObj(columns::file).toList();
+      return new FilesPin(stored.folder, stored.records, stored.delimiter, files);
+    }
+  }
+
+  /** Leaves out the folder and the files' times, so that a copy elsewhere is the same input. */
+  Map<String, String> identity() {
+    String listing =
+        files.stream()
+            .map(file -> file.name() + "/" + file.sizeBytes() + "/" + file.checksum())
+            .collect(Collectors.joining("/"));
+    return Map.of(
+        "option 'records'", Integer.toString(records),
+        "delimiter", "'" + delimiter + "'",
+        "content", files.size() + " files with " + Pins.fingerprint(listing));
+  }
+}

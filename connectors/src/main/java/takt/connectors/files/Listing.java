@@ -1,0 +1,152 @@
+package takt.connectors.files;
+
+import java.io.IOException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.PathMatcher;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses a folder's input files. What might hold input is either listed or refused by name. */
+final class Listing extends SimpleFileVisitor<Path> {
+  /** The list is stored with the job, in one metastore entry. */
+  static final int MAX_FILES = 4096;
+
+  private static final int MAX_NAMES_SHOWN = 5;
+
+  /** What writers, editors and downloads leave beside the data. */
+  private static final Pattern LEFTOVER =
+      Pattern.compile(
+          "(?is)([._#]|~\\$).*|.*(~|\\.(tmp|temp|part|partial|crdownload|inprogress|bak|swp|lock"
+              + "|_COPYING_))|thumbs\\.db|desktop\\.ini");
+
+  private static final Pattern NOTE =
+      Pattern.compile(
+          "(?is)(readme|licen[cs]e|notice|notes?|(md5|sha\\d+)sums)(\\.txt)?"
+              + "|.*\\.(md|rst|crc|md5|sha\\d+)");
+
+  private final Path folder;
+  private final @Nullable PathMatcher include;
+  private final boolean descends;
+  private final boolean anyExtension;
+  private final SortedSet<String> names = new TreeSet<>();
+  private final SortedSet<String> unknown = new TreeSet<>();
+  private final SortedSet<String> nested = new TreeSet<>();
+
+  private Listing(Path folder, @Nullable String include, boolean anyExtension) {
+    this.folder = folder;
+    this.anyExtension = anyExtension;
+    this.descends = include == null || include.contains("/") || include.contains("**");
+    try {
+      this.include =
+          include == null ? null : folder.getFileSystem().getPathMatcher("glob:" + include);
+    } catch (PatternSyntaxException e) {
+      throw new IllegalArgumentException(
+          "include is '" + include + "', which is not a pattern: " + e.getDescription(), e);
+    }
+  }
+
+  /**
+   * The input files' paths within the folder, in string order.
+   *
+   * @param include a glob that such a path must match, or null for all files but no subfolder
+   * @param anyExtension whether the address says how to read a file whose name does not
+   */
+  static List<String> of(Path folder, @Nullable String include, boolean anyExtension)
+      throws IOException {
+    Listing found = new Listing(folder, include, anyExtension);
+    Files.walkFileTree(folder, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, found);
+    found.check();
+    return List.copyOf(found.names);
+  }
+
+  static IllegalArgumentException unreadable(Path folder, String names) {
+    return new IllegalArgumentException(
+        ("cannot tell how to read %s in %s. Takt reads .csv, .tsv, .jsonl, .ndjson and .json files,"
+                + " also as .gz. Unpack or convert others, read text of another name with"
+                + " ?format=csv or ?format=json, or choose files with ?include=*.csv")
+            .formatted(names, folder));
+  }
+
+  @Override
+  public FileVisitResult preVisitDirectory(Path entry, BasicFileAttributes attributes) {
+    return entry.equals(folder) || (descends && !matches(LEFTOVER, entry))
+        ? FileVisitResult.CONTINUE
+        : FileVisitResult.SKIP_SUBTREE;
+  }
+
+  @Override
+  public FileVisitResult visitFileFailed(Path entry, IOException e) {
+    boolean leftOut = !descends && !isIncluded(entry);
+    if (entry.equals(folder) || !(leftOut || matches(LEFTOVER, entry))) {
+      throw new IllegalArgumentException("the cluster cannot list " + entry + " (" + e + ")", e);
+    }
+    return FileVisitResult.CONTINUE;
+  }
+
+  @Override
+  public FileVisitResult visitFile(Path entry, BasicFileAttributes attributes) {
+    if (matches(LEFTOVER, entry) || matches(NOTE, entry) || !isIncluded(entry)) {
+      return FileVisitResult.CONTINUE;
+    }
+    Path relative = folder.relativize(entry);
+    boolean known = anyExtension || Layout.usualFor(relative.toString()) != null;
+    if (known || attributes.size() > 0) {
+      boolean unasked = include == null && relative.getNameCount() > 1;
+      (unasked ? nested : known ? names : unknown).add(relative.toString());
+    }
+    return names.size() > MAX_FILES || unknown.size() + nested.size() > MAX_FILES
+        ? FileVisitResult.TERMINATE
+        : FileVisitResult.CONTINUE;
+  }
+
+  private boolean isIncluded(Path entry) {
+    return include == null || include.matches(folder.relativize(entry));
+  }
+
+  private static boolean matches(Pattern names, Path entry) {
+    return names.matcher(String.valueOf(entry.getFileName())).matches();
+  }
+
+  private void check() {
+    if (names.size() > MAX_FILES) {
+      throw new IllegalArgumentException(
+          folder + " has more than " + MAX_FILES + " input files: join them into fewer");
+    }
+    if (!unknown.isEmpty()) {
+      throw unreadable(folder, shown(unknown));
+    }
+    if (!nested.isEmpty()) {
+      throw new IllegalArgumentException(
+          "%s has files in subfolders: %s. Add ?include=** to read them, or ?include=* to leave them out"
+              .formatted(folder, shown(nested)));
+    }
+    if (names.isEmpty()) {
+      throw new IllegalArgumentException(
+          "there is no input file in %s%s; names that start with . or _ do not count"
+              .formatted(folder, include == null ? "" : " that the option include matches"));
+    }
+    for (String name : names) {
+      if (Layout.isGzip(name) && names.contains(Layout.withoutGzip(name))) {
+        throw new IllegalArgumentException(
+            "%s has both %s and %s, which may hold the same records: remove or rename one"
+                .formatted(folder, Layout.withoutGzip(name), name));
+      }
+    }
+  }
+
+  private static String shown(SortedSet<String> names) {
+    List<String> first = new ArrayList<>(names).subList(0, Math.min(MAX_NAMES_SHOWN, names.size()));
+    return String.join(", ", first) + (names.size() > first.size() ? " and more" : "");
+  }
+}
