@@ -18,11 +18,35 @@ were rejected on paper.
 | the least partition, with each one's time in the carry | Every manifest and every message down the tree grows with the partitions. |
 | **the least partition, with each one's time as state of its key group** | The carry is 17 bytes and a partial 16, and undo, checkpoints and moves need nothing new. |
 
-Taking the least does not protect a job with one active partition, so a partition's time leaps only when three
-records in a row agree. Asking that of every record would leave a sparse partition two records behind for ever,
-so one record is enough for a step that the lag and the batch clock explain. Three wrong timestamps in a row in
-the only active partition still ruin the watermark. A larger number would make each job's start and each unit
-test wait longer.
+Taking the least does not protect a job with one active partition. Until 0dc1a56 a partition's time leapt when three
+records in a row agreed. That failed both ways: three wrong timestamps made all later records late, and a sparse stream's last
+two records never counted. Any count has both faults, since a wrong run and a true gap look alike until later records come.
+
+| option | why not, or why |
+| --- | --- |
+| a larger count | A sparse stream lags further, and a longer wrong run still wins. |
+| let the watermark fall back | Windows could give two results, and timers have already fired. |
+| one fixed wait | One wrong timestamp in a stream quieter than the wait ruins it, which three in a row did not. |
+| never pass the wall clock | It stops streams that are dated in the future or run faster than real time, and does nothing for old data. |
+| one waiting leap, restarted by each outlier | With 1% of outliers a true gap is never believed. |
+| **a short stack of waiting leaps with votes, each waiting in proportion to the harm** | A mistake costs about the leap's size in late records, so a minute is believed in a second and decades never. |
+
+The constants are judgement, not measurement. The unit tests hold the cases that shaped them: a device whose clock is stuck
+(so records not ahead of the front have no vote), a wrong time zone in a quiet live stream (so the future waits longer), and
+daily records read at once (so a usual step waits least).
+
+### Partitions that show no time
+
+The least front ignored a partition without one. In a full topic whose second partition began a second after the first, all its
+20 records were late. An unheard partition now counts, and one with unread input is never idle.
+
+"Unread" was the trap. What a Kafka reader has fetched depends on when it runs: after a stall it sees records that a punctual run
+would not have seen yet, would hold the watermark for them, and would give other output. So only input stamped before the submit
+counts, which is the same in every run. That fact goes into the partial and from there into the recorded carry, never into state, so
+a replay needs no new lineage. Counting every raw record as a sign of life was simpler, but a partition of heartbeats that a filter
+drops would then hold a live job's watermark for ever.
+
+### The rest
 
 When all partitions are idle the watermark stays. Moving it with the clock would close the last windows, but
 would also make a producer's whole outage late.
@@ -30,6 +54,10 @@ would also make a producer's whole outage late.
 The carry holds two watermarks. With one, the result of a window that closes in a batch would be late for the
 next stage's window in that same batch. Lateness is judged by the older one, and before the shuffle, so late
 records are still whole although aggregates combine.
+
+Sessions are the exception: only a key's owner knows whether a record behind the watermark lies in an open session. Such records
+cross the shuffle whole, on an edge of their own. They are merged after all the batch's other parts, because a combined part's
+origin depends on the placement, and with it whether the session was there yet.
 
 ## Timers and windows as state
 

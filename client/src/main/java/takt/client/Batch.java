@@ -7,6 +7,7 @@ import takt.engine.log.Holdup;
  * A committed batch as users count them: for an iterative job, an iteration.
  *
  * @param records its input
+ * @param lateForWindows records that came after one of their windows had closed
  * @param digest of its output
  * @param closedAtMs the Unix time at which its interval was due to end, or at which it was cut if
  *     the source is not paced
@@ -15,6 +16,7 @@ public record Batch(
     long number,
     long records,
     long rejects,
+    long lateForWindows,
     long digest,
     long closedAtMs,
     long committedAtMs,

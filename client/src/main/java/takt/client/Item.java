@@ -24,6 +24,7 @@ sealed interface Item {
           first.number() + index,
           first.records(),
           first.rejects(),
+          first.lateForWindows(),
           first.digest(),
           first.closedAtMs() + index * stepMs,
           first.committedAtMs(),

@@ -222,6 +222,7 @@ final class LogFollower {
             first - zero,
             manifest.totals().records(),
             rejects,
+            manifest.totals().lateForWindows(),
             digest,
             scheduled ? job.closesAtMs(first) : manifest.closedAtMs(),
             manifest.committedAtMs(),

@@ -1,5 +1,7 @@
 package takt.cli.jobs;
 
+import static java.util.stream.Collectors.joining;
+
 import java.util.Locale;
 import java.util.function.Supplier;
 import picocli.CommandLine.Option;
@@ -32,15 +34,22 @@ abstract class JobCommand extends ClientCommand {
     JobStatus last = client.awaitEnd(name, job -> tellNowAndThen(() -> progress(job)));
     tell(progress(last));
     if (last.rejects() > 0) {
+      tell(howToRead("rejects") + " says why records were rejected");
+    }
+    if (last.lateForWindows() > 0) {
+      String output =
+          last.outputs().stream().filter(each -> each.endsWith("-late")).collect(joining("|"));
       tell(
-          name
-              + ": 'takt read --cluster "
-              + cluster
-              + " --name "
-              + name
-              + " --output rejects' says why records were rejected");
+          howToRead(output)
+              + " lists the records that are missing from their windows' results;"
+              + " sort each partition by time, or raise the watermark's lag");
     }
     return last;
+  }
+
+  private String howToRead(String output) {
+    return "%s: 'takt read --cluster %s --name %s --output %s'"
+        .formatted(name, cluster, name, output);
   }
 
   /** Says what the command has long been waiting for. */
@@ -59,13 +68,15 @@ abstract class JobCommand extends ClientCommand {
     String none = job.iterates() ? "no iteration yet" : "no batch committed";
     String some = job.iterates() ? "committed iteration " : "committed batch ";
     String batch = job.committedBatch() < 0 ? none : some + job.committedBatch();
+    long late = job.lateForWindows();
     return String.format(
         Locale.ROOT,
-        "%s: %s, %s, %,d records, %,d rejects",
+        "%s: %s, %s, %,d records, %,d rejects%s",
         job.name(),
         job.stateName(),
         batch,
         job.records(),
-        job.rejects());
+        job.rejects(),
+        late == 0 ? "" : String.format(Locale.ROOT, ", %,d late for their windows", late));
   }
 }

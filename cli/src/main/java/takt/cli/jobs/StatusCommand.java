@@ -75,7 +75,8 @@ public final class StatusCommand extends ClientCommand {
   }
 
   private static Table jobs(ClusterStatus status) {
-    Table table = new Table("JOB", "STATE", "BATCH", "RECORDS", "REJECTS", "CODE", "SOURCE");
+    Table table =
+        new Table("JOB", "STATE", "BATCH", "RECORDS", "REJECTS", "LATE", "CODE", "SOURCE");
     for (JobStatus job : status.jobs()) {
       table.add(
           job.name(),
@@ -83,6 +84,7 @@ public final class StatusCommand extends ClientCommand {
           job.committedBatch(),
           job.records(),
           job.rejects(),
+          job.lateForWindows(),
           job.job(),
           job.source());
     }

@@ -50,6 +50,7 @@ final class ReadRoutes {
       long closedAtMs,
       long committedAtMs,
       long rejects,
+      long lateForWindows,
       String longestStep,
       long longestStepMs) {}
 
@@ -100,6 +101,7 @@ final class ReadRoutes {
               batch.closedAtMs(),
               batch.committedAtMs(),
               batch.rejects(),
+              batch.lateForWindows(),
               Explanation.describe(batch.holdup(), reader.job(), roster),
               batch.holdup().ms());
       out.write((Json.text(line) + "\n").getBytes(UTF_8));

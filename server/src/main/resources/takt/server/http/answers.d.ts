@@ -44,6 +44,7 @@ export interface JobStatus {
   first_kept_batch: number;
   records: number;
   rejects: number;
+  late_for_windows: number;
   output_bytes: number;
   submitted_at_ms: number;
 }

@@ -97,6 +97,7 @@ function drawJobs(jobs, chosen) {
         ['Batch', (job) => whole(job.committed_batch), 'number'],
         ['Records', (job) => whole(job.records), 'number'],
         ['Rejects', (job) => whole(job.rejects), 'number'],
+        ['Late for windows', (job) => whole(job.late_for_windows), 'number'],
         ['Output', (job) => bytes(job.output_bytes), 'number'],
       ],
       jobs.map((job) => job.status),
