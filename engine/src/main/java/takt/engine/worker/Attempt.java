@@ -48,6 +48,7 @@ final class Attempt implements Committer.Host {
   private final Schedule schedule;
   private final Map<String, Integer> seatOfPeer = new HashMap<>();
   private final long startedMs;
+  private final ReadWatch reads;
   private long groupEnd;
   private long newsSequence;
   private long done;
@@ -79,6 +80,7 @@ final class Attempt implements Committer.Host {
     groupEnd = start.plan().groupEnd();
     done = start.firstDone();
     startedMs = scope.millis();
+    reads = new ReadWatch(site, schedule);
     for (int rank : routes.peers()) {
       seatOfPeer.put(
           node.coordinators().roster().member(routes.seat(rank)).address(), routes.seat(rank));
@@ -115,6 +117,10 @@ final class Attempt implements Committer.Host {
 
   Heartbeat.@Nullable Commits commits() {
     return committer == null ? null : committer.state();
+  }
+
+  ReadWatch reads() {
+    return reads;
   }
 
   void receive(Frame frame) {

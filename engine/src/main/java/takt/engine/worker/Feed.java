@@ -67,6 +67,8 @@ final class Feed {
         late += cut.late();
       }
       cuts = new Cuts(List.copyOf(live.values()), nextBatch, late);
+      last = cuts;
+      lastBatch = batch;
     }
 
     @Override
@@ -83,6 +85,11 @@ final class Feed {
   private final Map<Integer, Position> replayed = new HashMap<>();
   private volatile @Nullable SourceReader reader;
 
+  /** Where the last whole batch ended. Any thread may read it. */
+  private volatile Cuts last;
+
+  private volatile long lastBatch;
+
   Feed(Source source, int[] partitions, Start start) {
     this.source = source;
     job = start.job();
@@ -90,6 +97,8 @@ final class Feed {
       live.put(partition, source.start(partition));
     }
     start.committed().cuts().forEach(cut -> live.replace(cut.partition(), cut));
+    last = new Cuts(List.copyOf(live.values()), 0, 0);
+    lastBatch = start.committed().batch();
     if (start.rebuild() != null) {
       start.rebuild().checkpoint().cuts().forEach(cut -> replayed.put(cut.partition(), cut));
     }
@@ -127,6 +136,24 @@ final class Feed {
         Math.floorDiv(traits.submittedAtMs() - job.originMs(), job.spec().settings().intervalMs());
     boolean backlog = traits.paced() ? nextBatch < submittedBatch : traits.bounded();
     return backlog ? Remainder.BACKLOG : Remainder.LIVE;
+  }
+
+  /** Called on the loop, like the next three. */
+  String waitingFor() {
+    SourceReader open = reader;
+    return open == null ? "" : open.waitingFor();
+  }
+
+  boolean isOpening() {
+    return reader == null && !positions().isEmpty();
+  }
+
+  List<Position> positions() {
+    return last.ends();
+  }
+
+  long lastBatch() {
+    return lastBatch;
   }
 
   /** Reads a committed batch again, in those of the given partitions that are this lane's. */

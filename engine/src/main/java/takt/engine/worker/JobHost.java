@@ -33,6 +33,7 @@ import takt.runtime.JobFailedException;
 final class JobHost {
   private static final Logger LOG = LoggerFactory.getLogger(JobHost.class);
   private static final long REVIEW_MS = 1000;
+  private static final long READS_MS = 500;
 
   private final Node node;
   private final Control.Load load;
@@ -46,6 +47,7 @@ final class JobHost {
 
   private @Nullable Holdings holdings;
   private @Nullable WarmUp warmUp;
+  private @Nullable SourceAccess access;
   private long session;
   private long closedAtMs = Long.MIN_VALUE;
   private Fence fence = Fence.NONE;
@@ -228,6 +230,9 @@ final class JobHost {
     if (warmUp != null) {
       warmUp.close();
     }
+    if (access != null) {
+      access.close();
+    }
     scope.close();
     puts.cancelAfter(committed);
     if (holdings == null) {
@@ -249,7 +254,18 @@ final class JobHost {
             held.measure();
           }
         });
+    SourceAccess its = new SourceAccess(node, scope, spec.id(), job.source());
+    access = its;
+    scope.every(READS_MS, () -> reviewReads(its));
     node.clock().whenSet(scope.guard(() -> getReady(held)));
+  }
+
+  private void reviewReads(SourceAccess its) {
+    if (attempt != null && attempt.reads().isActive()) {
+      attempt.reads().review(its);
+    } else {
+      its.isUnused();
+    }
   }
 
   private void getReady(Holdings held) {
@@ -283,6 +299,9 @@ final class JobHost {
     LOG.warn("Job {} cannot go on: {}", spec.name(), message, foreseen ? cause.getCause() : cause);
     trouble = new Heartbeat.Trouble(fence, message, fatal);
     if (attempt != null) {
+      if (!fatal) {
+        attempt.reads().failed(requireNonNull(access), message);
+      }
       attempt.halt();
     }
     node.coordinators().report();

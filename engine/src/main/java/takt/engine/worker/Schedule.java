@@ -40,6 +40,9 @@ final class Schedule implements BatchRun.Listener {
   private boolean ended;
   private long timerFor = -1;
 
+  /** A lane's partitions that were not ready for the next batch when it was last due to start. */
+  private @Nullable Feed unready;
+
   /** What the lanes made of the last batch that they finished, or -1 before the first. */
   private long lastSizeBytes = -1;
 
@@ -64,6 +67,14 @@ final class Schedule implements BatchRun.Listener {
 
   long plannedThrough() {
     return plannedThrough;
+  }
+
+  long nextBatch() {
+    return next;
+  }
+
+  @Nullable Feed unreadyFeed() {
+    return unready;
   }
 
   void plan(long throughBatch) {
@@ -172,6 +183,7 @@ final class Schedule implements BatchRun.Listener {
   }
 
   private void maybeStartBatch() {
+    unready = null;
     Phase live = phase;
     byte[] its = carry != null ? carry : feedback.foreseenCarry(next);
     boolean lastHasRead =
@@ -195,7 +207,11 @@ final class Schedule implements BatchRun.Listener {
         wakeIn(-lateMicros);
         return;
       }
-      if (lastHasRead && !Arrays.stream(site.feeds).allMatch(feed -> feed.ready(next))) {
+      unready =
+          lastHasRead
+              ? Arrays.stream(site.feeds).filter(feed -> !feed.ready(next)).findFirst().orElse(null)
+              : null;
+      if (unready != null) {
         return;
       }
     }

@@ -1,9 +1,14 @@
 package takt.sim.input;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.LongFunction;
 import takt.api.connector.Source;
+import takt.sim.world.SimMachine;
 import takt.sim.world.Simulation;
 
 /**
@@ -32,6 +37,8 @@ public final class SimLog {
   final long intervalMs;
   private final Kind kind;
   private final long seed;
+  private final List<SimMachine> cutOff = new ArrayList<>();
+  private final Set<Runnable> waiting = new LinkedHashSet<>();
   private int partitions;
   private long costNanos = 2_000;
   private long overloadNanos;
@@ -101,6 +108,21 @@ public final class SimLog {
     this.flaky = flaky;
   }
 
+  /**
+   * Has one machine's readers wait or fail, while all others read on.
+   *
+   * @return what ends that
+   */
+  public Runnable cutOff(SimMachine machine) {
+    cutOff.add(machine);
+    return () -> {
+      cutOff.remove(machine);
+      List<Runnable> wakes = List.copyOf(waiting);
+      waiting.clear();
+      wakes.forEach(Runnable::run);
+    };
+  }
+
   /** Rewrites every record, which no log may do. */
   public void tamper() {
     changes++;
@@ -112,6 +134,15 @@ public final class SimLog {
       throw new IOException("the log is out of reach");
     }
     return new SimSource(this, decode);
+  }
+
+  /** Whether the running task's machine is cut off. */
+  boolean isOutOfReach() {
+    return cutOff.contains(sim.currentMachine());
+  }
+
+  void whenMended(Runnable wake) {
+    waiting.add(wake);
   }
 
   long backlogMs() {

@@ -50,7 +50,7 @@ record SimSource(SimLog log, LongFunction<? extends Record> decode) implements S
 
   @Override
   public SourceReader open(List<Position> from, ReaderContext context) {
-    return log.kind() == SimLog.Kind.LIVE ? new LiveReader(log, context) : new Reader(log);
+    return log.kind() == SimLog.Kind.LIVE ? new LiveReader(log, context) : new Reader(log, context);
   }
 
   /** The mark is redundant, so that a position which the engine made up or mixed up shows. */
@@ -61,11 +61,28 @@ record SimSource(SimLog log, LongFunction<? extends Record> decode) implements S
   /** Cuts each record into the batch in which it is due. */
   private static class Reader implements SourceReader {
     final SimLog log;
+    final ReaderContext context;
     private long lastBatch = -1;
     private boolean closed;
 
-    Reader(SimLog log) {
+    Reader(SimLog log, ReaderContext context) {
       this.log = log;
+      this.context = context;
+    }
+
+    /** Out of reach, a paced reader waits and an unpaced one fails. */
+    @Override
+    public boolean ready(long batch) {
+      boolean waits = log.kind() != SimLog.Kind.UNPACED && log.isOutOfReach();
+      if (waits) {
+        log.whenMended(context.wake());
+      }
+      return !waits;
+    }
+
+    @Override
+    public String waitingFor() {
+      return log.isOutOfReach() ? "the log, which is out of reach" : "";
     }
 
     /** Some unpaced logs do not say so, so that both ways of starting batches are run. */
@@ -111,7 +128,10 @@ record SimSource(SimLog log, LongFunction<? extends Record> decode) implements S
       return due;
     }
 
-    private void hand(Position from, long end, RecordSink into) {
+    private void hand(Position from, long end, RecordSink into) throws IOException {
+      if (log.isOutOfReach()) {
+        throw new IOException("the log is out of reach");
+      }
       require(!closed, "a closed reader was used");
       require(from.equals(position(from.partition(), from.offset())), from + " was never cut");
       ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES);
@@ -131,14 +151,12 @@ record SimSource(SimLog log, LongFunction<? extends Record> decode) implements S
 
   /** Cuts by chance and by the clock. */
   private static final class LiveReader extends Reader {
-    private final ReaderContext context;
     private final RandomGenerator random;
     private long askedBatch = -1;
     private boolean fetching;
 
     LiveReader(SimLog log, ReaderContext context) {
-      super(log);
-      this.context = context;
+      super(log, context);
       random = log.sim.newRandom();
     }
 
@@ -154,7 +172,7 @@ record SimSource(SimLog log, LongFunction<? extends Record> decode) implements S
             });
       }
       askedBatch = batch;
-      return !fetching;
+      return !fetching && super.ready(batch);
     }
 
     @Override

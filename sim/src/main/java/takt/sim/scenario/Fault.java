@@ -39,5 +39,6 @@ public enum Fault {
   UPGRADE,
   OVERLOAD,
   FLAKY_LOG,
+  LOG_CUT,
   ADD_PARTITIONS
 }

@@ -1,5 +1,6 @@
 package takt.sim.scenario;
 
+import java.util.ArrayList;
 import java.util.List;
 import takt.sim.cluster.Node;
 import takt.sim.cluster.SimCluster;
@@ -17,13 +18,16 @@ enum Scar {
   CUT_FROM_WORKERS,
   CUT_FROM_COORDINATORS,
   CUT_FROM_METASTORE,
+  CUT_FROM_LOG,
   FULL_DISK,
   HUNG_DISK;
 
   private static final long HUNG_MS = 3_600_000;
 
   /** Returns what ends it. */
-  Runnable inflict(SimCluster cluster, Node node) {
+  Runnable inflict(Trial trial, Node node) {
+    SimCluster cluster = trial.cluster();
+    List<Runnable> mends = new ArrayList<>();
     Simulation sim = cluster.sim();
     sim.log(node + " stays " + this);
     SimNetwork network = sim.network();
@@ -38,12 +42,15 @@ enum Scar {
       case CUT_FROM_WORKERS -> network.cut(self, machines(cluster.workers()));
       case CUT_FROM_COORDINATORS -> network.cut(self, machines(cluster.coordinators()));
       case CUT_FROM_METASTORE -> sim.metastore().setReachable(machine, false);
+      case CUT_FROM_LOG ->
+          trial.owners().forEach(owner -> mends.add(owner.job().log().cutOff(machine)));
       case FULL_DISK -> machine.disk().setCapacity(0);
       case HUNG_DISK -> machine.disk().hang(HUNG_MS);
     }
     return () -> {
       sim.log(node + " is mended");
       network.heal();
+      mends.forEach(Runnable::run);
       sim.metastore().heal();
       machine.disk().setCapacity(Long.MAX_VALUE);
       machine.thaw();

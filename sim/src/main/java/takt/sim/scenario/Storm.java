@@ -88,9 +88,9 @@ final class Storm {
     Scar scar = Pick.of(random, Scar.values());
     int choice = random.nextInt(6);
     if (choice <= 1 && doomed != null && staying.size() > 2) {
-      return scar.inflict(cluster, doomed);
+      return scar.inflict(trial, doomed);
     } else if (choice == 2 && cluster.coordinators().size() > 1) {
-      return scar.inflict(cluster, leader());
+      return scar.inflict(trial, leader());
     } else if (choice == 3 && staying.size() > 2) {
       return network.cut(Pick.from(random, staying).machine(), Pick.from(random, staying).machine())
           ::heal;
@@ -193,6 +193,7 @@ final class Storm {
           log.setOverload(
               Math.min(100, log.intervalMs()) * 1_000_000, later(() -> log.setOverload(0)));
       case FLAKY_LOG -> during(() -> log.setFlaky(true), () -> log.setFlaky(false));
+      case LOG_CUT -> later(log.cutOff(worker.machine()));
       case ADD_PARTITIONS -> log.addPartitions(1 + random.nextInt(3));
     }
   }

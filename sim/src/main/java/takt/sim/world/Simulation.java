@@ -90,6 +90,11 @@ public final class Simulation {
     return sim != null && sim.currentStrand != null ? sim.currentStrand.nanos() : 0;
   }
 
+  /** The machine whose task is running, if it is any machine's. */
+  public @Nullable SimMachine currentMachine() {
+    return current == null ? null : current.machine();
+  }
+
   /** Sets the longest that most strand tasks take by themselves; 200 µs at first. */
   public void setTaskTime(long micros) {
     taskNanos = micros * 1000;

@@ -1,0 +1,91 @@
+package takt.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import takt.engine.coordinator.Admin;
+import takt.engine.coordinator.Insight;
+import takt.engine.job.Settings;
+import takt.sim.cluster.Node;
+import takt.sim.input.SimLog;
+import takt.sim.input.Traffic;
+import takt.sim.scenario.Runs.Run;
+import takt.sim.workload.Fraud;
+
+/** A job goes on without a worker that cannot read its source, or says why it stands still. */
+class StandstillTest {
+  private final Trial trial = Runs.cluster(1, 4);
+  private final List<Node> workers = trial.cluster().workers();
+
+  @Test
+  void aWorkerThatAloneCannotReadIsLeftOutUntilItCan() {
+    Run run = submit(SimLog.Kind.PACED, 1400).until(20);
+    assertThat(job().waitingFor()).isEmpty();
+    long cutAtMs = run.sim().unixMs();
+    Runnable mend = log(run).cutOff(workers.get(2).machine());
+
+    run.until(900);
+    assertThat(run.catchUpMs(cutAtMs)).isBetween(1L, 10_000L);
+    assertThat(job().workers()).isEqualTo(3);
+    assertThat(job().waitingFor()).isEmpty();
+
+    long mendedAtMs = run.sim().unixMs();
+    mend.run();
+    run.until(1100);
+    assertThat(job().workers()).isEqualTo(4);
+    assertThat(run.finish().catchUpMs(mendedAtMs)).isZero();
+  }
+
+  @Test
+  void soIsOneWhoseReadsFail() {
+    Run run = submit(SimLog.Kind.UNPACED, 300).until(20);
+    log(run).cutOff(workers.get(1).machine());
+    long batch = run.ledger().head().committed();
+    trial.await(
+        () -> run.ledger().head().committed() > batch + 50, 10_000, () -> "the job stands still");
+    run.finish();
+  }
+
+  @Test
+  void whereNoWorkerCanReadAllStayAndTheJobSaysWhy() {
+    Run run = submit(SimLog.Kind.PACED, 400).until(20);
+    List<Runnable> mends = workers.stream().map(w -> log(run).cutOff(w.machine())).toList();
+    run.sim().runFor(4000);
+    assertThat(job().waitingFor())
+        .matches("w\\d and 3 more wait for the log, which is out of reach, since .*Z\\. Check .*");
+
+    run.sim().runFor(20_000);
+    mends.forEach(Runnable::run);
+    run.until(300);
+    assertThat(job().waitingFor()).isEmpty();
+    assertThat(run.finish().ledger().record().fence().attempt()).isEqualTo(2);
+  }
+
+  @Test
+  void aJobWithoutWorkersSaysSo() {
+    Run run = submit(SimLog.Kind.PACED, 200).until(20);
+    workers.forEach(worker -> worker.machine().kill());
+    run.sim().runFor(4000);
+    assertThat(job().waitingFor()).startsWith("The job waits for workers to load the job, since");
+    workers.forEach(Node::start);
+    run.finish();
+  }
+
+  private Run submit(SimLog.Kind kind, int batches) {
+    return Runs.submit(
+        trial, new Fraud(500), kind, Traffic.steady(8, batches, 1), Settings.DEFAULT);
+  }
+
+  private static SimLog log(Run run) {
+    return run.owner().job().log();
+  }
+
+  private Insight.Job job() {
+    List<Insight> answers = new ArrayList<>();
+    trial.cluster().ask(Admin::insight, (insight, failure) -> answers.add(insight));
+    trial.await(() -> !answers.isEmpty(), 1000, () -> "the leader did not answer");
+    return answers.get(0).jobs().get(0);
+  }
+}
