@@ -21,31 +21,28 @@ import org.jspecify.annotations.Nullable;
 import takt.connectors.format.Format;
 import takt.kafka.Connection;
 import takt.kafka.Topics;
+import takt.kafka.ingest.Appender;
 
 /** The producers' side of a job's topic: how much waits in it, and a way in. Thread-safe. */
 public final class Inlet implements Closeable {
   /** What a slowed producer may send to each broker. */
   private static final double SLOWED_BYTES_A_SECOND = 128 << 10;
 
-  /** Where appended records lie. Other producers' records may lie between them. */
-  public record Appended(int partition, long firstOffset, long lastOffset) {}
-
   /** A field of the job's records, and whether JSON has it as a string. */
   public record Field(String name, boolean text) {}
-
-  private record Writer(Producer<byte[], byte[]> producer, int maxRecordBytes) {}
 
   private final PinnedTopic pinned;
   private final InputTopic topic;
   private final String jobName;
   private final long jobId;
-  private @Nullable Writer writer;
+  private final Appender appender;
   private volatile int partitions;
 
   /** Does not wait for the network. */
   public Inlet(String pinnedSource, String jobName, long jobId) throws IOException {
     pinned = PinnedTopic.read(pinnedSource);
     topic = new InputTopic(pinned);
+    appender = new Appender(pinned.connection(), pinned.topic(), pinned.topicId());
     partitions = pinned.firstOffsets().size();
     this.jobName = jobName;
     this.jobId = jobId;
@@ -85,38 +82,13 @@ public final class Inlet implements Closeable {
     return backlog;
   }
 
-  /** The largest record that the topic takes. */
-  public int maxRecordBytes() throws IOException {
-    return writer().maxRecordBytes();
+  public Appender appender() {
+    return appender;
   }
 
-  /**
-   * Appends records to one partition, in order, and returns once all are durable. After an
-   * exception, some of them may be in the log.
-   *
-   * @param route picks the partition
-   */
-  public Appended append(List<byte[]> records, int route) throws IOException {
-    int partition = Math.floorMod(route, partitions);
-    String doing = "append to topic '" + pinned.topic() + "'";
-    List<Future<RecordMetadata>> answers = new ArrayList<>(records.size());
-    try {
-      Producer<byte[], byte[]> producer = writer().producer();
-      for (byte[] record : records) {
-        var answer = producer.send(new ProducerRecord<>(pinned.topic(), partition, null, record));
-        answers.add(answer);
-        if (answer.isDone()) {
-          pinned.connection().await(doing, answer); // Each further failure would block as long.
-        }
-      }
-    } catch (KafkaException | IllegalStateException e) {
-      throw pinned.connection().failure(doing, e);
-    }
-    long last = -1;
-    for (Future<RecordMetadata> answer : answers) {
-      last = pinned.connection().await(doing, answer).offset();
-    }
-    return new Appended(partition, pinned.connection().await(doing, answers.get(0)).offset(), last);
+  /** How many the topic had when the backlog was last measured. */
+  public int partitions() {
+    return partitions;
   }
 
   /**
@@ -146,11 +118,9 @@ public final class Inlet implements Closeable {
   }
 
   @Override
-  public synchronized void close() {
+  public void close() {
     topic.close();
-    if (writer != null) {
-      writer.producer().close(Duration.ZERO);
-    }
+    appender.close();
   }
 
   /** An earlier job of the same name may have left its offsets in the group. */
@@ -163,22 +133,5 @@ public final class Inlet implements Closeable {
     return new ClientQuotaAlteration(
         new ClientQuotaEntity(Collections.singletonMap(ClientQuotaEntity.CLIENT_ID, client)),
         List.of(new ClientQuotaAlteration.Op("producer_byte_rate", rate)));
-  }
-
-  private synchronized Writer writer() throws IOException {
-    if (writer == null) {
-      int limitBytes = topic.topics().maxBatchBytes(pinned.topic());
-      Map<String, Object> settings =
-          Map.of(
-              "linger.ms", 2,
-              "max.block.ms", 5_000,
-              "delivery.timeout.ms", 15_000,
-              "batch.size", Math.min(256 << 10, limitBytes / 2),
-              "max.request.size", Math.max(1 << 20, limitBytes));
-      writer =
-          new Writer(
-              pinned.connection().producer(settings, Map.of()), Topics.maxRecordBytes(limitBytes));
-    }
-    return writer;
   }
 }

@@ -190,7 +190,7 @@ class InputSafetyTest {
     String topic = filled(5);
     try (Run run = new Run(topic, "group=lag-" + topic).until(5);
         Inlet inlet = new Inlet(run.pinned, run.job.jobName(), run.job.jobId())) {
-      inlet.append(List.of(new byte[] {1}, new byte[] {2}), 0);
+      inlet.appender().append(List.of(new byte[] {1}, new byte[] {2}), 0);
       assertThat(inlet.backlog()).isEqualTo(7);
       run.source.committed(run.positions());
       var offsets = ADMIN.listConsumerGroupOffsets("lag-" + topic).partitionsToOffsetAndMetadata();

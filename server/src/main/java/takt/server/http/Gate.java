@@ -63,7 +63,7 @@ final class Gate implements HttpHandler {
       if (exchange.getResponseCode() != -1) {
         throw new IOException("the answer broke off", e); // The server then cuts the connection.
       }
-      if (status == 503) {
+      if (status == 429 || status == 503) {
         headers.set("Retry-After", "1");
       }
       String bug = "this is a bug, which the coordinator's log tells more of: " + e;

@@ -1,6 +1,7 @@
 package takt.server.ingest;
 
 import java.io.IOException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
@@ -9,6 +10,10 @@ import takt.kafka.source.Inlet;
 /** How many records wait for one job, as last measured, and since taken in. Thread-safe. */
 final class Backlog {
   final Inlet inlet;
+
+  /** How many requests for the job are under way. */
+  final AtomicInteger requests = new AtomicInteger();
+
   private final AtomicLong admitted = new AtomicLong();
 
   /** The measured backlog, less what had been admitted when the measurement began. */

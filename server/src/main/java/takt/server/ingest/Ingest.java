@@ -6,6 +6,11 @@ import java.util.Locale;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import takt.engine.coordinator.Admin;
+import java.util.Optional;
+import takt.kafka.ingest.Appended;
+import takt.kafka.ingest.Appender;
+import takt.kafka.ingest.KeyReusedException;
+import takt.kafka.ingest.NotStoredException;
 import takt.kafka.source.Inlet;
 import takt.server.http.HttpError;
 import takt.server.http.Request;
@@ -16,7 +21,13 @@ public final class Ingest implements AutoCloseable {
   private static final int MAX_BODY_BYTES = 4 << 20;
 
   /** With the limit on a body, this bounds the memory that ingest takes. */
-  private static final int MAX_REQUESTS = 32;
+  private static final int MAX_REQUESTS = 64;
+
+  /** A job whose brokers are away leaves room for the others. */
+  private static final int MAX_REQUESTS_A_JOB = 32;
+
+  private static final String KEY_HEADER = "Idempotency-Key";
+  private static final int MAX_KEY_LENGTH = 255;
 
   /** The answer to a request whose records are all durable. */
   record Receipt(int records, int partition, long firstOffset, long lastOffset) {}
@@ -42,49 +53,101 @@ public final class Ingest implements AutoCloseable {
   private void handle(Request request) throws IOException {
     if (!requests.tryAcquire()) {
       request.discardBody(MAX_BODY_BYTES);
-      throw tooMuch(request, "more than " + MAX_REQUESTS + " requests are under way");
+      throw notNow("more than " + MAX_REQUESTS + " requests are under way");
     }
     try {
       byte[] body = request.body(MAX_BODY_BYTES);
       if (!request.header("Content-Encoding").orElse("identity").equalsIgnoreCase("identity")) {
         throw new HttpError(415, "a compressed body is not taken; send it as it is");
       }
-      String name = request.path("name");
-      Backlog backlog = backpressure.of(name);
-      if (backlog.hasEnded()) {
-        throw new HttpError(409, "job '" + name + "' has ended; resume it to have it take input");
+      Optional<String> key = idempotencyKey(request);
+      Backlog backlog = backpressure.of(request.path("name"));
+      try {
+        if (backlog.requests.incrementAndGet() > MAX_REQUESTS_A_JOB) {
+          throw notNow("more than " + MAX_REQUESTS_A_JOB + " requests for the job are under way");
+        }
+        request.reply(200, append(request, backlog, key, body));
+      } finally {
+        backlog.requests.decrementAndGet();
       }
-      request.reply(200, append(request, backlog, body));
     } finally {
       requests.release();
     }
   }
 
-  private Receipt append(Request request, Backlog backlog, byte[] body) {
+  private Receipt append(Request request, Backlog backlog, Optional<String> key, byte[] body) {
     Inlet inlet = backlog.inlet;
+    Appender appender = inlet.appender();
     try {
-      long waiting = backlog.records();
-      if (waiting >= inlet.bound()) {
-        throw tooMuch(
-            request, waiting + " records wait for the job, whose bound is " + inlet.bound());
+      // A request that was begun is finished and answered, whatever has become of the job since.
+      Optional<HttpError> refusal = refusal(backlog);
+      if (refusal.isPresent() && (key.isEmpty() || !appender.knows(key.get()))) {
+        throw refusal.get();
       }
       List<byte[]> records = Bodies.split(isCsv(request), body, inlet.format(), inlet.fields());
-      int limitBytes = inlet.maxRecordBytes();
-      for (int i = 0; i < records.size(); i++) {
-        if (records.get(i).length > limitBytes) {
-          throw new HttpError(
-              413,
-              "record %d has %d bytes, and the topic takes %d at most; nothing was stored"
-                  .formatted(i + 1, records.get(i).length, limitBytes));
-        }
-      }
+      checkSizes(records, appender.maxRecordBytes());
       backlog.admit(records.size());
       int route = request.query("key").map(String::hashCode).orElseGet(turn::getAndIncrement);
-      Inlet.Appended at = inlet.append(records, route);
+      int partition = Math.floorMod(route, inlet.partitions());
+      Appended at =
+          key.isPresent()
+              ? appender.append(key.get(), records, partition)
+              : appender.append(records, partition);
       return new Receipt(records.size(), at.partition(), at.firstOffset(), at.lastOffset());
+    } catch (NotStoredException e) {
+      throw notNow(String.valueOf(e.getMessage()));
+    } catch (KeyReusedException e) {
+      throw new HttpError(
+          422,
+          "an earlier request had this %s and other records, so nothing was stored; give each request its own"
+              .formatted(KEY_HEADER));
     } catch (IOException e) {
-      throw new HttpError(503, "some of the records may have been stored: " + e.getMessage());
+      throw new HttpError(
+          503,
+          key.isPresent()
+              ? e.getMessage() + "; send the request again with the same " + KEY_HEADER
+              : "some of the records may have been stored: " + e.getMessage());
     }
+  }
+
+  /** Why the job takes no new request now. */
+  private static Optional<HttpError> refusal(Backlog backlog) {
+    if (backlog.hasEnded()) {
+      String name = backlog.job().spec().name();
+      return Optional.of(
+          new HttpError(409, "job '" + name + "' has ended; resume it to have it take input"));
+    }
+    try {
+      long waiting = backlog.records();
+      long bound = backlog.inlet.bound();
+      return waiting < bound
+          ? Optional.empty()
+          : Optional.of(notNow(waiting + " records wait for the job, whose bound is " + bound));
+    } catch (IOException e) {
+      return Optional.of(notNow(String.valueOf(e.getMessage())));
+    }
+  }
+
+  private static void checkSizes(List<byte[]> records, int limitBytes) {
+    for (int i = 0; i < records.size(); i++) {
+      if (records.get(i).length > limitBytes) {
+        throw new HttpError(
+            413,
+            "record %d has %d bytes, and the topic takes %d at most; nothing was stored"
+                .formatted(i + 1, records.get(i).length, limitBytes));
+      }
+    }
+  }
+
+  private static Optional<String> idempotencyKey(Request request) {
+    Optional<String> key = request.header(KEY_HEADER);
+    if (key.isPresent() && (key.get().isEmpty() || key.get().length() > MAX_KEY_LENGTH)) {
+      throw new HttpError(
+          400,
+          "%s has %d characters; give 1 to %d"
+              .formatted(KEY_HEADER, key.get().length(), MAX_KEY_LENGTH));
+    }
+    return key;
   }
 
   private static boolean isCsv(Request request) {
@@ -95,8 +158,7 @@ public final class Ingest implements AutoCloseable {
         .startsWith("text/csv");
   }
 
-  private static HttpError tooMuch(Request request, String why) {
-    request.setHeader("Retry-After", "1");
-    return new HttpError(429, why + "; nothing was stored, so send the records again later");
+  private static HttpError notNow(String why) {
+    return new HttpError(429, why + "; this request stored nothing, so send it again later");
   }
 }

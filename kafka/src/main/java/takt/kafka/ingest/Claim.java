@@ -1,0 +1,79 @@
+package takt.kafka.ingest;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.UUID;
+
+/**
+ * Says how one piece of a request is to be appended: as one Kafka record batch with this producer
+ * id and sequence. The partition stores such a batch once, whoever sends it and however often.
+ *
+ * @param name of the piece
+ * @param digest of all the request's records
+ * @param records how many the piece has
+ * @param timeMs when the claim was made
+ * @param offset of the piece's first record once it is known to be stored, and -1 until then
+ */
+record Claim(
+    UUID name,
+    long digest,
+    int partition,
+    int records,
+    long producerId,
+    int sequence,
+    long timeMs,
+    long offset) {
+  static final long UNSETTLED = -1;
+
+  private static final byte VERSION = 1;
+  private static final int SIZE_BYTES = 61;
+
+  static Claim decode(byte[] bytes) throws IOException {
+    if (bytes.length != SIZE_BYTES || bytes[0] != VERSION) {
+      throw new IOException("it is no claim of version " + VERSION);
+    }
+    ByteBuffer in = ByteBuffer.wrap(bytes).position(1);
+    return new Claim(
+        new UUID(in.getLong(), in.getLong()),
+        in.getLong(),
+        in.getInt(),
+        in.getInt(),
+        in.getLong(),
+        in.getInt(),
+        in.getLong(),
+        in.getLong());
+  }
+
+  byte[] encode() {
+    return ByteBuffer.allocate(SIZE_BYTES)
+        .put(VERSION)
+        .putLong(name.getMostSignificantBits())
+        .putLong(name.getLeastSignificantBits())
+        .putLong(digest)
+        .putInt(partition)
+        .putInt(records)
+        .putLong(producerId)
+        .putInt(sequence)
+        .putLong(timeMs)
+        .putLong(offset)
+        .array();
+  }
+
+  boolean isSettled() {
+    return offset != UNSETTLED;
+  }
+
+  Claim settledAt(long firstOffset) {
+    return new Claim(name, digest, partition, records, producerId, sequence, timeMs, firstOffset);
+  }
+
+  /** Whether the two are one claim, settled or not. */
+  boolean isSameAs(Claim other) {
+    return producerId == other.producerId && sequence == other.sequence;
+  }
+
+  /** The name of the request's next piece. No other claim has this producer id and sequence. */
+  UUID nextName() {
+    return new UUID(producerId, sequence);
+  }
+}

@@ -1,0 +1,170 @@
+package takt.kafka.ingest;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.Callback;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import takt.kafka.Connection;
+import takt.kafka.Topics;
+
+/**
+ * A topic of one partition that holds the {@link Claim}s for an input topic. Its order decides
+ * between writers, so they need no fence: each reads up to its own claim, and follows the first
+ * that has the same name. Thread-safe.
+ */
+final class ClaimLog implements Closeable {
+  private static final Map<String, String> SETTINGS =
+      Map.of(
+          "cleanup.policy", "delete",
+          "retention.ms", String.valueOf(2 * Claims.KEPT.toMillis()),
+          "retention.bytes", String.valueOf(256L * Claims.MAX_ENTRIES));
+
+  private final Connection connection;
+  private final TopicPartition log;
+  private final Producer<byte[], byte[]> producer;
+  private final Consumer<byte[], byte[]> consumer;
+  private Claims claims = new Claims();
+
+  /** The offset to read next, or -1 if the log is yet to be read from its start. */
+  private long position = -1;
+
+  /** Does not wait for the network. */
+  ClaimLog(Connection connection, String inputTopicId) throws IOException {
+    this.connection = connection;
+    log = new TopicPartition(topicFor(inputTopicId), 0);
+    consumer = connection.consumer();
+    consumer.assign(List.of(log));
+    producer =
+        connection.producer(
+            Map.of("max.block.ms", 5_000, "delivery.timeout.ms", 15_000, "batch.size", 16 << 10),
+            Map.of("linger.ms", 0, "compression.type", "none"));
+  }
+
+  static void createIfMissing(Connection connection, String inputTopicId) throws IOException {
+    try (Topics topics = new Topics(connection)) {
+      topics.createIfMissing(topicFor(inputTopicId), 1, SETTINGS);
+    }
+  }
+
+  static String topicFor(String inputTopicId) {
+    return "takt-requests-" + inputTopicId;
+  }
+
+  /** The claim that holds, as far as this has read. */
+  synchronized @Nullable Claim find(UUID name, Deadline deadline) throws IOException {
+    return position < 0 ? findLatest(name, deadline) : claims.find(name);
+  }
+
+  /** The claim that holds, after all that the log had at the call. */
+  synchronized @Nullable Claim findLatest(UUID name, Deadline deadline) throws IOException {
+    readUpTo(-1, deadline);
+    return claims.find(name);
+  }
+
+  synchronized boolean hasRoom(long nowMs) {
+    return claims.hasRoom(nowMs);
+  }
+
+  /** Stores a claim, and gives the one that holds for its name: this one, or an earlier. */
+  Claim claim(Claim claim, Deadline deadline) throws IOException {
+    long entry = connection.await(writing(), send(claim, null)).offset();
+    synchronized (this) {
+      readUpTo(entry + 1, deadline);
+      Claim first = claims.find(claim.name());
+      if (first == null) {
+        position = -1;
+        throw new IOException("topic '" + log.topic() + "' has lost records, and is read anew");
+      }
+      return first;
+    }
+  }
+
+  /** Notes where a piece lies. It does not wait, and calls back only if the note is durable. */
+  void settle(Claim settled, Runnable durable) throws IOException {
+    var unused =
+        send(
+            settled,
+            (at, error) -> {
+              if (error == null) {
+                durable.run();
+              }
+            });
+  }
+
+  @Override
+  public synchronized void close() {
+    producer.close(Duration.ZERO);
+    consumer.close(CloseOptions.timeout(Duration.ZERO));
+  }
+
+  private Future<RecordMetadata> send(Claim claim, @Nullable Callback callback) throws IOException {
+    try {
+      return producer.send(new ProducerRecord<>(log.topic(), 0, null, claim.encode()), callback);
+    } catch (KafkaException e) {
+      throw connection.failure(writing(), e);
+    }
+  }
+
+  private String writing() {
+    return "note the key in topic '" + log.topic() + "'";
+  }
+
+  /** Reads all entries before an offset, or before the log's end for -1. */
+  private void readUpTo(long offset, Deadline deadline) throws IOException {
+    try {
+      long end =
+          offset >= 0 ? offset : offsetIn(consumer.endOffsets(List.of(log), deadline.left()));
+      if (position < 0) {
+        long first = offsetIn(consumer.beginningOffsets(List.of(log), deadline.left()));
+        claims = new Claims();
+        position = Math.max(first, end - Claims.MAX_ENTRIES - 1);
+        consumer.seek(log, position);
+      }
+      while (position < end) {
+        if (deadline.hasPassed()) {
+          throw new TimeoutException("its leader does not answer");
+        }
+        for (ConsumerRecord<byte[], byte[]> entry : consumer.poll(deadline.left())) {
+          claims.apply(entry.offset(), decode(entry));
+          position = entry.offset() + 1;
+        }
+      }
+    } catch (KafkaException e) {
+      if (!(e instanceof TimeoutException)) {
+        position = -1;
+      }
+      throw connection.failure("read the keys in topic '" + log.topic() + "'", e);
+    }
+  }
+
+  private long offsetIn(Map<TopicPartition, Long> offsets) {
+    return Objects.requireNonNull(offsets.get(log));
+  }
+
+  private Claim decode(ConsumerRecord<byte[], byte[]> entry) throws IOException {
+    try {
+      return Claim.decode(Objects.requireNonNullElse(entry.value(), new byte[0]));
+    } catch (IOException e) {
+      position = -1;
+      throw new IOException(
+          "cannot read offset %d of topic '%s': %s; run the version of Takt that wrote it"
+              .formatted(entry.offset(), log.topic(), e.getMessage()),
+          e);
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package takt.kafka.ingest;
+
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link ClaimLog} amounts to: the first claim for each name, until it is forgotten. */
+final class Claims {
+  /** Half the time for which a broker remembers a producer by default. */
+  static final Duration KEPT = Duration.ofHours(12);
+
+  /** A claim is forgotten sooner once the log has this many later entries. A piece takes two. */
+  static final int MAX_ENTRIES = 1_000_000;
+
+  /** No new request is taken that would have a claim forgotten sooner than this. */
+  static final Duration KEPT_AT_LEAST = Duration.ofMinutes(5);
+
+  /** Room for the entries of the requests that are under way. */
+  private static final int SPARE_ENTRIES = 1_000;
+
+  private record Held(Claim claim, long entry) {}
+
+  private final Map<UUID, Held> oldestFirst = new LinkedHashMap<>();
+  private long lastEntry;
+
+  /** Takes the log's entries in order, each with its offset. */
+  void apply(long entry, Claim claim) {
+    lastEntry = entry;
+    for (Iterator<Held> all = oldestFirst.values().iterator(); all.hasNext(); all.remove()) {
+      Held oldest = all.next();
+      if (entry - oldest.entry <= MAX_ENTRIES
+          && claim.timeMs() - oldest.claim.timeMs() <= KEPT.toMillis()) {
+        break;
+      }
+    }
+    oldestFirst.merge(
+        claim.name(),
+        new Held(claim, entry),
+        (first, later) ->
+            claim.isSettled() && claim.isSameAs(first.claim)
+                ? new Held(claim, first.entry)
+                : first);
+  }
+
+  @Nullable Claim find(UUID name) {
+    Held held = oldestFirst.get(name);
+    return held == null ? null : held.claim;
+  }
+
+  boolean hasRoom(long nowMs) {
+    if (oldestFirst.isEmpty()) {
+      return true;
+    }
+    Held oldest = oldestFirst.values().iterator().next();
+    return lastEntry - oldest.entry < MAX_ENTRIES - SPARE_ENTRIES
+        || nowMs - oldest.claim.timeMs() > KEPT_AT_LEAST.toMillis();
+  }
+}

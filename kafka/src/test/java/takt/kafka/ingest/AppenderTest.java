@@ -1,0 +1,163 @@
+package takt.kafka.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static takt.kafka.SharedBroker.TOPICS;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import takt.kafka.SharedBroker;
+
+/** Each appender stands for one coordinator. A request of 100 records has more than six pieces. */
+class AppenderTest {
+  private static final int MAX_BATCH_BYTES = 600;
+
+  private interface Step {
+    OptionalLong send(PieceSender sender, Claim claim, List<byte[]> records, Deadline deadline)
+        throws IOException;
+  }
+
+  private String topic;
+  private String topicId;
+
+  @BeforeEach
+  void createTopic() throws Exception {
+    topic =
+        SharedBroker.createTopic(
+            SharedBroker.newName(), 2, Map.of("max.message.bytes", "" + MAX_BATCH_BYTES));
+    topicId = TOPICS.describe(topic).orElseThrow().topicId().toString();
+  }
+
+  @Test
+  void aRepeatGetsTheFirstAnswerFromAnyAppenderAndStoresNothing() throws IOException {
+    try (Appender first = appender();
+        Appender second = appender()) {
+      assertThat(second.knows("a")).isFalse();
+      assertThat(first.append("a", records("a", 100), 1)).isEqualTo(new Appended(1, 0, 99));
+      assertThat(first.append(records("plain", 2), 1)).isEqualTo(new Appended(1, 100, 101));
+      assertThat(second.knows("a")).isTrue();
+      assertThat(first.append("a", records("a", 100), 0)).isEqualTo(new Appended(1, 0, 99));
+      assertThat(second.append("a", records("a", 100), 0)).isEqualTo(new Appended(1, 0, 99));
+      assertThatThrownBy(() -> second.append("a", records("a", 101), 1))
+          .isInstanceOf(KeyReusedException.class);
+    }
+    assertThat(SharedBroker.values(topic)).hasSize(102).startsWith(texts("a", 100));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "7, false", "7, true"})
+  void aRequestThatBrokeOffIsFinishedByItsRepeat(int piece, boolean arrived) throws IOException {
+    AtomicInteger sent = new AtomicInteger();
+    Step dying =
+        (sender, claim, records, deadline) -> {
+          if (sent.getAndIncrement() != piece) {
+            return sender.send(claim, records, deadline);
+          }
+          if (arrived) {
+            sender.send(claim, records, deadline);
+          }
+          throw new IOException("no answer");
+        };
+    try (KeyedAppends old = appends(dying);
+        Appender next = appender()) {
+      assertThatThrownBy(() -> old.append("a", records("a", 100), 0)).hasMessage("no answer");
+      old.append("b", records("b", 100), 0);
+      assertThat(next.append("a", records("a", 100), 1).partition()).isZero();
+    }
+    assertThat(SharedBroker.values(topic))
+        .hasSize(200)
+        .containsSubsequence(texts("a", 100))
+        .containsSubsequence(texts("b", 100));
+  }
+
+  @Test
+  void aPieceThatArrivesLongAfterItsRepeatIsNotStoredAgain() throws IOException {
+    try (Appender next = appender()) {
+      Step frozen =
+          (sender, claim, records, deadline) -> {
+            next.append("a", records("a", 3), 1);
+            next.append("b", records("b", 100), 0);
+            return sender.send(claim, records, deadline);
+          };
+      try (KeyedAppends old = appends(frozen)) {
+        assertThat(old.append("a", records("a", 3), 0)).isEqualTo(new Appended(0, 0, 2));
+      }
+    }
+    assertThat(SharedBroker.values(topic)).hasSize(103).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void racingRepeatsAllGetOneAnswerAndBrokersGetFewProducersToRemember() throws Exception {
+    ExecutorService threads = Executors.newFixedThreadPool(4);
+    try (Appender first = appender();
+        Appender second = appender()) {
+      for (int i = 0; i < 10; i++) {
+        String key = "race" + i;
+        List<Callable<Appended>> tries = new ArrayList<>();
+        for (Appender each : List.of(first, second, first, second)) {
+          tries.add(() -> each.append(key, records(key, 30), 0));
+        }
+        for (Future<Appended> answer : threads.invokeAll(tries)) {
+          assertThat(answer.get()).isEqualTo(new Appended(0, 30L * i, 30L * i + 29));
+        }
+      }
+      for (int i = 0; i < 50; i++) {
+        first.append("calm" + i, records("calm" + i, 1), 1);
+      }
+    } finally {
+      threads.shutdown();
+    }
+    assertThat(SharedBroker.values(topic)).hasSize(350).doesNotHaveDuplicates();
+    var partition = new TopicPartition(topic, 1);
+    var producers = SharedBroker.ADMIN.describeProducers(List.of(partition));
+    assertThat(producers.partitionResult(partition).get().activeProducers()).hasSizeLessThan(4);
+  }
+
+  private Appender appender() {
+    return new Appender(TOPICS.connection(), topic, topicId);
+  }
+
+  private KeyedAppends appends(Step step) throws IOException {
+    PieceSender real = new PieceSender(TOPICS.connection(), topic);
+    KeyedAppends.Sender sender =
+        new KeyedAppends.Sender() {
+          @Override
+          public OptionalLong send(Claim claim, List<byte[]> records, Deadline deadline)
+              throws IOException {
+            return step.send(real, claim, records, deadline);
+          }
+
+          @Override
+          public void close() {
+            real.close();
+          }
+        };
+    ClaimLog.createIfMissing(TOPICS.connection(), topicId);
+    return new KeyedAppends(new ClaimLog(TOPICS.connection(), topicId), sender, 200);
+  }
+
+  private static String[] texts(String request, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> request + ", record " + i)
+        .toArray(String[]::new);
+  }
+
+  private static List<byte[]> records(String request, int count) {
+    return List.of(texts(request, count)).stream().map(text -> text.getBytes(UTF_8)).toList();
+  }
+}

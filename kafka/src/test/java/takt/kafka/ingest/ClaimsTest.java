@@ -1,0 +1,59 @@
+package takt.kafka.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.HexFormat;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class ClaimsTest {
+  private static final long KEPT_MS = Claims.KEPT.toMillis();
+
+  private final Claims claims = new Claims();
+
+  private static Claim claim(int name, long producerId, long timeMs) {
+    return new Claim(new UUID(0, name), 0, 0, 1, producerId, 0, timeMs, Claim.UNSETTLED);
+  }
+
+  @Test
+  void theFirstClaimHoldsUntilItIsTooOld() {
+    Claim first = claim(1, 10, 0);
+    claims.apply(0, first);
+    claims.apply(1, claim(1, 11, 0).settledAt(9));
+    assertThat(claims.find(first.name())).isEqualTo(first);
+    claims.apply(2, first.settledAt(5));
+    claims.apply(3, claim(1, 12, KEPT_MS));
+    assertThat(claims.find(first.name())).isEqualTo(first.settledAt(5));
+    claims.apply(4, claim(1, 13, KEPT_MS + 1));
+    assertThat(claims.find(first.name())).isEqualTo(claim(1, 13, KEPT_MS + 1));
+  }
+
+  @Test
+  void newRequestsWaitRatherThanPushOutAYoungKey() {
+    Claim first = claim(1, 10, 0);
+    claims.apply(0, first);
+    assertThat(claims.hasRoom(1)).isTrue();
+    claims.apply(Claims.MAX_ENTRIES, claim(2, 11, 1));
+    assertThat(claims.find(first.name())).isEqualTo(first);
+    assertThat(claims.hasRoom(Claims.KEPT_AT_LEAST.toMillis())).isFalse();
+    assertThat(claims.hasRoom(Claims.KEPT_AT_LEAST.toMillis() + 1)).isTrue();
+    claims.apply(Claims.MAX_ENTRIES + 1, claim(3, 12, 1));
+    assertThat(claims.find(first.name())).isNull();
+  }
+
+  @Test
+  void versionOneKeepsItsBytes() throws IOException {
+    Claim claim = new Claim(new UUID(1, 2), 3, 4, 5, 6, 7, 8, Claim.UNSETTLED);
+    byte[] golden =
+        HexFormat.of()
+            .parseHex(
+                "01000000000000000100000000000000020000000000000003000000040000000500000000000000"
+                    + "06000000070000000000000008ffffffffffffffff");
+    assertThat(claim.encode()).isEqualTo(golden);
+    assertThat(Claim.decode(golden)).isEqualTo(claim);
+    golden[0] = 2;
+    assertThatThrownBy(() -> Claim.decode(golden)).hasMessageContaining("version 1");
+  }
+}
