@@ -4,7 +4,12 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.commons.io.function.IORunnable;
+import org.apache.commons.io.function.IOSupplier;
 import org.apache.jute.Record;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.Request;
@@ -20,8 +25,13 @@ import takt.platform.PrivateFiles;
  * ZooKeeper's snapshots and log, made to survive a power loss. Left to itself, ZooKeeper syncs the
  * bytes of its log but no file's name, and writes most snapshots unsynced and in place, even over
  * the only one that the log can be read from.
+ *
+ * <p>After one write has failed, as on a full disk, this object writes no more. ZooKeeper would go
+ * on with the same buffer and file, and put what it confirms behind bytes that cannot be read.
  */
 final class DataFolder extends FileTxnSnapLog {
+  private final CompletableFuture<IOException> failure = new CompletableFuture<>();
+  private final Object saving = new Object();
   private volatile long lastAppended;
 
   /** Whether the next append makes a file, and whether the name of one is not yet synced. */
@@ -56,14 +66,16 @@ final class DataFolder extends FileTxnSnapLog {
   @Override
   public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean sync)
       throws IOException {
-    File snapshot = super.save(tree, sessions, true);
-    syncNames();
-    return snapshot;
+    synchronized (saving) {
+      File snapshot = unlessFailed(() -> super.save(tree, sessions, true));
+      syncNames();
+      return snapshot;
+    }
   }
 
   @Override
   public boolean append(Request request) throws IOException {
-    boolean logged = super.append(request);
+    boolean logged = unlessFailed(() -> super.append(request));
     if (logged) {
       lastAppended = request.getHdr().getZxid();
       logIsNew = logIsNew || logEnded;
@@ -74,7 +86,7 @@ final class DataFolder extends FileTxnSnapLog {
 
   @Override
   public void commit() throws IOException {
-    super.commit();
+    write(super::commit);
     if (logIsNew) {
       syncNames();
       logIsNew = false;
@@ -83,7 +95,7 @@ final class DataFolder extends FileTxnSnapLog {
 
   @Override
   public void rollLog() throws IOException {
-    super.rollLog();
+    write(super::rollLog);
     logEnded = true;
   }
 
@@ -91,7 +103,35 @@ final class DataFolder extends FileTxnSnapLog {
   public boolean truncateLog(long zxid) {
     lastAppended = Math.min(lastAppended, zxid);
     logEnded = true;
-    return super.truncateLog(zxid);
+    return !hasFailed() && super.truncateLog(zxid);
+  }
+
+  /** Waits for a snapshot under way. A failed log stays open, since closing it would flush it. */
+  @Override
+  public void close() throws IOException {
+    synchronized (saving) {
+      if (!hasFailed()) {
+        super.close();
+      }
+    }
+  }
+
+  /** Completes with the first write that fails. */
+  CompletableFuture<IOException> failure() {
+    return failure;
+  }
+
+  boolean hasFailed() {
+    return failure.isDone();
+  }
+
+  /** Makes a write to the folder, unless one has failed. */
+  void write(IORunnable write) throws IOException {
+    unlessFailed(
+        () -> {
+          write.run();
+          return true;
+        });
   }
 
   /**
@@ -103,7 +143,19 @@ final class DataFolder extends FileTxnSnapLog {
   }
 
   void syncNames() throws IOException {
-    PrivateFiles.sync(getSnapDir().toPath());
+    write(() -> PrivateFiles.sync(getSnapDir().toPath()));
+  }
+
+  private <T> T unlessFailed(IOSupplier<T> write) throws IOException {
+    if (hasFailed()) {
+      throw new IOException("an earlier write has failed", failure.join());
+    }
+    try {
+      return write.get();
+    } catch (IOException e) {
+      failure.complete(e);
+      throw e;
+    }
   }
 
   /** ZooKeeper would only exit at these, at every start. */

@@ -115,8 +115,9 @@ final class GuardedPeer extends QuorumPeer {
 
   private Progress awaitFloor() throws InterruptedException {
     long reminderNanos = System.nanoTime() + REMINDER_GAP_MS * 1_000_000;
-    while (true) {
+    while (isRunning()) {
       Map<Integer, Report> reports = new TreeMap<>(inquiry.ask(others, ASK_LIMIT_MS));
+      reports.values().removeIf(report -> report.phase() == Phase.UNWRITABLE);
       reports.put(self, report());
       Optional<Floor> floor = Floor.of(self, members, reports, gone);
       if (floor.isPresent()) {
@@ -128,13 +129,14 @@ final class GuardedPeer extends QuorumPeer {
         reminderNanos += REMINDER_GAP_MS * 1_000_000;
         List<Integer> silent = others.stream().filter(i -> !reports.containsKey(i)).toList();
         LOG.warn(
-            "Waiting for members {}: this one cannot tell whether its disk is current. Start them."
+            "Waiting for members {}: this one cannot tell whether its disk is current. Start them, or make room on their disks."
                 + " If one is lost for good, start an empty one at its address,"
                 + " or restart this member with --without INDEX",
             silent);
       }
       Thread.sleep(ASK_GAP_MS);
     }
+    throw new InterruptedException("this server has been shut down");
   }
 
   /** Renews a promise that the disk may have forgotten, so that no epoch gets two leaders. */
@@ -167,13 +169,13 @@ final class GuardedPeer extends QuorumPeer {
 
   @Override
   public void setCurrentEpoch(long epoch) throws IOException {
-    super.setCurrentEpoch(epoch);
+    folder.write(() -> super.setCurrentEpoch(epoch));
     folder.syncNames();
   }
 
   @Override
   public void setAcceptedEpoch(long epoch) throws IOException {
-    super.setAcceptedEpoch(epoch);
+    folder.write(() -> super.setAcceptedEpoch(epoch));
     folder.syncNames();
   }
 

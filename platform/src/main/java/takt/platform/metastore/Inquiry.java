@@ -15,8 +15,10 @@ import takt.platform.RealWorld;
 final class Inquiry {
   record Question(long number) {}
 
-  /** The steps of a member's life, in order. Only a restart goes back to the first two. */
+  /** The steps of a member's life, in order. Only a restart goes back to the first three. */
   enum Phase {
+    /** It cannot write to its disk, and says nothing of its history until it can. */
+    UNWRITABLE,
     /** It has not heard from enough members to know what its disk may have forgotten. */
     WAITING,
     /** It will follow, or be, only a leader that has all it may have forgotten. */

@@ -1,6 +1,7 @@
 package takt.platform.metastore;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -12,6 +13,7 @@ import org.apache.zookeeper.server.admin.AdminServer.AdminServerException;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
+import org.apache.zookeeper.util.ServiceUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +22,7 @@ import takt.base.Strand;
 import takt.platform.Access;
 import takt.platform.Endpoint;
 import takt.platform.MetastoreService;
+import takt.platform.PrivateFiles;
 import takt.platform.RealWorld;
 import takt.platform.SetupException;
 import takt.platform.metastore.Inquiry.Answer;
@@ -33,6 +36,11 @@ public final class Member {
   private static final long PURGE_GAP_MS = 30_000;
   private static final int SNAPSHOTS_KEPT = 3;
 
+  /** A server starts only on a disk that takes this much. */
+  private static final int ROOM_BYTES = 4 << 20;
+
+  private static final long ROOM_GAP_MS = 500;
+
   private final Access access;
   private final List<Endpoint> members;
   private final int index;
@@ -42,7 +50,9 @@ public final class Member {
   private final Strand reporter;
   private final Inquiry inquiry;
   private volatile @Nullable GuardedPeer peer;
-  private volatile boolean damaged;
+
+  /** What to report while no server runs, or null if one is about to. */
+  private volatile @Nullable Phase idlePhase;
 
   private Member(Access access, int index, Path dir, Endpoint listen) {
     this.access = access;
@@ -96,31 +106,82 @@ public final class Member {
     }
   }
 
+  /**
+   * A server whose write has failed knows more than its disk holds, and the others would wait for a
+   * leader that has it. So it is replaced by one that starts from the disk, as after a crash.
+   */
   private void serve(Endpoint listen, Set<Integer> gone) throws IOException, InterruptedException {
-    try {
-      QuorumPeerConfig config = ServerSettings.apply(access, index, listen, data);
-      if (!isReadable()) {
-        discardOnceOthersServe();
-        config = ServerSettings.apply(access, index, listen, data);
-        DataFolder.check(data);
+    repeat(world.strand("purge"), PURGE_GAP_MS, this::purge);
+    repeat(world.strand("redial"), 1_000, GuardedPeer::redialIfStuck);
+    while (true) {
+      awaitRoom();
+      try {
+        runUntilAWriteFails(listen, gone);
+      } catch (QuorumPeerConfig.ConfigException | AdminServerException e) {
+        throw new SetupException("ZooKeeper refuses " + access.metastore() + ": " + e, e);
       }
-      LOG.info(
-          "{} listens on {}, and asks the others how far they are", MemberStatus.id(index), listen);
-      repeat(world.strand("purge"), PURGE_GAP_MS, this::purge);
-      repeat(world.strand("redial"), 1_000, GuardedPeer::redialIfStuck);
-      DataFolder folder = new DataFolder(data.toFile());
-      new QuorumPeerMain() {
-        @Override
-        protected QuorumPeer getQuorumPeer() throws SaslException {
-          GuardedPeer made = new GuardedPeer(index, members.size(), gone, inquiry, dir, folder);
-          peer = made;
-          return made;
-        }
-      }.runFromConfig(config);
-    } catch (QuorumPeerConfig.ConfigException | AdminServerException e) {
-      throw new SetupException("ZooKeeper refuses " + access.metastore() + ": " + e, e);
+      Thread.sleep(ROOM_GAP_MS);
     }
-    throw new IllegalStateException("ZooKeeper's server has stopped");
+  }
+
+  private void runUntilAWriteFails(Endpoint listen, Set<Integer> gone)
+      throws IOException,
+          InterruptedException,
+          QuorumPeerConfig.ConfigException,
+          AdminServerException {
+    QuorumPeerConfig config = ServerSettings.apply(access, index, listen, data);
+    if (!isReadable()) {
+      discardOnceOthersServe();
+      config = ServerSettings.apply(access, index, listen, data);
+      DataFolder.check(data);
+    }
+    LOG.info(
+        "{} listens on {}, and asks the others how far they are", MemberStatus.id(index), listen);
+    DataFolder folder = new DataFolder(data.toFile());
+    ServiceUtils.setSystemExitProcedure(
+        code -> (folder.hasFailed() ? ServiceUtils.LOG_ONLY : ServiceUtils.SYSTEM_EXIT).accept(code));
+    GuardedPeer server = new GuardedPeer(index, members.size(), gone, inquiry, dir, folder);
+    peer = server;
+    var stopped =
+        folder.failure().thenAcceptAsync(cause -> stop(server, cause), reporter::execute);
+    new QuorumPeerMain() {
+      @Override
+      protected QuorumPeer getQuorumPeer() {
+        return server;
+      }
+    }.runFromConfig(config);
+    if (!folder.hasFailed()) {
+      throw new IllegalStateException("ZooKeeper's server has stopped");
+    }
+    stopped.join();
+    server.shutdown(); // Its thread may have opened a port while it was being stopped.
+  }
+
+  private void stop(GuardedPeer server, IOException cause) {
+    idlePhase = Phase.UNWRITABLE;
+    peer = null;
+    LOG.error("Cannot write in {} ({}); leaving the metastore until it can", data, cause.toString());
+    server.shutdown();
+  }
+
+  private void awaitRoom() throws IOException, InterruptedException {
+    Path probe = dir.resolve("probe");
+    for (boolean told = false; ; told = true) {
+      try {
+        Files.write(probe, new byte[ROOM_BYTES]);
+        PrivateFiles.sync(probe);
+        idlePhase = null;
+        return;
+      } catch (IOException e) {
+        idlePhase = Phase.UNWRITABLE;
+        if (!told) {
+          LOG.error("Waiting for room on the disk of {}: {}", dir, e.toString());
+        }
+      } finally {
+        Files.deleteIfExists(probe);
+      }
+      Thread.sleep(ROOM_GAP_MS);
+    }
   }
 
   private boolean isReadable() {
@@ -135,7 +196,7 @@ public final class Member {
 
   /** What cannot be read may yet be repaired, so it is kept for as long as it might be needed. */
   private void discardOnceOthersServe() throws IOException, InterruptedException {
-    damaged = true;
+    idlePhase = Phase.WAITING;
     Set<Integer> others = GuardedPeer.others(index, members.size());
     while (inquiry.ask(others, 2_000).values().stream()
             .filter(report -> report.phase().isServing())
@@ -151,16 +212,16 @@ public final class Member {
     reporter.execute(
         () -> {
           GuardedPeer running = peer;
-          boolean loaded = running != null && running.isLoaded();
-          if (!loaded && !damaged) {
+          Phase idle = idlePhase;
+          Report report;
+          if (running != null && running.isLoaded()) {
+            report = running.report();
+          } else if (idle != null) {
+            report = new Report(idle, Progress.NONE, 0, ProcessHandle.current().pid(), "" + dir);
+          } else {
             world.loop().schedule(50, () -> answer(post, from, question));
             return;
           }
-          Report report =
-              running != null && loaded
-                  ? running.report()
-                  : new Report(
-                      Phase.WAITING, Progress.NONE, 0, ProcessHandle.current().pid(), "" + dir);
           world.loop().execute(() -> post.send(from, new Answer(question.number(), report)));
         });
   }

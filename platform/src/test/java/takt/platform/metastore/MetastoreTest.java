@@ -15,6 +15,8 @@ import org.apache.zookeeper.ZooKeeper;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import takt.base.Metastore;
 import takt.base.Metastore.Check;
@@ -58,6 +60,30 @@ class MetastoreTest {
     Path log = Files.createFile(ensemble.dir(follower).resolve("data/version-2/log.7f00000001"));
     ensemble.awaitAll();
     assertThat(Files.deleteIfExists(log)).isTrue();
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void membersWhoseDisksWereFullServeAgainByThemselves() throws Exception {
+    client.put("/full", "before");
+    for (int member = 0; member < 3; member++) {
+      ensemble.limitFiles(member, "0");
+    }
+    assertThat(client.write(new Create("/full/lost", DATA))).isEqualTo(Outcome.UNKNOWN);
+    ensemble.await(members -> members.stream().allMatch(m -> m.alive() && !m.serving()));
+    for (int member = 0; member < 3; member++) {
+      ensemble.limitFiles(member, "unlimited");
+    }
+    ensemble.awaitAll();
+    assertThat(client.text("/full")).isEqualTo("before");
+    client.put("/full", "after");
+
+    ensemble.kill(0, 1, 2);
+    for (int member = 0; member < 3; member++) {
+      ensemble.start(member);
+    }
+    ensemble.awaitAll();
+    assertThat(client.text("/full")).isEqualTo("after");
   }
 
   @Test

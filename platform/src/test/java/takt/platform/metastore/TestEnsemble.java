@@ -75,6 +75,13 @@ final class TestEnsemble implements AutoCloseable {
     assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
   }
 
+  /** Has every write of a member that would leave a file larger than this fail. */
+  void limitFiles(int member, String sizeBytes) throws Exception {
+    String pid = "--pid=" + processes[member].pid();
+    assertThat(new ProcessBuilder("prlimit", pid, "--fsize=" + sizeBytes + ":").start().waitFor())
+        .isZero();
+  }
+
   List<MemberStatus> await(Predicate<List<MemberStatus>> wanted) throws InterruptedException {
     long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(90);
     while (true) {
