@@ -13,6 +13,14 @@ public interface Metastore {
   /** The most that one {@link #write} may carry. */
   int MAX_WRITE_BYTES = 900_000;
 
+  /** A version that no entry ever has. Versions pass through all other values of an int. */
+  int NO_VERSION = -1;
+
+  /** The version that an {@link Update} leaves. It is not always higher, so test only for equality. */
+  static int versionAfter(int version) {
+    return version + 1 == NO_VERSION ? 0 : version + 1;
+  }
+
   /**
    * Reads an entry. The answer may be stale, but is never older than an earlier answer to this
    * node.
@@ -45,7 +53,7 @@ public interface Metastore {
   /** The answer to a read. */
   sealed interface Read {}
 
-  /** An entry. Its version is 0 when it is made, and rises by one with each {@link Update}. */
+  /** An entry. Its version is 0 when it is made, and each {@link Update} gives it the {@link #versionAfter}. */
   record Found(byte[] data, int version) implements Read {}
 
   record Missing() implements Read {}

@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.Stream;
 import org.apache.zookeeper.AddWatchMode;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException.Code;
@@ -14,6 +15,7 @@ import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.ACL;
 import org.jspecify.annotations.Nullable;
 import takt.base.Loop;
+import takt.base.Metastore;
 import takt.base.Metastore.Change;
 import takt.base.Metastore.Found;
 import takt.base.Metastore.Missing;
@@ -22,6 +24,9 @@ import takt.base.Metastore.Read;
 
 /** The metastore's calls in ZooKeeper's terms, under the cluster's root. */
 final class ZooKeeperSession implements Dialer.Session {
+  /** To ZooKeeper this matches every version, so an entry that had it could not be guarded. */
+  private static final int ANY_VERSION = Metastore.NO_VERSION;
+
   private final Loop loop;
   private final ZooKeeper zk;
   private final String root;
@@ -95,13 +100,13 @@ final class ZooKeeperSession implements Dialer.Session {
    */
   private void catchUp() {
     zk.multi(
-        List.of(Op.check(root, -1)), (code, path, context, results) -> ifOk(code, () -> {}), null);
+        List.of(Op.check(root, ANY_VERSION)), (code, path, context, results) -> ifOk(code, () -> {}), null);
   }
 
   @Override
   public void write(List<Change> changes, Consumer<Outcome> answer) {
     zk.multi(
-        changes.stream().map(Step::of).map(this::op).toList(),
+        changes.stream().map(Step::of).flatMap(this::ops).toList(),
         (code, path, context, results) ->
             reply(
                 code,
@@ -114,15 +119,24 @@ final class ZooKeeperSession implements Dialer.Session {
         null);
   }
 
-  private Op op(Step step) {
+  private Stream<Op> ops(Step step) {
     String path = full(step.path());
-    // To ZooKeeper, -1 matches every version. Here it is one that no entry has.
-    int version = step.version() == -1 ? -2 : step.version();
+    int version = step.version();
+    if (version == Metastore.NO_VERSION) {
+      return Stream.of(Op.check(path, 0), Op.check(path, 1)); // One of them fails.
+    }
     return switch (step.kind()) {
-      case CREATE -> Op.create(path, step.data(), permissions, CreateMode.PERSISTENT);
-      case UPDATE -> Op.setData(path, step.data(), version);
-      case CHECK -> Op.check(path, version);
-      case DELETE -> Op.delete(path, -1);
+      case CREATE -> Stream.of(Op.create(path, step.data(), permissions, CreateMode.PERSISTENT));
+      case UPDATE ->
+          version + 1 != ANY_VERSION
+              ? Stream.of(Op.setData(path, step.data(), version))
+              // Two writes in one step take the entry past the version that matches all.
+              : Stream.of(
+                  Op.setData(path, new byte[0], version),
+                  Op.setData(path, step.data(), ANY_VERSION),
+                  Op.check(path, Metastore.versionAfter(version)));
+      case CHECK -> Stream.of(Op.check(path, version));
+      case DELETE -> Stream.of(Op.delete(path, ANY_VERSION));
     };
   }
 

@@ -24,7 +24,7 @@ final class Readiness implements AutoCloseable {
   private final Layout layout;
   private final CompletableFuture<Metastore.Read> failure = new CompletableFuture<>();
   private final RealWorld world;
-  private int firstLease = -1;
+  private int firstLease = Metastore.NO_VERSION;
   private boolean led;
 
   Readiness(Access access, Layout layout) {
@@ -66,7 +66,7 @@ final class Readiness implements AutoCloseable {
       read(Paths.LEASE)
           .ifPresent(
               lease -> {
-                firstLease = firstLease < 0 ? lease.version() : firstLease;
+                firstLease = firstLease == Metastore.NO_VERSION ? lease.version() : firstLease;
                 led = lease.version() != firstLease;
               });
     }

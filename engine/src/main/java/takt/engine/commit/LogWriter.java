@@ -274,13 +274,13 @@ final class LogWriter {
 
     private boolean shows(Metastore.@Nullable Found found) {
       return found != null
-          && found.version() == headVersion + 1
+          && found.version() == Metastore.versionAfter(headVersion)
           && Head.FORMAT.decode(found.data()).writtenBy().equals(job.fence());
     }
 
     private void finish() {
       head = next;
-      headVersion++;
+      headVersion = Metastore.versionAfter(headVersion);
       applied.forEach(edit -> edit.done().run());
       listener.written(manifests, sizeBytes);
       if (pauseMs == 0) {

@@ -54,7 +54,7 @@ final class Membership {
         stored == null
             ? new Roster(0, term.office().config().copies(), List.of())
             : Paths.ROSTER_FORMAT.decode(stored.data());
-    storedVersion = stored == null ? -1 : stored.version();
+    storedVersion = stored == null ? Metastore.NO_VERSION : stored.version();
     announcement = announcement();
     wanted = new ArrayList<>(roster.members());
     IntStream.range(0, wanted.size()).forEach(seat -> seats.put(wanted.get(seat).id(), seat));
@@ -309,7 +309,7 @@ final class Membership {
     Roster next = new Roster(roster.version() + 1, roster.copies(), List.copyOf(wanted));
     byte[] bytes = Paths.ROSTER_FORMAT.encode(next);
     Metastore.Change change =
-        storedVersion < 0
+        storedVersion == Metastore.NO_VERSION
             ? new Metastore.Create(Paths.ROSTER, bytes)
             : new Metastore.Update(Paths.ROSTER, storedVersion, bytes);
     term.write(
@@ -317,7 +317,7 @@ final class Membership {
         Paths.ROSTER,
         bytes,
         () -> {
-          storedVersion++;
+          storedVersion = Metastore.versionAfter(storedVersion);
           roster = next;
           changedAtMs = scope.millis();
           if (!wanted.equals(next.members())) {

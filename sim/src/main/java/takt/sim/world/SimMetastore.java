@@ -183,7 +183,7 @@ public final class SimMetastore {
         return false;
       }
       int version = Objects.requireNonNull(entries.get(path)).version();
-      next = new Found(update.data().clone(), version + 1);
+      next = new Found(update.data().clone(), Metastore.versionAfter(version));
     } else {
       path = ((Metastore.Delete) change).path();
       if (!entries.containsKey(path) || !below(path + "/").isEmpty()) {
