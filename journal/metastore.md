@@ -120,3 +120,25 @@ Five members ran in network namespaces, and the leader was cut off for 20 s. Tak
 1 s of the heal, but the member took 9.2 s: ZooKeeper had kept the election's connections, and TCP had backed off
 on them. A member that has been electing for 3 s now makes new ones. After a cut of 29 s it was back in 0.9 s.
 Each figure is one run.
+
+## A full disk
+
+**The problem.** We filled the one disk of a local cluster for 20 s. Two members exited and one stayed. With room again and the two
+restarted, no leader came. The survivor had noted a write as logged before its flush failed, and went on reporting it. That
+set the others' floor above anything that a disk held, so they refused every winner.
+
+| option | verdict |
+| --- | --- |
+| Report only what has been synced | Not enough. ZooKeeper goes on with the same buffer after a failed flush, so later writes, which it confirms, can land behind torn bytes. |
+| Exit at the first failed write | Safe, but somebody has to start all members again, and they exit again while the disk is full. |
+| Stop the server inside the process, wait for room, and start one from the disk | Chosen. The new server is guarded like any restarted one, so there is no new rule. Meanwhile the member answers as alive, and counts for nobody's floor. |
+
+## Versions that wrap
+
+A version is an int, and ZooKeeper 3.9.6 lets it pass through -1, which as a condition matches everything. We refused that
+condition, so a log head stuck there after 2^32 writes: 13 years of 100 ms batches, and under a year at 200 commits a second.
+The roster would have stuck after 2^31, since a negative version stood for a missing one.
+
+Deleting the entry and making it anew would keep versions small, but a head has children. So the update from -2 is two writes in one
+transaction, which ends at 0, and callers ask `Metastore.versionAfter`. The transaction also checks that it ended at 0. A ZooKeeper
+that skips -1 by itself would therefore refuse it, rather than let a writer mistake the version.

@@ -16,7 +16,9 @@ public interface Metastore {
   /** A version that no entry ever has. Versions pass through all other values of an int. */
   int NO_VERSION = -1;
 
-  /** The version that an {@link Update} leaves. It is not always higher, so test only for equality. */
+  /**
+   * The version that an {@link Update} leaves. It is not always higher, so test only for equality.
+   */
   static int versionAfter(int version) {
     return version + 1 == NO_VERSION ? 0 : version + 1;
   }
@@ -53,7 +55,10 @@ public interface Metastore {
   /** The answer to a read. */
   sealed interface Read {}
 
-  /** An entry. Its version is 0 when it is made, and each {@link Update} gives it the {@link #versionAfter}. */
+  /**
+   * An entry. Its version is 0 when it is made, and each {@link Update} gives it the {@link
+   * #versionAfter}.
+   */
   record Found(byte[] data, int version) implements Read {}
 
   record Missing() implements Read {}

@@ -100,7 +100,9 @@ final class ZooKeeperSession implements Dialer.Session {
    */
   private void catchUp() {
     zk.multi(
-        List.of(Op.check(root, ANY_VERSION)), (code, path, context, results) -> ifOk(code, () -> {}), null);
+        List.of(Op.check(root, ANY_VERSION)),
+        (code, path, context, results) -> ifOk(code, () -> {}),
+        null);
   }
 
   @Override

@@ -415,7 +415,7 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
         bytes,
         () -> {
           record = next;
-          version++;
+          version = Metastore.versionAfter(version);
           done.run();
         });
   }

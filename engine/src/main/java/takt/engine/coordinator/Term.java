@@ -71,8 +71,9 @@ final class Term {
                 }));
   }
 
+  /** There are 2^32 - 1 versions, and then they begin again. */
   static int leaderVersion(long epoch) {
-    return Math.toIntExact(epoch - 1);
+    return (int) ((epoch - 1) % 0xffff_ffffL);
   }
 
   Office office() {

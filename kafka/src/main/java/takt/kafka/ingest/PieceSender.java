@@ -68,10 +68,12 @@ final class PieceSender implements KeyedAppends.Sender {
       ProduceResponse response =
           wire.ask(claim.partition(), () -> request, ProduceResponse.class, deadline.left());
       Errors error = Errors.NETWORK_EXCEPTION;
+      String detail = null;
       if (response != null) {
         PartitionProduceResponse answer =
             response.data().responses().iterator().next().partitionResponses().get(0);
         error = Errors.forCode(answer.errorCode());
+        detail = answer.errorMessage();
         if (error == Errors.NONE) {
           return OptionalLong.of(answer.baseOffset());
         }
@@ -80,7 +82,7 @@ final class PieceSender implements KeyedAppends.Sender {
         return OptionalLong.empty();
       }
       if (!(error.exception() instanceof RetriableException) || deadline.hasPassed()) {
-        throw connection.failure("append to topic '" + topic + "'", error.exception());
+        throw connection.failure("append to topic '" + topic + "'", error.exception(detail));
       }
       wire.refresh();
       for (long waitedMs = 0; waitedMs < RETRY_MS; waitedMs += RETRY_MS / 5) {
@@ -101,8 +103,10 @@ final class PieceSender implements KeyedAppends.Sender {
                 .map(value -> new SimpleRecord(nowMs, value))
                 .toArray(SimpleRecord[]::new));
     var partition = new PartitionProduceData().setIndex(claim.partition()).setRecords(batch);
-    ProduceRequestData data = new ProduceRequestData().setAcks(ALL_REPLICAS).setTimeoutMs(timeoutMs);
-    data.topicData().add(new TopicProduceData().setName(topic).setPartitionData(List.of(partition)));
+    ProduceRequestData data =
+        new ProduceRequestData().setAcks(ALL_REPLICAS).setTimeoutMs(timeoutMs);
+    data.topicData()
+        .add(new TopicProduceData().setName(topic).setPartitionData(List.of(partition)));
     return new ProduceRequest.Builder(ApiKeys.PRODUCE.oldestVersion(), LAST_VERSION, data);
   }
 }

@@ -43,10 +43,14 @@ final class PlainAppends implements Closeable {
     producer =
         connection.producer(
             Map.of(
-                "linger.ms", 2,
-                "max.block.ms", 5_000,
-                "batch.size", Math.min(256 << 10, maxBatchBytes / 2),
-                "max.request.size", Math.max(1 << 20, maxBatchBytes)),
+                "linger.ms",
+                2,
+                "max.block.ms",
+                5_000,
+                "batch.size",
+                Math.min(256 << 10, maxBatchBytes / 2),
+                "max.request.size",
+                Math.max(1 << 20, maxBatchBytes)),
             Map.of("delivery.timeout.ms", (int) PATIENCE.toMillis(), "retries", Integer.MAX_VALUE));
   }
 

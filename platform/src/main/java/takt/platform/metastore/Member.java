@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import javax.security.sasl.SaslException;
 import org.apache.commons.io.file.PathUtils;
 import org.apache.zookeeper.server.PurgeTxnLog;
 import org.apache.zookeeper.server.admin.AdminServer.AdminServerException;
@@ -139,11 +138,11 @@ public final class Member {
         "{} listens on {}, and asks the others how far they are", MemberStatus.id(index), listen);
     DataFolder folder = new DataFolder(data.toFile());
     ServiceUtils.setSystemExitProcedure(
-        code -> (folder.hasFailed() ? ServiceUtils.LOG_ONLY : ServiceUtils.SYSTEM_EXIT).accept(code));
+        code ->
+            (folder.hasFailed() ? ServiceUtils.LOG_ONLY : ServiceUtils.SYSTEM_EXIT).accept(code));
     GuardedPeer server = new GuardedPeer(index, members.size(), gone, inquiry, dir, folder);
     peer = server;
-    var stopped =
-        folder.failure().thenAcceptAsync(cause -> stop(server, cause), reporter::execute);
+    var stopped = folder.failure().thenAcceptAsync(cause -> stop(server, cause), reporter::execute);
     new QuorumPeerMain() {
       @Override
       protected QuorumPeer getQuorumPeer() {
@@ -160,7 +159,8 @@ public final class Member {
   private void stop(GuardedPeer server, IOException cause) {
     idlePhase = Phase.UNWRITABLE;
     peer = null;
-    LOG.error("Cannot write in {} ({}); leaving the metastore until it can", data, cause.toString());
+    LOG.error(
+        "Cannot write in {} ({}); leaving the metastore until it can", data, cause.toString());
     server.shutdown();
   }
 
