@@ -142,7 +142,7 @@ public final class Member {
             (folder.hasFailed() ? ServiceUtils.LOG_ONLY : ServiceUtils.SYSTEM_EXIT).accept(code));
     GuardedPeer server = new GuardedPeer(index, members.size(), gone, inquiry, dir, folder);
     peer = server;
-    var stopped = folder.failure().thenAcceptAsync(cause -> stop(server, cause), reporter::execute);
+    var stopped = folder.failure().thenAcceptAsync(cause -> stop(server, cause), reporter);
     new QuorumPeerMain() {
       @Override
       protected QuorumPeer getQuorumPeer() {
