@@ -20,6 +20,7 @@ public record Aggregator<T, A>(
     Function<? super T, ? extends A> valueOf,
     BinaryOperator<A> merge,
     boolean anyOrder) {
+  private static final BinaryOperator<Long> ADD = Aggregator::add;
 
   /**
    * Merges each partition's records before the shuffle. Records that have been shuffled before are
@@ -42,9 +43,17 @@ public record Aggregator<T, A>(
     return sum(record -> 1);
   }
 
-  /** The sum wraps around on overflow. */
+  /** The job fails if the sum, or a part of it, overflows 64 bits. */
   public static <T> Aggregator<T, Long> sum(ToLongFunction<? super T> amount) {
-    return new Aggregator<>(Long.class, amount::applyAsLong, Long::sum, true);
+    return new Aggregator<>(Long.class, amount::applyAsLong, ADD, true);
+  }
+
+  private static Long add(Long left, Long right) {
+    try {
+      return Math.addExact(left, right);
+    } catch (ArithmeticException e) {
+      throw new ArithmeticException("the sum of " + left + " and " + right + " overflows 64 bits");
+    }
   }
 
   public static <T> Aggregator<T, Long> min(ToLongFunction<? super T> amount) {

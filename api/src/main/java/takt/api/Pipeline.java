@@ -16,7 +16,7 @@ public interface Pipeline {
    * rejects}. A job has one source.
    *
    * @param optionalFields the fields that the input may lack, by their snake_case names; they then
-   *     read as zero or null
+   *     read as zero or null. A bad value for one rejects the record, unless it is {@link Lenient}
    */
   <T extends Record> Stream<T> source(Class<T> type, String... optionalFields);
 

@@ -9,6 +9,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ import takt.cli.jobs.WeightsCommand;
 import takt.cli.load.LoadCommand;
 import takt.cli.log.LogCommand;
 import takt.client.TaktException;
+import takt.connectors.LocalPaths;
 
 /** The root of the command line. Results go to stdout, progress and errors to stderr. */
 @Command(
@@ -127,8 +129,17 @@ public final class Main {
     (named.isEmpty() ? COMMANDS : named).forEach(root::addSubcommand);
     return root.setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
+        .registerConverter(Path.class, Main::localPath)
         .setParameterExceptionHandler((e, unused) -> misused(e))
         .setExecutionExceptionHandler((e, command, parsed) -> failed(e, command));
+  }
+
+  private static Path localPath(String text) {
+    try {
+      return LocalPaths.of(text);
+    } catch (IllegalArgumentException e) {
+      throw new CommandLine.TypeConversionException(e.getMessage());
+    }
   }
 
   private static int misused(ParameterException e) {

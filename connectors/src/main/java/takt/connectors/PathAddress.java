@@ -36,6 +36,6 @@ public record PathAddress(String target, Map<String, String> options) {
   }
 
   public Path path() {
-    return Path.of(target).toAbsolutePath();
+    return LocalPaths.of(target).toAbsolutePath();
   }
 }

@@ -13,6 +13,7 @@ import takt.api.Stream;
 import takt.api.connector.Decoder;
 import takt.api.connector.Position;
 import takt.api.connector.ReaderContext;
+import takt.api.connector.Semantics;
 import takt.api.connector.Source;
 import takt.api.connector.SourceReader;
 
@@ -27,7 +28,11 @@ record Lines(@Override int partitions) implements Source {
     private long offset;
 
     Run(Job job, int lanes) {
-      program = Programs.compile(job, Map.of());
+      this(job, lanes, Semantics.LATEST);
+    }
+
+    Run(Job job, int lanes, Semantics semantics) {
+      program = Programs.compile(job, Map.of(), semantics, System::nanoTime);
       local = new LocalRun(program, new Lines(1), 100, 16, lanes);
     }
 

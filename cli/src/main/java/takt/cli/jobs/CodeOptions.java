@@ -12,6 +12,7 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import takt.client.TaktException;
+import takt.connectors.LocalPaths;
 import takt.engine.job.Submission;
 
 /** Which program to run, and its options. */
@@ -54,7 +55,7 @@ final class CodeOptions {
     if (!isJar()) {
       return new byte[0];
     }
-    Path file = Path.of(job());
+    Path file = LocalPaths.of(job());
     if (!Files.isRegularFile(file) || Files.size(file) == 0) {
       throw new TaktException(
           "there is no jar at " + file.toAbsolutePath() + "; build it, or correct the path");

@@ -1,14 +1,20 @@
 package takt.runtime.codec;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamWriteFeature;
+import com.fasterxml.jackson.core.util.JsonGeneratorDelegate;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import takt.api.connector.Semantics;
 import takt.runtime.codec.Type.Primitive;
 
 /**
@@ -24,6 +30,18 @@ public final class Trees {
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .build();
 
+  /** Writes a float with all the digits of the double that has the same value. */
+  private static final class Widening extends JsonGeneratorDelegate {
+    Widening(JsonGenerator json) {
+      super(json, false);
+    }
+
+    @Override
+    public void writeNumber(float value) throws IOException {
+      writeNumber((double) value);
+    }
+  }
+
   private final Words out;
   private final boolean fillMissing;
 
@@ -38,6 +56,20 @@ public final class Trees {
     } catch (JsonProcessingException e) {
       throw new IllegalStateException(e);
     }
+  }
+
+  /** The JSON of an output's row, on which its digest depends. */
+  public static String toJson(@Nullable Object tree, Semantics semantics) {
+    if (semantics != Semantics.V1) {
+      return toJson(tree);
+    }
+    StringWriter text = new StringWriter();
+    try (JsonGenerator json = new Widening(JSON.createGenerator(text))) {
+      JSON.writeValue(json, tree);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return text.toString();
   }
 
   public static @Nullable Object parse(String json) {
@@ -111,7 +143,9 @@ public final class Trees {
     }
     Primitive primitive = type instanceof Type.Boxed boxed ? boxed.primitive() : (Primitive) type;
     long value = primitive.widen(raw);
-    if (primitive.isFloating()) {
+    if (primitive == Primitive.FLOAT) {
+      return Bits.toFloat(raw);
+    } else if (primitive == Primitive.DOUBLE) {
       return Double.longBitsToDouble(value);
     }
     return primitive == Primitive.BOOLEAN ? Boolean.valueOf(value != 0) : Long.valueOf(value);

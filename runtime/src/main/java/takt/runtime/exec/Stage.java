@@ -73,7 +73,7 @@ public final class Stage {
     this.operators = operators;
     frame = new Frame(plan.settings());
     recordsByGroup = new long[lane.state.keyGroups()];
-    rejectWriter = new RowWriter(plan.rejects());
+    rejectWriter = new RowWriter(plan.rejects(), plan.semantics());
     rejectTape = rowTape(rejectWriter);
     for (Operator operator : operators) {
       tasks.add(operator.open(this));

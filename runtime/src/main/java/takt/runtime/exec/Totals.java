@@ -2,6 +2,7 @@ package takt.runtime.exec;
 
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.LongBinaryOperator;
 import takt.api.Sums;
 import takt.runtime.codec.Codec;
 import takt.runtime.codec.Hashes;
@@ -13,6 +14,7 @@ import takt.runtime.codec.Words;
 public final class Totals extends Relay implements Sums {
   private final long[] totals;
   private final Tape tape;
+  private final LongBinaryOperator addition;
 
   /**
    * @param codec of {@code long[]}
@@ -20,6 +22,7 @@ public final class Totals extends Relay implements Sums {
   public Totals(Stage stage, int size, Codec codec) {
     super(stage.frame);
     totals = new long[size];
+    addition = Addition.ofTotals(stage.semantics());
     tape = stage.tape(this::addUp);
     stage.onBegin(() -> Arrays.fill(totals, 0));
     stage.addPartial(
@@ -44,7 +47,8 @@ public final class Totals extends Relay implements Sums {
   private void addUp(Words additions) {
     long[] words = additions.array;
     for (int at = 0; at < additions.size; at += 2) {
-      totals[(int) words[at]] += words[at + 1];
+      int index = (int) words[at];
+      totals[index] = addition.applyAsLong(totals[index], words[at + 1]);
     }
   }
 }

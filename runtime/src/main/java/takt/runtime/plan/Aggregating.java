@@ -13,6 +13,7 @@ import takt.runtime.aggregate.PartSink;
 import takt.runtime.aggregate.PartWriter;
 import takt.runtime.aggregate.Results;
 import takt.runtime.aggregate.RunningValues;
+import takt.runtime.exec.Addition;
 import takt.runtime.exec.Operator;
 import takt.runtime.exec.Receiver;
 import takt.runtime.exec.Sender;
@@ -41,7 +42,7 @@ final class Aggregating<K, T, A> {
             keyed.keyCodec(),
             input.job.codecs.of(aggregator.type()),
             (Function<Object, Object>) aggregator.valueOf(),
-            (BinaryOperator<Object>) aggregator.merge());
+            Addition.merge((BinaryOperator<Object>) aggregator.merge(), input.job.semantics));
   }
 
   /** Does {@link takt.api.KeyedStream#aggregate}. */

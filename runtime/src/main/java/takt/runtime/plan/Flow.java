@@ -16,11 +16,14 @@ import takt.api.KeyedStream;
 import takt.api.Reduced;
 import takt.api.Stream;
 import takt.api.Sums;
+import takt.api.connector.Semantics;
 import takt.runtime.Program;
 import takt.runtime.aggregate.KeyWriter;
 import takt.runtime.aggregate.LongKeyWriter;
 import takt.runtime.aggregate.ValueKeyWriter;
 import takt.runtime.codec.Codec;
+import takt.runtime.codec.KeyCodec;
+import takt.runtime.exec.Addition;
 import takt.runtime.exec.BranchStep;
 import takt.runtime.exec.ContextMapStep;
 import takt.runtime.exec.Fanout;
@@ -160,7 +163,8 @@ final class Flow<T> implements Stream<T> {
 
   @Override
   public <K> KeyedStream<K, T> keyBy(Class<K> keyType, Function<? super T, ? extends K> key) {
-    Codec keyCodec = job.codecs.of(keyType);
+    Codec values = job.codecs.of(keyType);
+    Codec keyCodec = job.semantics == Semantics.V1 ? values : KeyCodec.of(values);
     Codec codec = codec();
     var step = copy(SendStep.class);
     var writer = new Template<>(KeyWriter.class, ValueKeyWriter.class);
@@ -198,7 +202,10 @@ final class Flow<T> implements Stream<T> {
 
   private void write(Output output) {
     var step = copy(RowStep.class);
-    use(lane -> step.make(output.codec(), lane.frame, lane.rowTape(new RowWriter(output))));
+    use(
+        lane ->
+            step.make(
+                output.codec(), lane.frame, lane.rowTape(new RowWriter(output, job.semantics))));
   }
 
   @Override
@@ -215,7 +222,7 @@ final class Flow<T> implements Stream<T> {
         this,
         codec,
         new long[size],
-        Reduction::addTotals,
+        (left, right) -> Reduction.addTotals(left, right, Addition.ofTotals(job.semantics)),
         lane -> step.make(add, new Totals(lane, size, codec)));
   }
 

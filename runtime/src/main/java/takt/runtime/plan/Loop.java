@@ -163,7 +163,7 @@ final class Loop<T, M> implements Iteration<T, M>, Feedback {
     ByteWriter rows = new ByteWriter();
     long digest = 0;
     for (Report<M> report : reports) {
-      RowWriter writer = new RowWriter(report.output());
+      RowWriter writer = new RowWriter(report.output(), job.semantics);
       Words row = new Words();
       writer.add(0, 0, UserCode.result(report.row().apply(next)), row);
       digest += writer.write(step.batch(), row, rows);

@@ -1,6 +1,7 @@
 package takt.runtime.plan;
 
 import java.util.function.BinaryOperator;
+import java.util.function.LongBinaryOperator;
 import takt.api.Reduced;
 import takt.runtime.codec.Codec;
 import takt.runtime.exec.Carries;
@@ -27,9 +28,9 @@ final class Reduction<R> implements Reduced<R> {
         () -> Definition.require(used, "A sum or reduce is not passed to Iteration.repeat"));
   }
 
-  static long[] addTotals(long[] left, long[] right) {
+  static long[] addTotals(long[] left, long[] right, LongBinaryOperator addition) {
     for (int i = 0; i < left.length; i++) {
-      left[i] += right[i];
+      left[i] = addition.applyAsLong(left[i], right[i]);
     }
     return left;
   }

@@ -82,15 +82,17 @@ final class WindowedFlow<K, T> implements WindowedStream<K, T> {
     if (time != null) {
       require(job.hasWatermarks, "Window '%s' would never close; call Stream.watermarks", name);
       Codec codec = late.codec();
-      late.map(Late.class, record -> new Late(time.applyAsLong(record), toJson(codec, record)))
+      late.map(
+              Late.class,
+              record -> new Late(time.applyAsLong(record), toJson(codec, record, job.semantics)))
           .outputWithOrigin(name + "-late");
     }
   }
 
-  private static String toJson(Codec codec, Object record) {
+  private static String toJson(Codec codec, Object record, Semantics semantics) {
     Words words = new Words();
     codec.write(record, words);
-    return Trees.toJson(Trees.read(codec.type, words));
+    return Trees.toJson(Trees.read(codec.type, words), semantics);
   }
 
   @Override

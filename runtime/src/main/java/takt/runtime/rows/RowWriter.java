@@ -2,6 +2,8 @@ package takt.runtime.rows;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.io.NumberInput;
+import com.fasterxml.jackson.core.io.NumberOutput;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -9,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import takt.api.connector.Semantics;
 import takt.runtime.codec.ByteWriter;
 import takt.runtime.codec.Packer;
 import takt.runtime.codec.Trees;
@@ -23,6 +26,7 @@ public final class RowWriter {
   public static final int HEADER_WORDS = 2;
 
   private final Output output;
+  private final Semantics semantics;
   private final byte[] name;
   private final Packer packer = new Packer();
   private final List<byte[]> dictionary = new ArrayList<>();
@@ -35,7 +39,8 @@ public final class RowWriter {
   private long[] digests = {};
   private int rows;
 
-  public RowWriter(Output output) {
+  public RowWriter(Output output, Semantics semantics) {
+    this.semantics = semantics;
     this.output = output;
     this.name = output.name().getBytes(UTF_8);
   }
@@ -151,11 +156,24 @@ public final class RowWriter {
         writeChoices(choice, out);
       } else {
         for (int i = 0; field.type() == Type.Primitive.FLOAT && i < rows; i++) {
-          values[i] = Type.Primitive.FLOAT.widen(values[i]);
+          values[i] = widen(Type.Primitive.FLOAT, values[i]);
         }
         putNumbers(out);
       }
     }
+  }
+
+  /**
+   * A float becomes the double with the same shortest decimal, so that 19.99 stays 19.99. Jackson
+   * finds the same digits on every JDK.
+   */
+  private long widen(Type.Primitive type, long raw) {
+    if (type != Type.Primitive.FLOAT || semantics == Semantics.V1) {
+      return type.widen(raw);
+    }
+    float value = Float.intBitsToFloat((int) raw);
+    double sameDigits = NumberInput.parseDouble(NumberOutput.toString(value, true), true);
+    return Double.doubleToLongBits((float) sameDigits == value ? sameDigits : value);
   }
 
   /** Copies some bits of each row's head to {@link #values}. */
@@ -209,13 +227,13 @@ public final class RowWriter {
         anyNull = true;
         in.take(nullWords);
       } else if (type instanceof Type.Boxed boxed) {
-        values[i] = boxed.primitive().widen(in.next());
+        values[i] = widen(boxed.primitive(), in.next());
         digested = values[i];
       } else {
         Object tree = Objects.requireNonNull(Trees.read(type, in));
         Entry entry =
             entries.computeIfAbsent(
-                json ? Trees.toJson(tree) : (String) tree,
+                json ? Trees.toJson(tree, semantics) : (String) tree,
                 text -> new Entry(dictionary.size(), addText(text)));
         values[i] = entry.id();
         digested = entry.hash();

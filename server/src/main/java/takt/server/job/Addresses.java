@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import takt.connectors.LocalPaths;
 
 /** What can be said of a source's or a sink's address without asking its connector. */
 public final class Addresses {
@@ -23,7 +24,9 @@ public final class Addresses {
       return CONFIG_FILE
           .matcher(address)
           .replaceFirst(
-              file -> Matcher.quoteReplacement(workingDirectory.resolve(file.group()).toString()));
+              file ->
+                  Matcher.quoteReplacement(
+                      workingDirectory.resolve(LocalPaths.of(file.group())).toString()));
     }
     int start = scheme.length() + 1;
     int question = address.lastIndexOf('?');
@@ -31,7 +34,7 @@ public final class Addresses {
     if (!PATH_SCHEMES.contains(scheme) || start >= end || isInline(address)) {
       return address;
     }
-    String path = workingDirectory.resolve(address.substring(start, end)).toString();
+    String path = workingDirectory.resolve(LocalPaths.of(address.substring(start, end))).toString();
     // The options start at the last question mark, which must not be the folder's own.
     String options = question < 0 && path.contains("?") ? "?" : address.substring(end);
     return scheme + ":" + path + options;
