@@ -117,6 +117,7 @@ final class RecordShape implements ValueType {
     return new InputField(
         field.name(),
         values == String.class || values.isEnum(),
+        values.isEnum(),
         field.required(),
         hasTwin || component.isAnnotationPresent(Named.class));
   }

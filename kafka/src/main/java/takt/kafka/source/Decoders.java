@@ -1,28 +1,22 @@
 package takt.kafka.source;
 
-import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
-import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 import takt.api.connector.Decoder;
 import takt.api.connector.SourceContext;
 import takt.connectors.format.Format;
+import takt.connectors.format.InputField;
 
 /** Makes a topic's decoder: a format's, or one of the user's own. */
 final class Decoders {
   private Decoders() {}
 
-  /** A record class's components, as the text formats name them. */
-  static List<Inlet.Field> fields(Class<?> type) {
-    var snakeCase = new SnakeCaseStrategy();
-    return Stream.ofNullable(type.getRecordComponents())
-        .flatMap(Arrays::stream)
-        .map(
-            each ->
-                new Inlet.Field(
-                    snakeCase.translate(each.getName()),
-                    each.getType() == String.class || each.getType().isEnum()))
-        .toList();
+  /** The job's fields, or none if only a decoder of its own can make its records. */
+  static List<InputField> fields(SourceContext job) {
+    try {
+      return InputField.of(job);
+    } catch (IllegalArgumentException notForTheTextFormats) {
+      return List.of();
+    }
   }
 
   /**

@@ -11,6 +11,7 @@ import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.jspecify.annotations.Nullable;
 import takt.connectors.format.Format;
+import takt.connectors.format.InputField;
 import takt.kafka.Connection;
 import takt.kafka.Topics;
 import takt.kafka.ingest.Appender;
@@ -19,9 +20,6 @@ import takt.kafka.ingest.Appender;
 public final class Inlet implements Closeable {
   /** What a slowed producer may send to each broker. */
   private static final double SLOWED_BYTES_A_SECOND = 128 << 10;
-
-  /** A field of the job's records, and whether JSON has it as a string. */
-  public record Field(String name, boolean text) {}
 
   private final PinnedTopic pinned;
   private final InputTopic topic;
@@ -45,7 +43,7 @@ public final class Inlet implements Closeable {
   }
 
   /** In the order of a CSV record's cells. */
-  public List<Field> fields() {
+  public List<InputField> fields() {
     return pinned.fields();
   }
 

@@ -60,7 +60,7 @@ public final class KafkaSourceProvider implements SourceProvider {
               topic.topicId().toString(),
               format,
               decoder,
-              Decoders.fields(job.recordType()),
+              Decoders.fields(job),
               firstOffsets,
               Origins.choose(topics, topic, job.intervalMs(), System.currentTimeMillis()),
               graceMs,

@@ -3,6 +3,7 @@ package takt.kafka.source;
 import java.io.IOException;
 import java.util.List;
 import takt.connectors.Pins;
+import takt.connectors.format.InputField;
 import takt.kafka.Connection;
 
 /**
@@ -25,7 +26,7 @@ record PinnedTopic(
     String topicId,
     String format,
     String decoder,
-    List<Inlet.Field> fields,
+    List<InputField> fields,
     List<Long> firstOffsets,
     long originMs,
     long graceMs,
@@ -34,7 +35,7 @@ record PinnedTopic(
     long backlog,
     String ownCluster,
     long keepMs) {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   static PinnedTopic read(String pinned) throws IOException {
     return Pins.read(pinned, VERSION, PinnedTopic.class);

@@ -256,7 +256,12 @@ class InputSafetyTest {
         "grace_ms":50,"cap_bytes":9,"group":"g","backlog":7,"own_cluster":"c","keep_ms":3}\
         """;
     assertThat(PinnedTopic.read(golden).firstOffset(0)).isEqualTo(5);
-    assertThat(PinnedTopic.read(golden).write()).isEqualTo(golden);
+    String second =
+        golden
+            .replace("\"version\":1", "\"version\":2")
+            .replace("false}", "false,\"choice\":false,\"required\":null,\"exact\":false}");
+    assertThat(PinnedTopic.read(golden).write()).isEqualTo(second);
+    assertThat(PinnedTopic.read(second)).isEqualTo(PinnedTopic.read(golden));
     assertThat(Groups.noted(0, 12, 34).metadata()).isEqualTo("takt1 12 34");
   }
 

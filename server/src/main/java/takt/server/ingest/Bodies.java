@@ -6,8 +6,9 @@ import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
 import takt.client.Json;
+import takt.connectors.format.FieldNames;
 import takt.connectors.format.Format;
-import takt.kafka.source.Inlet;
+import takt.connectors.format.InputField;
 import takt.server.http.HttpError;
 
 /**
@@ -24,15 +25,21 @@ final class Bodies {
   private Bodies() {}
 
   /** Takes CSV with a header, or else JSON lines. Gives at least one record. */
-  static List<byte[]> split(boolean csv, byte[] body, Format topic, List<Inlet.Field> fields) {
+  static List<byte[]> split(
+      boolean csv, byte[] body, Format topic, List<InputField> fields, boolean upgraded) {
     if (topic == Format.BINARY) {
       throw new HttpError(415, "the job reads binary records; send them through Kafka");
+    }
+    if (csv && fields.isEmpty()) {
+      throw new HttpError(415, "the job's records have fields that CSV cannot hold");
     }
     if (topic == Format.CSV && !csv) {
       throw new HttpError(415, "the job reads CSV; " + SEND_AS_CSV);
     }
     List<byte[]> records =
-        csv ? new CsvBody(topic, fields).records(body, MAX_RECORDS + 1) : jsonLines(body, fields);
+        csv
+            ? new CsvBody(topic, fields, upgraded).records(body, MAX_RECORDS + 1)
+            : jsonLines(body, fields);
     if (records.isEmpty()) {
       throw new HttpError(400, "the body holds no record" + (csv ? " after its header" : ""));
     }
@@ -43,7 +50,7 @@ final class Bodies {
   }
 
   /** Latin-1 keeps every byte as it is, so the job can show a line that is not UTF-8. */
-  private static List<byte[]> jsonLines(byte[] body, List<Inlet.Field> fields) {
+  private static List<byte[]> jsonLines(byte[] body, List<InputField> fields) {
     List<String> lines =
         new String(body, ISO_8859_1)
             .replaceFirst("\\A\\xEF\\xBB\\xBF", "")
@@ -58,9 +65,13 @@ final class Bodies {
   }
 
   /** Each line of these would be acknowledged, and then rejected. */
-  private static void refuseOtherForms(String firstLine, byte[] body, List<Inlet.Field> fields) {
+  private static void refuseOtherForms(String firstLine, byte[] body, List<InputField> fields) {
     if (firstLine.startsWith("{") && firstLine.endsWith("}")) {
       return;
+    }
+    if (firstLine.indexOf(0) >= 0) {
+      throw new HttpError(
+          400, "the body is not UTF-8 text, so nothing was stored; it may be UTF-16 or compressed");
     }
     if (isOneJsonDocument(body)) {
       throw new HttpError(
@@ -68,8 +79,11 @@ final class Bodies {
           "the body is a JSON array, or one object on several lines, so nothing was stored;"
               + " send one object a line, as jq -c writes them");
     }
-    List<String> columns = Stream.of(firstLine.split(",")).map(CsvBody::columnName).toList();
-    if (fields.stream().filter(field -> columns.contains(field.name())).count() > 1) {
+    FieldNames names = new FieldNames(fields);
+    if (Stream.of(firstLine.split("[,;|\t]"))
+            .filter(cell -> names.resembledBy(cell) != FieldNames.NONE)
+            .count()
+        > 1) {
       throw new HttpError(415, "the body seems to be CSV; " + SEND_AS_CSV);
     }
   }

@@ -17,28 +17,43 @@ import java.io.StringWriter;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import takt.client.Json;
+import takt.connectors.format.DecodeException;
+import takt.connectors.format.FieldNames;
 import takt.connectors.format.Format;
-import takt.kafka.source.Inlet;
+import takt.connectors.format.InputField;
 import takt.server.http.HttpError;
 
-/** Turns CSV with a header into a topic's records, which read as those of a CSV file would. */
-record CsvBody(Format topic, List<Inlet.Field> fields) {
+/**
+ * Turns CSV with a header into a topic's records, which read as those of a CSV file would.
+ *
+ * @param fields as they were at submit
+ * @param upgraded whether the job's code has changed since, and so perhaps its fields
+ */
+record CsvBody(Format topic, List<InputField> fields, boolean upgraded) {
   /** A sign, the whole part without leading zeros, the fraction and the exponent. */
   private static final Pattern NUMBER =
       Pattern.compile("(?:\\+|(-))?(?=\\.?\\d)0*+(\\d*+)(?:\\.(\\d*+))?([eE][+-]?\\d++)?");
+
+  /** Stands for a cell of only {@code ""}. No text that was UTF-8 has half a surrogate pair. */
+  private static final String EMPTY_IN_QUOTES = "\uD800";
+
+  private static final Pattern PADDING =
+      Pattern.compile("\\A[ \\t\\u00a0]+|(?<![ \\t\\u00a0])[ \\t\\u00a0]++\\z");
 
   private static final FieldModifier UNPADDED =
       new FieldModifier() {
         @Override
         public String modify(long line, int column, boolean quoted, String cell) {
-          return quoted ? cell : cell.strip();
+          return !quoted ? unpadded(cell) : cell.isEmpty() ? EMPTY_IN_QUOTES : cell;
         }
       };
 
@@ -46,12 +61,17 @@ record CsvBody(Format topic, List<Inlet.Field> fields) {
       new QuoteStrategy() {
         @Override
         public boolean quoteValue(int line, int column, String cell) {
-          return !cell.equals(cell.strip());
+          return !cell.equals(unpadded(cell));
+        }
+
+        @Override
+        public boolean quoteEmpty(int line, int column) {
+          return true;
         }
       };
 
-  static String columnName(String cell) {
-    return cell.strip().toLowerCase(Locale.ROOT).replace(' ', '_');
+  private static String unpadded(String cell) {
+    return cell.equals(EMPTY_IN_QUOTES) ? "" : PADDING.matcher(cell).replaceAll("");
   }
 
   /** The body's first records, up to a limit. */
@@ -63,13 +83,27 @@ record CsvBody(Format topic, List<Inlet.Field> fields) {
             .allowMissingFields(true)
             .allowExtraFields(true)
             .build(CsvRecordHandler.of(cells -> cells.fieldModifier(UNPADDED)), text(body))) {
-      Iterator<CsvRecord> rows =
-          reader.stream().filter(row -> !row.getFields().equals(List.of(""))).iterator();
-      List<String> header = rows.hasNext() ? header(rows.next()) : List.of();
-      int[] columns = fields.stream().mapToInt(field -> header.indexOf(field.name())).toArray();
+      Iterator<CsvRecord> rows = reader.stream().filter(row -> !isBlank(row)).iterator();
+      if (!rows.hasNext()) {
+        return records;
+      }
+      List<String> header = rows.next().getFields().stream().map(CsvBody::unpadded).toList();
+      int[] columns = columns(header);
+      List<Integer> others =
+          IntStream.range(0, header.size())
+              .filter(
+                  column -> upgraded && Arrays.stream(columns).noneMatch(taken -> taken == column))
+              .boxed()
+              .toList();
       while (rows.hasNext() && records.size() < limit) {
-        List<@Nullable String> cells = cells(rows.next(), header.size(), columns);
-        records.add((topic == Format.CSV ? asCsv(cells) : asJson(cells)).getBytes(UTF_8));
+        CsvRecord row = rows.next();
+        requireWhole(row, header);
+        List<@Nullable String> cells = cells(row, columns);
+        String record =
+            topic == Format.CSV
+                ? asCsv(cells)
+                : Json.text(withOthers(asJson(cells), row, header, others));
+        records.add(record.getBytes(UTF_8));
       }
     } catch (CsvParseException | IOException e) {
       throw refusal("the body is not CSV: " + requireNonNullElse(e.getCause(), e).getMessage());
@@ -86,33 +120,55 @@ record CsvBody(Format topic, List<Inlet.Field> fields) {
     }
   }
 
-  private List<String> header(CsvRecord first) {
-    List<String> header = first.getFields().stream().map(CsvBody::columnName).toList();
-    List<String> names = fields.stream().map(Inlet.Field::name).toList();
-    if (names.stream().noneMatch(header::contains)) {
-      throw refusal(
-          "the CSV must start with a header that names its columns: " + String.join(",", names));
-    }
-    for (String name : names) {
-      if (header.indexOf(name) != header.lastIndexOf(name)) {
-        throw refusal("the CSV's header has the column " + name + " twice");
-      }
-    }
-    return header;
+  private static boolean isBlank(CsvRecord row) {
+    return row.getFieldCount() > 1
+        ? row.getFields().stream().allMatch(cell -> unpadded(cell).isEmpty())
+        : row.getField(0).isEmpty();
   }
 
-  /** A row's cell for each field, or null where it has none. */
-  private static List<@Nullable String> cells(CsvRecord row, int width, int[] columns) {
-    if (row.getFields().stream().skip(width).anyMatch(cell -> !cell.isBlank())) {
+  private int[] columns(List<String> header) {
+    try {
+      return new FieldNames(
+              upgraded ? fields.stream().map(InputField::perhapsDropped).toList() : fields)
+          .columns(header);
+    } catch (DecodeException e) {
+      throw refusal("the CSV must start with a header of names and commas, but " + e.getMessage());
+    }
+  }
+
+  private static void requireWhole(CsvRecord row, List<String> header) {
+    if (row.getFieldCount() < FieldNames.namedWidth(header)
+        || row.getFields().stream()
+            .skip(header.size())
+            .anyMatch(cell -> !unpadded(cell).isEmpty())) {
       throw refusal(
           "line %d has %d values for %d columns"
-              .formatted(row.getStartingLineNumber(), row.getFieldCount(), width));
+              .formatted(row.getStartingLineNumber(), row.getFieldCount(), header.size()));
     }
+    if (header.size() > 1 && row.getFields().equals(header)) {
+      throw refusal("line " + row.getStartingLineNumber() + " repeats the header");
+    }
+  }
+
+  /** A row's value for each field, or null where it has none. */
+  private List<@Nullable String> cells(CsvRecord row, int[] columns) {
     List<@Nullable String> cells = new ArrayList<>();
-    for (int column : columns) {
-      cells.add(column >= 0 && column < row.getFieldCount() ? row.getField(column) : null);
+    for (int i = 0; i < columns.length; i++) {
+      cells.add(
+          columns[i] == FieldNames.NONE ? null : value(fields.get(i), row.getField(columns[i])));
     }
     return cells;
+  }
+
+  /** An empty cell is an empty string only in quotes, or where the string cannot be null. */
+  private static @Nullable String value(InputField field, String cell) {
+    if (field.text() && !field.choice()) {
+      return cell.isEmpty() && field.mayBeAbsent()
+          ? null
+          : cell.equals(EMPTY_IN_QUOTES) ? "" : cell;
+    }
+    String value = unpadded(cell);
+    return value.isEmpty() ? null : value;
   }
 
   private static String asCsv(List<@Nullable String> cells) throws IOException {
@@ -124,18 +180,30 @@ record CsvBody(Format topic, List<Inlet.Field> fields) {
     return line.toString().stripTrailing();
   }
 
-  private String asJson(List<@Nullable String> cells) {
+  private ObjectNode asJson(List<@Nullable String> cells) {
     ObjectNode json = Json.MAPPER.createObjectNode();
     for (int i = 0; i < cells.size(); i++) {
-      Inlet.Field field = fields.get(i);
+      InputField field = fields.get(i);
       String cell = cells.get(i);
       if (cell != null && field.text()) {
         json.put(field.name(), cell);
-      } else if (cell != null && !cell.isBlank()) {
-        json.putRawValue(field.name(), new RawValue(jsonOf(cell.strip())));
+      } else if (cell != null) {
+        json.putRawValue(field.name(), new RawValue(jsonOf(cell)));
       }
     }
-    return Json.text(json);
+    return json;
+  }
+
+  /** Adds the columns that no known field reads, each as the kind of value that it looks like. */
+  private static ObjectNode withOthers(
+      ObjectNode json, CsvRecord row, List<String> header, List<Integer> others) {
+    for (int column : others) {
+      String cell = header.get(column).isEmpty() ? "" : unpadded(row.getField(column));
+      if (!cell.isEmpty()) {
+        json.putRawValue(header.get(column), new RawValue(jsonOf(cell)));
+      }
+    }
+    return json;
   }
 
   /** JSON has one spelling of what CSV may write as {@code 040}, {@code +.5} or {@code TRUE}. */
@@ -150,7 +218,8 @@ record CsvBody(Format topic, List<Inlet.Field> fields) {
     if (cell.equalsIgnoreCase("true") || cell.equalsIgnoreCase("false")) {
       return cell.toLowerCase(Locale.ROOT);
     }
-    return Bodies.isOneJsonDocument(cell.getBytes(UTF_8)) ? cell : Json.text(cell);
+    boolean opens = cell.startsWith("[") || cell.startsWith("{");
+    return opens && Bodies.isOneJsonDocument(cell.getBytes(UTF_8)) ? cell : Json.text(cell);
   }
 
   private static String orZero(String digits) {

@@ -84,7 +84,9 @@ public final class Ingest implements AutoCloseable {
       if (refusal.isPresent() && (key.isEmpty() || !appender.knows(key.get()))) {
         throw refusal.get();
       }
-      List<byte[]> records = Bodies.split(isCsv(request), body, inlet.format(), inlet.fields());
+      boolean upgraded = backlog.job().spec().code().revision() > 0;
+      List<byte[]> records =
+          Bodies.split(isCsv(request), body, inlet.format(), inlet.fields(), upgraded);
       checkSizes(records, appender.maxRecordBytes());
       backlog.admit(records.size());
       int route = request.query("key").map(String::hashCode).orElseGet(turn::getAndIncrement);

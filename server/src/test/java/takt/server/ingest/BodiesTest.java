@@ -8,29 +8,39 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import takt.api.connector.SourceContext;
 import takt.connectors.format.Format;
-import takt.kafka.source.Inlet;
+import takt.connectors.format.InputField;
 
 class BodiesTest {
   record Sale(String shopName, int country, double price, boolean paid, List<Long> items) {}
 
-  private static final List<Inlet.Field> FIELDS =
-      List.of(
-          new Inlet.Field("shop_name", true),
-          new Inlet.Field("country", false),
-          new Inlet.Field("price", false),
-          new Inlet.Field("paid", false),
-          new Inlet.Field("items", false));
+  enum Size {
+    BIG
+  }
+
+  record Note(String title, @Nullable String text, @Nullable Size size, @Nullable Long isNew) {}
+
+  private static List<InputField> fields(Class<?> type) {
+    return InputField.of(new SourceContext("test", 1, 100, type, Set.of()));
+  }
 
   /** What a job makes of a body: its records, or the reasons why it rejects them. */
   private static List<Object> read(boolean csv, Format topic, String body) {
+    return read(csv, topic, body, fields(Sale.class), Sale.class);
+  }
+
+  private static List<Object> read(
+      boolean csv, Format topic, String body, List<InputField> fields, Class<?> type) {
     List<Object> all = new ArrayList<>();
-    for (byte[] record : Bodies.split(csv, body.getBytes(UTF_8), topic, FIELDS)) {
+    for (byte[] record :
+        Bodies.split(csv, body.getBytes(UTF_8), topic, fields, !fields.equals(fields(type)))) {
       try {
-        all.add(topic.decoder(Sale.class, Set.of()).decode(record, 0, record.length));
+        all.add(topic.decoder(type, Set.of()).decode(record, 0, record.length));
       } catch (IOException e) {
         all.add(e.getMessage().split(":", 2)[0]);
       }
@@ -48,7 +58,7 @@ class BodiesTest {
             + "false,\" a,\nb \",x,-0,12.,[],\r"
             + "false,c,x,12.0,1,[]\n"
             + "false,c,x,1,1,\"[],\"\"paid\"\":true\"\n"
-            + "false,c,x,1\n";
+            + ",,,,,\nfalse,c,x,1,,\n";
     assertThat(read(true, topic, body))
         .containsExactly(
             new Sale("caf\u00e9", 40, 0.5, true, List.of(1L, 2L)),
@@ -56,6 +66,25 @@ class BodiesTest {
             "country",
             "items",
             "price");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CSV", "JSON"})
+  void anEmptyCellIsNullUnlessItIsAStringInQuotesOrOneThatMustBeThere(Format topic) {
+    String body = "title,text,size,isNew\n,,,1\n\"\",\"\",\"\",\"\"\na, ,\" BIG\",\n";
+    assertThat(read(true, topic, body, fields(Note.class), Note.class))
+        .containsExactly(
+            new Note("", null, null, 1L),
+            new Note("", "", null, null),
+            new Note("a", null, Size.BIG, null));
+  }
+
+  @Test
+  void aFieldThatAnUpgradeAddedGetsItsColumn() {
+    record Before(String title, long dropped) {}
+    assertThat(
+            read(true, Format.JSON, "title,Is New,text\na,1,b", fields(Before.class), Note.class))
+        .containsExactly(new Note("a", "b", null, 1L));
   }
 
   @Test
@@ -73,9 +102,13 @@ class BodiesTest {
     assertRefused(false, "{\n  \"country\": 1\n}\n", "one object a line");
     assertRefused(false, "country,price\n1,2\n", "text/csv");
     assertRefused(true, "1,2\n3,4\n", "header");
-    assertRefused(true, "country,Country\n1,2\n", "country twice");
-    assertRefused(true, "country,price\n1,234,5\n", "line 2 has 3 values");
-    assertRefused(true, "country,price\n", "no record");
+    assertRefused(false, "{\0}\0\n\0", "UTF-16");
+    assertRefused(true, "country,Country\n1,2\n", "country appears twice");
+    assertRefused(true, "country,price\n1,2\n", "no column named shop_name");
+    String header = "shop_name,country,paid,items,price,note\n";
+    assertRefused(true, header + "a,1,true,[],1,234,x\n", "line 2 has 7 values");
+    assertRefused(true, header + "a,1,true,[],12", "line 2 has 5 values");
+    assertRefused(true, header, "no record");
   }
 
   private static void assertRefused(boolean csv, String body, String why) {
