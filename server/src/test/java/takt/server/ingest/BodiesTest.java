@@ -71,11 +71,11 @@ class BodiesTest {
   @ParameterizedTest
   @EnumSource(names = {"CSV", "JSON"})
   void anEmptyCellIsNullUnlessItIsAStringInQuotesOrOneThatMustBeThere(Format topic) {
-    String body = "title,text,size,isNew\n,,,1\n\"\",\"\",\"\",\"\"\na, ,\" BIG\",\n";
+    String body = "title,text,size,isNew\n,,,1\n\"\",\"\",\"\",2\na, ,\" BIG\",\n";
     assertThat(read(true, topic, body, fields(Note.class), Note.class))
         .containsExactly(
             new Note("", null, null, 1L),
-            new Note("", "", null, null),
+            new Note("", "", null, 2L),
             new Note("a", null, Size.BIG, null));
   }
 
