@@ -30,6 +30,11 @@ public interface World {
     return 0;
   }
 
+  /** The most that this process's heap can hold. */
+  default long heapBytes() {
+    return Runtime.getRuntime().maxMemory();
+  }
+
   /** Lets go of memory that was set aside, so that a thread that has run out can go on. */
   default void releaseReserve() {}
 

@@ -25,6 +25,7 @@ import takt.engine.meta.Scope;
 import takt.store.BlockId;
 import takt.store.BlockRef;
 import takt.store.Blocks;
+import takt.store.Shelves;
 
 /**
  * What a cluster keeps of a job's past: checkpoints, lineage and code. Batches are as the log
@@ -92,13 +93,8 @@ public final class History implements AutoCloseable {
    */
   public NavigableMap<Long, List<Checkpoint.Layer>> checkpoints() {
     NavigableMap<Long, List<Checkpoint.Layer>> all = new TreeMap<>();
-    for (Checkpoint checkpoint : List.of(head.older(), head.checkpoint())) {
-      List<Checkpoint.Layer> layers = checkpoint.layers();
-      for (int i = 0; i < layers.size(); i++) {
-        all.put(layers.get(i).index().id().batch(), layers.subList(0, i + 1));
-      }
-    }
-    return all.tailMap(head.firstKept(), true);
+    head.bases(false).forEach(base -> all.put(base.batch(), base.layers()));
+    return all;
   }
 
   /** One or more consecutive manifests, of which the first covers a committed batch. */
@@ -126,7 +122,7 @@ public final class History implements AutoCloseable {
         open.add(get(chunks.get(asked++)));
       } else {
         Transfer<byte[]> oldest = open.remove();
-        into.accept(oldest.block().shelf(), await(oldest));
+        into.accept(Shelves.groupOf(oldest.block().shelf()), await(oldest));
       }
     }
   }

@@ -208,10 +208,12 @@ final class Prefetcher {
   }
 
   private void noticeMissing(BlockId block) {
+    String remaking = blocks.remaking(block);
     notice(
         "waiting for block "
             + block
-            + ", of which no worker in reach has a copy; start the workers that are down");
+            + ", of which no worker in reach has a copy; "
+            + (remaking.isEmpty() ? "start the workers that are down" : remaking));
   }
 
   private void notice(String text) {

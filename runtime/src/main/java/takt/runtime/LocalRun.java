@@ -15,13 +15,14 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.RecordSink;
 import takt.api.connector.Source;
 
 /**
  * Runs a program's lanes in turn on the calling thread, with no cluster. A batch is committed as
- * soon as it has run. Key group g is on lane {@code g % lanes}.
+ * soon as it has run. Key group g starts on lane {@code g % lanes}.
  */
 public final class LocalRun implements AutoCloseable {
   /** One batch's input. */
@@ -35,7 +36,11 @@ public final class LocalRun implements AutoCloseable {
     }
   }
 
-  /** What a batch made, over all lanes and stages. The fields are those of {@link StageResult}. */
+  /**
+   * What a batch made, over all lanes and stages. The fields are those of {@link StageResult}.
+   *
+   * @param rootRows those made of the carry
+   */
   public record Batch(
       long batch,
       long records,
@@ -44,13 +49,22 @@ public final class LocalRun implements AutoCloseable {
       long inputDigest,
       List<Long> workDigests,
       long outputDigest,
-      byte[] rows,
+      List<byte[]> rowsByLane,
+      byte[] rootRows,
       long nextBatch,
       boolean last) {
+    /** The rows of all outputs. */
+    public byte[] rows() {
+      ByteArrayOutputStream all = new ByteArrayOutputStream();
+      rowsByLane.forEach(all::writeBytes);
+      all.writeBytes(rootRows);
+      return all.toByteArray();
+    }
+
     /** An output's rows, as {@link RowReader#values} gives them. */
     public List<List<@Nullable Object>> read(OutputSchema output) {
       List<List<@Nullable Object>> all = new ArrayList<>();
-      for (RowReader reader = new RowReader(output).open(rows); reader.next(); ) {
+      for (RowReader reader = new RowReader(output).open(rows()); reader.next(); ) {
         all.add(reader.values());
       }
       return all;
@@ -66,7 +80,7 @@ public final class LocalRun implements AutoCloseable {
   private final Program program;
   private final Source source;
   private final long intervalMs;
-  private final Routing routing;
+  private Routing routing;
   private final List<Lane> lanes = new ArrayList<>();
   private Map<String, String> parameters = Map.of();
   private byte[] carry;
@@ -84,13 +98,42 @@ public final class LocalRun implements AutoCloseable {
     carry = program.firstCarry();
     routing = new Routing(new int[keyGroups], laneCount);
     Arrays.setAll(routing.laneOfGroup(), group -> group % laneCount);
-    for (int i = 0; i < laneCount; i++) {
-      BitSet groups = new BitSet();
-      for (int group = i; group < keyGroups; group += laneCount) {
-        groups.set(group);
+    addLanes();
+    assignGroups();
+  }
+
+  /** Moves each key group to a lane, with its state. Lanes are added as they are needed. */
+  public void place(int[] laneOfGroup) {
+    int[] before = routing.laneOfGroup();
+    if (Arrays.equals(before, laneOfGroup)) {
+      return;
+    }
+    int laneCount = Math.max(lanes.size(), Arrays.stream(laneOfGroup).max().orElseThrow() + 1);
+    routing = new Routing(laneOfGroup.clone(), laneCount);
+    addLanes();
+    for (int group = 0; group < before.length; group++) {
+      if (before[group] != laneOfGroup[group]) {
+        lanes
+            .get(before[group])
+            .handOver(group, (its, chunk) -> restore(new Chunk(its, take(chunk))));
       }
-      lanes.add(program.newLane(keyGroups, source, ByteBufAllocator.DEFAULT));
-      lanes.get(i).assign(groups, routing, false);
+    }
+    assignGroups();
+  }
+
+  private void addLanes() {
+    while (lanes.size() < routing.lanes()) {
+      lanes.add(program.newLane(routing.laneOfGroup().length, source, ByteBufAllocator.DEFAULT));
+    }
+  }
+
+  private void assignGroups() {
+    List<BitSet> groups = Stream.generate(BitSet::new).limit(lanes.size()).toList();
+    for (int group = 0; group < routing.laneOfGroup().length; group++) {
+      groups.get(routing.laneOfGroup()[group]).set(group);
+    }
+    for (int i = 0; i < lanes.size(); i++) {
+      lanes.get(i).assign(groups.get(i), routing, false);
     }
   }
 
@@ -153,6 +196,7 @@ public final class LocalRun implements AutoCloseable {
         Map<Integer, List<Parcel>> parcels = sum.beginStage();
         for (int i = 0; i < lanes.size(); i++) {
           sum.add(
+              i,
               stage == 0
                   ? lanes.get(i).runFirst(step, share(partitions, input, i))
                   : lanes.get(i).run(step, stage, parcels.getOrDefault(i, List.of())));
@@ -254,7 +298,8 @@ public final class LocalRun implements AutoCloseable {
   private final class Sum {
     final List<Parcel> parcels = new ArrayList<>();
     final List<Long> workDigests = new ArrayList<>();
-    final ByteArrayOutputStream rows = new ByteArrayOutputStream();
+    final List<ByteArrayOutputStream> rows =
+        Stream.generate(ByteArrayOutputStream::new).limit(lanes.size()).toList();
     int delivered;
     byte[] partial = {};
     long records;
@@ -272,9 +317,9 @@ public final class LocalRun implements AutoCloseable {
       return fresh.stream().collect(Collectors.groupingBy(Parcel::lane));
     }
 
-    void add(StageResult result) {
+    void add(int lane, StageResult result) {
       parcels.addAll(result.parcels());
-      rows.writeBytes(take(result.rows()));
+      rows.get(lane).writeBytes(take(result.rows()));
       int stage = workDigests.size() - 1;
       workDigests.set(stage, workDigests.get(stage) + result.workDigest());
       partial = program.merge(carry, partial, result.partial());
@@ -287,7 +332,7 @@ public final class LocalRun implements AutoCloseable {
     }
 
     Batch finish(long batch, Advance advance) {
-      rows.writeBytes(advance.rows());
+
       return new Batch(
           batch,
           records,
@@ -296,7 +341,8 @@ public final class LocalRun implements AutoCloseable {
           inputDigest,
           List.copyOf(workDigests),
           outputDigest + advance.outputDigest(),
-          rows.toByteArray(),
+          rows.stream().map(ByteArrayOutputStream::toByteArray).toList(),
+          advance.rows(),
           wakeBatch,
           advance.last());
     }

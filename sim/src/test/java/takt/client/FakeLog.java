@@ -114,7 +114,8 @@ final class FakeLog implements Blocks {
             Digests.NONE,
             Holdup.NONE,
             0,
-            false));
+            false,
+            new byte[0]));
   }
 
   Manifest append(Manifest manifest) {

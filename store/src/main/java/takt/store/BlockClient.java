@@ -57,6 +57,11 @@ public final class BlockClient implements Blocks {
   }
 
   @Override
+  public String remaking(BlockId block) {
+    return downloads.remaking(block);
+  }
+
+  @Override
   public int[] silentHolders() {
     return uploads.silentHolders();
   }
@@ -68,6 +73,6 @@ public final class BlockClient implements Blocks {
 
   @Override
   public int shelfOf(int seat, long turn) {
-    return Placement.shelfOf(seat, turn);
+    return placement.shelfOf(seat, turn);
   }
 }

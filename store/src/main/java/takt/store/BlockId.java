@@ -3,10 +3,9 @@ package takt.store;
 import takt.base.Fence;
 
 /**
- * A block's name. No two different blocks ever get the same one.
+ * A block's name. No two different blocks ever get the same one, but for substitutes of one block.
  *
- * @param shelf decides, with the roster, which workers hold the copies; a checkpoint's shelf is its
- *     key group
+ * @param shelf decides, with the roster, which workers hold the copies; see {@link Shelves}
  * @param index tells apart blocks that are alike in all else
  */
 public record BlockId(long job, Fence fence, Kind kind, long batch, int shelf, int index) {
@@ -16,5 +15,17 @@ public record BlockId(long job, Fence fence, Kind kind, long batch, int shelf, i
     CHECKPOINT,
     LINEAGE,
     CODE
+  }
+
+  /**
+   * The name under which output is stored once it has been made again. A substitute has the same
+   * rows in any order, and is served where the original is asked for and lacking.
+   */
+  public BlockId substitute() {
+    return index < 0 ? this : new BlockId(job, fence, kind, batch, shelf, ~index);
+  }
+
+  boolean isSubstitute() {
+    return kind == Kind.OUTPUT && index < 0;
   }
 }

@@ -174,7 +174,7 @@ public final class BlockServer {
 
   private void fetch(Route from, Fetch fetch, Set<Run.Place> tried) {
     Run.Place place =
-        storage.catalog.find(fetch.ref()).stream()
+        storage.catalog.servable(fetch.ref()).stream()
             .filter(p -> !tried.contains(p))
             .findFirst()
             .orElse(null);
@@ -199,13 +199,16 @@ public final class BlockServer {
             tried.add(place);
             fetch(from, fetch, tried);
           } else {
-            post.send(from, new Fetched(fetch.ticket(), bytes));
+            BlockRef served = place.ref();
+            post.send(
+                from,
+                new Fetched(fetch.ticket(), served.equals(fetch.ref()) ? null : served, bytes));
           }
         });
   }
 
   private void seek(Route from, Seek seek) {
-    if (!storage.catalog.find(seek.ref()).isEmpty()) {
+    if (!storage.catalog.servable(seek.ref()).isEmpty()) {
       post.send(from, new Here(seek.ticket()));
     }
   }

@@ -26,14 +26,21 @@ public interface Blocks {
 
   /**
    * Fetches a block from any worker that has a matching copy, and keeps trying until one does or it
-   * is cancelled. The callback must release the bytes.
+   * is cancelled. The callback must release the bytes. Output that has no copy in reach is asked to
+   * be made again, and the bytes are then those of its {@link BlockId#substitute}.
    */
   Request get(BlockRef ref, Consumer<ByteBuf> found);
 
   /**
    * The blocks that {@link #get} has asked every worker in reach for, in vain, and still waits for.
+   * Output comes last.
    */
   List<BlockId> missing();
+
+  /** What was last heard of the making of missing output, as a sentence for users; or empty. */
+  default String remaking(BlockId block) {
+    return "";
+  }
 
   /**
    * The seats of holders that puts wait for, and that have not answered on any path for seconds.

@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 
 /** Finds the blocks on one disk. It does no I/O. */
 final class Catalog {
@@ -28,22 +29,38 @@ final class Catalog {
         series(run), (k, runs) -> runs.remove(run) && runs.isEmpty() ? null : runs);
   }
 
-  /** A block's copies on this disk, the suspect ones last. */
-  List<Run.Place> find(BlockRef ref) {
+  /** What can be served for a block: its copies on this disk, and then its substitutes. */
+  List<Run.Place> servable(BlockRef ref) {
+    List<Run.Place> places = find(ref.id(), run -> run.find(ref));
+    if (ref.id().kind() == BlockId.Kind.OUTPUT && !hasSound(places)) {
+      find(ref.id(), run -> run.findEquivalent(ref.id())).stream()
+          .filter(place -> place.ref().id().isSubstitute())
+          .forEach(places::add);
+    }
+    return places;
+  }
+
+  /** A substitute is not needed where the original is, or another substitute. */
+  boolean has(BlockRef ref) {
+    BlockId id = ref.id();
+    return hasSound(find(id, run -> id.isSubstitute() ? run.findEquivalent(id) : run.find(ref)));
+  }
+
+  private static boolean hasSound(List<Run.Place> places) {
+    return !places.isEmpty() && !places.get(0).isSuspect();
+  }
+
+  /** The suspect ones come last. */
+  private List<Run.Place> find(BlockId id, ToIntFunction<Run> rowIn) {
     List<Run.Place> places = new ArrayList<>(1);
-    for (Run run : byKey.getOrDefault(Run.Key.of(ref.id()), List.of())) {
-      int row = run.find(ref);
+    for (Run run : byKey.getOrDefault(Run.Key.of(id), List.of())) {
+      int row = rowIn.applyAsInt(run);
       if (row >= 0) {
         Run.Place place = new Run.Place(run, row);
         places.add(place.isSuspect() ? places.size() : 0, place);
       }
     }
     return places;
-  }
-
-  boolean has(BlockRef ref) {
-    List<Run.Place> places = find(ref);
-    return !places.isEmpty() && !places.get(0).isSuspect();
   }
 
   /** The oldest first. */

@@ -3,6 +3,7 @@ package takt.store;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -26,7 +27,8 @@ import takt.store.Messages.Seek;
 /**
  * A client's gets. Each tries its own node and then the holders, one after another. Then it
  * searches, in rounds that back off: first around the shelf's home, then among all workers. That a
- * worker lacks a block proves nothing, so a get never gives up.
+ * worker lacks a block proves nothing, so a get never gives up. Output that nobody has is asked to
+ * be made again.
  */
 final class Downloads {
   /** How much is being fetched from holders at once. Further gets wait their turn. */
@@ -56,7 +58,8 @@ final class Downloads {
     this.routes = routes;
     this.placement = placement;
     nextTicket = world.random().nextLong();
-    post.on(Fetched.class, (from, m) -> with(m.ticket(), d -> d.fetched(from, m.bytes())));
+    post.on(Fetched.class, (from, m) -> with(m.ticket(), d -> d.fetched(from, m)));
+    post.on(Remaking.Progress.class, (from, m) -> with(m.ticket(), d -> d.remaking = m.sentence()));
     post.on(NotHere.class, (from, m) -> with(m.ticket(), d -> d.notHere(from)));
     post.on(Here.class, (from, m) -> with(m.ticket(), d -> d.here(from)));
   }
@@ -82,7 +85,16 @@ final class Downloads {
         .filter(download -> download.isMissing)
         .map(download -> download.ref.id())
         .distinct()
+        .sorted(Comparator.comparing(id -> id.kind() == BlockId.Kind.OUTPUT))
         .toList();
+  }
+
+  String remaking(BlockId block) {
+    return byTicket.values().stream()
+        .filter(download -> download.ref.id().equals(block))
+        .map(download -> download.remaking)
+        .findFirst()
+        .orElse("");
   }
 
   private void with(long ticket, Consumer<Download> action) {
@@ -116,6 +128,7 @@ final class Downloads {
     private long nextRoundMs = Long.MIN_VALUE;
     private boolean askedEveryone;
     private boolean isMissing;
+    private String remaking = "";
 
     Download(BlockRef ref, Consumer<ByteBuf> found) {
       this.ref = ref;
@@ -148,8 +161,11 @@ final class Downloads {
       }
     }
 
-    void fetched(Route from, ByteBuf bytes) {
-      if (!Checksum.matches(ref, bytes)) {
+    void fetched(Route from, Fetched answer) {
+      ByteBuf bytes = answer.bytes();
+      BlockRef substitute = answer.substitute();
+      boolean isSubstitute = substitute != null && substitute.id().equals(ref.id().substitute());
+      if (!Checksum.matches(substitute != null && isSubstitute ? substitute : ref, bytes)) {
         notHere(from);
         return;
       }
@@ -219,6 +235,10 @@ final class Downloads {
       leaveWindow();
       isMissing = askedEveryone && claims.isEmpty();
       claims.clear();
+      int remaker = isMissing ? placement.remaker(ref.id().job()) : -1;
+      if (remaker >= 0 && ref.id().kind() == BlockId.Kind.OUTPUT) {
+        post.send(routes.to(remaker, rounds), new Remaking.Lost(ticket, ref.id()));
+      }
       searching += rounds++ == 0 ? 1 : 0;
       int[] holders = placement.holders(ref.id().shelf());
       int[] others = rounds == 1 ? placement.nearHome(ref.id().shelf()) : placement.answering();

@@ -9,8 +9,6 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
  * the first 512 and so on, so that key groups can live where their checkpoints do.
  */
 final class Homes {
-  /** A shelf from here up, or a negative one, names its home seat in its low 16 bits. */
-  static final int PINNED = 1 << 16;
 
   private static final int SMALLEST_PREFIX = 256;
   private static final int BANDS = 7;
@@ -43,7 +41,9 @@ final class Homes {
   }
 
   int home(int shelf) {
-    return shelf >= 0 && shelf < PINNED ? homeOf[shelf % DEALT] : (shelf & (PINNED - 1)) % seats;
+    return Shelves.isOfGroup(shelf)
+        ? homeOf[Shelves.groupOf(shelf) % DEALT]
+        : Shelves.seatOf(shelf) % seats;
   }
 
   /** Prefix b is the shelves below 256·2^b, and band b is those of them in no shorter prefix. */

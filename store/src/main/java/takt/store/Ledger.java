@@ -163,7 +163,7 @@ final class Ledger implements Storage.Listener {
 
   private boolean isSurplus(int[] holders) {
     return is(Standing.UP)
-        && holders.length == placement.roster().copies()
+        && holders.length >= placement.roster().copies()
         && Arrays.stream(holders).noneMatch(seat -> seat == ownSeat);
   }
 

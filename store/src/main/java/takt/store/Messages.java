@@ -2,6 +2,7 @@ package takt.store;
 
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What block clients and servers say to each other.
@@ -38,7 +39,7 @@ final class Messages {
   /** Answered by {@link Fetched} or {@link NotHere}. */
   record Fetch(long ticket, BlockRef ref) {}
 
-  record Fetched(long ticket, ByteBuf bytes) {}
+  record Fetched(long ticket, @Nullable BlockRef substitute, ByteBuf bytes) {}
 
   record NotHere(long ticket) {}
 

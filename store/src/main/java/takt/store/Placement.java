@@ -12,8 +12,6 @@ import takt.base.Roster.Standing;
  * arrays it returns are shared, and must not be changed.
  */
 final class Placement {
-  /** How many shelves of its own a seat has. */
-  private static final int TURNS = 16;
 
   private final Roster roster;
   private final Grid grid;
@@ -48,8 +46,11 @@ final class Placement {
     quorum = Math.max(1, Math.min(2, Math.min(roster.copies(), seated)));
   }
 
-  static int shelfOf(int seat, long turn) {
-    return (1 + Math.floorMod(turn, TURNS)) * Homes.PINNED + seat;
+  /** A shelf that spells its holders out, if it can, so that a change of the grid moves nothing. */
+  int shelfOf(int seat, long turn) {
+    int shelf = Shelves.own(seat, turn);
+    int[] triple = seat < hostOf.length ? triple(shelf, seat) : new int[0];
+    return Shelves.canSpell(triple) ? Shelves.spell(triple) : shelf;
   }
 
   Roster roster() {
@@ -72,6 +73,15 @@ final class Placement {
     return answering;
   }
 
+  /** The seat that makes a job's lost output again, or -1. Lanes are the only sign of memory. */
+  int remaker(long job) {
+    int[] candidates = up.length > 0 ? up : answering;
+    int most = Arrays.stream(candidates).map(s -> roster.member(s).lanes()).max().orElse(0);
+    int[] largest =
+        Arrays.stream(candidates).filter(s -> roster.member(s).lanes() == most).toArray();
+    return best(Long.hashCode(job), largest, new int[0], 0, false);
+  }
+
   int[] holders(int shelf) {
     return holders.computeIfAbsent(shelf, this::choose);
   }
@@ -92,21 +102,25 @@ final class Placement {
   }
 
   private int[] choose(int shelf) {
-    int[] chosen = new int[Math.min(roster.copies(), answering.length)];
+    int copies = roster.copies();
+    if (Shelves.isWide(shelf)) {
+      copies = Math.max(copies, Math.min(2 * copies - 1, up.length));
+    }
+    int[] chosen = new int[Math.min(copies, answering.length)];
     if (chosen.length == 0) {
       return chosen;
     }
     int home = homes.home(shelf);
     int[] near = neighboursUp(home);
     int[] triple = triple(shelf, home);
-    boolean inRow =
-        triple.length > 0 ? grid.row(triple[1]) == grid.row(home) : weight(shelf, home) < 0;
+    boolean isOnGrid = triple.length > 1 && isSeated(home) && isSeated(triple[1]);
+    boolean inRow = isOnGrid ? grid.row(triple[1]) == grid.row(home) : weight(shelf, home) < 0;
     int[] line = line(home, inRow);
     for (int n = 0; n < chosen.length; n++) {
       int seat = n == 0 && isUp(home) ? home : -1;
       // While a host is left, each copy takes a new one: so one is left exactly if n < hostsUp.
       boolean newHost = n < hostsUp;
-      seat = seat >= 0 ? seat : first(triple, chosen, n);
+      seat = seat >= 0 ? seat : first(triple, chosen, n, newHost);
       seat = seat >= 0 ? seat : best(shelf, line, chosen, n, newHost);
       seat = seat >= 0 ? seat : best(shelf, near, chosen, n, newHost);
       seat = seat >= 0 ? seat : best(shelf, up, chosen, n, newHost);
@@ -118,14 +132,24 @@ final class Placement {
 
   /** A seat's own shelves take its triples in turn, and key groups at random. */
   private int[] triple(int shelf, int home) {
-    long choice = (weight(shelf % Homes.PINNED, 0) >>> 32) + shelf / Homes.PINNED;
-    return roster.member(home).standing() == Standing.GONE ? new int[0] : triples.of(home, choice);
+    if (shelf < 0) {
+      return Arrays.stream(Shelves.spelled(shelf)).filter(seat -> seat < hostOf.length).toArray();
+    } else if (!isSeated(home)) {
+      return new int[0];
+    }
+    long choice = weight(Shelves.groupOf(shelf), 0) >>> 32;
+    if (!Shelves.isOfGroup(shelf)) {
+      return triples.of(home, choice + Shelves.kind(shelf), 0);
+    }
+    int side = Shelves.side(shelf);
+    int[] triple = triples.of(home, choice, side);
+    return triple.length > 0 ? triple : triples.hashed(home, side, seat -> weight(shelf, seat));
   }
 
   /** The first of a triple that is up and not among the first n chosen, or -1. */
-  private int first(int[] triple, int[] chosen, int n) {
+  private int first(int[] triple, int[] chosen, int n, boolean newHost) {
     for (int seat : triple) {
-      if (isUp(seat) && isFree(seat, chosen, n, true)) {
+      if (isUp(seat) && isFree(seat, chosen, n, newHost)) {
         return seat;
       }
     }
@@ -169,6 +193,10 @@ final class Placement {
     long h = (((long) shelf << 32) | seat) * 0x9E3779B97F4A7C15L;
     h = (h ^ (h >>> 32)) * 0xBF58476D1CE4E5B9L;
     return (h ^ (h >>> 29)) * 0x94D049BB133111EBL;
+  }
+
+  private boolean isSeated(int seat) {
+    return roster.member(seat).standing() != Standing.GONE;
   }
 
   private boolean isUp(int seat) {

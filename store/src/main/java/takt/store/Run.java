@@ -2,6 +2,7 @@ package takt.store;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import takt.base.Fence;
 
@@ -123,11 +124,25 @@ final class Run {
 
   /** The last row of a block with this run's key, or -1. */
   int find(BlockRef ref) {
-    if (!overlaps(ref.id().batch(), ref.id().batch())) {
+    return find(
+        ref.id().batch(),
+        at ->
+            rows[at + 1] == ref.id().index()
+                && rows[at + 2] == ref.sizeBytes()
+                && rows[at + 3] == ref.checksum());
+  }
+
+  /** The last row of this output or of a substitute for it, or -1. */
+  int findEquivalent(BlockId id) {
+    return find(id.batch(), at -> rows[at + 1] == id.index() || rows[at + 1] == ~id.index());
+  }
+
+  private int find(long batch, IntPredicate matchesAt) {
+    if (!overlaps(batch, batch)) {
       return -1;
     }
     // The rows are sorted but for the disorder, so the search can rule out all beyond it.
-    long offset = ref.id().batch() - firstBatch;
+    long offset = batch - firstBatch;
     int end = count;
     for (int low = 0; low < end; ) {
       int middle = (low + end) >>> 1;
@@ -138,10 +153,7 @@ final class Run {
       }
     }
     for (int at = (end - 1) * STRIDE; at >= 0 && rows[at] >= offset - disorder; at -= STRIDE) {
-      if (rows[at] == offset
-          && rows[at + 1] == ref.id().index()
-          && rows[at + 2] == ref.sizeBytes()
-          && rows[at + 3] == ref.checksum()) {
+      if (rows[at] == offset && matchesAt.test(at)) {
         return at / STRIDE;
       }
     }

@@ -1,5 +1,6 @@
 package takt.store;
 
+import java.util.function.IntToLongFunction;
 import takt.base.Grid;
 
 /**
@@ -9,12 +10,17 @@ import takt.base.Grid;
  *
  * <p>A set is one of three patterns, shifted along a column or a row and wrapped around its end.
  * Standing plays no part, so a set stays the same while its workers come and go.
+ *
+ * <p>The second side has the patterns' mirror images, so that a loss which takes all copies on one
+ * side leaves the other whole.
  */
 final class Triples {
   /**
    * No distance between two marks comes twice, so on a long line two sets share one seat at most.
    */
   private static final int[][] PATTERNS = {{0, 1, 4}, {0, 2, 9}, {0, 5, 11}};
+
+  private static final int[][] MIRRORED = {{0, 3, 4}, {0, 7, 9}, {0, 6, 11}};
 
   private static final int MARKS = 3;
 
@@ -35,12 +41,54 @@ final class Triples {
    *
    * @param choice any number; successive ones give all the seat's sets in turn
    */
-  int[] of(int seat, long choice) {
+  int[] of(int seat, long choice, int side) {
     int pattern = Math.floorMod(choice, PATTERNS.length);
     int mark = Math.floorMod(choice, PATTERNS.length * MARKS) / PATTERNS.length;
     boolean inColumn = grid.rows() > pattern * ROWS_A_PATTERN;
-    int[] seats = lay(PATTERNS[pattern], mark, seat, inColumn);
-    return seats.length > 0 ? seats : lay(PATTERNS[pattern], mark, seat, !inColumn);
+    int[] marks = (side == 0 ? PATTERNS : MIRRORED)[pattern];
+    int[] seats = lay(marks, mark, seat, inColumn);
+    return seats.length > 0 ? seats : lay(marks, mark, seat, !inColumn);
+  }
+
+  /**
+   * A set for a seat where no pattern fits: the heaviest pair of its row or its column, among those
+   * that span most hosts. Where there is a choice, the sum of the seats' colours is even on the
+   * first side and odd on the second, which keeps the sides apart. Empty if no line has three
+   * seats.
+   */
+  int[] hashed(int seat, int side, IntToLongFunction weight) {
+    int[] others = grid.neighbours(seat);
+    int[] best = {};
+    int bestRank = 0;
+    long heaviest = 0;
+    for (int a : others) {
+      for (int b : others) {
+        boolean inLine = (grid.row(a) == grid.row(seat)) == (grid.row(b) == grid.row(seat));
+        long weightOfA = weight.applyAsLong(a) >> 1;
+        long weightOfB = weight.applyAsLong(b) >> 1;
+        int rank =
+            2 * hosts(seat, a, b) + ((colour(seat) + colour(a) + colour(b)) % 2 == side ? 1 : 0);
+        if (inLine
+            && weightOfA > weightOfB
+            && (rank > bestRank || (rank == bestRank && weightOfA + weightOfB > heaviest))) {
+          best = new int[] {seat, a, b};
+          bestRank = rank;
+          heaviest = weightOfA + weightOfB;
+        }
+      }
+    }
+    return best;
+  }
+
+  /** As on a chessboard. */
+  private int colour(int seat) {
+    return (grid.row(seat) + grid.column(seat)) % 2;
+  }
+
+  private int hosts(int a, int b, int c) {
+    return 1
+        + (hostOf[b] != hostOf[a] ? 1 : 0)
+        + (hostOf[c] != hostOf[a] && hostOf[c] != hostOf[b] ? 1 : 0);
   }
 
   /** Lays a pattern along the seat's line, with this mark on the seat. */
@@ -57,9 +105,7 @@ final class Triples {
       int place = Math.floorMod(start + pattern[(mark + i) % MARKS], length);
       seats[i] = seatAt(row, column, inColumn, place);
     }
-    int[] hosts = {hostOf[seats[0]], hostOf[seats[1]], hostOf[seats[2]]};
-    boolean apart = hosts[0] != hosts[1] && hosts[1] != hosts[2] && hosts[0] != hosts[2];
-    return apart ? seats : new int[0];
+    return hosts(seats[0], seats[1], seats[2]) == MARKS ? seats : new int[0];
   }
 
   private int seatAt(int row, int column, boolean inColumn, int place) {

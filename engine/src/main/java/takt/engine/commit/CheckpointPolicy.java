@@ -1,11 +1,14 @@
 package takt.engine.commit;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import takt.engine.job.JobRecord;
 import takt.engine.job.Settings;
 import takt.engine.log.Checkpoint;
+import takt.engine.log.Head;
 import takt.engine.plan.CheckpointOrder;
+import takt.engine.plan.Start;
 
 /**
  * Decides when to take a checkpoint, and whether a delta will do.
@@ -34,6 +37,13 @@ final class CheckpointPolicy {
   private static final long MOST_WORK_MICROS = 4_000_000;
 
   private static final long BACKLOG_MS = 500;
+
+  /** How long a backlog may put a checkpoint off. One that lasts needs checkpoints most. */
+  private static final long POSTPONED_MS = 5000;
+
+  /** The older checkpoint holds input back from being released, so it is kept no longer. */
+  private static final long OLDER_KEPT_MS = 300_000;
+
   private static final int SMOOTHED_BATCHES = 16;
   private static final int MAX_LAYERS = 8;
 
@@ -44,12 +54,15 @@ final class CheckpointPolicy {
   private long batchMicros;
   private int measured;
   private boolean keptHalfFull;
+  private boolean lastIsDamaged;
 
   /**
    * @param underWay an earlier attempt's order
    */
-  CheckpointPolicy(JobRecord job, Checkpoint last, @Nullable CheckpointOrder underWay, long nowMs) {
+  CheckpointPolicy(JobRecord job, Start.Root root, @Nullable CheckpointOrder underWay, long nowMs) {
     this.job = job;
+    Checkpoint last = root.head().checkpoint();
+    lastIsDamaged = root.checkpointDamaged();
     long fixedMs = job.spec().settings().checkpointMs();
     longestGapMs = fixedMs == Settings.AUTOMATIC ? automaticGapMs(job.traits()) : fixedMs;
     workMicros = fixedMs == Settings.AUTOMATIC ? WORK_MICROS : MOST_WORK_MICROS;
@@ -73,15 +86,37 @@ final class CheckpointPolicy {
     // A backlog needs the cores, and makes batches seem dearer than they are.
     boolean mayHurry = keptHalfFull || !job.isBehind(committed, nowMs - BACKLOG_MS);
     long gapMs = nowMs - lastAtMs;
-    return gapMs >= longestGapMs || (mayHurry && gapMs >= lifeMs() - writingMs(last));
+    return lastIsDamaged
+        || gapMs >= longestGapMs
+        || gapMs - (mayHurry ? 0 : POSTPONED_MS) >= lifeMs() - writingMs(last);
   }
 
   /** Orders a checkpoint after a batch. One that the job waits for is written flat out. */
   CheckpointOrder order(long batch, Checkpoint last, long nowMs, boolean awaited) {
     long spreadMs = Math.min(writingMs(last), Math.min(longestGapMs, MAX_GAP_MS) * 3 / 4);
     lastAtMs = nowMs;
+    boolean isDelta = canBuildOn(last);
+    // A full layer goes to the side on which the checkpoint to fall back on does not lie.
+    int side = isDelta || lastIsDamaged ? last.side() : 1 - last.side();
     return new CheckpointOrder(
-        batch, canBuildOn(last) ? last.batch() : -1, nowMs, awaited ? 0 : spreadMs);
+        batch, isDelta ? last.batch() : -1, nowMs, awaited ? 0 : spreadMs, side);
+  }
+
+  /**
+   * Makes a checkpoint count. The older one stays while the last shares a layer with the next, or
+   * is damaged, unless it would hold retention up.
+   */
+  UnaryOperator<Head> count(Checkpoint next, long nowMs) {
+    boolean isDelta = next.layers().size() > 1;
+    boolean lastIsNoFallback = isDelta || lastIsDamaged;
+    long oldestMs = nowMs - Math.min(OLDER_KEPT_MS, job.spec().settings().retainMs());
+    lastIsDamaged &= isDelta;
+    return head ->
+        head.withCheckpoints(
+            next,
+            lastIsNoFallback && head.older().startedAtMs() > oldestMs
+                ? head.older()
+                : head.checkpoint());
   }
 
   private long lifeMs() {
@@ -103,7 +138,8 @@ final class CheckpointPolicy {
   /** A rebuild reads every layer, so the deltas may not outgrow the full one. */
   private boolean canBuildOn(Checkpoint last) {
     List<Checkpoint.Layer> layers = last.layers();
-    return !layers.isEmpty()
+    return !lastIsDamaged
+        && !layers.isEmpty()
         && layers.size() < MAX_LAYERS
         && last.revision() == job.spec().code().revision()
         && layers.stream().skip(1).mapToLong(Checkpoint.Layer::sizeBytes).sum()

@@ -71,6 +71,7 @@ public final class Committer {
   private final RootBlocks blocks;
   private final Sealer sealer;
   private final CheckpointPolicy policy;
+  private final OwnerNotes owners;
   private final Punctuality punctuality;
   private final NavigableMap<Long, Finished> finished = new TreeMap<>();
   private final Map<Long, Ending> advances = new HashMap<>();
@@ -104,7 +105,8 @@ public final class Committer {
     sealer =
         new Sealer(scope, clock, job, log, blocks, new LogReader(scope, puts.blocks(), job.id()));
     order = start.checkpoint();
-    policy = new CheckpointPolicy(job, root.head().checkpoint(), order, clock.millis());
+    policy = new CheckpointPolicy(job, root, order, clock.millis());
+    owners = new OwnerNotes(layout, start.committed().batch());
     punctuality = new Punctuality(job, clock.millis());
     next = start.committed().batch() + 1;
     limit = start.committed().batch() + Progress.MIN_WINDOW;
@@ -190,7 +192,7 @@ public final class Committer {
     blocks.put(
         BlockId.Kind.CHECKPOINT,
         taken.batch(),
-        -1,
+        Checkpoint.indexBlockOn(taken.side()),
         () -> Checkpoint.Index.FORMAT.encode(index.whole()),
         block -> {
           List<Checkpoint.Layer> layers =
@@ -201,7 +203,7 @@ public final class Committer {
               new Checkpoint(taken.batch(), job.spec().code().revision(), taken.atMs(), layers);
           log.edit(
               new LogWriter.Edit(
-                  head -> head.withCheckpoint(checkpoint),
+                  policy.count(checkpoint, clock.millis()),
                   List.of(),
                   () -> {
                     order = null;
@@ -267,7 +269,8 @@ public final class Committer {
             receipt.replay(),
             receipt.holdup(),
             job.spec().code().revision(),
-            receipt.inputEnded());
+            receipt.inputEnded(),
+            owners.take(next));
     log.append(new LogWriter.Entry(manifest, iteration, advance.last(), clock.millis()));
     policy.ran(receipt);
     sawLast = advance.last();
@@ -306,9 +309,7 @@ public final class Committer {
       if (order == null
           && !head.ended()
           && policy.isDue(head.committed(), head.checkpoint(), clock.millis())) {
-        order =
-            policy.order(
-                Math.max(limit, head.committed()), head.checkpoint(), clock.millis(), false);
+        orderCheckpoint(Math.max(limit, head.committed()), false);
       }
       limit =
           Math.max(
@@ -325,6 +326,11 @@ public final class Committer {
       reportedThrough = host.groupEnd();
       host.report();
     }
+  }
+
+  private void orderCheckpoint(long batch, boolean awaited) {
+    order = policy.order(batch, log.head().checkpoint(), clock.millis(), awaited);
+    owners.checkpointOrdered(batch);
   }
 
   /** An unpaced job queues most of the usual window on its lanes, and commits lag behind those. */
@@ -347,7 +353,7 @@ public final class Committer {
         && order == null
         && !head.ended()
         && head.checkpoint().batch() < head.committed()) {
-      order = policy.order(head.committed(), head.checkpoint(), clock.millis(), true);
+      orderCheckpoint(head.committed(), true);
     }
     long done = check.isComplete() ? head.committed() : check.confirmed();
     host.announce(
@@ -359,7 +365,7 @@ public final class Committer {
             leapCarry,
             List.copyOf(leapsAhead),
             order,
-            head.checkpoint().batch(),
+            check.isComplete() ? head.checkpoint().batch() : start.firstDone(),
             head.floors(job.id(), start.spent())));
   }
 }

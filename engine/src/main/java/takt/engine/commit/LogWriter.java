@@ -156,6 +156,7 @@ final class LogWriter {
         + 24L * m.cuts().size()
         + m.rows().length
         + m.carry().length
+        + m.owners().length
         + 10L * m.replay().work().length;
   }
 

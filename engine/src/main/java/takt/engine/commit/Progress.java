@@ -14,7 +14,7 @@ import takt.store.Floors;
  * @param carry after a leap, what the next batch gets
  * @param leaps those that are decided and not yet committed
  * @param order a checkpoint that is to be taken
- * @param checkpointed the batch of the checkpoint that counts
+ * @param checkpointed the batch of the checkpoint that counts, or that a replay started from
  */
 public record Progress(
     long sequence,

@@ -8,10 +8,11 @@ import takt.engine.job.JobRecord;
 import takt.engine.meta.Scope;
 import takt.store.BlockId;
 import takt.store.BlockRef;
+import takt.store.Shelves;
 
 /**
  * Stores the committer's own blocks. They replace something that has all its copies, so they count
- * only once they have theirs.
+ * only once they have theirs. Lost state and output are made again from them, so they get more.
  */
 record RootBlocks(Scope scope, Puts puts, JobRecord job, int seat) {
   /**
@@ -23,8 +24,7 @@ record RootBlocks(Scope scope, Puts puts, JobRecord job, int seat) {
       int index,
       Supplier<byte[]> encoder,
       Consumer<BlockRef> copied) {
-    BlockId id =
-        new BlockId(job.id(), job.fence(), kind, batch, puts.blocks().shelfOf(seat, batch), index);
+    BlockId id = new BlockId(job.id(), job.fence(), kind, batch, Shelves.wide(seat), index);
     Strand strand = scope.world().strand("encoder");
     strand.execute(
         () -> {

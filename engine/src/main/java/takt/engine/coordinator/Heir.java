@@ -21,6 +21,7 @@ import takt.engine.log.Totals;
 import takt.engine.meta.Paths;
 import takt.store.BlockId;
 import takt.store.BlockRef;
+import takt.store.Shelves;
 
 /**
  * Makes the log of a job that goes on from an export: one manifest without output, which has the
@@ -100,7 +101,7 @@ record Heir(Export from) {
     term.office()
         .blocks()
         .put(
-            blockId(job, 0, -1),
+            blockId(job, Shelves.wide(0), Checkpoint.indexBlockOn(0)),
             Unpooled.wrappedBuffer(index),
             term.scope().guarded(stored),
             () -> {});
@@ -124,7 +125,8 @@ record Heir(Export from) {
             Digests.NONE,
             Holdup.NONE,
             0,
-            false);
+            false,
+            new byte[0]);
     return Segment.FORMAT.encode(new Segment(List.of(last), List.of()));
   }
 

@@ -1,5 +1,6 @@
 package takt.engine.coordinator;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
@@ -16,8 +17,13 @@ import takt.engine.meta.Countdown;
  * After a loss it is read while the workers stop.
  */
 final class History {
+  /** The most lineage of a fallback, as it weighs on the heap while the starts are written. */
+  private static final long MAX_FALLBACK_BYTES = 400 << 20;
+
   private final LogReader log;
+  private final Fallback fallback;
   private final Head head;
+  private final Checkpoint base;
   private final Checkpoint.Index[] indexes;
 
   /** Each page's manifests and the tail's, by the first batch that is wanted of them. */
@@ -26,12 +32,15 @@ final class History {
   private final Runnable arrived;
   private BiConsumer<List<Checkpoint.Index>, List<Manifest>> done = (unused, alsoUnused) -> {};
   private boolean reading;
+  private long weightBytes;
 
-  History(LogReader log, Head head) {
+  History(LogReader log, Footing footing) {
     this.log = log;
-    this.head = head;
-    indexes = new Checkpoint.Index[head.checkpoint().layers().size()];
-    long first = Math.max(0, head.checkpoint().batch());
+    head = footing.head();
+    base = footing.base();
+    fallback = footing.fallback();
+    indexes = new Checkpoint.Index[base.layers().size()];
+    long first = Math.max(0, base.batch());
     parts.put(first, List.of());
     head.pages().stream()
         .filter(page -> page.lastBatch() >= first)
@@ -53,7 +62,7 @@ final class History {
     for (int i = 0; i < indexes.length; i++) {
       int layer = i;
       log.fetch(
-          head.checkpoint().layers().get(layer).index(),
+          base.layers().get(layer).index(),
           Checkpoint.Index.FORMAT,
           index -> {
             indexes[layer] = index;
@@ -62,14 +71,25 @@ final class History {
     }
     for (long first : List.copyOf(parts.keySet())) {
       Long next = parts.higherKey(first);
-      log.readAll(
+      List<Manifest> manifests = new ArrayList<>();
+      log.readEach(
           head,
           first,
           next == null ? head.committed() : next - 1,
-          manifests -> {
+          manifest -> keep(manifest, manifests),
+          () -> {
             parts.put(first, manifests);
             arrived.run();
           });
+    }
+  }
+
+  private void keep(Manifest manifest, List<Manifest> into) {
+    into.add(manifest.lineage());
+    boolean fitted = weightBytes <= MAX_FALLBACK_BYTES;
+    weightBytes += 600 + 100L * manifest.cuts().size() + manifest.carry().length;
+    if (fitted && weightBytes > MAX_FALLBACK_BYTES) {
+      fallback.excuses("its lineage is too long for the coordinator's memory");
     }
   }
 

@@ -30,6 +30,7 @@ import takt.engine.log.Head;
 import takt.engine.meta.Paths;
 import takt.runtime.Program;
 import takt.store.BlockId;
+import takt.store.Shelves;
 
 /** Tries out submitted code, stores its jar, and only then lets a job have it. */
 record Intake(Term term) {
@@ -216,7 +217,7 @@ record Intake(Term term) {
             new Fence(term.epoch(), 0),
             BlockId.Kind.CODE,
             code.revision(),
-            random.nextInt(MIN_KEY_GROUPS),
+            Shelves.wide(random.nextInt(MIN_KEY_GROUPS)),
             random.nextInt(Integer.MAX_VALUE));
     term.office()
         .blocks()

@@ -47,6 +47,7 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
   private final Scope scope;
   private final Crew crew;
   private final Afterlife afterlife;
+  private final Fallback fallback;
   private final Standstill standstill;
   private final List<Edit> edits = new ArrayList<>();
   private final List<Setting> settings = new ArrayList<>();
@@ -73,6 +74,7 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
     crew = new Crew(term, () -> this.record.spec(), new Exclusions());
     standstill = new Standstill(term, scope, crew, this::record, this::cause);
     scope.every(REVIEW_MS, this::review);
+    fallback = new Fallback(term, scope, this::restart);
     afterlife = new Afterlife(term, scope, record.id());
     fitToState();
     scope.execute(this::takeOn);
@@ -161,6 +163,7 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
       afterlife.heard(seat, heartbeat);
       return;
     }
+    fallback.heard(heartbeat);
     Heartbeat.Job state = crew.stateOn(seat);
     Heartbeat.Trouble trouble = state == null ? null : state.trouble();
     if (trouble != null && trouble.fatal() && trouble.fence().equals(Fence.NONE)) {
@@ -264,7 +267,9 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
                 : record.originMs() == JobRecord.NO_ORIGIN && workersReady()
                     ? Cause.FIRST_RECORD
                     : new Cause("workers to load the job", Cause.CHECK_WORKERS);
-    return crew.trouble()
+    return fallback
+        .cause()
+        .or(crew::trouble)
         .or(() -> Optional.ofNullable(source).flatMap(SourceWatch::cause))
         .orElse(own);
   }
@@ -366,7 +371,15 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
             wish = null;
             attempt = new Supervision(term, scope.child(), this, crew, record, previous);
             attempt.recover(
-                new Footing(record, version, head, found.version(), List.copyOf(spent)), why);
+                new Footing(
+                    record,
+                    version,
+                    head,
+                    found.version(),
+                    List.copyOf(spent),
+                    fallback.choose(record, head),
+                    fallback),
+                why);
           }
           proceed();
         });
@@ -425,6 +438,7 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
     boolean active = record.state().isActive();
     if (source != null && (!active || source.revision() != record.spec().code().revision())) {
       closeSource();
+      fallback.rebuildIsOver();
       previous = null;
     }
     if (active && source == null) {

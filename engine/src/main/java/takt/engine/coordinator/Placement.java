@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -18,6 +19,7 @@ import takt.engine.plan.Control;
 import takt.engine.plan.Layout;
 import takt.engine.plan.Start;
 import takt.store.Blocks;
+import takt.store.Shelves;
 
 /**
  * Lays an attempt out. A key group stays where it is unless it is to be moved. Groups that nobody
@@ -36,12 +38,14 @@ final class Placement {
   private final Layout layout;
 
   /**
+   * @param side of the shelves that the checkpoint lies on
    * @param weights what each group lately cost, and at least 1
    */
   Placement(
       Term term,
       JobRecord job,
       Survivors survivors,
+      int side,
       long[] weights,
       Wish wish,
       @Nullable Layout earlier) {
@@ -64,7 +68,13 @@ final class Placement {
         laneOfGroup[group] = holder.seat() * laneStride + holder.lane();
       }
     }
-    spread(homeless, weights, takers, term.office().blocks(), job.partitions());
+    Blocks blocks = term.office().blocks();
+    spread(
+        homeless,
+        weights,
+        takers,
+        group -> blocks.holders(Shelves.ofGroup(group, side)),
+        job.partitions());
     if (survivors.rebuilt().isEmpty() && earlier != null && earlier.laneStride() == laneStride) {
       wish.moves().forEach((group, lane) -> move(group, lane, takers));
     }
@@ -107,7 +117,11 @@ final class Placement {
    * evened out first, by themselves.
    */
   private void spread(
-      List<Integer> groups, long[] weights, int[] takers, Blocks blocks, int partitions) {
+      List<Integer> groups,
+      long[] weights,
+      int[] takers,
+      IntFunction<int[]> holdersOf,
+      int partitions) {
     int[] everyLane = Arrays.stream(takers).flatMap(this::lanesOf).toArray();
     long[] taken = new long[roster.members().size() * laneStride];
     long hot = Math.max(1, HOT * Arrays.stream(weights).sum() / everyLane.length);
@@ -122,7 +136,7 @@ final class Placement {
         int[] lanes =
             weights[group] > hot
                 ? fastestFirst(everyLane, groups, weights)
-                : orElse(nearest(blocks.holders(group), takers, hasRoom), everyLane);
+                : orElse(nearest(holdersOf.apply(group), takers, hasRoom), everyLane);
         int lane = emptiest(lanes, taken);
         taken[lane] += weights[group];
         laneOfGroup[group] = lane;

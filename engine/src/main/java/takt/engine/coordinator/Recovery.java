@@ -70,7 +70,7 @@ final class Recovery {
     head = footing.head();
     begunAtMs = scope.millis();
     LogReader log = new LogReader(scope, term.office().blocks(), job.id());
-    history = new History(log, head);
+    history = new History(log, footing);
     arrived = Countdown.of(sessions.size() + 1, this::place);
     sendStops();
     scope.every(
@@ -127,11 +127,17 @@ final class Recovery {
         new Survivors(
             answers.values(),
             job.spec().settings().keyGroups(),
-            head.checkpoint().batch(),
+            footing.base().batch(),
             head.committed());
     Placement placement =
         new Placement(
-            term, job, survivors, weights, wish, earlier == null ? null : earlier.layout());
+            term,
+            job,
+            survivors,
+            footing.base().side(),
+            weights,
+            wish,
+            earlier == null ? null : earlier.layout());
     StartWriter starts =
         new StartWriter(
             footing,
@@ -147,6 +153,7 @@ final class Recovery {
     }
     history.whenRead(
         (indexes, manifests) -> {
+          footing.fallback().loads(indexes);
           starts.rebuildFrom(indexes, manifests, survivors);
           finish(placement, starts);
         });
@@ -164,10 +171,7 @@ final class Recovery {
     String rebuilding =
         rebuilt == 0
             ? ""
-            : ", rebuilding "
-                + rebuilt
-                + " key groups from batch "
-                + (head.checkpoint().batch() + 1);
+            : ", rebuilding " + rebuilt + " key groups from batch " + (footing.base().batch() + 1);
     String moving =
         placement.moves().isEmpty() ? "" : ", moving " + placement.moves().size() + " key groups";
     term.office()

@@ -22,6 +22,7 @@ import takt.engine.plan.Layout;
 import takt.engine.plan.Start;
 import takt.runtime.Routing;
 import takt.store.BlockRef;
+import takt.store.Shelves;
 
 /** Writes each worker's {@link Start}, with only that worker's share of the lineage. */
 final class StartWriter {
@@ -79,13 +80,15 @@ final class StartWriter {
    * @param manifests from the one that covers the checkpoint's batch, if there is a checkpoint
    */
   void rebuildFrom(List<Checkpoint.Index> layers, List<Manifest> manifests, Survivors survivors) {
-    long from = footing.head().checkpoint().batch();
+    long from = footing.base().batch();
     IntPredicate rebuilt = layout.rebuilt()::get;
     Map<Integer, List<BlockRef>> chunks =
         layers.stream()
             .flatMap(index -> index.chunks().stream())
-            .filter(chunk -> rebuilt.test(chunk.id().shelf()))
-            .collect(Collectors.groupingBy(chunk -> layout.seatOfGroup(chunk.id().shelf())));
+            .filter(chunk -> rebuilt.test(Shelves.groupOf(chunk.id().shelf())))
+            .collect(
+                Collectors.groupingBy(
+                    chunk -> layout.seatOfGroup(Shelves.groupOf(chunk.id().shelf()))));
     long lanes = layout.rebuilt().stream().map(g -> layout.laneOfGroup()[g]).distinct().count();
     double lanesShare =
         (double) layout.rebuilt().cardinality() / layout.laneOfGroup().length / lanes;
@@ -142,7 +145,11 @@ final class StartWriter {
         root ? footing.spent() : List.of(),
         root
             ? new Start.Root(
-                footing.head(), footing.headVersion(), footing.recordVersion(), expected)
+                footing.head(),
+                footing.headVersion(),
+                footing.recordVersion(),
+                expected,
+                footing.fallback().isDamaged(footing.head().checkpoint()))
             : null);
   }
 

@@ -3,6 +3,7 @@ package takt.engine.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.function.UnaryOperator;
@@ -19,6 +20,7 @@ import takt.engine.plan.Control;
 import takt.engine.plan.Heartbeat;
 import takt.engine.plan.Layout;
 import takt.engine.plan.Start;
+import takt.store.Floors;
 
 /**
  * The coordinator's side of one attempt: it has the {@link Recovery} run, starts the workers, keeps
@@ -62,6 +64,8 @@ final class Supervision {
 
   private final Balancer balancer;
   private @Nullable Recovery recovery;
+  private @Nullable Fallback fallback;
+  private List<Floors.Spent> spent = List.of();
   private Recovery.@Nullable Earlier earlier;
   private @Nullable Running running;
   private Heartbeat.@Nullable Commits commits;
@@ -93,6 +97,8 @@ final class Supervision {
   /** Starts a new attempt. */
   void recover(Footing footing, Wish wish) {
     checkpointed = footing.head().checkpoint().batch();
+    fallback = footing.fallback();
+    spent = footing.spent();
     balancer.begins(wish, footing.head().committed());
     GroupPlanner planner = plannerFrom(footing.head().committed());
     recovery =
@@ -292,12 +298,15 @@ final class Supervision {
     running = started;
     earlier = new Recovery.Earlier(job.fence(), started.layout());
     started.starts().forEach(term::send);
+    new Bystanders(term, scope, job.id(), this::mayNeed).start(spent);
     resendAtMs = scope.millis() + Recovery.resendMs(sessions.size());
   }
 
   private void troubled(Heartbeat.Trouble trouble) {
     if (trouble.fatal()) {
-      driver.fail(trouble.message());
+      if (fallback == null || !fallback.excuses(trouble.message())) {
+        driver.fail(trouble.message());
+      }
     } else {
       scope.after(
           RETRY_SOURCE_MS,
@@ -312,6 +321,9 @@ final class Supervision {
       event(Insight.Kind.RECOVERY, "rebuilt in " + (scope.millis() - now.sinceMs()) + " ms");
     }
     commits = latest;
+    if (fallback != null && !latest.rebuilding()) {
+      fallback.rebuildIsOver();
+    }
     if (latest.timing().resumedAtMs() != Heartbeat.Timing.NOT_YET) {
       long dueAtMs = job.traits().onSchedule() ? job.closesAtMs(startedAfter + 1) : 0;
       balancer.resumed(dueAtMs, latest.timing().resumedAtMs());

@@ -23,11 +23,31 @@ public record Checkpoint(long batch, int revision, long startedAtMs, List<Layer>
   public record Layer(BlockRef index, long sizeBytes) {}
 
   /**
-   * A layer's chunks. A chunk's shelf is its key group, and a group's chunks are listed in order.
+   * A layer's chunks. A chunk's shelf {@link takt.store.Shelves#groupOf names} its key group, and a
+   * group's chunks are listed in order.
    */
   public record Index(List<BlockRef> chunks) {
     public static final StoredFormat<Index> FORMAT =
-        new StoredFormat<>("checkpoint index", 1, Index.class);
+        new StoredFormat<>("checkpoint index", 2, Index.class);
+  }
+
+  /** The index of the block that holds a layer's index, which tells the side of its chunks. */
+  public static int indexBlockOn(int side) {
+    return -1 - side;
+  }
+
+  /** The side of the key groups' shelves that all its chunks lie on. */
+  public int side() {
+    return layers.isEmpty() ? 1 : -1 - layers.get(0).index().id().index();
+  }
+
+  /** The state after this many of its layers. */
+  Checkpoint firstLayers(int count) {
+    return new Checkpoint(
+        layers.get(count - 1).index().id().batch(),
+        revision,
+        startedAtMs,
+        layers.subList(0, count));
   }
 
   /** The batch of the full layer. No older checkpoint block is needed for this one. */

@@ -1,6 +1,8 @@
 package takt.engine.log;
 
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import takt.base.Fence;
 import takt.base.StoredFormat;
 import takt.store.Floors;
@@ -12,7 +14,7 @@ import takt.store.Floors;
  * @param committed the last committed batch, or -1
  * @param ended whether that is the job's last
  * @param firstIteration the batch that is an iterative job's iteration 0, or -1 while it loads
- * @param older the checkpoint before {@code checkpoint}; it and the lineage since are kept too
+ * @param older an earlier checkpoint to fall back on; it and the lineage since are kept too
  * @param pages the sealed batches, oldest first
  * @param tail the first batch of each entry that is still in the metastore
  */
@@ -61,9 +63,30 @@ public record Head(
     return new Floors(job, firstKept(), older.baseBatch(), firstKept(), spent, false);
   }
 
-  public Head withCheckpoint(Checkpoint next) {
+  /**
+   * The states that a replay can start from, the newest first. A full layer with any number of its
+   * deltas is one.
+   *
+   * @param beganEmpty whether the job had no state before its first batch
+   */
+  public List<Checkpoint> bases(boolean beganEmpty) {
+    NavigableMap<Long, Checkpoint> all = new TreeMap<>();
+    for (Checkpoint whole : List.of(older, checkpoint)) {
+      for (int count = 1; count <= whole.layers().size(); count++) {
+        Checkpoint part = whole.firstLayers(count);
+        all.put(part.batch(), part);
+      }
+    }
+    all.headMap(firstKept()).clear();
+    if (beganEmpty && firstKept() == 0) {
+      all.put(Checkpoint.NONE.batch(), Checkpoint.NONE);
+    }
+    return List.copyOf(all.descendingMap().values());
+  }
+
+  public Head withCheckpoints(Checkpoint next, Checkpoint nextOlder) {
     return new Head(
-        writtenBy, committed, ended, firstIteration, totals, next, checkpoint, pages, tail);
+        writtenBy, committed, ended, firstIteration, totals, next, nextOlder, pages, tail);
   }
 
   public Head withLog(List<Page> nextPages, long[] nextTail) {

@@ -82,30 +82,33 @@ public final class LogReader {
    * meanwhile.
    */
   public void readAll(Head head, long first, long last, Consumer<List<Manifest>> answer) {
-    collect(head, first, last, new ArrayList<>(), answer);
+    List<Manifest> all = new ArrayList<>();
+    readEach(head, first, last, all::add, () -> answer.accept(all));
+  }
+
+  /** Like {@link #readAll}, but hands them over one by one. */
+  public void readEach(Head head, long first, long last, Consumer<Manifest> each, Runnable done) {
+    if (first > last) {
+      done.run();
+      return;
+    }
+    read(
+        head,
+        first,
+        result -> {
+          // Anything else means that a later attempt has trimmed the range, so the caller is stale.
+          if (result instanceof Batches batches) {
+            List<Manifest> some =
+                batches.manifests().stream().filter(m -> m.batch() <= last).toList();
+            some.forEach(each);
+            readEach(batches.head(), some.get(some.size() - 1).lastBatch() + 1, last, each, done);
+          }
+        });
   }
 
   /** Fetches a block whose bytes are one of the engine's records. */
   public <M extends Record> void fetch(BlockRef block, StoredFormat<M> format, Consumer<M> answer) {
     scope.fetch(blocks, block, bytes -> answer.accept(format.decode(ByteBufUtil.getBytes(bytes))));
-  }
-
-  private void collect(
-      Head head, long next, long last, List<Manifest> all, Consumer<List<Manifest>> answer) {
-    if (next > last) {
-      answer.accept(all);
-      return;
-    }
-    read(
-        head,
-        next,
-        result -> {
-          // Anything else means that a later attempt has trimmed the range, so the caller is stale.
-          if (result instanceof Batches batches) {
-            batches.manifests().stream().filter(m -> m.batch() <= last).forEach(all::add);
-            collect(batches.head(), all.get(all.size() - 1).lastBatch() + 1, last, all, answer);
-          }
-        });
   }
 
   private void read(Head head, long batch, Consumer<Result> answer) {

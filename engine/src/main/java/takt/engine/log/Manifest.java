@@ -2,6 +2,7 @@ package takt.engine.log;
 
 import java.util.List;
 import takt.api.connector.Position;
+import takt.base.Since;
 import takt.store.BlockRef;
 
 /**
@@ -17,6 +18,8 @@ import takt.store.BlockRef;
  * @param carry what the next batch gets
  * @param revision of the code that ran it
  * @param inputEnded whether the source had no record after it
+ * @param owners packed {@link Owners} of this batch and those after it; empty unless it is an
+ *     attempt's first, or the first after a checkpoint
  */
 public record Manifest(
     long batch,
@@ -32,7 +35,8 @@ public record Manifest(
     Digests replay,
     Holdup holdup,
     int revision,
-    boolean inputEnded) {
+    boolean inputEnded,
+    @Since(2) byte[] owners) {
   /** Whether this stands for batches that were never run, because they would have done nothing. */
   public boolean isRun() {
     return lastBatch > batch;
@@ -53,7 +57,28 @@ public record Manifest(
         replay,
         holdup.max(wait),
         revision,
-        inputEnded);
+        inputEnded,
+        owners);
+  }
+
+  /** The part that a replay needs. */
+  public Manifest lineage() {
+    return new Manifest(
+        batch,
+        lastBatch,
+        closedAtMs,
+        committedAtMs,
+        totals,
+        digest,
+        List.of(),
+        new byte[0],
+        cuts,
+        carry,
+        replay,
+        Holdup.NONE,
+        revision,
+        inputEnded,
+        new byte[0]);
   }
 
   /** The run of empty batches from the one after this to {@code last}. */
@@ -72,6 +97,7 @@ public record Manifest(
         Digests.NONE,
         Holdup.NONE,
         revision,
-        inputEnded);
+        inputEnded,
+        new byte[0]);
   }
 }

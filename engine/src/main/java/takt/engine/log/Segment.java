@@ -9,5 +9,5 @@ import takt.base.StoredFormat;
  */
 public record Segment(List<Manifest> manifests, List<Page> pages) {
   public static final StoredFormat<Segment> FORMAT =
-      new StoredFormat<>("log segment", 1, Segment.class);
+      new StoredFormat<>("log segment", 2, Segment.class);
 }

@@ -7,5 +7,6 @@ package takt.engine.plan;
  * @param sinceBatch the checkpoint to build on, or -1
  * @param atMs when it was given, by the cluster's clock
  * @param spreadMs the time to spread its writes over; 0 for no pauses
+ * @param side of the key groups' shelves
  */
-public record CheckpointOrder(long batch, long sinceBatch, long atMs, long spreadMs) {}
+public record CheckpointOrder(long batch, long sinceBatch, long atMs, long spreadMs, int side) {}

@@ -69,8 +69,14 @@ public record Start(
    *
    * @param recordVersion of the {@link JobRecord}, which each commit checks
    * @param expected the digests of the replayed batches, in their order
+   * @param checkpointDamaged whether a part of the head's checkpoint is lost
    */
-  public record Root(Head head, int headVersion, int recordVersion, List<Digests> expected) {}
+  public record Root(
+      Head head,
+      int headVersion,
+      int recordVersion,
+      List<Digests> expected,
+      boolean checkpointDamaged) {}
 
   public Fence fence() {
     return job.fence();

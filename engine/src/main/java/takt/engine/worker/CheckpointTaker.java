@@ -28,6 +28,7 @@ import takt.runtime.Parcel;
 import takt.store.BlockId;
 import takt.store.BlockRef;
 import takt.store.Blocks;
+import takt.store.Shelves;
 
 /**
  * Takes this worker's part of one checkpoint beside the work: a slice on a lane at a time, paced so
@@ -41,8 +42,14 @@ final class CheckpointTaker {
   private static final long LAG_MS_A_STEP = 100;
   private static final long MAX_STEPS = 12;
 
-  /** While the job is behind its schedule, writing slows to a pace that would take this long. */
-  private static final long GIVING_WAY_SPREAD_MS = 40_000;
+  /** An overdue slice ends at this size, however many steps it may take. */
+  private static final long MAX_SLICE_BYTES = 16 << 20;
+
+  /**
+   * How much longer than planned a checkpoint may take, to give way to a backlog or a recovery.
+   * After that it is written flat out, since each batch adds to what a loss would replay.
+   */
+  private static final long GRACE_MS = 8000;
 
   private static final long POLL_MS = 50;
 
@@ -67,7 +74,7 @@ final class CheckpointTaker {
   private @Nullable Turn turn;
   private int lanesLeft;
   private int chunks;
-  private long expectedBytes;
+
   private long writtenBytes;
 
   /** When the pace allows the next slice. */
@@ -75,6 +82,11 @@ final class CheckpointTaker {
 
   /** The same for as long as the job is behind. */
   private long givingWayDueMs;
+
+  /** When the grace ends, and the time that was left of it when this turn began. */
+  private long overdueAtMs;
+
+  private long slowestSpreadMs;
 
   private Loop.Timer rest = Loop.Timer.NONE;
 
@@ -107,8 +119,9 @@ final class CheckpointTaker {
   /** Gives up on groups that are dropped, or rebuilt. */
   void forget(BitSet some) {
     groups.andNot(some);
-    stored.values().removeIf(block -> some.get(block.id().shelf()));
-    for (BlockId id : open.keySet().stream().filter(id -> some.get(id.shelf())).toList()) {
+    stored.values().removeIf(block -> some.get(Shelves.groupOf(block.id().shelf())));
+    for (BlockId id :
+        open.keySet().stream().filter(id -> some.get(Shelves.groupOf(id.shelf()))).toList()) {
       requireNonNull(open.remove(id)).request().cancel();
     }
   }
@@ -142,11 +155,14 @@ final class CheckpointTaker {
   void write(Site site, BooleanSupplier behind, Consumer<IndexParts> atRoot) {
     turn = new Turn(site, behind, atRoot);
     dueMs = scope.millis();
-    // Stored state takes about a third of the room of its tables.
-    expectedBytes = Arrays.stream(site.holdings.load().stateBytes()).sum() / 3;
-    if (isDelta() && lastDeltaBytes > 0) {
-      expectedBytes = Math.min(expectedBytes, 2 * lastDeltaBytes);
-    }
+    long closesAtMs = site.job.traits().onSchedule() ? site.job.closesAtMs(order.batch()) : 0;
+    long leftMs =
+        Math.max(order.atMs(), closesAtMs)
+            + order.spreadMs()
+            + GRACE_MS
+            - site.node.clock().millis();
+    slowestSpreadMs = Math.max(1, leftMs);
+    overdueAtMs = scope.millis() + leftMs;
     lanesLeft = lanes.count();
     idleLanes.clear();
     IntStream.range(0, lanesLeft).forEach(idleLanes::add);
@@ -171,12 +187,16 @@ final class CheckpointTaker {
   }
 
   private void sliceIfDue(Turn now) {
+    if (order.spreadMs() == 0 || scope.millis() >= overdueAtMs) {
+      sliceIdleLanes(now, MAX_STEPS, true);
+      return;
+    }
     long aheadMs = (long) Math.ceil(dueMs - scope.millis());
     if (aheadMs > 0) {
       restFor(aheadMs);
       return;
     }
-    if (order.spreadMs() > 0 && now.behind().getAsBoolean()) {
+    if (now.behind().getAsBoolean()) {
       dueMs = scope.millis();
       aheadMs = 0;
       if (scope.millis() < givingWayDueMs) {
@@ -186,15 +206,23 @@ final class CheckpointTaker {
     }
     givingWayDueMs = scope.millis();
     // A slice queues behind a busy lane's batches, so a checkpoint that lags takes larger ones.
-    long steps =
-        order.spreadMs() == 0 ? MAX_STEPS : Math.min(MAX_STEPS, 1 - aheadMs / LAG_MS_A_STEP);
+    sliceIdleLanes(now, Math.min(MAX_STEPS, 1 - aheadMs / LAG_MS_A_STEP), false);
+  }
+
+  /**
+   * @param flatOut whether a slice also takes as long as it has waited for its lane, so that the
+   *     checkpoint gets half of an overloaded one
+   */
+  private void sliceIdleLanes(Turn now, long steps, boolean flatOut) {
+    Loop loop = scope.world().loop();
+    long askedNanos = loop.nanos();
     while (!idleLanes.isEmpty()) {
       int index = idleLanes.remove();
       lanes.run(
           index,
           scope,
           List.of(),
-          lane -> slice(lane, steps),
+          lane -> slice(lane, steps + (flatOut ? (loop.nanos() - askedNanos) / 1_000_000 : 0)),
           slice -> store(now.site(), index, slice),
           slice -> Parcels.release(slice.chunks()));
     }
@@ -208,14 +236,16 @@ final class CheckpointTaker {
   private static Slice slice(Lane lane, long steps) {
     List<Parcel> chunks = new ArrayList<>();
     boolean last = false;
-    for (int step = 0; step < steps && !last; step++) {
+    for (int step = 0;
+        step < steps && !last && Parcels.sizeBytes(chunks) < MAX_SLICE_BYTES;
+        step++) {
       last = lane.continueCheckpoint((group, chunk) -> chunks.add(new Parcel(group, chunk)));
     }
     return new Slice(chunks, last);
   }
 
   private void store(Site site, int lane, Slice slice) {
-    pace(Parcels.sizeBytes(slice.chunks()));
+    pace(site, Parcels.sizeBytes(slice.chunks()));
     slice.chunks().forEach(chunk -> put(site, chunk));
     if (slice.last()) {
       lanesLeft--;
@@ -225,14 +255,23 @@ final class CheckpointTaker {
     proceed();
   }
 
-  private void pace(long sizeBytes) {
-    if (order.spreadMs() > 0) {
-      dueMs += (double) sizeBytes / bytesAMs(order.spreadMs());
-      givingWayDueMs += sizeBytes / bytesAMs(GIVING_WAY_SPREAD_MS);
+  private void pace(Site site, long sizeBytes) {
+    if (order.spreadMs() > 0 && sizeBytes > 0) {
+      long expectedBytes = expectedBytes(site);
+      dueMs +=
+          (double) sizeBytes / bytesAMs(expectedBytes, Math.min(order.spreadMs(), slowestSpreadMs));
+      givingWayDueMs += sizeBytes / bytesAMs(expectedBytes, slowestSpreadMs);
     }
   }
 
-  private long bytesAMs(long spreadMs) {
+  /** Asked again for each slice, since groups that were just rebuilt are not measured yet. */
+  private long expectedBytes(Site site) {
+    // Stored state takes about a third of the room of its tables.
+    long wholeBytes = Arrays.stream(site.holdings.load().stateBytes()).sum() / 3;
+    return isDelta() && lastDeltaBytes > 0 ? Math.min(wholeBytes, 2 * lastDeltaBytes) : wholeBytes;
+  }
+
+  private static long bytesAMs(long expectedBytes, long spreadMs) {
     return Math.max(MIN_BYTES_A_MS, expectedBytes / spreadMs);
   }
 
@@ -244,7 +283,9 @@ final class CheckpointTaker {
     }
     int sizeBytes = chunk.bytes().readableBytes();
     writtenBytes += sizeBytes;
-    BlockId id = site.blockId(BlockId.Kind.CHECKPOINT, order.batch(), group, chunks++);
+    BlockId id =
+        site.blockId(
+            BlockId.Kind.CHECKPOINT, order.batch(), Shelves.ofGroup(group, order.side()), chunks++);
     Runnable copied =
         () -> {
           open.remove(id);

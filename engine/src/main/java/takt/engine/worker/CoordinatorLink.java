@@ -20,6 +20,7 @@ import takt.engine.plan.Control;
 import takt.engine.plan.Heartbeat;
 import takt.engine.plan.Reason;
 import takt.engine.plan.Reasons;
+import takt.store.BlockId;
 import takt.store.BlockServer;
 import takt.store.Blocks;
 
@@ -43,6 +44,7 @@ final class CoordinatorLink {
   private final Supplier<List<Heartbeat.Job>> jobs;
   private final Reasons reasons;
   private List<Reason> toldReasons = List.of();
+  private List<BlockId> toldMissing = List.of();
   private List<Coordinators.Entry> coordinators = List.of();
   private @Nullable String leader;
   private long epoch;
@@ -144,9 +146,13 @@ final class CoordinatorLink {
 
   /** Heartbeats are seconds apart in a large cluster. */
   private void maybeReportReasons() {
-    if (!reasons.lasting().equals(toldReasons)) {
+    if (!reasons.lasting().equals(toldReasons) || !missingBlocks().equals(toldMissing)) {
       report();
     }
+  }
+
+  private List<BlockId> missingBlocks() {
+    return blocks.missing().stream().limit(MISSING_BLOCKS_NAMED).toList();
   }
 
   private void answer(Control.Ping latest) {
@@ -183,6 +189,7 @@ final class CoordinatorLink {
         new Heartbeat.DiskState(
             health.storedBytes(), health.freeBytes(), health.stalledMs(), health.blocksShort());
     toldReasons = reasons.lasting();
+    toldMissing = missingBlocks();
     return new Heartbeat(
         self,
         ++sequence,
@@ -193,7 +200,7 @@ final class CoordinatorLink {
         stolenPercent,
         jobs.get(),
         stored,
-        blocks.missing().stream().limit(MISSING_BLOCKS_NAMED).toList(),
+        toldMissing,
         toldReasons);
   }
 

@@ -16,6 +16,7 @@ import takt.engine.shuffle.Parcels;
 import takt.runtime.Lane;
 import takt.runtime.Parcel;
 import takt.store.BlockRef;
+import takt.store.Shelves;
 
 /**
  * Brings a worker's lanes to the state that an attempt starts from: hands groups over, takes others
@@ -133,7 +134,8 @@ final class Preparation {
           .forEach(
               chunk ->
                   byGroup
-                      .computeIfAbsent(chunk.id().shelf(), group -> new ArrayDeque<>())
+                      .computeIfAbsent(
+                          Shelves.groupOf(chunk.id().shelf()), group -> new ArrayDeque<>())
                       .add(chunk));
     }
     toLoad.addAll(byGroup.values());
@@ -155,7 +157,10 @@ final class Preparation {
     site.scope.fetch(
         site.node.blocks(),
         chunk,
-        bytes -> restore(new Parcel(chunk.id().shelf(), bytes), () -> loadNext(rest, done)));
+        bytes ->
+            restore(
+                new Parcel(Shelves.groupOf(chunk.id().shelf()), bytes),
+                () -> loadNext(rest, done)));
   }
 
   private void restore(Parcel chunk, Runnable done) {

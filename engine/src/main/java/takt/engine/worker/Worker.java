@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import takt.base.Post;
 import takt.base.World;
 import takt.engine.job.JobLoader;
@@ -14,6 +15,8 @@ import takt.engine.meta.Scope;
 import takt.engine.plan.ClusterClock;
 import takt.engine.plan.Control;
 import takt.engine.plan.Start;
+import takt.engine.remake.Bench;
+import takt.engine.remake.Remakes;
 import takt.engine.shuffle.Frame;
 import takt.engine.shuffle.Neighbours;
 import takt.store.BlockClient;
@@ -28,6 +31,7 @@ public final class Worker {
   private static final long FREEING_MS = 10_000;
 
   private final Node node;
+  private final Remakes remakes;
 
   /** In the order in which they were loaded. */
   private final Map<Long, JobHost> jobs = new LinkedHashMap<>();
@@ -49,6 +53,12 @@ public final class Worker {
     node = new Node(world, config, post, clock, blocks, link.store(), loader, followers, link);
     followers.join(new Followers.Host(post, clock, blocks, node.reasons()));
 
+    LongSupplier stateBytes = () -> jobs.values().stream().mapToLong(JobHost::stateBytes).sum();
+    remakes =
+        new Remakes(
+            new Bench(
+                world, config.id(), blocks, loader, node.reasons(), clock::millis, stateBytes),
+            post);
     new Neighbours(new Scope(world), config.id(), link::roster).start();
 
     link.on(Control.Load.class, Control.Load::epoch, this::load);
@@ -78,11 +88,16 @@ public final class Worker {
   }
 
   /**
-   * Stops one job to free memory, unless one has just let go of its own. The heap cannot tell whose
-   * its objects are, so this may be a guess: the job whose lane ran out; or the one with most
-   * state, if state is what fills the heap; or the jar that was loaded last.
+   * Stops the making of lost output, or else one job, to free memory, unless one has just let go of
+   * its own. The heap cannot tell whose its objects are, so this may be a guess: the job whose lane
+   * ran out; or the one with most state, if state is what fills the heap; or the jar that was
+   * loaded last.
    */
   public void shedJob(long usedBytes) {
+    if (remakes.shed()) {
+      unloadedAtMs = node.world().loop().millis();
+      return;
+    }
     List<JobHost> held = jobs.values().stream().filter(JobHost::holdsMemory).toList();
     long freedAtMs =
         jobs.values().stream().mapToLong(JobHost::closedAtMs).reduce(unloadedAtMs, Math::max);

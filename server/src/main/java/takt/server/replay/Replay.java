@@ -18,6 +18,7 @@ import takt.engine.job.Export;
 import takt.engine.job.JobRecord;
 import takt.engine.log.Head;
 import takt.engine.log.Manifest;
+import takt.engine.remake.Rerun;
 import takt.server.job.Loader;
 
 /**
@@ -96,9 +97,13 @@ public final class Replay {
    * @throws TaktException if one comes out differently, naming the cause
    */
   public void run(Path scratch, Listener listener, LongConsumer progress) throws IOException {
-    try (Rerun rerun = new Rerun(history, new Loader(scratch))) {
+    Loader loader = new Loader(scratch);
+    Rerun.Revisions revisions = code -> loader.load(job.spec().with(code), history.jar(code));
+    try (Rerun rerun = new Rerun(job, revisions, System::currentTimeMillis)) {
       if (base != EMPTY_START) {
-        rerun.startAfter(base, this::readState);
+        rerun.startAfter(
+            base, history.lineage(base).get(0), history.lineage(base + 1).get(0).revision());
+        readState(rerun::restore);
       }
       List<byte[]> rows = new ArrayList<>();
       long digest = 0;
@@ -131,6 +136,8 @@ public final class Replay {
           }
         }
       }
+    } catch (Rerun.Mismatch e) {
+      throw new TaktException(String.valueOf(e.getMessage()), e);
     } catch (InputLostException e) {
       Long later = history.checkpoints().higherKey(base);
       throw new TaktException(

@@ -7,11 +7,11 @@ import takt.store.BlockClient;
 import takt.store.Blocks;
 
 /** Gives a client its way to the block store. */
-final class RosterFollower {
+public final class RosterFollower {
   private RosterFollower() {}
 
   /** Makes a block client that is told of every new roster. */
-  static Blocks blocks(World world) {
+  public static Blocks blocks(World world) {
     Blocks blocks = new BlockClient(world, new Post(world));
     Rosters.follow(world, blocks::use);
     return blocks;

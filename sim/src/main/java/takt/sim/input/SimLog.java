@@ -128,6 +128,11 @@ public final class SimLog {
     changes++;
   }
 
+  /** Undoes one {@link #tamper}. */
+  public void untamper() {
+    changes--;
+  }
+
   /** What one process reads the log with. The function throws for a record it cannot decode. */
   public Source open(LongFunction<? extends Record> decode) throws IOException {
     if (flaky && sim.newRandom().nextBoolean()) {

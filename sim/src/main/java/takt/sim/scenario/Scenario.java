@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import takt.base.Roster;
+import takt.engine.job.Settings;
 import takt.sim.cluster.Node;
 import takt.sim.world.Simulation;
 
@@ -73,7 +74,26 @@ public final class Scenario {
       restartWithFewerDisks(!faults.contains(Fault.DAMAGED_DISK));
     }
     trial.audit();
+    if (random.nextInt(3) == 0 && !faults.contains(Fault.DAMAGED_DISK)) {
+      loseAllCopiesOfSomeBlocks(stormMs + Trial.PATIENCE_MS);
+    }
     trial.cleanUp();
+  }
+
+  /** While the lineage reaches back to the start, state and output can lose all their copies. */
+  private void loseAllCopiesOfSomeBlocks(long limitMs) {
+    trial.awaitAllCopies();
+    if (shape.copies() == 1
+        || holders().size() <= shape.copies()
+        || trial.owners().stream().anyMatch(o -> o.job().settings().retainMs() < Settings.DAY_MS)) {
+      return;
+    }
+    restartWithout(shape.copies());
+    trial.owners().forEach(owner -> owner.wish(Owner.Wish.RUN));
+    trial.finish(limitMs);
+    trial.owners().forEach(owner -> owner.wish(Owner.Wish.CANCEL));
+    trial.finish(Trial.PATIENCE_MS);
+    trial.owners().forEach(trial::readAll);
   }
 
   /**
@@ -82,13 +102,21 @@ public final class Scenario {
    */
   private void restartWithFewerDisks(boolean undamaged) {
     trial.awaitAllCopies();
+    restartWithout(undamaged ? Math.min(shape.copies(), holders().size()) - 1 : 0);
+  }
+
+  private List<Node> holders() {
+    return trial.cluster().workers().stream()
+        .filter(worker -> trial.cluster().standing(worker) == Roster.Standing.UP)
+        .toList();
+  }
+
+  private void restartWithout(int disks) {
     List<Node> running =
         trial.cluster().nodes().stream().filter(node -> node.machine().isRunning()).toList();
-    List<Node> holders = new ArrayList<>(trial.cluster().workers());
-    holders.removeIf(worker -> trial.cluster().standing(worker) != Roster.Standing.UP);
+    List<Node> holders = new ArrayList<>(holders());
     running.forEach(node -> node.machine().losePower());
-    int spare = undamaged ? Math.min(shape.copies(), holders.size()) - 1 : 0;
-    for (int i = 0; i < spare; i++) {
+    for (int i = 0; i < disks; i++) {
       Node worker = Pick.from(random, holders);
       holders.remove(worker);
       sim.log("wipe " + worker);

@@ -115,11 +115,16 @@ public final class Trial {
   /** Has new clients read all output and checkpoints that are left of jobs at rest. */
   public void audit() {
     for (Owner owner : owners) {
-      Reader reader = new Reader(owner.ledger());
-      runClient(reader::main, reader::hasReadAll, () -> "committed output is lost: " + reader);
+      readAll(owner);
       Inventory inventory = new Inventory(owner.ledger());
       runClient(inventory::main, inventory::hasFoundAll, () -> "state is lost: " + inventory);
     }
+  }
+
+  /** Has a new client read all output that is left of a job at rest. */
+  public void readAll(Owner owner) {
+    Reader reader = new Reader(owner.ledger());
+    runClient(reader::main, reader::hasReadAll, () -> "committed output is lost: " + reader);
   }
 
   /** Runs until each running worker has told the leader that all its blocks have all copies. */

@@ -106,6 +106,10 @@ public final class SimDisk {
     deleted.clear();
   }
 
+  public void lose(String name) {
+    files.remove(name);
+  }
+
   public void flipBit(String name, int position) {
     file(name).bytes[position] ^= (byte) (1 << random.nextInt(8));
   }

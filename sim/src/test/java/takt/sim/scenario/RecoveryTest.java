@@ -245,7 +245,7 @@ class RecoveryTest {
   }
 
   @Test
-  void withNoCopyInReachAJobWaitsAndNamesTheBlock() {
+  void withNoCopyInReachAJobGoesOnFromItsInput() {
     Run run =
         Runs.paced(
                 Runs.cluster(1, 8),
@@ -255,8 +255,7 @@ class RecoveryTest {
             .until(50);
     List<Node> lost = run.trial().cluster().workers().subList(0, 6);
     lost.forEach(worker -> worker.machine().kill());
-    assertThatThrownBy(() -> run.trial().finish(20_000))
-        .hasMessageContaining("no worker in reach has a copy of BlockId[");
+    run.trial().finish(20_000);
     lost.forEach(Node::start);
     run.finish().trial().audit();
   }

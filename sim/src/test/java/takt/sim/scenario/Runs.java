@@ -3,6 +3,8 @@ package takt.sim.scenario;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import takt.engine.coordinator.Admin;
+import takt.engine.coordinator.Insight;
 import takt.engine.job.Settings;
 import takt.engine.log.Manifest;
 import takt.sim.check.Ledger;
@@ -65,6 +67,13 @@ final class Runs {
           .max()
           .orElse(0);
     }
+  }
+
+  static Insight insight(Trial trial) {
+    List<Insight> answers = new ArrayList<>();
+    trial.cluster().ask(Admin::insight, (insight, failure) -> answers.add(insight));
+    trial.await(() -> !answers.isEmpty(), 1000, () -> "the leader did not answer");
+    return answers.get(0);
   }
 
   static Trial cluster(long seed, int workers) {

@@ -2,16 +2,15 @@ package takt.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import takt.engine.coordinator.Admin;
 import takt.engine.coordinator.Insight;
 import takt.engine.job.Settings;
 import takt.sim.cluster.Node;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;
+import takt.sim.world.SimDisk;
 
 /** Workers whose hosts keep CPU time from them. */
 class SidelinesTest {
@@ -60,6 +59,18 @@ class SidelinesTest {
   }
 
   @Test
+  void oneThatIsLeftOutStillLetsOldCheckpointsGo() {
+    workers.get(3).machine().steal(30);
+    trial.sim().runFor(2000);
+    Settings brief = new Settings(100, 50, 256, 500, 0, Settings.Shuffling.AUTOMATIC, true);
+    Run run = Runs.paced(trial, new Fraud(500), Traffic.steady(26, 200, 1), brief).until(40);
+    SimDisk disk = workers.get(3).machine().disk();
+    List<String> early = disk.names().stream().filter(name -> name.contains("CHECKPOINT")).toList();
+    assertThat(idle(run.until(190))).containsExactly(workers.get(3).id());
+    assertThat(early).isNotEmpty().doesNotContainAnyElementsOf(disk.names());
+  }
+
+  @Test
   void noneLeavesWhereAllAreShort() {
     workers.forEach(worker -> worker.machine().steal(20));
     workers.get(3).machine().steal(40);
@@ -79,9 +90,6 @@ class SidelinesTest {
   }
 
   private Insight insight() {
-    List<Insight> answers = new ArrayList<>();
-    trial.cluster().ask(Admin::insight, (insight, failure) -> answers.add(insight));
-    trial.await(() -> !answers.isEmpty(), 1000, () -> "the leader did not answer");
-    return answers.get(0);
+    return Runs.insight(trial);
   }
 }

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import takt.base.Grid;
 import takt.base.Post;
 import takt.base.Roster;
@@ -19,6 +20,7 @@ import takt.base.World;
 import takt.sim.world.Simulation;
 import takt.store.BlockClient;
 import takt.store.Blocks;
+import takt.store.Shelves;
 
 class PlacementTest {
   @ParameterizedTest
@@ -103,6 +105,40 @@ class PlacementTest {
               .toArray();
       assertThat(partners).hasSizeGreaterThanOrEqualTo(least);
       assertThat(grid.neighbours(seat)).contains(partners);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4,4", "6,6", "8,4", "32,16", "24,1", "100,1", "600,1", "1000,8"})
+  void noThreeWorkersHoldCheckpointsOfBothSides(int workers, int perHost) {
+    Blocks blocks = blocks(roster(workers, perHost, seat -> Standing.UP));
+    IntFunction<Set<Set<Integer>>> triplesOn =
+        side ->
+            IntStream.range(0, 4096)
+                .mapToObj(group -> blocks.holders(Shelves.ofGroup(group, side)))
+                .map(holders -> Arrays.stream(holders).boxed().collect(toSet()))
+                .collect(toSet());
+    assertThat(triplesOn.apply(0)).doesNotContainAnyElementsOf(triplesOn.apply(1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2,2", "4,4", "6,5", "600,5"})
+  void aWideShelfHasUpToFiveHolders(int workers, int holders) {
+    Blocks blocks = blocks(roster(workers, 1, seat -> Standing.UP));
+    assertThat(blocks.holders(Shelves.wide(1))).hasSize(holders).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {24, 100, 625})
+  void outputStaysWhereItIsWhenTheGridWidens(int workers) {
+    Roster narrow = roster(workers, 1, seat -> Standing.UP);
+    Roster wide = roster(workers + 1, 1, seat -> Standing.UP);
+    assertThat(Grid.of(wide).columns()).isNotEqualTo(Grid.of(narrow).columns());
+    Blocks before = blocks(narrow);
+    Blocks after = blocks(wide);
+    for (int turn = 0; turn < 16 * workers; turn++) {
+      int shelf = before.shelfOf(turn / 16, turn);
+      assertThat(after.holders(shelf)).isEqualTo(before.holders(shelf));
     }
   }
 

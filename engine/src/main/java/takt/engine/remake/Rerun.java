@@ -1,4 +1,4 @@
-package takt.server.replay;
+package takt.engine.remake;
 
 import static java.util.Objects.requireNonNull;
 
@@ -8,54 +8,85 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Position;
 import takt.api.connector.ReaderContext;
 import takt.api.connector.SourceReader;
-import takt.client.History;
-import takt.client.NotFoundException;
-import takt.client.TaktException;
 import takt.engine.job.Code;
 import takt.engine.job.JobRecord;
+import takt.engine.job.LoadedJob;
 import takt.engine.job.Parameter;
 import takt.engine.job.Settings;
 import takt.engine.log.Manifest;
 import takt.runtime.LocalRun;
-import takt.server.job.Loader;
-import takt.server.job.OpenJob;
 
 /**
  * Runs committed batches again in their order, each with the code, parameters and cuts that it had.
  * At an upgrade the state passes to the next code as it did in the cluster, by a checkpoint.
  */
-final class Rerun implements Closeable {
-  /** A checkpoint, wherever it is. */
-  interface Stored {
-    void read(History.ChunkSink into) throws IOException;
+public final class Rerun implements Closeable {
+  /** Loads one revision of the job's code. */
+  public interface Revisions {
+    LoadedJob load(Code code) throws IOException;
   }
 
-  private final History history;
+  /** A batch cannot be run as it was committed. The message is for the user. */
+  public static final class Mismatch extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Mismatch(String message) {
+      super(message);
+    }
+  }
+
   private final JobRecord job;
-  private final Loader loader;
+  private final Revisions revisions;
+  private final LongSupplier clockMs;
   private final Map<Integer, Position> positions = new TreeMap<>();
   private @Nullable Revision current;
 
-  Rerun(History history, Loader loader) {
-    this.history = history;
-    this.loader = loader;
-    job = history.job();
+  public Rerun(JobRecord job, Revisions revisions, LongSupplier clockMs) {
+    this.job = job;
+    this.revisions = revisions;
+    this.clockMs = clockMs;
   }
 
-  /** Loads the state after a batch that is not the last committed one. */
-  void startAfter(long batch, Stored checkpoint) throws IOException {
-    Manifest last = history.lineage(batch).get(0);
+  /**
+   * Starts after a checkpoint, whose chunks go to {@link #restore} next.
+   *
+   * @param last the manifest that covers the checkpoint's batch
+   * @param revision of the batch after it
+   */
+  public void startAfter(long batch, Manifest last, int revision) throws IOException {
     last.cuts().forEach(cut -> positions.put(cut.partition(), cut));
-    LocalRun run = use(history.lineage(batch + 1).get(0).revision()).run;
-    checkpoint.read((group, bytes) -> run.restore(new LocalRun.Chunk(group, bytes)));
-    run.restore(new LocalRun.Checkpoint(batch, last.carry(), Map.of(), List.of()));
+    use(revision).run.restore(new LocalRun.Checkpoint(batch, last.carry(), Map.of(), List.of()));
+  }
+
+  public void restore(int group, byte[] chunk) {
+    requireNonNull(current).run.restore(new LocalRun.Chunk(group, chunk));
+  }
+
+  long stateBytes() {
+    return current == null ? 0 : current.run.stateBytes();
+  }
+
+  /** Like {@link #confirm}, but gives the rows of each worker that had any. */
+  Map<Integer, byte[]> confirmBySeat(Manifest manifest, String name, int[] seatOfGroup)
+      throws IOException {
+    use(manifest.revision()).run.place(seatOfGroup);
+    Map<Integer, byte[]> rows = new TreeMap<>();
+    List<byte[]> byLane = run(manifest, name).rowsByLane();
+    for (int seat = 0; seat < byLane.size(); seat++) {
+      if (byLane.get(seat).length > 0) {
+        rows.put(seat, byLane.get(seat));
+      }
+    }
+    return rows;
   }
 
   /**
@@ -63,7 +94,11 @@ final class Rerun implements Closeable {
    *
    * @param name the batch, for people
    */
-  byte[] confirm(Manifest manifest, String name) throws IOException {
+  public byte[] confirm(Manifest manifest, String name) throws IOException {
+    return run(manifest, name).rows();
+  }
+
+  private LocalRun.Batch run(Manifest manifest, String name) throws IOException {
     Revision revision = use(manifest.revision());
     LocalRun run = revision.run;
     run.skipTo(manifest.batch());
@@ -77,7 +112,7 @@ final class Rerun implements Closeable {
     List<String> stages = revision.code.program().stages(run.carry());
     LocalRun.Batch made = revision.run(manifest);
     if (made.inputDigest() != manifest.replay().input()) {
-      throw new TaktException(
+      throw new Mismatch(
           "the input of "
               + name
               + " has changed since it was committed; restore "
@@ -97,11 +132,11 @@ final class Rerun implements Closeable {
           stage >= 0 && stage < stages.size()
               ? "stage " + stage + " (" + stages.get(stage) + ")"
               : "the job";
-      throw new TaktException(
+      throw new Mismatch(
           "%s came out differently from the same input, so %s is not deterministic: the output's digest is %016x, and %016x was committed; user code must not read the clock, random numbers or anything else outside its input and state"
               .formatted(name, where, made.outputDigest(), manifest.digest()));
     }
-    return made.rows();
+    return made;
   }
 
   @Override
@@ -119,7 +154,10 @@ final class Rerun implements Closeable {
     LocalRun.Checkpoint state = before == null ? null : before.run.fullCheckpoint();
     close();
     current = null;
-    Revision next = new Revision(codeOf(number));
+    String gone =
+        "revision %d of the job's code is no longer kept, after many upgrades; replay batches of a later one";
+    Revision next =
+        new Revision(codeOf(job, number).orElseThrow(() -> new Mismatch(gone.formatted(number))));
     current = next;
     if (state != null) {
       next.run.restore(state);
@@ -127,28 +165,22 @@ final class Rerun implements Closeable {
     return next;
   }
 
-  private Code codeOf(int revision) {
+  static Optional<Code> codeOf(JobRecord job, int revision) {
     return Stream.concat(job.earlierCode().stream(), Stream.of(job.spec().code()))
         .filter(code -> code.revision() == revision)
-        .findFirst()
-        .orElseThrow(
-            () ->
-                new NotFoundException(
-                    "revision "
-                        + revision
-                        + " of the job's code is no longer kept, after many upgrades; replay batches of a later one"));
+        .findFirst();
   }
 
   /** One revision of the code, with the state and the source. */
   private final class Revision implements Closeable {
     final int number;
-    final OpenJob code;
+    final LoadedJob code;
     final LocalRun run;
     private final SourceReader reader;
 
     Revision(Code its) throws IOException {
       number = its.revision();
-      code = loader.load(job.spec().with(its), history.jar(its));
+      code = revisions.load(its);
       Settings settings = job.spec().settings();
       run =
           new LocalRun(
@@ -158,7 +190,7 @@ final class Rerun implements Closeable {
           code.source()
               .open(
                   IntStream.range(0, job.partitions()).mapToObj(this::position).toList(),
-                  new ReaderContext(job.originMs(), System::currentTimeMillis, () -> {}));
+                  new ReaderContext(job.originMs(), clockMs, () -> {}));
     }
 
     LocalRun.Batch run(Manifest manifest) throws IOException {

@@ -1,0 +1,244 @@
+package takt.engine.coordinator;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import takt.engine.job.JobRecord;
+import takt.engine.log.Checkpoint;
+import takt.engine.log.Head;
+import takt.engine.meta.Scope;
+import takt.engine.plan.Heartbeat;
+import takt.store.BlockId;
+import takt.store.BlockRef;
+import takt.store.Shelves;
+
+/**
+ * Chooses the state that a job's lost key groups are rebuilt from: its checkpoint, or if a block of
+ * that has no copy in reach, an older one or its start. The log's head is left as it is, and the
+ * search for the block goes on, so a wrong verdict costs only time.
+ */
+final class Fallback {
+  private static final long REVIEW_MS = 250;
+
+  /** How long a block must stay missing, since a worker may be slow to answer. */
+  private static final long LOST_AFTER_MS = 1000;
+
+  /** When nothing is left, replays that failed are tried again: the input may have come back. */
+  private static final long RETRY_MS = 30_000;
+
+  /** The choice for one attempt, until its rebuild is over. */
+  private static final class Choice {
+    final Head head;
+    final List<Checkpoint> bases;
+    final Checkpoint base;
+    final boolean isHopeless;
+    final long madeAtMs;
+    final Set<BlockId> sought = new HashSet<>();
+    final List<Checkpoint.Index> indexes = new ArrayList<>();
+
+    Choice(Head head, List<Checkpoint> bases, Optional<Checkpoint> usable, long nowMs) {
+      this.head = head;
+      this.bases = bases;
+      base = usable.orElse(head.checkpoint());
+      isHopeless = usable.isEmpty();
+      madeAtMs = nowMs;
+    }
+
+    boolean fallsBack() {
+      return base.batch() != head.checkpoint().batch();
+    }
+  }
+
+  private final Term term;
+  private final Scope scope;
+  private final Consumer<Wish> restart;
+
+  /** The blocks that this coordinator looks for, and since when nobody has had each. */
+  private final Map<BlockId, Long> missingSinceMs = new LinkedHashMap<>();
+
+  /** A lost block of each layer that has one, by the layer's batch. */
+  private final Map<Long, BlockId> lost = new TreeMap<>();
+
+  /** Why the replay after each of some batches has failed. */
+  private final Map<Long, String> failures = new TreeMap<>();
+
+  private Scope searches;
+  private @Nullable Choice choice;
+  private long damagedBaseBatch = Long.MIN_VALUE;
+
+  Fallback(Term term, Scope scope, Consumer<Wish> restart) {
+    this.term = term;
+    this.scope = scope;
+    this.restart = restart;
+    searches = scope.child();
+    scope.every(REVIEW_MS, this::review);
+  }
+
+  /** The newest state that may be whole. If there is none, the attempt waits for the checkpoint. */
+  Checkpoint choose(JobRecord job, Head head) {
+    List<Checkpoint> bases = head.bases(job.spec().descent() == null);
+    Optional<Checkpoint> usable = bases.stream().filter(base -> flawOf(base).isEmpty()).findFirst();
+    Choice next = new Choice(head, bases, usable, scope.millis());
+    choice = next;
+    return next.base;
+  }
+
+  /** Hears which chunks the workers are to load. */
+  void loads(List<Checkpoint.Index> indexes) {
+    if (choice != null) {
+      choice.indexes.addAll(indexes);
+    }
+  }
+
+  /** Whether nothing should be built on a checkpoint. */
+  boolean isDamaged(Checkpoint checkpoint) {
+    return checkpoint.baseBatch() == damagedBaseBatch;
+  }
+
+  /** One worker's word is not enough, since it may be the one that is cut off. */
+  void heard(Heartbeat heartbeat) {
+    heartbeat.missingBlocks().forEach(this::seek);
+  }
+
+  /**
+   * Hears that a rebuild has failed, and returns whether the job is spared because that was a
+   * fallback. Old input may be gone for good reason.
+   */
+  boolean excuses(String failure) {
+    Choice now = choice;
+    if (now == null || !now.fallsBack()) {
+      return false;
+    }
+    failures.put(now.base.batch(), failure);
+    again("the replay from " + nameOf(now.base) + " failed: " + failure);
+    return true;
+  }
+
+  /** Hears that all key groups have their state, or that the job has ended. */
+  void rebuildIsOver() {
+    if (choice != null || !missingSinceMs.isEmpty()) {
+      choice = null;
+      searches.close();
+      searches = scope.child();
+      missingSinceMs.clear();
+      lost.clear();
+      failures.clear();
+    }
+  }
+
+  /** What the job waits for, if it cannot use its checkpoint. */
+  Optional<Cause> cause() {
+    Choice now = choice;
+    if (now == null || lost.isEmpty()) {
+      return Optional.empty();
+    }
+    if (!now.isHopeless) {
+      return Optional.of(
+          new Cause(
+              "its state to be made again from %s, since %s"
+                  .formatted(nameOf(now.base), flawOf(now.head.checkpoint()).orElse("")),
+              "That ends by itself, and sooner if workers that are down come back with their disks."));
+    }
+    List<String> flaws =
+        new ArrayList<>(now.bases.stream().flatMap(b -> flawOf(b).stream()).distinct().toList());
+    if (!now.bases.contains(Checkpoint.NONE)) {
+      flaws.add("its lineage before batch " + now.head.firstKept() + " is not kept");
+    }
+    return Optional.of(
+        new Cause(
+            "its state, which is lost and cannot be made again: " + String.join("; ", flaws),
+            "Bring back workers that are down with their disks, or restore the input. Otherwise cancel the job, and submit it anew or with --from an export."));
+  }
+
+  private Optional<String> flawOf(Checkpoint base) {
+    return base.layers().stream()
+        .flatMap(layer -> Stream.ofNullable(lost.get(layer.index().id().batch())))
+        .findFirst()
+        .map(Fallback::describe)
+        .or(
+            () ->
+                Optional.ofNullable(failures.get(base.batch()))
+                    .map(why -> "a replay from " + nameOf(base) + " fails (" + why + ")"));
+  }
+
+  private static String describe(BlockId block) {
+    return "no worker in reach has %s of the checkpoint after batch %d"
+        .formatted(
+            block.index() < 0 ? "the index" : "key group " + Shelves.groupOf(block.shelf()),
+            block.batch());
+  }
+
+  private static String nameOf(Checkpoint base) {
+    return base.batch() < 0 ? "the job's start" : "the checkpoint after batch " + base.batch();
+  }
+
+  private void seek(BlockId id) {
+    Choice now = choice;
+    if (now == null
+        || now.isHopeless
+        || id.kind() != BlockId.Kind.CHECKPOINT
+        || missingSinceMs.containsKey(id)
+        || !now.sought.add(id)) {
+      return;
+    }
+    Stream.concat(
+            now.base.layers().stream().map(Checkpoint.Layer::index),
+            now.indexes.stream().flatMap(index -> index.chunks().stream()))
+        .filter(block -> block.id().equals(id))
+        .findFirst()
+        .ifPresent(this::fetch);
+  }
+
+  private void fetch(BlockRef block) {
+    BlockId id = block.id();
+    missingSinceMs.put(id, Long.MAX_VALUE);
+    searches.fetch(
+        term.office().blocks(),
+        block,
+        bytes -> {
+          missingSinceMs.remove(id);
+          if (lost.remove(id.batch(), id)) {
+            again("a copy of the checkpoint after batch " + id.batch() + " is back");
+          }
+        });
+  }
+
+  private void review() {
+    Choice now = choice;
+    if (now == null) {
+      return;
+    }
+    List<BlockId> missing = term.office().blocks().missing();
+    missing.forEach(this::seek);
+    long nowMs = scope.millis();
+    missingSinceMs.replaceAll(
+        (id, sinceMs) -> missing.contains(id) ? Math.min(sinceMs, nowMs) : Long.MAX_VALUE);
+    missingSinceMs.forEach(
+        (id, sinceMs) -> {
+          if (sinceMs <= nowMs - LOST_AFTER_MS) {
+            lost.putIfAbsent(id.batch(), id);
+          }
+        });
+    Optional<String> flaw = flawOf(now.base);
+    if (now.isHopeless && !failures.isEmpty() && nowMs - now.madeAtMs >= RETRY_MS) {
+      failures.clear();
+      again("the input may be back");
+    } else if (!now.isHopeless && flaw.isPresent()) {
+      damagedBaseBatch = now.head.checkpoint().baseBatch();
+      again(flaw.get());
+    }
+  }
+
+  private void again(String why) {
+    choice = null;
+    restart.accept(new Wish(why));
+  }
+}

@@ -1,0 +1,131 @@
+package takt.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import takt.engine.coordinator.Insight;
+import takt.engine.job.JobState;
+import takt.engine.job.Settings;
+import takt.engine.log.Checkpoint;
+import takt.sim.check.RosterFollower;
+import takt.sim.cluster.Node;
+import takt.sim.input.Traffic;
+import takt.sim.scenario.Runs.Run;
+import takt.sim.workload.Fraud;
+import takt.sim.world.SimDisk;
+import takt.sim.world.Simulation;
+import takt.store.BlockRef;
+import takt.store.Blocks;
+
+/** Blocks that have lost all their copies are made again, for as long as the input is there. */
+class LostCopiesTest {
+  private static final Settings SETTINGS = Runs.settings(50, 1_000, Settings.Shuffling.DIRECT);
+
+  private final Trial trial = new Trial(new Simulation(1), Shape.of(6).onHostsOf(6));
+  private final List<Node> workers = trial.cluster().workers();
+  private final Run run = Runs.paced(trial, new Fraud(500), Traffic.steady(12, 400, 3), SETTINGS);
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void threeLostDisksCostOneFullLayerAtMost(int first) {
+    Checkpoint older = run.until(150).ledger().head().older();
+    List<Node> hit = workers.subList(first, first + 3);
+    hit.forEach(worker -> worker.machine().kill());
+    hit.forEach(worker -> worker.machine().disk().wipe());
+    hit.forEach(Node::start);
+    run.finish();
+    assertThat(older.batch()).isPositive();
+    assertThat(events()).noneMatch(text -> text.contains("key groups from batch 0"));
+    trial.readAll(run.owner());
+  }
+
+  @Test
+  void withoutAnyCheckpointTheJobStartsOverAndTakesAFullOne() {
+    long committed = run.until(150).ledger().head().committed();
+    restartLosing(name -> name.contains("CHECKPOINT"));
+    run.until(committed + 60);
+    assertThat(events()).anyMatch(text -> text.contains("key groups from batch 0"));
+    assertThat(run.ledger().head().checkpoint().baseBatch()).isGreaterThan(committed);
+    run.finish();
+  }
+
+  @Test
+  void allOutputIsMadeAgainAcrossLossesAndAnUpgrade() {
+    run.until(60);
+    workers.get(2).machine().kill();
+    run.until(120).owner().upgrade();
+    workers.get(2).start();
+    run.finish();
+    restartLosing(name -> name.contains("OUTPUT"));
+    trial.readAll(run.owner());
+    // What was made is stored, so it outlasts the input.
+    trial.awaitAllCopies();
+    run.owner().job().log().tamper();
+    restartLosing(name -> false);
+    trial.readAll(run.owner());
+  }
+
+  @Test
+  void withoutItsInputTheJobSaysWhatIsLostAndGoesOnWhenTheDisksReturn() {
+    run.until(100);
+    workers.forEach(worker -> worker.machine().kill());
+    List<SimDisk.Snapshot> disks =
+        workers.stream().map(w -> w.machine().disk().snapshot()).toList();
+    run.owner().job().log().tamper();
+    restartLosing(name -> name.contains("CHECKPOINT"));
+    trial.sim().runFor(25_000);
+    assertThat(run.ledger().record().state()).isEqualTo(JobState.RUNNING);
+    assertThat(insight().jobs().get(0).waitingFor())
+        .contains(
+            "cannot be made again",
+            "of the checkpoint after batch",
+            "has changed",
+            "restore the input");
+
+    run.owner().job().log().untamper();
+    for (int i = 0; i < workers.size(); i++) {
+      workers.get(i).machine().kill();
+      workers.get(i).machine().disk().restore(disks.get(i));
+      workers.get(i).start();
+    }
+    run.finish().trial().audit();
+  }
+
+  @Test
+  void outputIsNotMadeOfOtherInput() {
+    BlockRef block = run.finish().manifests().get(5).blocks().get(0);
+    run.owner().job().log().tamper();
+    restartLosing(name -> name.contains("OUTPUT"));
+    List<Blocks> client = new ArrayList<>();
+    List<ByteBuf> found = new ArrayList<>();
+    trial.cluster().add("reader", "reader", world -> client.add(RosterFollower.blocks(world)));
+    trial.sim().runFor(3_000);
+    client.get(0).get(block, found::add);
+    trial.sim().runFor(10_000);
+    assertThat(found).isEmpty();
+    assertThat(client.get(0).remaking(block.id())).contains("cannot be made again", "has changed");
+  }
+
+  private void restartLosing(Predicate<String> files) {
+    for (Node worker : workers) {
+      worker.machine().kill();
+      SimDisk disk = worker.machine().disk();
+      disk.names().stream().filter(files).forEach(disk::lose);
+    }
+    workers.forEach(Node::start);
+  }
+
+  private List<String> events() {
+    return insight().events().stream().map(Insight.Event::text).toList();
+  }
+
+  private Insight insight() {
+    return Runs.insight(trial);
+  }
+}

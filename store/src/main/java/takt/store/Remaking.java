@@ -1,0 +1,16 @@
+package takt.store;
+
+/** What a reader and the worker that makes lost output again say to each other. */
+public final class Remaking {
+  private Remaking() {}
+
+  /** No worker in reach has this output. It is repeated for as long as the reader waits. */
+  public record Lost(long ticket, BlockId block) {}
+
+  /**
+   * Answers a {@link Lost}.
+   *
+   * @param sentence how far the work has come, or why it cannot be done and what would help
+   */
+  public record Progress(long ticket, String sentence) {}
+}
