@@ -41,10 +41,10 @@ The least front ignored a partition without one. In a full topic whose second pa
 20 records were late. An unheard partition now counts, and one with unread input is never idle.
 
 "Unread" was the trap. What a Kafka reader has fetched depends on when it runs: after a stall it sees records that a punctual run
-would not have seen yet, would hold the watermark for them, and would give other output. So only input stamped before the submit
-counts, which is the same in every run. That fact goes into the partial and from there into the recorded carry, never into state, so
-a replay needs no new lineage. Counting every raw record as a sign of life was simpler, but a partition of heartbeats that a filter
-drops would then hold a live job's watermark for ever.
+would not have seen yet, would hold the watermark for them, and would give other output. The first fix counted input stamped before the
+job's submit, and so made a backfill differ from the live run. Now it is the submit of the topic's first job, which is kept with the topic. That fact goes into the partial and from there into the recorded carry, never into state, so
+a replay needs no new lineage. In live input, dropped records count as a sign of life only at a partition's start, and
+for five minutes: in a topic that is keyed by type, a filter may drop all that a partition ever has.
 
 ### The rest
 

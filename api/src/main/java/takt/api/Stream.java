@@ -37,7 +37,7 @@ public interface Stream<T> {
    *
    * @param lag how far a record may lie behind those before it without being late
    * @param idleAfter a partition that has had no record for this long on {@link Context#clockMs}
-   *     does not hold the watermark back, unless it has unread input from before the job's submit
+   *     does not hold the watermark back, unless it has a backlog
    */
   Stream<T> watermarks(ToLongFunction<? super T> timeMs, Duration lag, Duration idleAfter);
 

@@ -37,12 +37,15 @@ class UnreadInputTest {
           256,
           2);
 
-  private boolean isLateAfter(int batches, Remainder second) throws IOException {
+  private boolean isLateAfter(int batches, Remainder second, boolean dropsRecords)
+      throws IOException {
     LocalRun.Input input =
         new LocalRun.Input() {
           @Override
           public void read(int partition, RecordSink into) {
-            records.read(partition, into);
+            if (partition < records.partitions()) {
+              records.read(partition, into);
+            }
           }
 
           @Override
@@ -52,8 +55,10 @@ class UnreadInputTest {
         };
     for (int batch = 0; batch < batches; batch++) {
       records.add(0, new Event(0, 1000L * batch));
-      records.add(1, new Event(DROPPED_KEY, 0));
-      run.run(input, false);
+      if (dropsRecords) {
+        records.add(1, new Event(DROPPED_KEY, 0));
+      }
+      run.run(2, input, false);
       records.clear();
     }
     records.add(1, new Event(1, 0));
@@ -62,17 +67,27 @@ class UnreadInputTest {
 
   @Test
   void aBacklogHoldsTheWatermarkHoweverLongItTakes() throws IOException {
-    assertThat(isLateAfter(3 * IDLE_BATCHES, Remainder.BACKLOG)).isFalse();
+    assertThat(isLateAfter(3 * IDLE_BATCHES, Remainder.BACKLOG, false)).isFalse();
   }
 
   @Test
   void theIdleTimeOfAnUnheardPartitionStartsWithTheJobsFirstRecord() throws IOException {
     run.skipTo(1000);
-    assertThat(isLateAfter(IDLE_BATCHES, Remainder.LIVE)).isFalse();
+    assertThat(isLateAfter(IDLE_BATCHES, Remainder.LIVE, false)).isFalse();
   }
 
   @Test
-  void aLivePartitionThatShowsNoTimeGoesIdle() throws IOException {
-    assertThat(isLateAfter(IDLE_BATCHES + 2, Remainder.LIVE)).isTrue();
+  void aLivePartitionWithoutRecordsGoesIdle() throws IOException {
+    assertThat(isLateAfter(IDLE_BATCHES + 2, Remainder.LIVE, false)).isTrue();
+  }
+
+  @Test
+  void firstRecordsThatAreDroppedHoldItForThirtyIdleTimes() throws IOException {
+    assertThat(isLateAfter(30 * IDLE_BATCHES, Remainder.LIVE, true)).isFalse();
+  }
+
+  @Test
+  void aPartitionWhoseRecordsAreAllDroppedGoesIdleInTheEnd() throws IOException {
+    assertThat(isLateAfter(32 * IDLE_BATCHES, Remainder.LIVE, true)).isTrue();
   }
 }

@@ -22,6 +22,15 @@ public interface Source extends Closeable {
     return OptionalLong.of(nowMs);
   }
 
+  /**
+   * For a paced source, the Unix time at which any job first read this log. A partition whose next
+   * record is due before it holds the watermark back. Every job on the log must get the same
+   * answer, or a backfill would differ from the live run. Does not block.
+   */
+  default long backlogEndMs() {
+    return 0;
+  }
+
   /** Whether batch b waits until {@code origin + (b + 1) * interval}. Does not block. */
   boolean paced();
 

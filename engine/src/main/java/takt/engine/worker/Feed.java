@@ -124,17 +124,17 @@ final class Feed {
   }
 
   /**
-   * Input that came after the submit is no backlog even if it is there already. Otherwise a delay
-   * would change the watermark, and so the output.
+   * Input that came later is no backlog even if it is there already. Otherwise a delay or a
+   * backfill would change the watermark, and so the output.
    */
   private Remainder remainder(long nextBatch) {
     if (nextBatch == Cut.ENDED) {
       return Remainder.NONE;
     }
     JobRecord.Traits traits = job.traits();
-    long submittedBatch =
-        Math.floorDiv(traits.submittedAtMs() - job.originMs(), job.spec().settings().intervalMs());
-    boolean backlog = traits.paced() ? nextBatch < submittedBatch : traits.bounded();
+    long endBatch =
+        Math.floorDiv(source.backlogEndMs() - job.originMs(), job.spec().settings().intervalMs());
+    boolean backlog = traits.paced() ? nextBatch < endBatch : traits.bounded();
     return backlog ? Remainder.BACKLOG : Remainder.LIVE;
   }
 

@@ -31,6 +31,7 @@ final class SourceFeed {
 
   void read(Lane.Input input) throws IOException {
     charged = 0;
+    stage.partitionsWithInput.clear();
     try {
       input.read(this::open);
     } catch (UncheckedIOException e) {
@@ -61,6 +62,9 @@ final class SourceFeed {
   private void charge() {
     int group = Routing.groupOfPartition(partition, stage.state().keyGroups());
     stage.charge(group, (int) (stage.records - charged));
+    if (stage.records > charged) {
+      stage.partitionsWithInput.set(partition);
+    }
     charged = stage.records;
   }
 }

@@ -3,6 +3,7 @@ package takt.runtime.exec;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,10 @@ public final class Stage {
   }
 
   public final Frame frame;
+
+  /** In stage 0, those that had any record in the batch, even one that was dropped. */
+  public final BitSet partitionsWithInput = new BitSet();
+
   private final JobLane lane;
   private final Feedback feedback;
   private final Semantics semantics;

@@ -27,6 +27,9 @@ import takt.runtime.state.StoreShape;
  * needs no more than the recorded carries.
  */
 public final class Fronts implements Operator.Task {
+  /** A partition whose records are all dropped may never have any other, so the wait has an end. */
+  private static final int IDLE_TIMES_OF_DROPPED_RECORDS = 30;
+
   /** Takes each record's partition and then its time. */
   public final Tape tape;
 
@@ -84,14 +87,18 @@ public final class Fronts implements Operator.Task {
     closePartition();
     Step step = stage.frame.step();
     partition = next;
-    fronts.seek(new Words(new long[] {next}, 0, 1));
-    Words stored = fronts.value();
-    Front before = stored == null ? Front.firstHeardIn(step.batch()) : read(stored);
+    Front before = seek(next);
     follower =
         stage.semantics() == Semantics.V1
             ? new FollowerV1(before, step, lagMs)
             : new Follower(before, step, lagMs);
     return follower;
+  }
+
+  private Front seek(long number) {
+    fronts.seek(new Words(new long[] {number}, 0, 1));
+    Words stored = fronts.value();
+    return stored == null ? Front.firstHeardIn(stage.frame.batch()) : read(stored);
   }
 
   private void closePartition() {
@@ -113,6 +120,9 @@ public final class Fronts implements Operator.Task {
   public void run(Arrivals none) {
     tape.drain();
     closePartition();
+    if (stage.semantics() != Semantics.V1) {
+      stage.partitionsWithInput.stream().forEach(this::hearDroppedRecords);
+    }
     reach = Reach.NOTHING;
     nextBatch = Long.MAX_VALUE;
     Map<Integer, Remainder> unheard = new HashMap<>(stage.remainders());
@@ -123,6 +133,18 @@ public final class Fronts implements Operator.Task {
     }
     unheard.values().forEach(remainder -> reach = reach.and(Reach.ofUnheard(remainder)));
     stage.addWork(fronts.digest());
+  }
+
+  /** Keeps a partition from going idle while it works through first records that have no time. */
+  private void hearDroppedRecords(int number) {
+    Step step = stage.frame.step();
+    Front front = seek(number);
+    long waitedBatches = step.batch() - front.firstBatch();
+    if (front.lastMs() == Front.UNKNOWN
+        && waitedBatches / IDLE_TIMES_OF_DROPPED_RECORDS < step.batchesIn(idleMs)) {
+      follower = new Follower(front, step, lagMs);
+      closePartition();
+    }
   }
 
   /**

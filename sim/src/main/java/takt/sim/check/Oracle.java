@@ -15,6 +15,7 @@ import takt.sim.input.SimLog;
 import takt.sim.input.Traffic;
 import takt.sim.workload.Row;
 import takt.sim.workload.Workload;
+import takt.sim.world.Simulation;
 
 /** Runs a job's plain loop over the cuts that were committed, and checks the cuts themselves. */
 final class Oracle {
@@ -69,8 +70,8 @@ final class Oracle {
     if (due == Cut.ENDED) {
       return log.kind() == SimLog.Kind.LIVE ? Workload.Left.WHATEVER_COMES : Workload.Left.NOTHING;
     }
-    return log.kind() == SimLog.Kind.UNPACED || job.closesAtMs(due) <= job.traits().submittedAtMs()
-        ? Workload.Left.INPUT_FROM_BEFORE_THE_SUBMIT
+    return log.kind() == SimLog.Kind.UNPACED || job.closesAtMs(due) <= Simulation.START_UNIX_MS
+        ? Workload.Left.BACKLOG
         : Workload.Left.WHATEVER_COMES;
   }
 

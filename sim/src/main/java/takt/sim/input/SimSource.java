@@ -28,6 +28,11 @@ record SimSource(SimLog log, LongFunction<? extends Record> decode) implements S
   }
 
   @Override
+  public long backlogEndMs() {
+    return Simulation.START_UNIX_MS;
+  }
+
+  @Override
   public boolean paced() {
     return log.kind() != SimLog.Kind.UNPACED;
   }

@@ -68,7 +68,7 @@ final class PlainWatermark {
   private boolean holdsBack(int number, long clockMs) {
     Partition partition = partitions.get(number);
     long silentMs = clockMs - (partition == null ? firstHeardAtMs : partition.heardAtMs);
-    return left.get(number) == Left.INPUT_FROM_BEFORE_THE_SUBMIT
+    return left.get(number) == Left.BACKLOG
         || (left.get(number) == Left.WHATEVER_COMES && silentMs < idleMs);
   }
 

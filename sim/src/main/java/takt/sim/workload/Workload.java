@@ -29,7 +29,7 @@ public interface Workload {
 
   /** What a partition has after a batch. */
   enum Left {
-    INPUT_FROM_BEFORE_THE_SUBMIT,
+    BACKLOG,
     WHATEVER_COMES,
     NOTHING
   }
