@@ -45,6 +45,7 @@ public final class JobReader implements AutoCloseable {
   private long taken;
   private int piecesLeft;
   private Item.@Nullable End end;
+  private long patienceNanos = Long.MAX_VALUE;
 
   /**
    * Starts to prefetch.
@@ -61,6 +62,11 @@ public final class JobReader implements AutoCloseable {
   /** The job as it stood when the reader was opened. */
   public JobRecord job() {
     return job;
+  }
+
+  /** Has a call throw {@link UnavailableException} once it has waited this long for more. */
+  public void giveUpAfter(Duration patience) {
+    patienceNanos = patience.toNanos();
   }
 
   /** The columns of an output whose rows are kept. */
@@ -209,10 +215,16 @@ public final class JobReader implements AutoCloseable {
   private Item dequeue() {
     Item item;
     try {
-      item = peeked != null ? peeked : items.take();
+      item = peeked != null ? peeked : items.poll(patienceNanos, TimeUnit.NANOSECONDS);
       peeked = null;
     } catch (InterruptedException e) {
       throw Waits.interrupted(e);
+    }
+    if (item == null) {
+      return new Item.End(
+          new UnavailableException(
+              "the next output of job '%s' has been out of reach for %d s; check with 'takt status' that the workers and the metastore run"
+                  .formatted(job.spec().name(), TimeUnit.NANOSECONDS.toSeconds(patienceNanos))));
     }
     long weightBytes = item.weightBytes();
     if (scope.isOpen()) {

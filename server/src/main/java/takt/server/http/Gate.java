@@ -21,7 +21,10 @@ import takt.engine.coordinator.NotLeaderException;
 import takt.platform.Secret;
 import takt.runtime.JobFailedException;
 
-/** What every request passes: the check of the secret on the way in, and errors on the way out. */
+/**
+ * What every request passes: the check of the secret and of room on the way in, and errors on the
+ * way out.
+ */
 final class Gate implements HttpHandler {
   private static final Logger LOG = LoggerFactory.getLogger(Gate.class);
   private static final Set<String> OPEN_PATHS = Set.of("/health", "/health/leader");
@@ -32,6 +35,7 @@ final class Gate implements HttpHandler {
 
   private final Secret secret;
   private final Routes routes;
+  private final Admission admission = new Admission();
   private final Supplier<Optional<String>> otherLeader;
 
   /** The supplier gives the leader's URL, unless that is unknown or this coordinator's own. */
@@ -50,8 +54,12 @@ final class Gate implements HttpHandler {
     headers.set("Referrer-Policy", "no-referrer");
     headers.set("Cache-Control", "no-store");
     try {
-      admit(exchange);
-      dispatch(exchange);
+      Runnable leave = admit(exchange);
+      try {
+        dispatch(exchange);
+      } finally {
+        leave.run();
+      }
     } catch (UncheckedIOException e) {
       throw new IOException(e);
     } catch (RuntimeException e) {
@@ -73,9 +81,12 @@ final class Gate implements HttpHandler {
     exchange.close();
   }
 
-  private void admit(HttpExchange exchange) {
-    String path = String.valueOf(exchange.getRequestURI().getRawPath());
-    if (!OPEN_PATHS.contains(path) && !secret.matchesToken(offeredSecret(exchange))) {
+  /** Returns what to call once the request has been answered. */
+  private Runnable admit(HttpExchange exchange) {
+    if (OPEN_PATHS.contains(String.valueOf(exchange.getRequestURI().getRawPath()))) {
+      return () -> {};
+    }
+    if (!secret.matchesToken(offeredSecret(exchange))) {
       // Chromium takes only one challenge from a header.
       exchange.getResponseHeaders().add("WWW-Authenticate", "Basic realm=\"Takt\"");
       exchange.getResponseHeaders().add("WWW-Authenticate", "Bearer realm=\"Takt\"");
@@ -84,6 +95,7 @@ final class Gate implements HttpHandler {
           "this needs the text of the cluster's 'secret' file: send 'Authorization: Bearer SECRET',"
               + " or in a browser give it as the password, with any user name");
     }
+    return admission.enter(exchange);
   }
 
   /**

@@ -24,15 +24,20 @@ import takt.server.ingest.Ingest;
  * its own, so no request holds up the coordinator's loop.
  */
 public final class HttpApi implements AutoCloseable {
-  /** A connection beyond this many requests at once is closed. */
-  private static final int MAX_THREADS = 256;
-
-  private static final int BACKLOG = 128;
+  private static final int BACKLOG = 1024;
 
   static {
     // The JDK's server takes these only as properties. The times are in seconds, and free the
     // threads of clients that stall.
-    Map.of("nodelay", "true", "maxReqTime", "120", "maxRspTime", "3600")
+    Map.of(
+            "nodelay",
+            "true",
+            "maxReqTime",
+            "120",
+            "maxRspTime",
+            "3600",
+            "maxIdleConnections",
+            "" + Admission.THREADS)
         .forEach(
             (name, value) ->
                 System.getProperties().putIfAbsent("sun.net.httpserver." + name, value));
@@ -43,9 +48,16 @@ public final class HttpApi implements AutoCloseable {
   private final String url;
   private final TaktClient client;
   private final Routes routes = new Routes();
+
+  /** A connection that finds no thread is closed. */
   private final ExecutorService threads =
       new ThreadPoolExecutor(
-          0, MAX_THREADS, 10, TimeUnit.SECONDS, new SynchronousQueue<>(), Daemons.named("http"));
+          0,
+          Admission.THREADS,
+          10,
+          TimeUnit.SECONDS,
+          new SynchronousQueue<>(),
+          Daemons.named("http"));
 
   private @Nullable Ingest ingest;
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -24,18 +25,22 @@ final class JobRoutes {
   private final Admin admin;
   private final TaktClient client;
 
+  /** A jar is in the heap, twice at times, from its first byte until the workers have stored it. */
+  private final Turns largeJars =
+      new Turns(1, Duration.ofSeconds(45), "other jars are being stored; try again");
+
   JobRoutes(Admin admin, TaktClient client) {
     this.admin = admin;
     this.client = client;
   }
 
   void addTo(Routes routes) {
-    routes.add("POST", "/v1/jobs", this::submit);
+    routes.add("POST", "/v1/jobs", withJar(this::submit));
     routes.add("POST", "/v1/jobs/{name}/imported", request -> act(request, admin::imported));
     routes.add("POST", "/v1/jobs/{name}/cancel", request -> act(request, admin::cancel));
     routes.add("POST", "/v1/jobs/{name}/stop", request -> act(request, admin::stop));
     routes.add("POST", "/v1/jobs/{name}/resume", request -> act(request, admin::resume));
-    routes.add("POST", "/v1/jobs/{name}/upgrade", this::upgrade);
+    routes.add("POST", "/v1/jobs/{name}/upgrade", withJar(this::upgrade));
     routes.add("DELETE", "/v1/jobs/{name}", request -> act(request, admin::delete));
     routes.add("PUT", "/v1/jobs/{name}/parameters/{parameter}", this::setParameter);
     routes.add("POST", "/v1/jobs/{name}/weights", this::weights);
@@ -43,6 +48,18 @@ final class JobRoutes {
         "POST",
         "/v1/workers/{id}/retire",
         request -> done(request, admin.retire(request.path("id"))));
+  }
+
+  private Routes.Handler withJar(Routes.Handler handler) {
+    return request -> {
+      if (!request.isLargerThan(MAX_JSON_BYTES)) {
+        handler.handle(request);
+        return;
+      }
+      try (Turns.Turn unused = largeJars.take()) {
+        handler.handle(request);
+      }
+    };
   }
 
   private void submit(Request request) throws IOException {

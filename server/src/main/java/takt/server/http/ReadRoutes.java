@@ -3,12 +3,12 @@ package takt.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedOutputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import takt.base.Roster;
 import takt.client.Batch;
 import takt.client.BatchExport;
@@ -36,9 +36,14 @@ final class ReadRoutes {
   /** Each holds some prefetched blocks in the coordinator's heap. */
   private static final int MAX_READERS = 4;
 
-  private static final long READER_WAIT_SECONDS = 10;
+  /** Each makes several calls to the metastore, where commits must not queue behind them. */
+  private static final int MAX_LOOKUPS = 16;
+
+  /** A request that the cluster has given nothing for this long ends, and leaves its turn. */
+  private static final Duration STALL_LIMIT = Duration.ofSeconds(4);
+
+  private static final Duration TURN_WAIT = Duration.ofSeconds(10);
   private static final long MAX_WAIT_MS = 60_000;
-  private static final long POLL_NANOS = 10_000_000;
   private static final String CSV = "text/csv; charset=utf-8";
   private static final String JSON_LINES = "application/x-ndjson";
   private static final String[] QUERY = {"from_batch", "through_batch", "wait_ms", "format"};
@@ -55,10 +60,19 @@ final class ReadRoutes {
       long longestStepMs) {}
 
   private final TaktClient client;
-  private final Semaphore readers = new Semaphore(MAX_READERS, true);
+  private final LongPolls polls;
+  private final Turns lookups =
+      new Turns(MAX_LOOKUPS, TURN_WAIT, "the metastore is slow or does not answer; try again");
+  private final Turns readers =
+      new Turns(
+          MAX_READERS,
+          TURN_WAIT,
+          MAX_READERS
+              + " requests are reading rows already; try again, or use 'takt read', which needs no coordinator");
 
   ReadRoutes(TaktClient client) {
     this.client = client;
+    polls = new LongPolls(this::recentStatus);
   }
 
   void addTo(Routes routes) {
@@ -80,8 +94,7 @@ final class ReadRoutes {
 
   private void batches(Request request) throws IOException {
     boolean json = wantsJson(request);
-    Reading reading = range(request).withoutRows();
-    try (JobReader reader = client.read(request.path("name"), reading)) {
+    try (JobReader reader = open(request, range(request).withoutRows())) {
       if (json) {
         writeBatches(reader, new BufferedOutputStream(request.stream(JSON_LINES)));
       } else {
@@ -112,33 +125,33 @@ final class ReadRoutes {
   private void rows(Request request) throws IOException {
     boolean json = wantsJson(request);
     Reading reading = range(request);
-    acquireReader();
-    try (JobReader reader = client.read(request.path("name"), reading)) {
+    try (Turns.Turn unused = readers.take();
+        JobReader reader = open(request, reading)) {
       OutputSchema output = reader.output(request.path("output"));
-      OutputStream out = request.stream(json ? JSON_LINES : CSV);
+      // The header is held back, so that a failure before the first rows can still be told.
+      OutputStream out = new BufferedOutputStream(request.stream(json ? JSON_LINES : CSV));
       if (!json) {
-        new CsvRows(output, out).header().flush();
+        ByteArrayOutputStream header = new ByteArrayOutputStream();
+        new CsvRows(output, header).header().flush();
+        header.writeTo(out);
       }
       new RowExport(
               reader, output, to -> json ? new JsonRows(output, to) : new CsvRows(output, to), out)
           .run(1);
-    } finally {
-      readers.release();
+      out.flush();
     }
   }
 
-  private void acquireReader() {
-    try {
-      if (readers.tryAcquire(READER_WAIT_SECONDS, TimeUnit.SECONDS)) {
-        return;
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
+  private JobReader open(Request request, Reading reading) {
+    JobReader reader = lookUp(() -> client.read(request.path("name"), reading));
+    reader.giveUpAfter(STALL_LIMIT);
+    return reader;
+  }
+
+  private <T> T lookUp(Supplier<T> question) {
+    try (Turns.Turn unused = lookups.take()) {
+      return question.get();
     }
-    throw new HttpError(
-        503,
-        MAX_READERS
-            + " requests are reading rows already; try again, or use 'takt read', which needs no coordinator");
   }
 
   /** Settles which batches the answer holds, and says so in its headers. */
@@ -146,9 +159,14 @@ final class ReadRoutes {
     long asked = request.number("from_batch", -1, Long.MAX_VALUE);
     long through = request.number("through_batch", Long.MAX_VALUE, Long.MAX_VALUE);
     long waitMs = request.number("wait_ms", 0, MAX_WAIT_MS);
-    JobSpec spec = client.catalog().jobOrThrow(request.path("name")).spec();
+    String name = request.path("name");
+    JobSpec spec = lookUp(() -> client.catalog().jobOrThrow(name)).spec();
     long from = asked < 0 ? spec.firstBatch() : asked;
-    JobStatus job = awaitBatch(request.path("name"), from, waitMs);
+    JobStatus job = lookUp(() -> recentStatus(name));
+    if (waitMs > 0 && !LongPolls.isOver(job, from)) {
+      polls.await(name, from, Duration.ofMillis(waitMs));
+      job = lookUp(() -> recentStatus(name));
+    }
     if (from < spec.firstBatch()) {
       throw new HttpError(
           410, String.valueOf(NotFoundException.beforeFirst(spec, from).getMessage()));
@@ -167,18 +185,9 @@ final class ReadRoutes {
     return Reading.from(from).through(last);
   }
 
-  private JobStatus awaitBatch(String name, long batch, long waitMs) {
-    long deadline = System.nanoTime() + waitMs * 1_000_000;
-    JobStatus status = client.job(name);
-    while (status.committedBatch() < batch
-        && status.state().isActive()
-        && System.nanoTime() - deadline < 0
-        && !Thread.currentThread().isInterrupted()) {
-      LockSupport.parkNanos(POLL_NANOS);
-      JobRecord job = client.catalog().job(name).orElseGet(() -> client.catalog().jobOrThrow(name));
-      status = JobStatus.of(job, client.catalog().head(job));
-    }
-    return status;
+  private JobStatus recentStatus(String name) {
+    JobRecord job = client.catalog().job(name).orElseGet(() -> client.catalog().jobOrThrow(name));
+    return JobStatus.of(job, client.catalog().head(job));
   }
 
   private static boolean wantsJson(Request request) {

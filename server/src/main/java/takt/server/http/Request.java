@@ -2,13 +2,17 @@ package takt.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.sun.net.httpserver.HttpExchange;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.SequenceInputStream;
 import java.net.URLDecoder;
 import java.util.Collection;
 import java.util.Map;
@@ -16,6 +20,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.apache.commons.io.input.ProxyInputStream;
+import org.apache.commons.io.output.ProxyOutputStream;
 import takt.client.Json;
 
 /** One request, and its answer. Bad input throws {@link HttpError}. */
@@ -69,14 +75,18 @@ public final class Request {
 
   /** Refuses a larger body, without reading it if the request states its length. */
   public byte[] body(int maxBytes) throws IOException {
-    boolean tooLong = header("Content-Length").map(Long::parseLong).orElse(0L) > maxBytes;
-    byte[] body = tooLong ? new byte[0] : exchange.getRequestBody().readNBytes(maxBytes + 1);
-    if (tooLong || body.length > maxBytes) {
-      setHeader("Connection", "close");
-      throw new HttpError(
-          413, "the request's body is over this path's limit of " + maxBytes + " bytes");
+    return bounded(maxBytes).readAllBytes();
+  }
+
+  /** Whether the body is over this size. It reads that much ahead, unless the length is stated. */
+  boolean isLargerThan(int sizeBytes) throws IOException {
+    if (statedLength().isPresent()) {
+      return statedLength().get() > sizeBytes;
     }
-    return body;
+    InputStream rest = exchange.getRequestBody();
+    byte[] start = rest.readNBytes(sizeBytes + 1);
+    exchange.setStreams(new SequenceInputStream(new ByteArrayInputStream(start), rest), null);
+    return start.length > sizeBytes;
   }
 
   /** Reads past a body, so that a client which is still sending it gets the answer. */
@@ -90,16 +100,27 @@ public final class Request {
 
   /** The body as JSON. Errors do not quote it, since it may hold passwords. */
   public <T> T json(Class<T> type, int maxBytes) throws IOException {
-    byte[] body = body(maxBytes);
+    InputStream body = bounded(maxBytes);
     try {
-      return Optional.ofNullable(Json.MAPPER.readValue(body, type))
+      return Optional.ofNullable(
+              Json.MAPPER
+                  .readerFor(type)
+                  .without(JsonParser.Feature.AUTO_CLOSE_SOURCE)
+                  .<T>readValue(body))
           .orElseThrow(() -> new HttpError(400, "the body is null; send a JSON object"));
     } catch (UnrecognizedPropertyException e) {
       throw new HttpError(
           400,
           "unknown key '" + e.getPropertyName() + "'; the keys are " + e.getKnownPropertyIds());
     } catch (JsonProcessingException e) {
+      if (e.getCause() instanceof HttpError tooLong) {
+        throw tooLong;
+      }
       throw new HttpError(400, describe(e) + "; see docs/http-api.md");
+    } finally {
+      if (!exchange.getResponseHeaders().containsKey("Connection")) {
+        discardBody(maxBytes);
+      }
     }
   }
 
@@ -117,13 +138,26 @@ public final class Request {
   }
 
   /**
-   * Starts a successful answer of unknown length. If the handler then throws, the connection is cut
-   * before the body's end, so that the client cannot take a part for the whole.
+   * A successful answer of unknown length, which starts with the first write or flush. If the
+   * handler throws after that, the connection is cut before the body's end, so that the client
+   * cannot take a part for the whole.
    */
-  public OutputStream stream(String contentType) throws IOException {
+  public OutputStream stream(String contentType) {
     setHeader("Content-Type", contentType);
-    exchange.sendResponseHeaders(200, 0);
-    return exchange.getResponseBody();
+    return new ProxyOutputStream(exchange.getResponseBody()) {
+      @Override
+      protected void beforeWrite(int count) throws IOException {
+        if (exchange.getResponseCode() == -1) {
+          exchange.sendResponseHeaders(200, 0);
+        }
+      }
+
+      @Override
+      public void flush() throws IOException {
+        beforeWrite(0);
+        super.flush();
+      }
+    };
   }
 
   static void reply(HttpExchange exchange, int status, Object value) throws IOException {
@@ -139,6 +173,33 @@ public final class Request {
       exchange.getResponseBody().write(body);
       exchange.getResponseBody().flush();
     }
+  }
+
+  private Optional<Long> statedLength() {
+    return header("Content-Length").map(Long::parseLong);
+  }
+
+  private InputStream bounded(int maxBytes) {
+    if (statedLength().orElse(0L) > maxBytes) {
+      throw tooLong(maxBytes);
+    }
+    return new ProxyInputStream(exchange.getRequestBody()) {
+      private long sizeBytes;
+
+      @Override
+      protected void afterRead(int count) {
+        sizeBytes += Math.max(0, count);
+        if (sizeBytes > maxBytes) {
+          throw tooLong(maxBytes);
+        }
+      }
+    };
+  }
+
+  private HttpError tooLong(int maxBytes) {
+    setHeader("Connection", "close");
+    return new HttpError(
+        413, "the request's body is over this path's limit of " + maxBytes + " bytes");
   }
 
   private static String describe(JsonProcessingException e) {

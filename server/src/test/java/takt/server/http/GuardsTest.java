@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.BufferedReader;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.lang.reflect.Proxy;
@@ -16,9 +17,11 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -132,6 +135,60 @@ class GuardsTest {
               new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8)).readLine())
           .contains(" 413 ");
     }
+  }
+
+  @Test
+  void requestsThatWaitLeaveRoomForTheOthers() throws Exception {
+    List<CompletableFuture<HttpResponse<String>>> waiting = new ArrayList<>();
+    CountDownLatch begun = new CountDownLatch(128);
+    CompletableFuture<Void> outage = new CompletableFuture<>();
+    api.routes()
+        .add(
+            "GET",
+            "/waits",
+            request -> {
+              begun.countDown();
+              outage.join();
+              request.reply(200, "");
+            });
+    HttpRequest waits =
+        HttpRequest.newBuilder(URI.create(api.url() + "/waits"))
+            .header("Authorization", bearer())
+            .build();
+    try {
+      for (int i = 0; i < 128; i++) {
+        waiting.add(http.sendAsync(waits, HttpResponse.BodyHandlers.ofString()));
+      }
+      begun.await();
+      assertThat(send("GET", "/waits", bearer(), "").body()).contains("was not begun");
+      assertThat(send("GET", "/health", "", "").statusCode()).isEqualTo(200);
+      assertThat(send("POST", "/v1/jobs", bearer(), "null").statusCode()).isEqualTo(400);
+      assertThat(send("GET", "/v1/jobs/a/batches?x", bearer(), "").statusCode()).isEqualTo(400);
+    } finally {
+      outage.complete(null);
+    }
+    waiting.forEach(answer -> assertThat(answer.join().statusCode()).isEqualTo(200));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/v1/jobs, jar, 400, lacks",
+    "/v1/jobs, nme, 400, unknown key",
+    "/v1/jobs/a/weights, refit, 413, limit"
+  })
+  void aLargeBodyOfUnknownLengthIsReadUpToItsLimit(
+      String path, String key, int status, String message) throws Exception {
+    byte[] body = ("{\"" + key + "\": \"" + "A".repeat(1 << 20) + "\"}").getBytes(UTF_8);
+    HttpResponse<String> answer =
+        http.send(
+            HttpRequest.newBuilder(URI.create(api.url() + path))
+                .header("Authorization", bearer())
+                .POST(
+                    HttpRequest.BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(body)))
+                .build(),
+            HttpResponse.BodyHandlers.ofString());
+    assertThat(answer.body()).contains(message);
+    assertThat(answer.statusCode()).isEqualTo(status);
   }
 
   @Test
