@@ -56,6 +56,8 @@ public record Timed(long keys, long idleMs) implements Workload, Job {
   @Override
   public void define(Pipeline pipeline, Options options) {
     Aggregator<Item, Chain> chain = Aggregator.of(Chain.class, Chain::of, Chain::then);
+    Aggregator<Item, Long> wrappingSum =
+        Aggregator.<Item, Long>of(Long.class, Item::value, Long::sum).inAnyOrder();
     Stream<Item> items =
         pipeline
             .source(Raw.class)
@@ -73,10 +75,7 @@ public record Timed(long keys, long idleMs) implements Workload, Job {
                 "sliding",
                 Windows.sliding(Duration.ofMillis(SLIDING_MS), Duration.ofMillis(SLIDE_MS)),
                 Item::timeMs)
-            .aggregate(
-                Aggregator.sum(Item::value),
-                Item.class,
-                (key, w, sum) -> new Item(key, w.lastMs(), sum));
+            .aggregate(wrappingSum, Item.class, (key, w, sum) -> new Item(key, w.lastMs(), sum));
     Stream<Item> rung =
         items
             .filter(item -> !isPassedOn(item))
@@ -112,7 +111,7 @@ public record Timed(long keys, long idleMs) implements Workload, Job {
         .keyBy(item -> item.key() % 2)
         .aggregate(
             StateSpec.of("totals", Long.class),
-            Aggregator.sum(Item::value),
+            wrappingSum,
             Item.class,
             (key, sum) -> new Item(key, 0, sum))
         .output("totals");
