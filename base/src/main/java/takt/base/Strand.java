@@ -7,6 +7,25 @@ import java.util.concurrent.Executor;
  * Loop#execute}. One that throws stops the node.
  */
 public interface Strand extends Executor {
+  /** The name of the class loaders of jobs' jars. */
+  String JOB_LOADER = "job";
+
   /** Ends the thread after the tasks it has been given. Does not wait. */
   void close();
+
+  /** Tells the task that runs now from all others; 0 if none does. */
+  default long task() {
+    return 0;
+  }
+
+  /** The innermost call of a job's jar that the thread is in, or empty. This is slow. */
+  default String placeInJob() {
+    return "";
+  }
+
+  /** Interrupts the thread if it still runs that task. */
+  default void interrupt(long task) {}
+
+  /** Ends a task that will not return, in the only way that Java has: the node starts anew. */
+  default void endByRestart(String why) {}
 }

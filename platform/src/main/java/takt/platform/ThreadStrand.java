@@ -1,5 +1,6 @@
 package takt.platform;
 
+import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
@@ -12,6 +13,8 @@ final class ThreadStrand implements Strand {
   private final NettyLoop loop;
   private final Consumer<Strand> onEnd;
   private final Thread thread;
+  private long begun;
+  private volatile long running;
   private volatile boolean sleeping;
   private volatile boolean closed;
 
@@ -41,6 +44,44 @@ final class ThreadStrand implements Strand {
     LockSupport.unpark(thread);
   }
 
+  @Override
+  public long task() {
+    return running;
+  }
+
+  @Override
+  public String placeInJob() {
+    return Arrays.stream(thread.getStackTrace())
+        .filter(call -> JOB_LOADER.equals(call.getClassLoaderName()))
+        .findFirst()
+        .map(
+            call ->
+                "%s.%s(%s:%d)"
+                    .formatted(
+                        call.getClassName(),
+                        call.getMethodName(),
+                        call.getFileName(),
+                        call.getLineNumber()))
+        .orElse("");
+  }
+
+  @Override
+  public synchronized void interrupt(long task) {
+    if (running == task) {
+      thread.interrupt();
+    }
+  }
+
+  @Override
+  public void endByRestart(String why) {
+    Restart.now(why);
+  }
+
+  private synchronized void endTask() {
+    running = 0;
+    Thread.interrupted(); // An interrupt that is left set would break the next task's I/O.
+  }
+
   private void work() {
     Spinner spinner = new Spinner();
     while (!closed || !tasks.isEmpty()) {
@@ -48,8 +89,9 @@ final class ThreadStrand implements Strand {
       if (task == null) {
         awaitTask(spinner);
       } else {
+        running = ++begun;
         loop.guarded(task);
-        Thread.interrupted(); // What a job's code left set would break the next task's I/O.
+        endTask();
       }
     }
     onEnd.accept(this);

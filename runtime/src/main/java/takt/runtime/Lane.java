@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import takt.api.connector.RecordSink;
 
 /**
@@ -95,6 +96,9 @@ public interface Lane extends AutoCloseable {
 
   /** The memory that a group's state takes. */
   long stateBytes(int group);
+
+  /** The record that the lane is busy with, if any. Unlike the rest, it is for other threads. */
+  @Nullable Activity activity();
 
   /** Frees all memory. */
   @Override

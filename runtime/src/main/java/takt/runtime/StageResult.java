@@ -24,6 +24,7 @@ public record StageResult(
     ByteBuf rows,
     long records,
     long rejects,
+    Errors errors,
     long late,
     long inputDigest,
     long workDigest,

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import takt.api.Job;
+import takt.api.RejectedException;
 import takt.api.Stream;
 import takt.api.connector.Decoder;
 import takt.api.connector.Position;
@@ -76,7 +77,7 @@ record Lines(@Override int partitions) implements Source {
   public <T> Decoder<T> decoder(int partition, Class<T> type) {
     return (bytes, start, length) -> {
       if (length == 0) {
-        throw new IOException("the line is empty");
+        throw new RejectedException("the line is empty");
       }
       return type.cast(new Line(new String(bytes, start, length, UTF_8)));
     };

@@ -5,6 +5,12 @@ import java.io.IOException;
 /** Turns a record's bytes into a value. */
 @FunctionalInterface
 public interface Decoder<T> {
-  /** Throwing sends the record to {@code rejects}, with the exception's message as the reason. */
+  /**
+   * Throwing sends the record to {@code rejects}, with the exception's message as the reason;
+   * {@link takt.api.RejectedException} is made for that.
+   *
+   * @throws IOException if something outside cannot be used, such as a schema registry. The batch
+   *     is then tried again, unless the exception is a known parser's complaint about the bytes.
+   */
   T decode(byte[] bytes, int start, int length) throws IOException;
 }

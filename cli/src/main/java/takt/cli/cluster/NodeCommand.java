@@ -25,6 +25,7 @@ import takt.platform.Access;
 import takt.platform.Endpoint;
 import takt.platform.PrivateFiles;
 import takt.platform.RealWorld;
+import takt.platform.Restart;
 import takt.platform.SetupException;
 import takt.platform.metastore.Member;
 import takt.server.node.Logging;
@@ -61,6 +62,10 @@ public final class NodeCommand {
     @Option(names = "--detached", hidden = true)
     boolean detached;
 
+    /** Where the node's process id is kept. */
+    @Option(names = "--pid-file", hidden = true)
+    @Nullable Path pidFile;
+
     /** A process that the node must not outlive. */
     @Option(names = "--end-with", hidden = true)
     long ownerPid;
@@ -79,6 +84,7 @@ public final class NodeCommand {
     public Integer call() throws IOException, InterruptedException {
       dir = PrivateFiles.createFolder(dir.toAbsolutePath().normalize());
       Logging.forNode(role, dir, detached);
+      Restart.allow(pidFile);
       if (ownerPid != 0) {
         Runnable end = () -> RealWorld.halt(new SetupException("the process that owns it is gone"));
         ProcessHandle.of(ownerPid).ifPresentOrElse(owner -> owner.onExit().thenRun(end), end);

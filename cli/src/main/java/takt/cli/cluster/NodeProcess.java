@@ -79,6 +79,7 @@ record NodeProcess(Path cluster, LocalNode node) {
         .forEach(command::add);
     command.addAll(List.of("takt.cli.Main", "node", node.role().toString()));
     command.addAll(List.of("--dir", dir().toString(), "--detached"));
+    command.addAll(List.of("--pid-file", pidFile().toAbsolutePath().toString()));
     command.addAll(arguments);
     ProcessBuilder builder =
         new ProcessBuilder(command)

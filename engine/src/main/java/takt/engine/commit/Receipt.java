@@ -6,6 +6,7 @@ import takt.api.connector.Position;
 import takt.engine.log.Digests;
 import takt.engine.log.Holdup;
 import takt.engine.log.Totals;
+import takt.runtime.Errors;
 import takt.store.BlockRef;
 
 /**
@@ -18,6 +19,7 @@ import takt.store.BlockRef;
  */
 public record Receipt(
     Totals totals,
+    Errors errors,
     long digest,
     Digests replay,
     List<BlockRef> blocks,
@@ -38,6 +40,7 @@ public record Receipt(
       sum =
           new Receipt(
               sum.totals.plus(part.totals),
+              sum.errors.plus(part.errors),
               sum.digest + part.digest,
               sum.replay.plus(part.replay),
               blocks,

@@ -11,6 +11,7 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import takt.base.Fence;
 import takt.engine.job.JobRecord;
+import takt.engine.job.JobState;
 import takt.engine.log.Head;
 import takt.engine.log.LogReader;
 import takt.engine.log.Manifest;
@@ -118,7 +119,13 @@ final class Recovery {
   }
 
   private void sendStops() {
-    Control.Stop stop = new Control.Stop(job.id(), job.fence(), head.committed(), head.writtenBy());
+    Control.Stop stop =
+        new Control.Stop(
+            job.id(),
+            job.fence(),
+            head.committed(),
+            head.writtenBy(),
+            job.state() == JobState.STOPPING);
     unanswered().forEach(seat -> term.send(seat, stop));
   }
 

@@ -26,6 +26,7 @@ public final class JobCode {
   private final Consumer<LoadedJob> onLoaded;
   private final Consumer<String> onFailure;
   private final Strand strand;
+  private final Watchdog watchdog;
 
   /** Used on the strand alone. */
   private @Nullable LoadedJob loaded;
@@ -43,6 +44,7 @@ public final class JobCode {
     this.onLoaded = onLoaded;
     this.onFailure = onFailure;
     strand = scope.world().strand("code-" + spec.name());
+    watchdog = new Watchdog(strand, () -> null);
     BlockRef jar = spec.code().jar();
     if (jar == null) {
       load(new byte[0]);
@@ -65,20 +67,31 @@ public final class JobCode {
             () -> {
               strand.execute(this::unload);
               strand.close();
+              watchdog.reclaim(scope.world());
             });
   }
 
   private void load(byte[] jar) {
+    Scope loading = scope.child();
+    loading.every(
+        Watchdog.LOOK_MS,
+        () -> {
+          if (watchdog.look() > 0) {
+            onFailure.accept("loading the job has not returned from " + watchdog.stuckIn());
+          }
+        });
     strand.execute(
         () -> {
           try {
             LoadedJob job = loader.load(spec, jar);
             loaded = job;
+            scope.execute(loading::close);
             scope.execute(() -> onLoaded.accept(job));
           } catch (IOException | RuntimeException | LinkageError | VirtualMachineError e) {
             LOG.warn("Cannot load job {}: {}", spec.name(), e.toString());
             scope.execute(
                 () -> {
+                  loading.close();
                   onFailure.accept("cannot load the job: " + e.getMessage());
                   scope.after(AGAIN_MS, () -> load(jar));
                 });

@@ -34,8 +34,13 @@ public final class Control {
    * End your attempt, undo what is not committed, and say what you hold.
    *
    * @param writtenBy the attempt that last wrote the commit log
+   * @param stopping whether the next attempt only takes a checkpoint
    */
-  public record Stop(long job, Fence fence, long committed, Fence writtenBy) {}
+  public record Stop(long job, Fence fence, long committed, Fence writtenBy, boolean stopping) {
+    public Stop(long job, Fence fence, long committed, Fence writtenBy) {
+      this(job, fence, committed, writtenBy, false);
+    }
+  }
 
   /**
    * The answer to {@link Stop}.

@@ -2,6 +2,7 @@ package takt.engine.shuffle;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import takt.base.Wire;
@@ -25,19 +26,39 @@ public final class Tree {
    */
   public <M extends Record> void gather(
       long key, Class<M> type, M own, BiFunction<List<M>, Holdup, M> merge, Consumer<M> atRoot) {
+    collect(
+        key,
+        type,
+        List.of(own),
+        (all, slowest) -> {
+          M merged = merge.apply(all, slowest);
+          if (routes.isRoot()) {
+            atRoot.accept(merged);
+          } else {
+            passUp(key, merged);
+          }
+        });
+  }
+
+  /**
+   * Waits for the children's records, and gives them after this worker's own, with the slowest
+   * frame.
+   */
+  public <M extends Record> void collect(
+      long key, Class<M> type, List<M> own, BiConsumer<List<M>, Holdup> done) {
     mail.expect(
         key,
         routes.children(),
         arrived -> {
-          List<M> all = new ArrayList<>(List.of(own));
+          List<M> all = new ArrayList<>(own);
           arrived.frames().forEach(frame -> all.add(Wire.decode(type, frame.body())));
-          M merged = merge.apply(all, arrived.slowest());
-          if (routes.isRoot()) {
-            atRoot.accept(merged);
-          } else {
-            mail.send(routes.parent(), key, List.of(), Wire.encode(merged));
-          }
+          done.accept(all, arrived.slowest());
         });
+  }
+
+  /** Sends a record to this worker's parent. Not for the root. */
+  public void passUp(long key, Record value) {
+    mail.send(routes.parent(), key, List.of(), Wire.encode(value));
   }
 
   /** Sends a record to this worker's children. */

@@ -15,6 +15,7 @@ import takt.engine.log.Holdup;
 import takt.engine.log.Totals;
 import takt.engine.shuffle.Parcels;
 import takt.engine.shuffle.Shuffle;
+import takt.runtime.Errors;
 import takt.runtime.Parcel;
 import takt.runtime.StageResult;
 import takt.store.BlockRef;
@@ -38,6 +39,7 @@ final class BatchSums {
   private final long[] work;
   private final long[] busyNanos;
   private Totals totals = Totals.ZERO;
+  private Errors errors = Errors.NONE;
   private long inputDigest;
   private long outputDigest;
   private long nextInput = Cut.ENDED;
@@ -71,6 +73,7 @@ final class BatchSums {
                 result.late(),
                 rowBytes,
                 0));
+    errors = errors.plus(result.errors());
     inputDigest += result.inputDigest();
     work[stage] += result.workDigest();
     outputDigest += result.outputDigest();
@@ -132,6 +135,7 @@ final class BatchSums {
     long busyMicros = Arrays.stream(busyNanos).max().orElse(0) / 1000;
     return new Receipt(
         totals,
+        errors,
         outputDigest,
         digests(),
         blocks,

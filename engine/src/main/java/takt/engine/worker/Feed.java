@@ -3,13 +3,16 @@ package takt.engine.worker;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,6 +84,7 @@ final class Feed {
 
   private final JobRecord job;
   private final Source source;
+  private final int[] partitions;
   private final NavigableMap<Integer, Position> live = new TreeMap<>();
   private final Map<Integer, Position> replayed = new HashMap<>();
   private volatile @Nullable SourceReader reader;
@@ -93,10 +97,11 @@ final class Feed {
   Feed(Source source, int[] partitions, Start start) {
     this.source = source;
     job = start.job();
-    for (int partition : partitions) {
-      live.put(partition, source.start(partition));
-    }
-    start.committed().cuts().forEach(cut -> live.replace(cut.partition(), cut));
+    this.partitions = partitions;
+    Set<Integer> own = Arrays.stream(partitions).boxed().collect(Collectors.toSet());
+    start.committed().cuts().stream()
+        .filter(cut -> own.contains(cut.partition()))
+        .forEach(cut -> live.put(cut.partition(), cut));
     last = new Cuts(List.copyOf(live.values()), 0, 0);
     lastBatch = start.committed().batch();
     if (start.rebuild() != null) {
@@ -105,6 +110,10 @@ final class Feed {
   }
 
   Feed open(ReaderContext context) throws IOException {
+    for (int partition : partitions) {
+      live.computeIfAbsent(partition, source::start);
+    }
+    last = new Cuts(List.copyOf(live.values()), 0, 0);
     if (!live.isEmpty()) {
       reader = source.open(List.copyOf(live.values()), context);
     }
@@ -145,7 +154,7 @@ final class Feed {
   }
 
   boolean isOpening() {
-    return reader == null && !positions().isEmpty();
+    return reader == null && partitions.length > 0;
   }
 
   List<Position> positions() {
@@ -177,7 +186,7 @@ final class Feed {
       if (open != null) {
         open.close();
       }
-    } catch (IOException e) {
+    } catch (IOException | RuntimeException e) {
       LOG.warn("A reader of the source did not close cleanly", e);
     }
   }

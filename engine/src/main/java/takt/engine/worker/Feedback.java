@@ -31,6 +31,11 @@ final class Feedback {
 
   record Down(Carry carry, long loadsThrough) {}
 
+  /**
+   * @param advance present at the root
+   */
+  private record Merged(Up up, @Nullable Advance advance) {}
+
   private final Site site;
   private final @Nullable Committer committer;
 
@@ -64,29 +69,52 @@ final class Feedback {
           loadsThrough = Math.max(loadsThrough, down.loadsThrough());
           next.accept(down.carry());
         };
-    site.tree.gather(
+    site.tree.collect(
         Keys.partial(step.batch()),
         Up.class,
-        new Up(merge(step, partials), loadsThrough),
-        (all, link) ->
-            new Up(
-                merge(step, all.stream().map(Up::partial).toList()),
-                all.stream().mapToLong(Up::loadsThrough).max().orElseThrow()),
-        up -> {
-          Down down = new Down(advance(step, up.partial()), up.loadsThrough());
-          site.tree.spread(key, down);
-          heard.accept(down);
+        partials.stream().map(partial -> new Up(partial, loadsThrough)).toList(),
+        (all, link) -> {
+          Consumer<Merged> done = merged -> passOn(step, merged, heard);
+          if (runsUserCode(step, all)) {
+            site.lanes.run(
+                0, site.scope, List.of(), lane -> mergeAll(step, all), done, merged -> {});
+          } else {
+            done.accept(mergeAll(step, all));
+          }
         });
     if (!site.mail.routes().isRoot()) {
       site.tree.await(key, Down.class, heard);
     }
   }
 
-  private Carry advance(Step step, Partial whole) {
-    Advance advance = site.program.advance(step, whole.value(), whole.inputEnded());
+  /** An iteration's reduce and update are the user's, so they must not hold up the loop. */
+  private boolean runsUserCode(Step step, List<Up> parts) {
+    return !site.program.readsSource(step.carry())
+        && (committer != null
+            || parts.stream().filter(up -> up.partial().value().length > 0).count() > 1);
+  }
+
+  /** May run on a lane's thread. */
+  private Merged mergeAll(Step step, List<Up> parts) {
+    Partial whole = merge(step, parts.stream().map(Up::partial).toList());
+    return new Merged(
+        new Up(whole, parts.stream().mapToLong(Up::loadsThrough).max().orElseThrow()),
+        committer == null ? null : site.program.advance(step, whole.value(), whole.inputEnded()));
+  }
+
+  private void passOn(Step step, Merged merged, Consumer<Down> heard) {
+    Advance advance = merged.advance();
+    if (advance == null) {
+      site.tree.passUp(Keys.partial(step.batch()), merged.up());
+      return;
+    }
+    Partial whole = merged.up().partial();
     long busyBatch = whole.inputEnded() ? step.batch() + 1 : whole.busyBatch();
     long following = requireNonNull(committer).advanced(step, advance, busyBatch);
-    return new Carry(advance.carry(), advance.last(), following);
+    Down down =
+        new Down(new Carry(advance.carry(), advance.last(), following), merged.up().loadsThrough());
+    site.tree.spread(Keys.carry(step.batch() + 1), down);
+    heard.accept(down);
   }
 
   private Partial merge(Step step, List<Partial> parts) {

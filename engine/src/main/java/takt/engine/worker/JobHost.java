@@ -25,6 +25,7 @@ import takt.engine.plan.Start;
 import takt.engine.shuffle.Frame;
 import takt.engine.shuffle.Parcels;
 import takt.runtime.JobFailedException;
+import takt.runtime.UserIoException;
 
 /**
  * A job on a worker, through all its attempts. It loads the code, keeps the highest fence that it
@@ -46,6 +47,7 @@ final class JobHost {
   private final List<Frame> early = new ArrayList<>();
 
   private @Nullable Holdings holdings;
+  private @Nullable LaneWatch watch;
   private @Nullable WarmUp warmUp;
   private @Nullable SourceAccess access;
   private long session;
@@ -96,6 +98,7 @@ final class JobHost {
     stopped = null;
     trouble = null;
     endAttempt();
+    requireNonNull(watch).nextAttemptStops(stop.stopping());
     puts.cancelAfter(stop.committed());
     held.returnTo(
         stop,
@@ -246,6 +249,7 @@ final class JobHost {
   private void loaded(LoadedJob job) {
     Holdings held = new Holdings(node, scope, spec, job, this::fail);
     holdings = held;
+    watch = new LaneWatch(scope, node.reasons(), spec.id(), held.lanes(), this::fail);
     trouble = null;
     scope.every(
         REVIEW_MS,
@@ -286,9 +290,7 @@ final class JobHost {
     node.coordinators().report();
   }
 
-  /**
-   * Only a failure to read the source may pass, since all else would happen again in the same way.
-   */
+  /** Only an I/O failure may pass, since all else would happen again in the same way. */
   private void fail(Exception cause) {
     if (trouble != null) {
       return;
@@ -299,7 +301,9 @@ final class JobHost {
     LOG.warn("Job {} cannot go on: {}", spec.name(), message, foreseen ? cause.getCause() : cause);
     trouble = new Heartbeat.Trouble(fence, message, fatal);
     if (attempt != null) {
-      if (!fatal) {
+      if (cause instanceof UserIoException) {
+        requireNonNull(watch).metOutage(message);
+      } else if (!fatal) {
         attempt.reads().failed(requireNonNull(access), message);
       }
       attempt.halt();

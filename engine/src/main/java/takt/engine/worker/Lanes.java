@@ -2,10 +2,12 @@ package takt.engine.worker;
 
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import takt.base.Loop;
@@ -14,12 +16,14 @@ import takt.base.World;
 import takt.engine.job.Endpoint;
 import takt.engine.job.JobSpec;
 import takt.engine.job.LoadedJob;
+import takt.engine.job.Watchdog;
 import takt.engine.meta.Countdown;
 import takt.engine.meta.Scope;
 import takt.engine.shuffle.Parcels;
 import takt.runtime.JobFailedException;
 import takt.runtime.Lane;
 import takt.runtime.Parcel;
+import takt.runtime.UserIoException;
 
 /**
  * A job's lanes on this worker, each with the thread that owns it. A lane runs its tasks in the
@@ -39,6 +43,11 @@ final class Lanes {
   private final Loop loop;
   private final Strand[] strands;
   private final Lane[] lanes;
+  private final Watchdog[] watchdogs;
+
+  /** By lane, the scope of the task that it runs, if that has one. */
+  private final AtomicReferenceArray<@Nullable Scope> taskScopes;
+
   private final Consumer<Exception> onFailure;
 
   /** Once set, no task runs, since any lane's state may be half changed. */
@@ -50,9 +59,13 @@ final class Lanes {
     loop = world.loop();
     strands = new Strand[count];
     lanes = new Lane[count];
+    watchdogs = new Watchdog[count];
+    taskScopes = new AtomicReferenceArray<>(count);
     for (int i = 0; i < count; i++) {
       int index = i;
       strands[i] = world.strand(spec.name() + "-lane-" + i);
+      watchdogs[i] =
+          new Watchdog(strands[i], () -> lanes[index] == null ? null : lanes[index].activity());
       strands[i].execute(
           () -> attempt(() -> lanes[index] = newLane(spec, code, world.allocator()), loop));
     }
@@ -76,6 +89,16 @@ final class Lanes {
    */
   @Nullable Throwable outOfMemory() {
     return outOfMemory;
+  }
+
+  Watchdog watchdog(int index) {
+    return watchdogs[index];
+  }
+
+  /** Whether a lane works for an attempt that has ended. */
+  boolean runsAbandonedTask(int index) {
+    Scope scope = taskScopes.get(index);
+    return scope != null && !scope.isOpen();
   }
 
   /** Changes a lane, whatever becomes of the attempt meanwhile. */
@@ -121,7 +144,9 @@ final class Lanes {
     Parcels.retain(lent);
     strands[index].execute(
         () -> {
+          taskScopes.lazySet(index, scope);
           attempt(work, scope::execute);
+          taskScopes.lazySet(index, null);
           Parcels.release(lent);
         });
   }
@@ -139,7 +164,11 @@ final class Lanes {
       if (e.getCause() instanceof OutOfMemoryError) {
         ranOut(e);
       } else {
-        reporter.execute(() -> onFailure.accept(e));
+        Exception cause =
+            e instanceof UncheckedIOException && e.getCause() instanceof UserIoException io
+                ? io
+                : e;
+        reporter.execute(() -> onFailure.accept(cause));
       }
     }
   }
@@ -156,5 +185,6 @@ final class Lanes {
     }
     afterAll(done);
     Arrays.stream(strands).forEach(Strand::close);
+    Arrays.stream(watchdogs).forEach(watchdog -> watchdog.reclaim(world));
   }
 }

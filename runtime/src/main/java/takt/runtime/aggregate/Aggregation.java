@@ -2,7 +2,6 @@ package takt.runtime.aggregate;
 
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
-import takt.runtime.JobFailedException;
 import takt.runtime.codec.Codec;
 import takt.runtime.exec.UserCode;
 import takt.runtime.shuffle.Edge;
@@ -26,7 +25,7 @@ public record Aggregation(
   static final int TIME_WORDS = 2;
 
   /** A merged value belongs to no one record, so trouble with it fails the job. */
-  JobFailedException failed(Throwable failure) {
+  RuntimeException failed(Throwable failure) {
     return UserCode.failed("Merging the values of '" + name + "'", failure);
   }
 }

@@ -2,7 +2,6 @@ package takt.runtime.exec;
 
 import org.jspecify.annotations.Nullable;
 import takt.api.Emitter;
-import takt.api.RejectedException;
 
 /** Numbers what a function emits for one record, so that the results keep their order. */
 public abstract class Fanout extends Relay implements Emitter<Object> {
@@ -22,7 +21,7 @@ public abstract class Fanout extends Relay implements Emitter<Object> {
   /** Called after the function, which may have caught what a later step threw. */
   public final void end() {
     if (failure != null) {
-      throw new RejectedException(UserCode.reason(failure, false));
+      UserCode.<RuntimeException>rethrow(failure);
     }
     frame.path.size = place;
   }

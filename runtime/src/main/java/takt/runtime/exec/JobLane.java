@@ -13,6 +13,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Source;
+import takt.runtime.Activity;
 import takt.runtime.Lane;
 import takt.runtime.Parcel;
 import takt.runtime.Routing;
@@ -45,6 +46,7 @@ public final class JobLane implements Lane {
   /** Where the records go that the router holds. It holds none between stages. */
   private @Nullable Address routedTo;
 
+  private volatile @Nullable Stage running;
   private boolean keepsRows = true;
   private @Nullable SourceFeed sourceFeed;
   private Routing routing = new Routing(new int[] {Routing.NOWHERE}, 0);
@@ -119,11 +121,21 @@ public final class JobLane implements Lane {
     router.clear();
     routedTo = null;
     try {
-      return phases.get(plan.feedback().phase(step.carry())).get(stage).run(step, feed, parcels);
+      Stage its = phases.get(plan.feedback().phase(step.carry())).get(stage);
+      running = its;
+      return its.run(step, feed, parcels);
     } catch (Throwable failure) {
       releaseHeld(address -> address.batch() == step.batch());
       throw failure;
+    } finally {
+      running = null;
     }
+  }
+
+  @Override
+  public @Nullable Activity activity() {
+    Stage stage = running;
+    return stage == null ? null : stage.activity();
   }
 
   /** Returns the records' digest. */

@@ -1,5 +1,7 @@
 package takt.runtime.exec;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,8 +11,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import takt.api.RejectedException;
 import takt.api.connector.Semantics;
+import takt.runtime.Activity;
 import takt.runtime.DamagedDataException;
+import takt.runtime.Errors;
 import takt.runtime.Parcel;
 import takt.runtime.Remainder;
 import takt.runtime.StageResult;
@@ -32,6 +38,7 @@ public final class Stage {
 
   private static final int LEAST_NANOS_PER_RECORD = 20;
   private static final byte[] NO_PARTIAL = {};
+  private static final String SOURCE = "source";
 
   /** Feeds the stage before its tasks run. */
   interface Feed {
@@ -63,9 +70,14 @@ public final class Stage {
   /** The name of the operator that has the current record. */
   private String running = "";
 
+  /** The frame's serial when that operator began. */
+  private long serialBefore;
+
   long records;
   long inputDigest;
   private long rejects;
+  private Errors errors = Errors.NONE;
+  private long firings;
   private long late;
   private long workDigest;
   private long outputDigest;
@@ -188,38 +200,80 @@ public final class Stage {
     reject(failure, false, Trees.toJson(Trees.read(type, value)));
   }
 
-  void reject(Throwable failure, boolean messageIsReason, String record) {
+  void reject(Throwable failure, boolean undecodable, String record) {
     if (UserCode.limitMet(failure) != null) {
       throw UserCode.failed(describe(record), failure);
     }
-    String reason = UserCode.reason(failure, messageIsReason);
+    String reason = UserCode.reason(failure, undecodable);
+    if (semantics != Semantics.V1 && !(failure instanceof RejectedException)) {
+      if (IoFailures.behind(failure) != null) {
+        throw UserCode.failed(describe(record), failure);
+      }
+      if (!undecodable) {
+        String example = describe(record) + " threw " + reason + UserCode.placeOf(failure);
+        errors = errors.plus(Errors.ofOne(originHash(record), example));
+      }
+    }
     tapes.forEach(Tape::takeBack);
     rejects++;
     rejectWriter.add(
         frame.partition(), frame.offset(), new Output.Reject(reason, record), rejectTape.append());
   }
 
-  private String describe(String record) {
+  /** Counts a timer or a window that fires. */
+  public void countFiring() {
+    firings++;
+  }
+
+  /** The timers and windows of one time differ only in their keys. */
+  private long originHash(String record) {
+    byte[] key = (frame.partition() < 0 ? record : "").getBytes(UTF_8);
+    return Hashes.of(Hashes.step(0, frame.originPartition()) + frame.offset(), key, 0, key.length);
+  }
+
+  /**
+   * Called from another thread, which may see older values. Null between operators and input
+   * records.
+   */
+  @Nullable Activity activity() {
+    long serial = frame.serial();
+    String operator = running;
+    if (operator.isEmpty() || serial - serialBefore <= (operator.equals(SOURCE) ? records : 0)) {
+      return null;
+    }
     String origin =
-        frame.partition() < 0
-            ? "a timer or window of the key"
-            : "the record from partition " + frame.partition() + ", offset " + frame.offset() + ",";
+        frame.partition() < 0 ? "a timer or window of the time " + frame.offset() : recordOrigin();
+    return new Activity(serial, "stage %d (%s), on %s".formatted(depth, operator, origin));
+  }
+
+  private String recordOrigin() {
+    return "the record from partition " + frame.partition() + ", offset " + frame.offset();
+  }
+
+  private void startOn(String operator) {
+    serialBefore = frame.serial();
+    running = operator;
+  }
+
+  private String describe(String record) {
+    String origin = frame.partition() < 0 ? "a timer or window of the key" : recordOrigin() + ",";
     return "Stage %d (%s), on %s %s,".formatted(depth, running, origin, UserCode.shortened(record));
   }
 
   StageResult run(Step step, Feed feed, List<Parcel> parcels) throws IOException {
     long startNanos = lane.nanoTime();
     begin(step);
-    running = "source";
+    startOn(SOURCE);
     feed.run();
     long nextBatch = Long.MAX_VALUE;
     Inbox inbox = lane.inbox;
     inbox.load(parcels, depth, tasks.size());
     for (int i = 0; i < tasks.size(); i++) {
-      running = operators.get(i).name();
+      startOn(operators.get(i).name());
       tasks.get(i).run(inbox.arrivals(i));
       nextBatch = Math.min(nextBatch, tasks.get(i).nextBatch());
     }
+    startOn("");
     tapes.forEach(Tape::drain);
     endings.forEach(Runnable::run);
     byte[] part = partial(step);
@@ -230,6 +284,7 @@ public final class Stage {
         rows.take(lane.allocator),
         records,
         rejects,
+        errors.plus(Errors.ofFirings(firings)),
         late,
         inputDigest,
         workDigest + outputDigest,
@@ -253,6 +308,8 @@ public final class Stage {
     rows.clear();
     records = 0;
     rejects = 0;
+    errors = Errors.NONE;
+    firings = 0;
     late = 0;
     inputDigest = 0;
     workDigest = 0;

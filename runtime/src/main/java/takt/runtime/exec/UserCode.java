@@ -1,5 +1,6 @@
 package takt.runtime.exec;
 
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -7,11 +8,12 @@ import org.jspecify.annotations.Nullable;
 import takt.api.RejectedException;
 import takt.runtime.DamagedDataException;
 import takt.runtime.JobFailedException;
+import takt.runtime.UserIoException;
 
 /** Decides what a throw from a user's function means. */
 public final class UserCode {
   private static final int MAX_TEXT_CHARS = 1000;
-  private static final int MAX_CAUSES = 16;
+  static final int MAX_CAUSES = 16;
 
   /** The JVM's message for a bad cast names loaders and lambdas differently in each process. */
   private static final Pattern ADDRESSES =
@@ -27,7 +29,9 @@ public final class UserCode {
     return value;
   }
 
-  /** Runs code that belongs to no one record, so that a throw fails the job. */
+  /**
+   * Runs code that belongs to no one record, so that a throw fails the job, or has it wait for I/O.
+   */
   public static <T> T call(String what, Supplier<T> code) {
     try {
       return code.get();
@@ -37,11 +41,15 @@ public final class UserCode {
   }
 
   /** What to throw after code has thrown and no record can be rejected for it. */
-  public static JobFailedException failed(String what, Throwable failure) {
+  public static RuntimeException failed(String what, Throwable failure) {
     VirtualMachineError limit = limitMet(failure);
     if (limit == null) {
       rethrowUnlessOfRecord(failure);
-      return new JobFailedException(what + " failed: " + failure, failure);
+      Throwable outage = IoFailures.behind(failure);
+      return outage != null
+          ? new UncheckedIOException(
+              new UserIoException(what + " met " + outage + placeOf(outage), failure))
+          : new JobFailedException(what + " failed: " + failure, failure);
     }
     return new JobFailedException(what + " failed: " + limit + placeOf(limit), limit);
   }
@@ -63,7 +71,7 @@ public final class UserCode {
     return null;
   }
 
-  private static String placeOf(Throwable thrown) {
+  static String placeOf(Throwable thrown) {
     return Arrays.stream(thrown.getStackTrace())
         .filter(call -> call.getModuleName() == null)
         .findFirst()
@@ -83,12 +91,21 @@ public final class UserCode {
     return shortened(reason);
   }
 
+  /** Throws what was caught earlier, checked or not. */
+  @SuppressWarnings("unchecked")
+  static <T extends Throwable> void rethrow(Throwable failure) throws T {
+    throw (T) failure;
+  }
+
   static String shortened(String text) {
     return text.substring(0, Math.min(text.length(), MAX_TEXT_CHARS));
   }
 
   private static void rethrowUnlessOfRecord(Throwable failure) {
-    if (failure instanceof DamagedDataException || failure instanceof JobFailedException) {
+    if (failure instanceof DamagedDataException
+        || failure instanceof JobFailedException
+        || (failure instanceof UncheckedIOException
+            && failure.getCause() instanceof UserIoException)) {
       throw (RuntimeException) failure;
     }
     VirtualMachineError limit = limitMet(failure);

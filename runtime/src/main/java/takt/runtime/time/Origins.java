@@ -38,6 +38,7 @@ public final class Origins {
     if (++entered % RECORDS_PER_DRAIN == 0) {
       stage.drainFullTapes();
     }
+    stage.countFiring();
     Frame frame = stage.frame;
     int words = key.size - key.at;
     frame.enter(firstPartition + kind.ordinal(), timeMs);

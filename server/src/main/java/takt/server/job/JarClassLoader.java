@@ -17,6 +17,7 @@ import java.util.jar.JarFile;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
+import takt.base.Strand;
 
 /**
  * The classes of one job's jar. The jar's own copy of a library comes before Takt's, but for what
@@ -34,7 +35,7 @@ final class JarClassLoader extends ClassLoader implements Closeable {
   private final JarFile jar;
 
   private JarClassLoader(JarFile jar) {
-    super("job", JarClassLoader.class.getClassLoader());
+    super(Strand.JOB_LOADER, JarClassLoader.class.getClassLoader());
     this.jar = jar;
   }
 

@@ -1,0 +1,53 @@
+package takt.runtime;
+
+import java.util.Arrays;
+import java.util.stream.LongStream;
+
+/**
+ * The rejects of a batch, or of a part of one, that came from an exception which the job did not
+ * mean to throw. The sum of the parts does not depend on how the batch was divided.
+ *
+ * @param firings how many timers and windows fired, which can throw as records can
+ * @param count how many such rejects there were
+ * @param origins the lowest hashes of their records' origins, sorted and distinct
+ * @param example describes the exception of the first of those origins
+ */
+public record Errors(long firings, long count, long[] origins, String example) {
+  public static final Errors NONE = new Errors(0, 0, new long[0], "");
+
+  private static final int MAX_ORIGINS = 32;
+
+  public static Errors ofOne(long originHash, String description) {
+    return new Errors(0, 1, new long[] {originHash}, description);
+  }
+
+  public static Errors ofFirings(long firings) {
+    return firings == 0 ? NONE : new Errors(firings, 0, NONE.origins, "");
+  }
+
+  public Errors plus(Errors other) {
+    if (other.count == 0) {
+      return other.firings == 0
+          ? this
+          : new Errors(firings + other.firings, count, origins, example);
+    }
+    if (count == 0) {
+      return other.plus(this);
+    }
+    int order = Long.compare(origins[0], other.origins[0]);
+    boolean first = (order != 0 ? order : example.compareTo(other.example)) <= 0;
+    long[] lowest =
+        LongStream.concat(Arrays.stream(origins), Arrays.stream(other.origins))
+            .sorted()
+            .distinct()
+            .limit(MAX_ORIGINS)
+            .toArray();
+    return new Errors(
+        firings + other.firings, count + other.count, lowest, first ? example : other.example);
+  }
+
+  /** How many records were struck. While they are few, one that fanned out counts once. */
+  public long records() {
+    return origins.length < MAX_ORIGINS ? origins.length : count;
+  }
+}

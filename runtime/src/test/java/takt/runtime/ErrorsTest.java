@@ -1,0 +1,105 @@
+package takt.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.core.JsonParseException;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.ConnectException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import takt.api.Job;
+import takt.api.connector.Semantics;
+
+class ErrorsTest {
+  private static Job throwing(RuntimeException thrown) {
+    return Lines.job(
+        lines ->
+            lines.map(
+                String.class,
+                line -> {
+                  throw thrown;
+                }));
+  }
+
+  @Test
+  void anIoFailureIsNoRejectHoweverItIsWrapped() {
+    for (IOException outage :
+        List.of(
+            new ConnectException("refused"),
+            new NoSuchFileException("model"),
+            new IOException("no bytes", new EOFException()))) {
+      Lines.Run run = new Lines.Run(throwing(new IllegalStateException(outage)), 1);
+
+      assertThatThrownBy(() -> run.batch("a"))
+          .isInstanceOf(UncheckedIOException.class)
+          .cause()
+          .isInstanceOf(UserIoException.class)
+          .hasMessageContaining("partition 0, offset 0");
+    }
+  }
+
+  @Test
+  void aParsersComplaintIsAboutTheRecord() {
+    JsonParseException json = new JsonParseException("no object");
+    for (IOException complaint : List.of(json, new EOFException(), new IOException(json))) {
+      assertThat(
+              new Lines.Run(throwing(new UncheckedIOException(complaint)), 1).batch("a").rejects())
+          .isOne();
+    }
+  }
+
+  @Test
+  void theFirstReleasesBatchesAreReplayedWithTheirRejects() {
+    Job job = throwing(new UncheckedIOException(new ConnectException("refused")));
+
+    assertThat(new Lines.Run(job, 1, Semantics.V1).batch("a").rejects()).isOne();
+  }
+
+  @Test
+  void theSumOfErrorsDoesNotDependOnTheirOrder() {
+    List<Errors> parts =
+        new ArrayList<>(
+            LongStream.range(0, 100).mapToObj(i -> Errors.ofOne(i % 50, "no. " + i)).toList());
+    parts.add(Errors.ofFirings(7));
+    Errors inOrder = parts.stream().reduce(Errors.NONE, Errors::plus);
+    for (int seed = 0; seed < 20; seed++) {
+      Collections.shuffle(parts, new Random(seed));
+      Errors left = parts.subList(0, 5 * seed).stream().reduce(Errors.NONE, Errors::plus);
+      Errors right =
+          parts.subList(5 * seed, parts.size()).stream().reduce(Errors.NONE, Errors::plus);
+
+      assertThat(left.plus(right)).usingRecursiveComparison().isEqualTo(inOrder);
+    }
+  }
+
+  @Test
+  void oneRecordCountsOnceHoweverOftenItFannedOut() {
+    Errors errors =
+        Collections.nCopies(5000, Errors.ofOne(1, "")).stream().reduce(Errors.NONE, Errors::plus);
+
+    assertThat(ErrorBudget.isExceeded(ErrorBudget.debtAfter(0, 1, errors))).isFalse();
+  }
+
+  @Test
+  void brokenCodeIsFoundAtOneRecordABatchAndRarePoisonNever() {
+    long debt = 0;
+    for (int batch = 0; batch < 100_000; batch++) {
+      debt =
+          ErrorBudget.debtAfter(debt, 1, batch % 100 == 0 ? Errors.ofOne(batch, "") : Errors.NONE);
+      assertThat(ErrorBudget.isExceeded(debt)).isFalse();
+    }
+    int rejected = 0;
+    for (; !ErrorBudget.isExceeded(debt); rejected++) {
+      debt = ErrorBudget.debtAfter(debt, 1, Errors.ofOne(rejected, ""));
+    }
+    assertThat(rejected).isEqualTo(11);
+  }
+}
