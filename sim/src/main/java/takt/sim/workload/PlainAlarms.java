@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import takt.api.KeyContext;
 import takt.api.KeyedStream.Handler;
 import takt.api.Parameter;
+import takt.api.RejectedException;
 import takt.api.State;
 import takt.api.Timer;
 import takt.sim.workload.Timed.Item;
@@ -84,7 +85,7 @@ final class PlainAlarms {
     <E> void run(Handler<Long, E, Long, Item> function, E event) {
       try {
         function.apply(event, this, this);
-      } catch (IllegalStateException poison) {
+      } catch (RejectedException poison) {
         in.rejects.add(Row.reject(in.batch, partition, offset));
         return;
       }

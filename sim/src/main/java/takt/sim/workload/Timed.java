@@ -7,6 +7,7 @@ import takt.api.Job;
 import takt.api.KeyContext;
 import takt.api.Options;
 import takt.api.Pipeline;
+import takt.api.RejectedException;
 import takt.api.State;
 import takt.api.StateSpec;
 import takt.api.Stream;
@@ -197,7 +198,7 @@ public record Timed(long keys, long idleMs) implements Workload, Job {
 
   private static void maybeThrow(long hash) {
     if (hash % 41 == 0) {
-      throw new IllegalStateException("poison");
+      throw new RejectedException("poison");
     }
   }
 }

@@ -12,6 +12,7 @@ import takt.api.Job;
 import takt.api.Options;
 import takt.api.Parameter;
 import takt.api.Pipeline;
+import takt.api.RejectedException;
 import takt.api.StateSpec;
 import takt.api.Stream;
 
@@ -58,7 +59,7 @@ public record Words(long vocabulary, long expiryMs) implements Workload, Job {
                   History next = fold(state.orElse(new History(0, 0)), word.salt(), 31);
                   state.set(next);
                   if (isPoison(next)) {
-                    throw new IllegalStateException("poison");
+                    throw new RejectedException("poison");
                   }
                   return new Seen(word.text(), next.count(), next.hash());
                 });
