@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import takt.base.World;
 import takt.engine.job.Code;
+import takt.engine.job.JarBlocks;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
 import takt.engine.log.Checkpoint;
@@ -111,7 +112,9 @@ public final class History implements AutoCloseable {
 
   /** Empty for a built-in job. */
   public byte[] jar(Code code) {
-    return code.jar() == null ? new byte[0] : await(get(code.jar()));
+    CompletableFuture<byte[]> done = new CompletableFuture<>();
+    scope.execute(() -> new JarBlocks(scope, blocks).fetch(code, done::complete));
+    return await(done, "the job's jar", now -> true);
   }
 
   public void readCheckpoint(List<Checkpoint.Layer> layers, ChunkSink into) throws IOException {

@@ -1,6 +1,5 @@
 package takt.engine.coordinator;
 
-import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +17,7 @@ import takt.base.Roster;
 import takt.base.Strand;
 import takt.engine.job.Code;
 import takt.engine.job.Descent;
+import takt.engine.job.JarBlocks;
 import takt.engine.job.JobLoader;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
@@ -218,18 +218,13 @@ record Intake(Term term) {
             BlockId.Kind.CODE,
             code.revision(),
             Shelves.wide(random.nextInt(MIN_KEY_GROUPS)),
-            random.nextInt(Integer.MAX_VALUE));
-    term.office()
-        .blocks()
-        .put(
+            random.nextInt(1 << 30));
+    new JarBlocks(term.scope(), term.office().blocks())
+        .store(
+            jar,
             id,
-            Unpooled.wrappedBuffer(jar),
-            term.scope()
-                .guarded(
-                    block ->
-                        ready.accept(
-                            new Tried(tried.spec().with(code.withJar(block)), tried.traits()))),
-            () -> {});
+            blocks ->
+                ready.accept(new Tried(tried.spec().with(code.withJar(blocks)), tried.traits())));
   }
 
   private void create(Tried tried, @Nullable Heir heir, CompletableFuture<Void> done) {

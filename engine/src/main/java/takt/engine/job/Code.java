@@ -1,5 +1,6 @@
 package takt.engine.job;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -11,9 +12,11 @@ import takt.store.BlockRef;
  * A job's program.
  *
  * @param name a built-in job's name, or the jar's file name
+ * @param jar its first block, or null for a built-in job
  * @param revision 0 at submit, and one more with each upgrade
  * @param shape see {@link takt.runtime.Program#shape}
  * @param stages the names of the first batch's stages, for display
+ * @param restOfJar its blocks after the first
  */
 public record Code(
     String name,
@@ -22,18 +25,38 @@ public record Code(
     int revision,
     String shape,
     List<String> stages,
-    @Since(2) Semantics semantics) {
+    @Since(2) Semantics semantics,
+    @Since(2) List<Piece> restOfJar) {
+  /** A block whose name follows from the first one's; see {@link JarBlocks}. */
+  public record Piece(int sizeBytes, int checksum) {}
 
   /** Code that has not been loaded or stored yet. */
   public static Code untried(String name, Map<String, String> options, int revision) {
-    return new Code(name, null, options, revision, "", List.of(), Semantics.LATEST);
+    return new Code(name, null, options, revision, "", List.of(), Semantics.LATEST, List.of());
   }
 
-  public Code withJar(@Nullable BlockRef block) {
-    return new Code(name, block, options, revision, shape, stages, semantics);
+  /** In order, and none for a built-in job. */
+  public List<BlockRef> jarBlocks() {
+    if (jar == null) {
+      return List.of();
+    }
+    List<BlockRef> all = new ArrayList<>(List.of(jar));
+    for (Piece piece : restOfJar) {
+      all.add(new BlockRef(JarBlocks.idOf(jar.id(), all.size()), piece.sizeBytes, piece.checksum));
+    }
+    return all;
+  }
+
+  public Code withJar(List<BlockRef> blocks) {
+    List<Piece> rest =
+        blocks.stream()
+            .skip(1)
+            .map(block -> new Piece(block.sizeBytes(), block.checksum()))
+            .toList();
+    return new Code(name, blocks.get(0), options, revision, shape, stages, semantics, rest);
   }
 
   public Code withShape(String itsShape, List<String> itsStages) {
-    return new Code(name, jar, options, revision, itsShape, itsStages, semantics);
+    return new Code(name, jar, options, revision, itsShape, itsStages, semantics, restOfJar);
   }
 }

@@ -1,6 +1,5 @@
 package takt.engine.job;
 
-import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -9,7 +8,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.base.Strand;
 import takt.engine.meta.Scope;
-import takt.store.BlockRef;
 import takt.store.Blocks;
 
 /**
@@ -45,12 +43,7 @@ public final class JobCode {
     this.onFailure = onFailure;
     strand = scope.world().strand("code-" + spec.name());
     watchdog = new Watchdog(strand, () -> null);
-    BlockRef jar = spec.code().jar();
-    if (jar == null) {
-      load(new byte[0]);
-    } else {
-      scope.fetch(blocks, jar, bytes -> load(ByteBufUtil.getBytes(bytes)));
-    }
+    new JarBlocks(scope, blocks).fetch(spec.code(), this::load);
   }
 
   /** The thread that loads and closes the job. Calls into it that block belong there too. */

@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
 import takt.base.Strand;
 import takt.base.Wire;
 import takt.engine.job.Code;
+import takt.engine.job.JarBlocks;
 import takt.engine.job.JobRecord;
 import takt.engine.job.LoadedJob;
 import takt.engine.log.Checkpoint;
@@ -376,18 +377,21 @@ final class Remake {
   }
 
   private void withJar(int revision, Runnable then) {
-    BlockRef jar = Rerun.codeOf(job, revision).map(Code::jar).orElse(null);
-    if (jar == null || jars.containsKey(revision)) {
+    Code code = Rerun.codeOf(job, revision).orElse(null);
+    if (code == null || code.jar() == null || jars.containsKey(revision)) {
       then.run();
       return;
     }
-    fetch(
-        jar,
-        bytes -> {
-          jars.clear();
-          jars.put(revision, bytes);
-          then.run();
-        });
+    awaited = code.jar().id();
+    new JarBlocks(trying, bench.blocks())
+        .fetch(
+            code,
+            bytes -> {
+              awaited = null;
+              jars.clear();
+              jars.put(revision, bytes);
+              then.run();
+            });
   }
 
   /** Runs on the strand. */

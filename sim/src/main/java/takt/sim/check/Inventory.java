@@ -27,8 +27,8 @@ public final class Inventory {
   public void main(World world) {
     Blocks blocks = RosterFollower.blocks(world);
     JobRecord job = ledger.record();
-    if (job != null && job.spec().code().jar() != null) {
-      fetch(blocks, job.spec().code().jar(), jar -> {});
+    if (job != null) {
+      job.spec().code().jarBlocks().forEach(block -> fetch(blocks, block, jar -> {}));
     }
     for (Checkpoint checkpoint : List.of(ledger.head().checkpoint(), ledger.head().older())) {
       for (Checkpoint.Layer layer : checkpoint.layers()) {

@@ -18,7 +18,7 @@ public record SimJob(String name, Workload workload, SimLog log, Settings settin
   public byte[] jar() {
     byte[] jar = new byte[jarBytes];
     for (int i = 0; i < jarBytes; i++) {
-      jar[i] = (byte) (i * i + name.hashCode());
+      jar[i] = (byte) (i * i + (i >> 20) + name.hashCode());
     }
     return jar;
   }

@@ -1,0 +1,34 @@
+package takt.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import takt.engine.job.JarBlocks;
+import takt.engine.job.Settings;
+import takt.sim.check.Ledger;
+import takt.sim.cluster.SimJob;
+import takt.sim.input.SimLog;
+import takt.sim.input.Traffic;
+import takt.sim.workload.Fraud;
+import takt.store.BlockRef;
+
+class LargeJarTest {
+  /** The simulator's loader refuses a jar of which any byte differs. */
+  @Test
+  void aLargeJarReachesEveryWorkerWholeInSmallBlocks() {
+    Trial trial = Runs.cluster(1, 4);
+    SimLog log = new SimLog(trial.sim(), SimLog.Kind.PACED, Traffic.steady(4, 20, 3), 100, 7);
+    int jarBytes = 2 * JarBlocks.PIECE_BYTES + 5;
+    Owner owner = trial.submit(new SimJob("big", new Fraud(100), log, Settings.DEFAULT, jarBytes));
+    List<Ledger.Commit> commits = new ArrayList<>();
+    owner.ledger().onCommit(commits::add);
+
+    new Runs.Run(trial, owner, commits).until(5);
+
+    assertThat(owner.ledger().record().spec().code().jarBlocks())
+        .extracting(BlockRef::sizeBytes)
+        .containsExactly(JarBlocks.PIECE_BYTES, JarBlocks.PIECE_BYTES, 5);
+  }
+}
