@@ -226,7 +226,7 @@ public final class NodeCommand {
     void start() throws IOException, InterruptedException {
       Access access = Access.resolve(cluster);
       int place = index != null ? index : localMember(access.settings().members());
-      Member.run(access, place, dir, listen, without);
+      Member.open(access, place, dir, listen, without).run();
     }
 
     private static int localMember(List<Endpoint> members) throws IOException {

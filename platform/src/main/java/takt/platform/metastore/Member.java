@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.apache.commons.io.file.PathUtils;
 import org.apache.zookeeper.server.PurgeTxnLog;
@@ -45,6 +46,8 @@ public final class Member {
   private final int index;
   private final Path dir;
   private final Path data;
+  private final Endpoint listen;
+  private final Set<Integer> gone;
   private final RealWorld world;
   private final Strand reporter;
   private final Inquiry inquiry;
@@ -53,7 +56,9 @@ public final class Member {
   /** What to report while no server runs, or null if one is about to. */
   private volatile @Nullable Phase idlePhase;
 
-  private Member(Access access, int index, Path dir, Endpoint listen) {
+  private Member(Access access, int index, Path dir, Endpoint listen, Set<Integer> gone) {
+    this.listen = listen;
+    this.gone = gone;
     this.access = access;
     this.index = index;
     this.dir = dir;
@@ -73,15 +78,14 @@ public final class Member {
   }
 
   /**
-   * Runs a member until the process ends.
+   * Takes a member's folder and its first port. It does nothing more until it is {@link #run}.
    *
    * @param index its place in the cluster's list of members, from 0
    * @param listenHost where to listen, if not on the host that the list names
    * @param gone members not to wait for. What only they had is lost.
    */
-  public static void run(
-      Access access, int index, Path dir, @Nullable String listenHost, Set<Integer> gone)
-      throws IOException, InterruptedException {
+  public static Member open(
+      Access access, int index, Path dir, @Nullable String listenHost, Set<Integer> gone) {
     List<Endpoint> members = access.settings().members();
     if (access.settings().ownZooKeeper()) {
       throw new SetupException(
@@ -95,7 +99,23 @@ public final class Member {
     }
     Endpoint named = members.get(index);
     Endpoint listen = listenHost == null ? named : new Endpoint(listenHost, named.port());
-    new Member(access, index, dir.toAbsolutePath(), listen).serve(listen, gone);
+    return new Member(access, index, dir.toAbsolutePath(), listen, gone);
+  }
+
+  /** The thread that takes the cluster's calls. */
+  public Executor loop() {
+    return world.loop();
+  }
+
+  /** Why the member does not serve, or empty if it does. Does not block. */
+  public String whyNotServing() {
+    GuardedPeer running = peer;
+    if (running != null && running.getZabState() == QuorumPeer.ZabState.BROADCAST) {
+      return "";
+    }
+    return idlePhase == Phase.UNWRITABLE
+        ? "it cannot write to its disk"
+        : "it has not caught up with a majority of the members";
   }
 
   private static void requireMember(int index, List<Endpoint> members) {
@@ -106,16 +126,18 @@ public final class Member {
   }
 
   /**
-   * A server whose write has failed knows more than its disk holds, and the others would wait for a
-   * leader that has it. So it is replaced by one that starts from the disk, as after a crash.
+   * Runs until the process ends.
+   *
+   * <p>A server whose write has failed knows more than its disk holds, and the others would wait
+   * for a leader that has it. So it is replaced by one that starts from the disk, as after a crash.
    */
-  private void serve(Endpoint listen, Set<Integer> gone) throws IOException, InterruptedException {
+  public void run() throws IOException, InterruptedException {
     repeat(world.strand("purge"), PURGE_GAP_MS, this::purge);
     repeat(world.strand("redial"), 1_000, GuardedPeer::redialIfStuck);
     while (true) {
       awaitRoom();
       try {
-        runUntilAWriteFails(listen, gone);
+        runUntilAWriteFails();
       } catch (QuorumPeerConfig.ConfigException | AdminServerException e) {
         throw new SetupException("ZooKeeper refuses " + access.metastore() + ": " + e, e);
       }
@@ -123,7 +145,7 @@ public final class Member {
     }
   }
 
-  private void runUntilAWriteFails(Endpoint listen, Set<Integer> gone)
+  private void runUntilAWriteFails()
       throws IOException,
           InterruptedException,
           QuorumPeerConfig.ConfigException,

@@ -43,7 +43,7 @@ final class TestEnsemble implements AutoCloseable {
     int index = Integer.parseInt(args[1]);
     Set<Integer> gone =
         Arrays.stream(args).skip(2).map(Integer::valueOf).collect(Collectors.toSet());
-    Member.run(Access.open(dir), index, dir.resolve("member" + index), null, gone);
+    Member.open(Access.open(dir), index, dir.resolve("member" + index), null, gone).run();
   }
 
   Path dir(int member) {

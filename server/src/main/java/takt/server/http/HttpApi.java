@@ -26,23 +26,6 @@ import takt.server.ingest.Ingest;
 public final class HttpApi implements AutoCloseable {
   private static final int BACKLOG = 1024;
 
-  static {
-    // The JDK's server takes these only as properties. The times are in seconds, and free the
-    // threads of clients that stall.
-    Map.of(
-            "nodelay",
-            "true",
-            "maxReqTime",
-            "120",
-            "maxRspTime",
-            "3600",
-            "maxIdleConnections",
-            "" + Admission.THREADS)
-        .forEach(
-            (name, value) ->
-                System.getProperties().putIfAbsent("sun.net.httpserver." + name, value));
-  }
-
   private final Access access;
   private final HttpServer server;
   private final String url;
@@ -74,6 +57,7 @@ public final class HttpApi implements AutoCloseable {
       Access access, String id, String bindHost, String advertisedHost, int port) {
     Endpoint listen = new Endpoint(bindHost, port);
     access.requireSafeToListen(listen);
+    configureServers();
     try {
       if (access.tls().isEmpty()) {
         return new HttpApi(access, HttpServer.create(listen.resolve(), BACKLOG), advertisedHost);
@@ -87,6 +71,25 @@ public final class HttpApi implements AutoCloseable {
               .formatted(id, listen, e.getMessage()),
           e);
     }
+  }
+
+  /**
+   * The JDK takes these only as properties, and only before its first server. The times are in
+   * seconds, and free the threads of clients that stall.
+   */
+  static void configureServers() {
+    Map.of(
+            "nodelay",
+            "true",
+            "maxReqTime",
+            "120",
+            "maxRspTime",
+            "3600",
+            "maxIdleConnections",
+            "" + Admission.THREADS)
+        .forEach(
+            (name, value) ->
+                System.getProperties().putIfAbsent("sun.net.httpserver." + name, value));
   }
 
   public String url() {

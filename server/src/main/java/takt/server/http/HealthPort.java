@@ -1,0 +1,103 @@
+package takt.server.http;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import takt.client.Api;
+import takt.platform.Daemons;
+import takt.platform.Endpoint;
+import takt.platform.SetupException;
+
+/**
+ * The health checks of a node of any role, on a port of their own. They need no secret and no TLS,
+ * since they change nothing and tell nothing of the cluster's jobs.
+ */
+public final class HealthPort implements AutoCloseable {
+  private static final long ANSWER_LIMIT_MS = 3_000;
+  private static final int THREADS = 8;
+
+  /** How to ask a node why it does not do its work yet. The answer is empty if it does. */
+  public record Check(Executor thread, Supplier<String> whyNotReady) {}
+
+  private final HttpServer server;
+  private volatile Check check = new Check(Runnable::run, () -> "it is starting");
+
+  private HealthPort(HttpServer server) {
+    this.server = server;
+  }
+
+  /** Answers at once, so that a node which is slow to start is not taken for hung. */
+  public static HealthPort open(Endpoint listen) {
+    HttpApi.configureServers();
+    try {
+      HealthPort port = new HealthPort(HttpServer.create(listen.resolve(), 0));
+      port.server.createContext("/", port::answer);
+      port.server.setExecutor(Executors.newFixedThreadPool(THREADS, Daemons.named("health")));
+      port.server.start();
+      return port;
+    } catch (IOException e) {
+      throw new SetupException(
+          "cannot serve health checks on %s (%s); stop what holds the port, or choose another"
+              .formatted(listen, e.getMessage()),
+          e);
+    }
+  }
+
+  public void use(Check next) {
+    check = next;
+  }
+
+  int port() {
+    return server.getAddress().getPort();
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+
+  private void answer(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      try {
+        require(String.valueOf(exchange.getRequestURI().getRawPath()));
+        Request.reply(exchange, 200, Map.of());
+      } catch (HttpError e) {
+        Request.reply(exchange, e.status(), new Api.Problem(String.valueOf(e.getMessage())));
+      }
+    }
+  }
+
+  private void require(String path) {
+    Check now = check;
+    switch (path) {
+      case "/health" -> ask(now.thread, () -> "");
+      case "/health/ready" -> ask(now.thread, now.whyNotReady);
+      default -> throw new HttpError(404, "this port has /health and /health/ready");
+    }
+  }
+
+  private static void ask(Executor thread, Supplier<String> problem) {
+    String why;
+    try {
+      why =
+          CompletableFuture.supplyAsync(problem, thread)
+              .get(ANSWER_LIMIT_MS, TimeUnit.MILLISECONDS);
+    } catch (TimeoutException | ExecutionException e) {
+      why = "its main thread does not answer";
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      why = "it is shutting down";
+    }
+    if (!why.isEmpty()) {
+      throw new HttpError(503, why);
+    }
+  }
+}
