@@ -29,6 +29,7 @@ import takt.engine.meta.Coordinators;
 import takt.engine.meta.Leader;
 import takt.engine.meta.Paths;
 import takt.engine.meta.Tenure;
+import takt.engine.publish.Appended;
 
 /** Makes values of any record that has a wire form, and spells them out. */
 final class Samples {
@@ -43,6 +44,7 @@ final class Samples {
           Segment.FORMAT,
           Checkpoint.Index.FORMAT,
           Published.FORMAT,
+          Appended.FORMAT,
           Export.FORMAT);
 
   private Samples() {}

@@ -156,11 +156,25 @@ public record Connection(String bootstrap, Map<String, String> settings) {
   private Map<String, Object> merge(Map<String, Object> defaults, Map<String, Object> fixed) {
     Map<String, Object> merged = new HashMap<>(PROMPT);
     merged.putAll(defaults);
+    // Kafka refuses a limit for a whole call that is shorter than the one for its request.
+    long callMs = millis("request.timeout.ms") * 2 + millis("linger.ms");
+    for (String limit : List.of("default.api.timeout.ms", "delivery.timeout.ms")) {
+      merged.computeIfPresent(
+          limit,
+          (name, ms) ->
+              (int) Math.min(Integer.MAX_VALUE, Math.max(((Number) ms).longValue(), callMs)));
+    }
     merged.putAll(settings);
     merged.putAll(fixed);
     merged.putIfAbsent("client.id", CLIENT_ID);
     merged.put("bootstrap.servers", bootstrap);
     return merged;
+  }
+
+  /** Zero unless the user has set a number. Kafka's client refuses anything else by name. */
+  private long millis(String setting) {
+    String text = settings.getOrDefault(setting, "").strip();
+    return text.matches("\\d{1,10}") ? Long.parseLong(text) : 0;
   }
 
   private <T> T create(Supplier<T> client) throws IOException {

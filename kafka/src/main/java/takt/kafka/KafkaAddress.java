@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
@@ -30,6 +31,22 @@ public record KafkaAddress(String bootstrap, String topic, Map<String, String> o
   private static final Pattern TOPIC = Pattern.compile("[a-zA-Z0-9._-]{1,249}");
 
   private static final Pattern SETTING = Pattern.compile("[\\w.-]+");
+
+  /** The client settings that the guarantees rest on, with the values that a file may repeat. */
+  private static final Map<String, List<String>> FIXED =
+      Map.ofEntries(
+          Map.entry("acks", List.of("all", "-1")),
+          Map.entry("enable.idempotence", List.of("true")),
+          Map.entry("isolation.level", List.of("read_committed")),
+          Map.entry("auto.offset.reset", List.of("none")),
+          Map.entry("enable.auto.commit", List.of("false")),
+          Map.entry("allow.auto.create.topics", List.of("false")),
+          Map.entry("group.id", List.of()),
+          Map.entry("transactional.id", List.of()),
+          Map.entry("key.serializer", List.of()),
+          Map.entry("value.serializer", List.of()),
+          Map.entry("key.deserializer", List.of()),
+          Map.entry("value.deserializer", List.of()));
 
   /** Parses an address, refusing options that are not among those known. */
   public static KafkaAddress parse(String address, List<String> known) {
@@ -117,6 +134,30 @@ public record KafkaAddress(String bootstrap, String topic, Map<String, String> o
       }
       loaded.stringPropertyNames().forEach(name -> settings.put(name, loaded.getProperty(name)));
     }
+    refuseOverridden(settings);
     return new Connection(bootstrap, settings);
+  }
+
+  private void refuseOverridden(Map<String, String> settings) {
+    settings.forEach(
+        (name, value) -> {
+          List<String> allowed = FIXED.get(name);
+          if (allowed != null && !allowed.contains(value.strip().toLowerCase(Locale.ROOT))) {
+            throw new IllegalArgumentException(
+                "config=%s sets %s, which Takt decides itself%s; remove it"
+                    .formatted(
+                        options.get("config"),
+                        name,
+                        allowed.isEmpty() ? "" : " (it is always " + allowed.get(0) + ")"));
+          }
+        });
+    String servers = settings.getOrDefault("bootstrap.servers", bootstrap);
+    if (Arrays.stream(servers.split(","))
+        .map(server -> server.strip().replaceFirst(".*://", ""))
+        .noneMatch(List.of(bootstrap.split(","))::contains)) {
+      throw new IllegalArgumentException(
+          "config=%s has other bootstrap.servers than the address, whose brokers Takt would use; remove the setting"
+              .formatted(options.get("config")));
+    }
   }
 }

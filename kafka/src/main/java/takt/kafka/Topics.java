@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.regex.Matcher;
@@ -15,14 +16,13 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /** What the connectors ask a cluster about its topics. Thread-safe; every call blocks. */
@@ -59,20 +59,6 @@ public final class Topics implements Closeable {
     return ours.matches() ? OptionalInt.of(Integer.parseInt(ours.group(1))) : OptionalInt.empty();
   }
 
-  /**
-   * Whether a producer gets a new epoch with each transaction, as it does from Kafka 4.0 on. False
-   * also if the brokers cannot be asked.
-   */
-  public boolean fencesEachTransaction() throws IOException {
-    try {
-      var features = connection.await("list features", admin.describeFeatures().featureMetadata());
-      var version = features.finalizedFeatures().get("transaction.version");
-      return version != null && version.maxVersionLevel() >= 2;
-    } catch (KafkaFailure e) {
-      return false;
-    }
-  }
-
   /** Describes a topic. It counts as missing only once brokers have said so for a while. */
   public Optional<TopicDescription> describe(String topic) throws IOException {
     return onceKnown(
@@ -82,7 +68,7 @@ public final class Topics implements Closeable {
                 admin.describeTopics(List.of(topic)).allTopicNames().thenApply(m -> m.get(topic))));
   }
 
-  /** A topic's settings, with the broker's defaults filled in. */
+  /** A topic's settings, with the broker's defaults filled in. A service may hide some. */
   public Map<String, String> settings(String topic) throws IOException {
     ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
     Map<String, String> settings = new TreeMap<>();
@@ -93,7 +79,9 @@ public final class Topics implements Closeable {
                     admin.describeConfigs(List.of(resource)).all().thenApply(m -> m.get(resource))))
         .orElseThrow(() -> new IOException(missing(topic)))
         .entries()
-        .forEach(entry -> settings.put(entry.name(), String.valueOf(entry.value())));
+        .stream()
+        .filter(entry -> entry.value() != null)
+        .forEach(entry -> settings.put(entry.name(), entry.value()));
     return settings;
   }
 
@@ -108,45 +96,50 @@ public final class Topics implements Closeable {
     return maxBatchBytes - maxBatchBytes / 128 - 160;
   }
 
-  /** Makes a topic that keeps what it acknowledges, unless one of this name exists. */
+  public boolean exists(String topic) throws IOException {
+    return connection.await("list the topics", admin.listTopics().names()).contains(topic);
+  }
+
+  /**
+   * Makes a topic that keeps what it acknowledges, unless one of this name exists. Settings that
+   * the brokers refuse are left out, but for those that say how long records are kept, so the
+   * caller must check the {@link TopicRisks}.
+   */
   public TopicDescription createIfMissing(String topic, int partitions, Map<String, String> more)
       throws IOException {
     return createIfMissing(topic, partitions, more, List.of());
   }
 
-  /**
-   * The same, with each partition on the brokers of a neighbour's, if Takt runs them. A transaction
-   * adds one broker's partitions at once, but has to take the brokers one after the other.
-   */
+  /** The same, with each partition on the brokers of a neighbour's, if Takt runs them. */
   public TopicDescription createIfMissing(
       String topic, int partitions, Map<String, String> more, List<TopicPartitionInfo> neighbours)
       throws IOException {
-    if (!connection.await("list the topics", admin.listTopics().names()).contains(topic)) {
-      OptionalInt ours = copiesIfOurs();
-      int copies = ours.orElse(Math.min(3, brokers()));
-      Map<String, String> settings = new TreeMap<>(more);
-      settings.put("flush.messages", "1");
-      settings.put("min.insync.replicas", String.valueOf(Math.min(2, copies)));
-      settings.put("unclean.leader.election.enable", "false");
-      Map<Integer, List<Integer>> places = new TreeMap<>();
-      for (TopicPartitionInfo each : neighbours) {
-        if (ours.isPresent() && each.partition() < partitions && each.replicas().size() == copies) {
-          places.put(each.partition(), each.replicas().stream().map(Node::id).toList());
-        }
-      }
-      NewTopic wanted =
-          places.size() == partitions
-              ? new NewTopic(topic, places).configs(settings)
-              : new NewTopic(topic, partitions, (short) copies).configs(settings);
-      try {
-        connection.await("create topic '" + topic + "'", admin.createTopics(List.of(wanted)).all());
-      } catch (KafkaFailure e) {
-        if (!e.is(TopicExistsException.class)) {
-          throw e;
-        }
-      }
+    if (!exists(topic)) {
+      new TopicMaker(this, topic, partitions, more).make(neighbours);
     }
     return describe(topic).orElseThrow(() -> new IOException(missing(topic)));
+  }
+
+  /** Throws a message for the user unless this client may do all these things to a topic. */
+  public void requireAllowed(String topic, Set<AclOperation> wanted) throws IOException {
+    var options = new DescribeTopicsOptions().includeAuthorizedOperations(true);
+    Set<AclOperation> allowed =
+        onceKnown(
+                () ->
+                    connection.await(
+                        "describe topic '" + topic + "'",
+                        admin
+                            .describeTopics(List.of(topic), options)
+                            .allTopicNames()
+                            .thenApply(m -> m.get(topic))))
+            .map(TopicDescription::authorizedOperations)
+            .orElse(wanted);
+    var lacking = wanted.stream().filter(each -> !allowed.contains(each)).sorted().toList();
+    if (!lacking.isEmpty()) {
+      throw new IllegalArgumentException(
+          "Takt's login at %s lacks %s on topic '%s'; add the ACL"
+              .formatted(connection, lacking, topic));
+    }
   }
 
   /** An offset in each of a topic's first partitions, with its record's time where there is one. */
@@ -177,10 +170,6 @@ public final class Topics implements Closeable {
   @Override
   public void close() {
     admin.close(Duration.ZERO);
-  }
-
-  private int brokers() throws IOException {
-    return connection.await("list the brokers", admin.describeCluster().nodes()).size();
   }
 
   private interface Question<T> {

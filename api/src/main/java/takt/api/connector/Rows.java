@@ -1,5 +1,7 @@
 package takt.api.connector;
 
+import java.nio.charset.StandardCharsets;
+
 /** A cursor over some rows of one output. It starts before the first. */
 public interface Rows {
   /** Moves to the next row, if there is one. */
@@ -16,6 +18,11 @@ public interface Rows {
 
   /** The value of a {@code TEXT} or {@code JSON} column that is not null. */
   String getText(int column);
+
+  /** The same in UTF-8. Do not change it. */
+  default byte[] getUtf8(int column) {
+    return getText(column).getBytes(StandardCharsets.UTF_8);
+  }
 
   /** The row as a JSON object in UTF-8, with its columns' names as keys. */
   byte[] json();

@@ -11,7 +11,19 @@ import java.util.List;
  */
 public record SinkContext(String jobName, long jobId, List<Output> outputs) {
   /** One of the job's outputs, with the columns that {@code takt read} shows. */
-  public record Output(String name, List<Column> columns) {}
+  public record Output(String name, List<Column> columns) {
+    /** Whether the rows start with their batch, partition and offset. */
+    public boolean hasOrigin() {
+      return columns.size() >= 3
+          && columns
+              .subList(0, 3)
+              .equals(
+                  List.of(
+                      new Column("batch", Type.INTEGER),
+                      new Column("partition", Type.INTEGER),
+                      new Column("offset", Type.INTEGER)));
+    }
+  }
 
   public record Column(String name, Type type) {}
 

@@ -15,6 +15,14 @@ public record Published(long throughBatch) {
   public static final StoredFormat<Published> FORMAT =
       new StoredFormat<>("publishing progress", 1, Published.class);
 
+  /** The progress of a sink that has all batches before this one, as users count them. */
+  public static Published before(long shownBatch, Head head, boolean iterates) {
+    if (shownBatch == 0 || !iterates) {
+      return new Published(shownBatch - 1);
+    }
+    return new Published(head.firstIteration() < 0 ? -1 : head.firstIteration() + shownBatch - 1);
+  }
+
   /** Reads the progress of a job, which is boundless if its sink is not an outside one. */
   public static void read(Meta meta, JobSpec job, LongConsumer throughBatch) {
     if (!job.sink().isOutside()) {

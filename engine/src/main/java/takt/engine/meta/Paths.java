@@ -36,6 +36,11 @@ public final class Paths {
     return head(job) + "/" + firstBatch;
   }
 
+  /** Beside the tail, so that it is deleted with the log. */
+  public static String appended(long job) {
+    return head(job) + "/sink";
+  }
+
   public static String published(long job) {
     return PUBLISHED + "/" + job;
   }

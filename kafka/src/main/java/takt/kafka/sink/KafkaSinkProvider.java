@@ -5,12 +5,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.common.TopicPartitionInfo;
-import takt.api.connector.ShardWriter;
-import takt.api.connector.Sink;
+import org.apache.kafka.common.acl.AclOperation;
+import org.jspecify.annotations.Nullable;
+import takt.api.connector.LogSink;
 import takt.api.connector.SinkContext;
+import takt.api.connector.SinkContext.Column;
 import takt.api.connector.SinkProvider;
+import takt.kafka.Connection;
 import takt.kafka.KafkaAddress;
 import takt.kafka.TopicRisks;
 import takt.kafka.Topics;
@@ -18,14 +22,22 @@ import takt.kafka.Topics;
 /** Serves {@code kafka://HOST:PORT/TOPIC} as a sink. docs/kafka.md lists its options. */
 public final class KafkaSinkProvider implements SinkProvider {
   private static final List<String> OPTIONS =
-      List.of("format", "config", "accept", "shards", "partitions");
+      List.of("format", "config", "accept", "key", "partitions", "shards");
+
+  /** Each takes about 30 bytes of one entry in the metastore. */
+  private static final int MOST_PARTITIONS = 20_000;
+
+  /** Settings of Kafka's producer that would change what is written. The sink does not use it. */
+  private static final List<String> UNUSED_SETTINGS =
+      List.of("partitioner.class", "partitioner.ignore.keys", "interceptor.classes");
+
+  private static final List<String> COMPRESSIONS = List.of("none", "gzip", "snappy", "lz4", "zstd");
+
+  /** Brokers refuse an older write, which may be from a time when they still knew its producer. */
+  private static final Duration OLDEST_WRITE = Duration.ofHours(1);
 
   /** Takt's brokers keep records until a job trims them, which no job does for output. */
-  private static final Map<String, String> KEPT_A_WEEK =
-      Map.of("retention.ms", String.valueOf(Duration.ofDays(7).toMillis()));
-
-  private static final Map<String, String> COMPACTED =
-      Map.of("cleanup.policy", "compact", "segment.bytes", String.valueOf(4 << 20));
+  private static final Duration KEPT = Duration.ofDays(7);
 
   @Override
   public String scheme() {
@@ -36,72 +48,99 @@ public final class KafkaSinkProvider implements SinkProvider {
   public String pin(String text, SinkContext job) throws IOException {
     KafkaAddress address = KafkaAddress.parse(text, OPTIONS);
     String format = address.format().toString();
-    int shards = (int) address.number("shards", 1, 256, 1);
-    int partitions = (int) address.number("partitions", shards, 10_000, shards);
-    try (Topics topics = new Topics(address.connection())) {
-      Map<String, String> kept = topics.copiesIfOurs().isPresent() ? KEPT_A_WEEK : Map.of();
-      List<String> names = new ArrayList<>();
-      List<TopicPartitionInfo> first = List.of();
-      for (SinkContext.Output output : job.outputs()) {
-        String name = address.topic() + (names.isEmpty() ? "" : "." + output.name());
-        TopicDescription rows = topics.createIfMissing(name, partitions, kept, first);
-        prepareForRows(topics, address, rows, shards);
-        first = first.isEmpty() ? rows.partitions() : first;
-        names.add(name);
-      }
-      TopicDescription markers =
-          topics.createIfMissing(address.topic() + "._batches", 1, kept, first);
-      prepareForRows(topics, address, markers, 1);
-      TopicDescription progress =
-          topics.createIfMissing(address.topic() + "._progress", 1, COMPACTED, first);
-      new TopicRisks(topics, progress).refuseUnless(address.accepted());
-      if (!topics.settings(progress.name()).getOrDefault("cleanup.policy", "").equals("compact")) {
-        throw new IllegalArgumentException(
-            "topic '"
-                + progress.name()
-                + "' needs cleanup.policy=compact, or progress would expire");
-      }
-      return new PinnedSink(
-              topics.connection(),
-              names,
-              markers.name(),
-              progress.name(),
-              progress.topicId().toString(),
-              format,
-              shards)
-          .write();
+    String key = address.option("key").orElse(null);
+    checkKey(key, job);
+    int partitions =
+        (int) address.number("partitions", 1, 10_000, address.number("shards", 1, 256, 1));
+    Connection connection = address.connection();
+    checkSettings(connection.settings());
+    List<String> names = new ArrayList<>();
+    for (SinkContext.Output output : job.outputs()) {
+      names.add(address.topic() + (names.isEmpty() ? "" : "." + output.name()));
     }
+    PinnedSink pinned =
+        new PinnedSink(
+            connection, names, address.topic() + "._batches", format, key, null, null, null);
+    try (Topics topics = new Topics(connection)) {
+      Map<String, String> settings = new TreeMap<>();
+      settings.put("message.timestamp.before.max.ms", String.valueOf(OLDEST_WRITE.toMillis()));
+      if (topics.copiesIfOurs().isPresent()) {
+        settings.put("retention.ms", String.valueOf(KEPT.toMillis()));
+      } else {
+        // Brokers before 3.6 know the bound by this name, and the name that is refused is left out.
+        settings.put(
+            "message.timestamp.difference.max.ms", String.valueOf(OLDEST_WRITE.toMillis()));
+      }
+      int total = 0;
+      for (String name : pinned.allTopics()) {
+        TopicDescription topic =
+            topics.createIfMissing(name, name.equals(pinned.markers()) ? 1 : partitions, settings);
+        topics.requireAllowed(name, Set.of(AclOperation.READ, AclOperation.WRITE));
+        checkRisks(topics, address, topic);
+        total += topic.partitions().size();
+      }
+      if (total > MOST_PARTITIONS) {
+        throw new IllegalArgumentException(
+            "the sink's topics have %d partitions together, and a job can fill %d"
+                .formatted(total, MOST_PARTITIONS));
+      }
+    }
+    KafkaSink sink = new KafkaSink(pinned, job);
+    sink.reach();
+    long unused = sink.newProducerId();
+    return pinned.write();
   }
 
   @Override
-  public Sink open(String text, SinkContext job) throws IOException {
-    PinnedSink pinned = PinnedSink.read(text);
-    return new Sink() {
-      @Override
-      public int shards() {
-        return pinned.shards();
-      }
-
-      @Override
-      public ShardWriter claim(int shard) throws IOException {
-        return KafkaShardWriter.claim(pinned, job, shard);
-      }
-    };
+  public LogSink open(String text, SinkContext job) throws IOException {
+    return new KafkaSink(PinnedSink.read(text), job);
   }
 
-  private static void prepareForRows(
-      Topics topics, KafkaAddress address, TopicDescription topic, int shards) throws IOException {
+  private static void checkKey(@Nullable String key, SinkContext job) {
+    if (key == null) {
+      return;
+    }
+    SinkContext.Output first = job.outputs().get(0);
+    List<String> names = first.columns().stream().map(Column::name).toList();
+    if (!names.contains(key)) {
+      throw new IllegalArgumentException(
+          "key=%s is no column of the output '%s', which has %s"
+              .formatted(key, first.name(), String.join(", ", names)));
+    }
+    for (SinkContext.Output output : job.outputs()) {
+      if (output.columns().contains(new Column(key, SinkContext.Type.DOUBLE))) {
+        throw new IllegalArgumentException(
+            "key=%s is a double in the output '%s', and its text may differ between machines; use an integer or a text"
+                .formatted(key, output.name()));
+      }
+    }
+  }
+
+  private static void checkSettings(Map<String, String> settings) {
+    for (String name : UNUSED_SETTINGS) {
+      if (settings.containsKey(name)) {
+        throw new IllegalArgumentException(
+            "the config file sets "
+                + name
+                + ", which a sink cannot follow; remove it, and use key=COLUMN to choose partitions");
+      }
+    }
+    String compression = settings.getOrDefault("compression.type", "lz4").strip();
+    if (!COMPRESSIONS.contains(compression)) {
+      throw new IllegalArgumentException(
+          "the config file has compression.type=%s; use one of %s"
+              .formatted(compression, String.join(", ", COMPRESSIONS)));
+    }
+  }
+
+  private static void checkRisks(Topics topics, KafkaAddress address, TopicDescription topic)
+      throws IOException {
     TopicRisks risks = new TopicRisks(topics, topic);
     if (risks.isCompacted()) {
       throw new IllegalArgumentException(
-          "topic '%s' has cleanup.policy=compact, which needs keys, and rows have none; use delete"
+          "topic '%s' has cleanup.policy=compact, which would remove rows; use delete"
               .formatted(topic.name()));
     }
     risks.refuseUnless(address.accepted());
-    if (topic.partitions().size() < shards) {
-      throw new IllegalArgumentException(
-          "topic '%s' has %d partitions, but each of %d shards needs its own; add some"
-              .formatted(topic.name(), topic.partitions().size(), shards));
-    }
   }
 }

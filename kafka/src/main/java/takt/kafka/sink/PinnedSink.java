@@ -1,27 +1,32 @@
 package takt.kafka.sink;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import takt.connectors.Pins;
 import takt.kafka.Connection;
 
 /**
- * All that is fixed about a job's sink when it is submitted.
+ * All that is fixed about a job's sink when it is submitted. The last three are only in version 1,
+ * which published in transactions; see {@link OldProgress}.
  *
  * @param topics one for each of the job's outputs, in their order
  * @param markers the topic that lists whole batches
- * @param progress the topic in which shards store how far they are
- * @param progressId tells that topic from a later one of the same name
+ * @param key the column whose text is a record's key
  */
+@JsonInclude(JsonInclude.Include.NON_NULL)
 record PinnedSink(
     Connection connection,
     List<String> topics,
     String markers,
-    String progress,
-    String progressId,
     String format,
-    int shards) {
-  private static final int VERSION = 1;
+    @Nullable String key,
+    @Nullable String progress,
+    @Nullable String progressId,
+    @Nullable Integer shards) {
+  private static final int VERSION = 2;
 
   static PinnedSink read(String pinned) throws IOException {
     return Pins.read(pinned, VERSION, PinnedSink.class);
@@ -29,5 +34,9 @@ record PinnedSink(
 
   String write() throws IOException {
     return Pins.write(VERSION, this);
+  }
+
+  List<String> allTopics() {
+    return Stream.concat(topics.stream(), Stream.of(markers)).toList();
   }
 }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
 import java.io.StringWriter;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
@@ -29,7 +30,7 @@ final class RowEncoding {
     };
   }
 
-  static byte[] encode(Format format, Reject reject) throws IOException {
+  static byte[] encode(Format format, Reject reject) {
     return switch (format) {
       case JSON ->
           JsonNodeFactory.instance
@@ -46,7 +47,7 @@ final class RowEncoding {
     };
   }
 
-  private static byte[] csv(Reject reject) throws IOException {
+  private static byte[] csv(Reject reject) {
     StringWriter line = new StringWriter();
     try (CsvWriter csv = CsvWriter.builder().build(line)) {
       csv.writeRecord(
@@ -55,6 +56,8 @@ final class RowEncoding {
           Long.toString(reject.offset()),
           reject.reason(),
           reject.record());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
     return line.toString()
         .substring(0, line.getBuffer().length() - "\r\n".length())
@@ -85,7 +88,7 @@ final class RowEncoding {
       SinkContext.Type type = columns.get(i).type();
       nulls[i / 8] |= (byte) (row.isNull(i) ? 1 << (i % 8) : 0);
       if (type == SinkContext.Type.TEXT || type == SinkContext.Type.JSON) {
-        texts[i] = (row.isNull(i) ? "" : row.getText(i)).getBytes(UTF_8);
+        texts[i] = row.isNull(i) ? new byte[0] : row.getUtf8(i);
         sizeBytes += Integer.BYTES + texts[i].length;
       } else {
         sizeBytes += type == SinkContext.Type.BOOLEAN ? 1 : Long.BYTES;

@@ -4,276 +4,371 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static takt.kafka.SharedBroker.ADMIN;
+import static takt.kafka.SharedBroker.TOPICS;
 import static takt.kafka.SharedBroker.consume;
 import static takt.kafka.SharedBroker.createTopic;
 import static takt.kafka.SharedBroker.newName;
+import static takt.kafka.SharedBroker.send;
 import static takt.kafka.SharedBroker.values;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.clients.admin.TransactionDescription;
-import org.apache.kafka.clients.admin.TransactionState;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletionException;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
-import takt.api.connector.Rows;
+import takt.api.connector.LogException;
+import takt.api.connector.LogSink;
+import takt.api.connector.LogSink.Opening;
+import takt.api.connector.Logs;
+import takt.api.connector.Logs.Entry;
+import takt.api.connector.Logs.Tip;
 import takt.api.connector.ShardProgress;
-import takt.api.connector.ShardWriter;
-import takt.api.connector.Sink;
 import takt.api.connector.SinkContext;
-import takt.api.connector.SinkContext.Column;
-import takt.api.connector.SinkContext.Output;
 import takt.api.connector.WholeBatch;
 import takt.kafka.SharedBroker;
 
+/**
+ * The contract of {@link Logs} on a real broker. The simulator tests what the engine makes of it.
+ */
 @Timeout(120)
 class KafkaSinkTest {
-  private static final List<Output> OUTPUTS =
-      List.of(
-          new Output(
-              "words",
-              List.of(
-                  new Column("word", SinkContext.Type.TEXT),
-                  new Column("n", SinkContext.Type.INTEGER))),
-          new Output("rejects", List.of()));
+  private static final SinkContext JOB = new SinkContext("job", 7, Word.OUTPUTS);
+  private static final Logs.Spread NARROW = new Logs.Spread(0, 1);
+
+  /** The last log of a sink whose two outputs have one partition each. */
+  private static final int MARKERS = 2;
 
   private final String topic = newName();
+  private final List<Logs> opened = new ArrayList<>();
+  private List<Tip> starts;
+  private Logs logs;
+
+  @AfterEach
+  void close() {
+    opened.forEach(Logs::close);
+  }
 
   @Test
-  void aStalePublisherThatClaimsLastWritesNothingTwice() throws Exception {
-    Sink sink = open("", 1);
-    try (ShardWriter rightful = sink.claim(0)) {
-      publish(rightful, 0, "a");
-      rightful.write(1, 0, new Words("b"));
-      try (ShardWriter stale = sink.claim(0)) {
-        assertThat(stale.claimedAt().nextBatch()).isEqualTo(1);
-        assertThatIOException().isThrownBy(() -> rightful.commit(new ShardProgress(2, 2)));
-        publish(stale, 1, "b");
-        stale.write(2, 0, new Words("c"));
-        try (ShardWriter again = sink.claim(0)) {
-          assertThat(again.claimedAt()).isEqualTo(new ShardProgress(2, 2));
-          assertThatIOException().isThrownBy(() -> stale.commit(new ShardProgress(3, 3)));
-          publish(again, 2, "c");
-        }
+  void aLogTakesOnlyItsNextIndexWhoeverElseWritesThere() throws Exception {
+    begin(sink(""));
+    Tip start = starts.get(0);
+    Tip two = append(0, start, "a", "b");
+    assertThat(append(0, start, "a", "b")).as("an exact repeat").isEqualTo(two);
+    send(topic, 0, System.currentTimeMillis(), "stranger");
+
+    assertThatThrownBy(() -> append(0, start, "a", "b", "c")).hasMessageContaining("OUT_OF_ORDER");
+    assertThatThrownBy(() -> append(0, new Tip(3, 3, two.identity()), "d"))
+        .hasMessageContaining("OUT_OF_ORDER");
+    assertThat(logs.find(0, start).get()).isEqualTo(new Tip(2, 3, two.identity()));
+    assertThat(append(0, two, "c")).isEqualTo(new Tip(3, 4, two.identity()));
+
+    assertThat(values(topic)).containsExactly("a", "b", "stranger", "c");
+    assertThat(consume(topic).get(0).headers().lastHeader("batch").value())
+        .asString()
+        .isEqualTo("0");
+  }
+
+  @Test
+  void aLostEndIsFoundAndAWritePastItIsDamage() throws Exception {
+    begin(sink(""));
+    Tip beyond = new Tip(5, 5, starts.get(0).identity());
+    assertThat(logs.find(0, beyond).get().entries()).isZero();
+    Tip two = append(0, starts.get(0), "a", "b");
+    assertThat(logs.find(0, beyond).get()).isEqualTo(two);
+
+    // This broker has never heard of the producer in the second log, and takes any sequence.
+    assertThatThrownBy(() -> append(1, new Tip(5, 5, starts.get(1).identity()), "f"))
+        .cause()
+        .isInstanceOfSatisfying(
+            LogException.class, e -> assertThat(e.kind()).isEqualTo(LogException.Kind.LOST));
+  }
+
+  @Test
+  void deletedRecordsCountOnlyIfTheBrokerKnowsWhoseTheyWere() throws Exception {
+    begin(sink(""));
+    Tip two = append(0, starts.get(0), "a", "b");
+    send(topic + ".rejects", 0, System.currentTimeMillis(), "stranger");
+    ADMIN
+        .deleteRecords(
+            Map.of(
+                new TopicPartition(topic, 0),
+                RecordsToDelete.beforeOffset(2),
+                new TopicPartition(topic + ".rejects", 0),
+                RecordsToDelete.beforeOffset(1)))
+        .all()
+        .get();
+
+    assertThat(logs.find(0, starts.get(0)).get()).isEqualTo(two);
+    assertThatThrownBy(() -> logs.find(1, starts.get(1)).join())
+        .hasMessageContaining("were deleted");
+  }
+
+  @Test
+  void aTopicThatIsMadeAnewGetsOnlyLaterRows() throws Exception {
+    begin(sink(""));
+    Tip two = append(0, starts.get(0), "a", "b");
+    ADMIN.deleteTopics(List.of(topic)).all().get();
+    createTopic(topic, 1, Map.of());
+
+    Tip found = null;
+    while (found == null || found.identity() == two.identity()) {
+      found = logs.find(0, two).exceptionally(e -> null).get();
+    }
+    assertThat(append(0, found, "c").entries()).isEqualTo(3);
+    assertThat(logs.find(0, two).get().entries()).isEqualTo(3);
+    assertThat(values(topic)).containsExactly("c");
+  }
+
+  @Test
+  void sequencesWrap() throws Exception {
+    long wrap = 1L << 31;
+    begin(sink(""));
+    Tip before = new Tip(wrap - 1, 0, starts.get(0).identity());
+    Tip after = append(0, append(0, before, "a", "b"), "c");
+    assertThat(logs.find(0, before).get())
+        .isEqualTo(after)
+        .extracting(Tip::entries)
+        .isEqualTo(wrap + 2);
+
+    assertThat(TipSearch.entriesAt(10, 14, wrap + 5))
+        .as("a whole turn behind")
+        .isEqualTo(wrap + 15);
+    assertThat(TipSearch.entriesAt(10, 14, wrap + 6)).as("and others have written").isNegative();
+    assertThat(TipSearch.entriesAt(wrap + 1, (int) (wrap - 3), -3)).isEqualTo(wrap - 2);
+  }
+
+  @Test
+  void aStaleWriteIsRefused() throws Exception {
+    begin(sink(""));
+    var stale = new Logs.Append(0, starts.get(0), List.of(logs.encode(0, 0, new Word("a"))));
+    assertThatThrownBy(
+            () -> logs.append(List.of(stale), System.currentTimeMillis() - 7_200_000).get(0).join())
+        .hasMessageContaining("INVALID_TIMESTAMP");
+  }
+
+  @Test
+  void keysGoWhereKafkasProducerPutsThem() throws Exception {
+    begin(sink("key=word&partitions=5"));
+    try (Producer<byte[], byte[]> producer = SharedBroker.producer(Map.of())) {
+      for (String word : List.of("a", "bb", "ccc", "ö", "")) {
+        Entry entry = logs.encode(0, 0, new Word(word));
+        assertThat(entry.key()).isEqualTo(word.getBytes(UTF_8));
+        assertThat(logs.logOf(0, new Word(word), NARROW, 0))
+            .isEqualTo(
+                producer
+                    .send(new ProducerRecord<>(topic, entry.key(), entry.value()))
+                    .get()
+                    .partition());
       }
     }
-    assertThat(values(topic)).containsExactly("a", "b", "c");
-    assertThat(consume(topic))
-        .map(record -> new String(record.headers().lastHeader("batch").value(), UTF_8))
-        .containsExactly("0", "1", "2");
-    assertThat(values(topic + "._batches"))
-        .hasSize(3)
-        .endsWith(
-            """
-            {"version":1,"job":"job","batch":2,"last_batch":2,"records":1,\
-            "digest":"00000000000000ff"}\
-            """);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> sink("key=card"))
+        .withMessageContaining("word, n");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> sink("key=n"))
+        .withMessageContaining("double");
   }
 
   @Test
-  void aClaimFencesBothIdsOfTheWriterBefore() throws Exception {
-    Sink sink = open("", 10);
-    ShardWriter before = sink.claim(0);
-    for (int batch = 0; batch < 3; batch++) {
-      publish(before, batch, "w" + batch);
-    }
-    try (ShardWriter stale = before;
-        ShardWriter next = sink.claim(0)) {
-      assertThatIOException().isThrownBy(() -> publish(stale, 3, "stale"));
-      publish(next, next.claimedAt().nextBatch(), "w3");
-    }
-    assertThat(values(topic)).containsExactly("w0", "w1", "w2", "w3");
-    assertThat(ADMIN.describeProducers(List.of(new TopicPartition(topic, 0))).all().get().values())
-        .singleElement()
-        .satisfies(partition -> assertThat(partition.activeProducers()).hasSize(2));
-  }
-
-  @Test
-  void anExpiredTransactionIsWrittenAgainOnce(@TempDir Path dir) throws Exception {
-    Path file = Files.writeString(dir.resolve("brief"), "transaction.timeout.ms=2000");
-    Sink sink = open("config=" + file, 2);
-    try (ShardWriter frozen = sink.claim(0)) {
-      frozen.write(0, 0, new Words("a"));
-      while (transaction(2).state() != TransactionState.COMPLETE_ABORT) {
-        Thread.sleep(50);
-      }
-      assertThatIOException().isThrownBy(() -> frozen.commit(new ShardProgress(1, 1)));
-    }
-    try (ShardWriter next = sink.claim(0)) {
-      assertThat(next.claimedAt()).isEqualTo(ShardProgress.START);
-      publish(next, 0, "a");
-    }
-    assertThat(values(topic)).containsExactly("a");
-  }
-
-  @Test
-  void aRowTooLargeForTheBrokerGoesToRejects() throws Exception {
+  void writesFitTheBrokersLimitAndALargerRowGoesToRejects() throws Exception {
     createTopic(topic, 1, Map.of("max.message.bytes", "2000"));
-    try (ShardWriter writer = open("", 3).claim(0)) {
-      publish(writer, 0, "a", "x".repeat(2_001), "y".repeat(1_800));
+    begin(sink(""));
+    SplittableRandom random = new SplittableRandom(1);
+    List<String> words = new ArrayList<>(List.of("y".repeat(1_800)));
+    for (int i = 0; i < 300; i++) {
+      words.add(
+          i < 150 ? "z".repeat(100) : Long.toHexString(random.nextLong()) + random.nextLong());
     }
-    assertThat(values(topic)).containsExactly("a", "y".repeat(1_800));
-    assertThat(values(topic + ".rejects"))
-        .singleElement()
+    for (Tip tip = starts.get(0); tip.entries() < words.size(); ) {
+      tip = append(0, tip, words.subList((int) tip.entries(), words.size()).toArray(String[]::new));
+    }
+    assertThat(values(topic)).isEqualTo(words);
+
+    Word large = new Word("x".repeat(2_001));
+    assertThat(logs.logOf(0, new Word(words.get(0)), NARROW, 0)).isZero();
+    assertThat(logs.logOf(0, large, NARROW, 0)).isEqualTo(1);
+    assertThat(logs.encode(0, 0, large).value())
         .asString()
         .contains("\"batch\":0", "2001 bytes", "max.message.bytes=2000", "xxxx");
   }
 
   @Test
-  void shardsKeepToTheirOwnPartitionsAndSeeEachOthersProgress() throws Exception {
-    Sink sink = open("shards=2&partitions=4", 4);
-    try (ShardWriter even = sink.claim(0);
-        ShardWriter odd = sink.claim(1)) {
-      for (int batch = 0; batch < 150; batch++) {
-        odd.commit(new ShardProgress(batch, batch));
-        if (batch < 2) {
-          publish(even, batch, "even");
-          publish(odd, batch, "odd");
-        }
-      }
-      assertThat(awaitOthers(even, 149)).isEqualTo(149);
-      assertThat(awaitOthers(odd, 2)).isEqualTo(2);
-    }
-    assertThat(values(topic)).containsExactly("even", "odd", "even", "odd");
-    try (ShardWriter even = sink.claim(0);
-        ShardWriter ofAnotherJob = open("", 5).claim(0)) {
-      assertThat(even.claimedAt().nextBatch()).as("found far back").isEqualTo(2);
-      assertThat(ofAnotherJob.claimedAt()).isEqualTo(ShardProgress.START);
-    }
+  void markersTellHowFarALineOfJobsHasComeAndBetrayARival() throws Exception {
+    LogSink sink = sink("");
+    begin(sink);
+    Logs first = logs;
+    assertThat(sink.filled()).isEqualTo(ShardProgress.START);
+    Tip listed = list(new WholeBatch(2, 2, 1, 255));
+    assertThat(values(topic + "._batches"))
+        .containsExactly(
+            """
+            {"version":1,"job":"job","batch":2,"last_batch":2,"records":1,\
+            "digest":"00000000000000ff"}\
+            """);
+    assertThat(sink.filled()).isEqualTo(new ShardProgress(3, 3));
+    assertThat(
+            new KafkaSink(((KafkaSink) sink).pinned(), new SinkContext("job", 8, Word.OUTPUTS))
+                .filled())
+        .isEqualTo(ShardProgress.START);
+
+    begin(sink);
+    list(new WholeBatch(3, 3, 1, 255));
+    assertThatThrownBy(() -> first.find(MARKERS, listed).join())
+        .hasMessageContaining("another job");
   }
 
   @Test
-  void nothingIsPublishedAgainAfterTheProgressTopicIsMadeAnew() throws Exception {
-    Sink sink = open("", 6);
-    ADMIN.deleteTopics(List.of(topic + "._progress")).all().get();
-    createTopic(topic + "._progress", 1, Map.of());
-    assertThatIOException().isThrownBy(() -> sink.claim(0)).withMessageContaining("._progress");
-  }
-
-  @Test
-  void aTopicThatCouldLoseOutputIsRefused() throws Exception {
-    createTopic(topic, 1, Map.of("flush.messages", "5"));
-    assertThatIllegalArgumentException()
-        .isThrownBy(() -> open("", 7))
-        .withMessageContaining("flush.messages=5");
-  }
-
-  @Test
-  void storedFormsOfVersion1AreStillReadAndWritten() throws Exception {
-    String progress = "{\"version\":1,\"next_batch\":7,\"next_whole\":5}";
-    assertThat(ProgressLog.decode(progress.getBytes(UTF_8))).isEqualTo(new ShardProgress(7, 5));
+  void aSinkOfVersion1GoesOnWhereEachShardStood() throws Exception {
+    sink("");
+    String progress = createTopic(topic + "._progress", 1, Map.of("cleanup.policy", "compact"));
     String pin =
         """
-        {"version":1,"connection":{"bootstrap":"h:1","settings":{}},"topics":["t","t.rejects"],\
-        "markers":"t._batches","progress":"t._progress","progress_id":"id","format":"csv",\
+        {"version":1,"connection":{"bootstrap":"%s","settings":{}},"topics":["%2$s","%2$s.rejects"],\
+        "markers":"%2$s._batches","progress":"%2$s._progress","progress_id":"%3$s","format":"csv",\
         "shards":2}\
+        """
+            .formatted(
+                SharedBroker.BOOTSTRAP, topic, TOPICS.describe(progress).orElseThrow().topicId());
+    LogSink sink = new KafkaSinkProvider().open(pin, JOB);
+    try (var even = oldWriter("0");
+        var odd = oldWriter("1-b")) {
+      oldTransaction(even, 0, "committed", 7, 5);
+      even.commitTransaction();
+      oldTransaction(odd, 1, "committed too", 6, 6);
+      odd.commitTransaction();
+      oldTransaction(odd, 1, "open", 8, 8);
+
+      assertThat(begin(sink).firstBatch()).isEqualTo(5);
+      assertThatThrownBy(odd::commitTransaction).isInstanceOf(KafkaException.class);
+    }
+    assertThat(List.of(logs.wants(5, 1), logs.wants(6, 1), logs.wants(6, 2), logs.wants(7, 2)))
+        .containsExactly(false, true, false, true);
+    append(0, logs.find(0, starts.get(0)).get(), "appended");
+    assertThat(values(topic)).containsExactly("committed", "committed too", "appended");
+    assertThat(sink.filled()).isEqualTo(new ShardProgress(7, 5));
+
+    ADMIN.deleteTopics(List.of(progress)).all().get();
+    createTopic(progress, 1, Map.of());
+    assertThatIOException().isThrownBy(sink::begin).withMessageContaining("._progress");
+  }
+
+  @Test
+  void whatTheSinkCouldNotKeepToIsRefusedAtSubmit(@TempDir Path dir) throws Exception {
+    for (String setting :
+        List.of(
+            "acks=1",
+            "partitioner.class=x.Y",
+            "compression.type=zip",
+            "bootstrap.servers=other:1")) {
+      Path file = Files.writeString(dir.resolve("client"), setting);
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> sink("config=" + file))
+          .withMessageContaining(setting.substring(0, setting.indexOf('=')));
+    }
+    createTopic(topic, 1, Map.of("flush.messages", "5"));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> sink(""))
+        .withMessageContaining("flush.messages=5");
+
+    Path patient =
+        Files.writeString(
+            dir.resolve("client"), "acks=all\nrequest.timeout.ms=30000\ncompression.type=zstd");
+    begin(sink("accept=flush.messages&config=" + patient));
+    assertThat(append(0, starts.get(0), "a").entries()).isOne();
+  }
+
+  @Test
+  void aSettingThatTheBrokersRefuseIsLeftOut() throws Exception {
+    TOPICS.createIfMissing(
+        topic, 1, Map.of("segment.bytes", "1", "no.such.setting", "1", "retention.ms", "-1"));
+    assertThat(TOPICS.settings(topic))
+        .containsEntry("retention.ms", "-1")
+        .containsEntry("flush.messages", "1");
+    assertThatIOException()
+        .isThrownBy(() -> TOPICS.createIfMissing(newName(), 1, Map.of("cleanup.policy", "never")));
+  }
+
+  @Test
+  void storedFormsStayAsTheyAre() throws Exception {
+    String pin =
+        """
+        {"version":2,"connection":{"bootstrap":"h:1","settings":{}},"topics":["t","t.rejects"],\
+        "markers":"t._batches","format":"csv","key":"card"}\
         """;
     assertThat(PinnedSink.read(pin).write()).isEqualTo(pin);
-    try (ShardWriter writer = open("format=binary", 8).claim(0)) {
-      publish(writer, 0, "hi");
-    }
-    assertThat(HexFormat.of().formatHex(consume(topic).get(0).value()))
+    String plan =
+        """
+        {"version":1,"producer_id":9,"topics":[{"name":"t","partitions":2,"max_batch_bytes":1000,\
+        "compression":"lz4"}],"old_shards":[7,6]}\
+        """;
+    assertThat(Plan.read(plan).write()).isEqualTo(plan);
+    begin(sink("format=binary"));
+    assertThat(HexFormat.of().formatHex(logs.encode(0, 0, new Word("hi")).value()))
         .isEqualTo("020000006869" + "0000000000000000" + "02");
   }
 
-  /** Each commit raises the epoch of one of two ids, which has 15 bits, so this takes minutes. */
-  @Test
-  @Timeout(3_600)
-  @EnabledIfSystemProperty(named = "takt.slow", matches = "true")
-  void theProducerEpochRollsOverWithoutALossOrARepeat() throws Exception {
-    int batches = 2 * (Short.MAX_VALUE + 100);
-    Sink sink = open("", 9);
-    try (ShardWriter stale = sink.claim(0);
-        ShardWriter writer = sink.claim(0)) {
-      long firstId = transaction(9).producerId();
-      for (int batch = 0; batch < batches; batch++) {
-        publish(writer, batch, "w" + batch);
-      }
-      assertThat(transaction(9).producerId()).isNotEqualTo(firstId);
-      assertThatIOException().isThrownBy(() -> publish(stale, 0, "w0"));
-    }
-    assertThat(values(topic)).hasSize(batches).doesNotHaveDuplicates();
-  }
-
-  private Sink open(String options, long jobId) throws IOException {
-    SinkContext job = new SinkContext("job", jobId, OUTPUTS);
+  private LogSink sink(String options) throws IOException {
     KafkaSinkProvider provider = new KafkaSinkProvider();
-    return provider.open(provider.pin(SharedBroker.address(topic, options), job), job);
+    return provider.open(provider.pin(SharedBroker.address(topic, options), JOB), JOB);
   }
 
-  private TransactionDescription transaction(long jobId) throws Exception {
-    String id = "takt-" + topic + "-" + jobId + "-0";
-    return ADMIN.describeTransactions(List.of(id)).description(id).get();
+  private Opening begin(LogSink sink) throws IOException {
+    Opening opening = sink.begin();
+    starts = opening.tips();
+    logs = sink.open(opening.plan());
+    opened.add(logs);
+    return opening;
   }
 
-  private static long awaitOthers(ShardWriter writer, long wanted) throws IOException {
-    long found = -1;
-    while (found < wanted) {
-      found = writer.othersNextBatch(wanted);
-    }
-    return found;
+  /** Throws a {@link CompletionException} if the log refuses. */
+  private Tip append(int log, Tip at, String... words) {
+    return append(
+        log, at, Arrays.stream(words).map(word -> logs.encode(0, 0, new Word(word))).toList());
   }
 
-  private static void publish(ShardWriter writer, long batch, String... words) throws IOException {
-    writer.write(batch, 0, new Words(words));
-    writer.whole(new WholeBatch(batch, batch, words.length, 255));
-    writer.commit(new ShardProgress(batch + 1, batch + 1));
+  private Tip append(int log, Tip at, List<Entry> entries) {
+    return logs.append(List.of(new Logs.Append(log, at, entries)), System.currentTimeMillis())
+        .get(0)
+        .join();
   }
 
-  /** Rows of a text and a null, whose JSON and CSV are just the text. */
-  private static final class Words implements Rows {
-    private final String[] words;
-    private int row = -1;
+  private Tip list(WholeBatch batch) {
+    return append(MARKERS, starts.get(MARKERS), List.of(logs.encode(batch)));
+  }
 
-    Words(String... words) {
-      this.words = words;
-    }
+  private Producer<byte[], byte[]> oldWriter(String name) {
+    var producer =
+        SharedBroker.producer(Map.of("transactional.id", "takt-" + topic + "-7-" + name));
+    producer.initTransactions();
+    return producer;
+  }
 
-    @Override
-    public boolean next() {
-      return ++row < words.length;
-    }
-
-    @Override
-    public boolean isNull(int column) {
-      return column == 1;
-    }
-
-    @Override
-    public long getLong(int column) {
-      throw new AssertionError();
-    }
-
-    @Override
-    public double getDouble(int column) {
-      throw new AssertionError();
-    }
-
-    @Override
-    public boolean getBoolean(int column) {
-      throw new AssertionError();
-    }
-
-    @Override
-    public String getText(int column) {
-      return words[row];
-    }
-
-    @Override
-    public byte[] json() {
-      return words[row].getBytes(UTF_8);
-    }
-
-    @Override
-    public byte[] csv() {
-      return json();
-    }
+  private void oldTransaction(
+      Producer<byte[], byte[]> writer, int shard, String word, long next, long whole)
+      throws Exception {
+    String progress = "{\"version\":1,\"next_batch\":%d,\"next_whole\":%d}".formatted(next, whole);
+    writer.beginTransaction();
+    writer.send(new ProducerRecord<>(topic, word.getBytes(UTF_8))).get();
+    writer
+        .send(
+            new ProducerRecord<>(
+                topic + "._progress", ("7/" + shard).getBytes(UTF_8), progress.getBytes(UTF_8)))
+        .get();
   }
 }

@@ -3,6 +3,7 @@ package takt.server.job;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import takt.api.connector.LogSink;
 import takt.api.connector.Semantics;
 import takt.api.connector.ShardProgress;
 import takt.api.connector.ShardWriter;
@@ -70,12 +71,20 @@ public final class Loader implements JobLoader {
         code.sinkContext(submission.name(), from == null ? jobId : from.descent().firstId());
     Endpoint endpoint = endpoint(address, provider.pin(address, context));
     if (from != null) {
-      try (Sink sink = provider.open(endpoint.pinned(), context);
-          ShardWriter first = sink.claim(0)) {
-        requireSeam(from, endpoint, first.claimedAt());
+      try (Sink sink = provider.open(endpoint.pinned(), context)) {
+        requireSeam(from, endpoint, filled(sink));
       }
     }
     return endpoint;
+  }
+
+  private static ShardProgress filled(Sink sink) throws IOException {
+    if (sink instanceof LogSink logs) {
+      return logs.filled();
+    }
+    try (ShardWriter first = sink.claim(0)) {
+      return first.claimedAt();
+    }
   }
 
   /**

@@ -5,23 +5,27 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import takt.api.connector.LogSink;
 import takt.api.connector.Sink;
 import takt.api.connector.SinkProvider;
 import takt.connectors.Providers;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
+import takt.engine.worker.Followers.Place;
 import takt.platform.Daemons;
 import takt.server.job.OpenJob;
 
 /**
- * One worker's share of one job's publishing. Shard s belongs to the worker of rank s modulo their
- * number, and rank 0 also reports progress. A shard that stays here carries on through a recovery.
+ * One worker's share of one job's publishing. The engine fills a {@link LogSink}. Of any other
+ * sink, shard s belongs to the worker of rank s modulo their number, and rank 0 also reports
+ * progress. A shard that stays here carries on through a recovery.
  */
 final class JobPublisher {
   private static final Logger LOG = LoggerFactory.getLogger(JobPublisher.class);
@@ -34,11 +38,10 @@ final class JobPublisher {
   /** How long the source may take to hear where a job has stopped. */
   private static final long LAST_WORD_MS = 1_000;
 
-  private record Place(int rank, int workers) {}
-
   private final JobLog log;
   private final OpenJob code;
   private final JobSpec spec;
+  private final LogFiller logs;
 
   /** The first batch that shard 0 does not know to be whole in the sink. */
   private final AtomicLong nextWhole = new AtomicLong();
@@ -51,17 +54,18 @@ final class JobPublisher {
   private final List<Chore> stopping = new ArrayList<>();
   private @Nullable Sink sink;
   private @Nullable Reporter reporter;
+  private boolean storing;
   private volatile @Nullable Place place;
 
-  JobPublisher(JobLog log, OpenJob code) {
+  JobPublisher(JobLog log, OpenJob code, LogFiller logs) {
+    this.logs = logs;
     this.log = log;
     this.code = code;
     spec = log.job().spec();
     control = Executors.newSingleThreadExecutor(Daemons.named("publish-" + spec.name()));
   }
 
-  void place(JobRecord attempt, int rank, int workers) {
-    Place next = new Place(rank, workers);
+  void place(JobRecord attempt, Place next) {
     place = next;
     control.execute(() -> moveTo(attempt, next));
   }
@@ -85,7 +89,7 @@ final class JobPublisher {
   private void moveTo(JobRecord attempt, Place next) {
     stopping.removeIf(Chore::hasEnded);
     for (int shard : List.copyOf(shards.keySet())) {
-      if (shard % next.workers() != next.rank()) {
+      if (shard % next.workers().size() != next.rank()) {
         stop(shards.remove(shard));
       }
     }
@@ -109,11 +113,25 @@ final class JobPublisher {
     try {
       Sink open = sink != null ? sink : openSink();
       sink = open;
-      for (int shard = at.rank(); shard < open.shards(); shard += at.workers()) {
+      if (open instanceof LogSink logSink) {
+        logs.place(
+            log.job(),
+            at,
+            logSink,
+            code.sinkContext(spec),
+            batch -> nextWhole.accumulateAndGet(batch, Math::max));
+        return true;
+      }
+      for (int shard = at.rank(); shard < open.shards(); shard += at.workers().size()) {
         if (!shards.containsKey(shard)) {
           ShardPublisher publisher = new ShardPublisher(log, open, shard, nextWhole);
           shards.put(shard, Chore.start(task("Publishing shard " + shard), RECLAIM_MS, publisher));
         }
+      }
+      if (reporter != null && !storing) {
+        storing = true;
+        reports.add(
+            Chore.start(task("Storing the progress"), STORE_EVERY_MS, reporter::storePublished));
       }
       return true;
     } catch (IOException | RuntimeException | LinkageError e) {
@@ -132,15 +150,13 @@ final class JobPublisher {
     reporter = next;
     reports.add(Chore.start(task("Reporting the progress"), TELL_EVERY_MS, next::tellCommitted));
     reports.add(Chore.start(task("Releasing the input"), RELEASE_EVERY_MS, next::tellReleased));
-    if (spec.sink().isOutside()) {
-      reports.add(Chore.start(task("Storing the progress"), STORE_EVERY_MS, next::storePublished));
-    }
   }
 
   private void stopReports() {
     reports.forEach(this::stop);
     reports.clear();
     reporter = null;
+    storing = false;
   }
 
   private void stop(@Nullable Chore chore) {
@@ -151,6 +167,7 @@ final class JobPublisher {
   }
 
   private void finish() throws IOException, InterruptedException {
+    CountDownLatch logsEnded = logs.end();
     shards.values().forEach(this::stop);
     if (reporter != null) {
       reporter.awaitTold(LAST_WORD_MS);
@@ -159,6 +176,7 @@ final class JobPublisher {
     for (Chore chore : stopping) {
       chore.finish();
     }
+    logsEnded.await();
     if (sink != null) {
       sink.close();
     }

@@ -9,6 +9,7 @@ import takt.base.World;
 import takt.client.Catalog;
 import takt.engine.job.JobRecord;
 import takt.engine.job.LoadedJob;
+import takt.engine.publish.Publishing;
 import takt.engine.worker.Followers;
 import takt.server.job.OpenJob;
 
@@ -22,6 +23,7 @@ public final class Publishers implements Followers {
   private final Map<LoadedJob, JobPublisher> loadings = new HashMap<>();
 
   private @Nullable Host host;
+  private @Nullable Publishing publishing;
 
   public Publishers(World world) {
     this.world = world;
@@ -30,13 +32,12 @@ public final class Publishers implements Followers {
   @Override
   public void join(Host host) {
     this.host = host;
+    publishing = new Publishing(world, host);
   }
 
   @Override
   public void follow(JobRecord job, LoadedJob code, Place place) {
-    loadings
-        .computeIfAbsent(code, unused -> start(job, (OpenJob) code))
-        .place(job, place.rank(), place.workers().size());
+    loadings.computeIfAbsent(code, unused -> start(job, (OpenJob) code)).place(job, place);
   }
 
   @Override
@@ -52,6 +53,8 @@ public final class Publishers implements Followers {
   private JobPublisher start(JobRecord job, OpenJob code) {
     Catalog catalog = new Catalog(world, METASTORE_PATIENCE);
     return new JobPublisher(
-        new JobLog(world, Objects.requireNonNull(host).blocks(), catalog, job), code);
+        new JobLog(world, Objects.requireNonNull(host).blocks(), catalog, job),
+        code,
+        new LogFiller(world.loop(), Objects.requireNonNull(publishing)));
   }
 }

@@ -47,8 +47,7 @@ final class Pump {
   private long committedNanos = System.nanoTime();
 
   /** The reader starts at the claimed progress's {@code nextWhole}. */
-  Pump(JobReader reader, ShardWriter writer, boolean tellsWhole, LongConsumer wholeBefore)
-      throws IOException {
+  Pump(JobReader reader, ShardWriter writer, boolean tellsWhole, LongConsumer wholeBefore) {
     this.reader = reader;
     this.writer = writer;
     this.tellsWhole = tellsWhole;

@@ -9,6 +9,7 @@ import takt.api.connector.Position;
 import takt.api.connector.Source;
 import takt.engine.job.JobRecord;
 import takt.engine.log.Head;
+import takt.engine.log.Published;
 
 /**
  * Passes on how far a job is: to its source, and to the engine. Each report has a thread of its
@@ -68,13 +69,8 @@ final class Reporter {
   /** The last batch, as the log counts them, whose output is where the user wants it. */
   private long doneThrough(Head head) {
     JobRecord job = log.job();
-    long whole = nextWhole.get();
-    if (!job.spec().sink().isOutside()) {
-      return head.committed();
-    }
-    if (whole == 0 || !job.traits().iterates()) {
-      return whole - 1;
-    }
-    return head.firstIteration() < 0 ? -1 : head.firstIteration() + whole - 1;
+    return job.spec().sink().isOutside()
+        ? Published.before(nextWhole.get(), head, job.traits().iterates()).throughBatch()
+        : head.committed();
   }
 }

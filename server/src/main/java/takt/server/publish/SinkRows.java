@@ -4,15 +4,15 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
-import takt.api.connector.Rows;
 import takt.client.CsvRows;
 import takt.client.JsonRows;
 import takt.client.RowWriter;
+import takt.engine.publish.RowCursor;
 import takt.runtime.OutputSchema;
 import takt.runtime.RowReader;
 
 /** One output's rows, as a sink sees them. */
-final class SinkRows implements Rows {
+final class SinkRows implements RowCursor {
   private static final class Line extends ByteArrayOutputStream {
     byte[] takeWithoutEnd() {
       byte[] line = Arrays.copyOf(buf, count - 1);
@@ -27,13 +27,14 @@ final class SinkRows implements Rows {
   private final RowWriter csv;
   private boolean hadRows;
 
-  SinkRows(OutputSchema schema) throws IOException {
+  SinkRows(OutputSchema schema) {
     row = new RowReader(schema);
     json = new JsonRows(schema, line);
     csv = new CsvRows(schema, line);
   }
 
-  SinkRows open(byte[] rows) {
+  @Override
+  public SinkRows open(byte[] rows) {
     row.open(rows);
     hadRows = false;
     return this;
@@ -74,6 +75,11 @@ final class SinkRows implements Rows {
   @Override
   public String getText(int column) {
     return row.getText(column);
+  }
+
+  @Override
+  public byte[] getUtf8(int column) {
+    return row.getUtf8(column);
   }
 
   @Override

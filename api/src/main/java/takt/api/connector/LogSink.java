@@ -1,0 +1,37 @@
+package takt.api.connector;
+
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * A sink that is made of append-only {@link Logs}, such as Kafka's partitions. It needs no
+ * transactions and no fencing: Takt gives each row a fixed index in one log, and a log takes only
+ * the index that is next. Takt keeps the progress, and spreads the logs over the workers.
+ */
+public interface LogSink extends Sink {
+  /**
+   * Where a job's publishing starts. Takt stores one opening for a job, and uses no other.
+   *
+   * @param plan all that {@link #open} needs; it must carry a format version
+   * @param firstBatch the first batch that is not whole in the sink
+   * @param tips one for each log, with no entries
+   */
+  record Opening(String plan, long firstBatch, List<Logs.Tip> tips) {}
+
+  /** Decides the logs of a job. Blocks, and may be called again if the result is not stored. */
+  Opening begin() throws IOException;
+
+  /** Does not wait for the network. */
+  Logs open(String plan) throws IOException;
+
+  /** Returns if this machine reaches all of the sink. Blocks. */
+  void reach() throws IOException;
+
+  /** How far earlier jobs with the same {@link SinkContext#jobId} have filled the sink. Blocks. */
+  ShardProgress filled() throws IOException;
+
+  @Override
+  default ShardWriter claim(int shard) {
+    throw new UnsupportedOperationException("a sink of logs has no shards to claim");
+  }
+}

@@ -1,0 +1,85 @@
+package takt.api.connector;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The logs of a {@link LogSink}, numbered from 0. The last one lists whole batches. Thread-safe,
+ * and no call waits for the network. A future fails with a {@link LogException}.
+ *
+ * <p>Several workers may append to one log at once, and a request may arrive late. They all have
+ * the same entry for an index, so {@link #wants} and {@link #logOf} must give the same answers on
+ * every machine, for as long as the job lives.
+ */
+public interface Logs extends AutoCloseable {
+  /**
+   * A point up to which a log is durable.
+   *
+   * @param entries how many of this job's lie before it
+   * @param offset the sink's own position, which also counts what others have written
+   * @param identity tells the log from a later one of the same name
+   */
+  record Tip(long entries, long offset, long identity) {}
+
+  /**
+   * An encoded row.
+   *
+   * @param batch to be stored beside the value; negative if the value says it
+   */
+  record Entry(byte @Nullable [] key, byte[] value, long batch) {}
+
+  /** The entries that come next after a tip. */
+  record Append(int log, Tip at, List<Entry> entries) {}
+
+  /**
+   * Where a row goes that may go anywhere. Small batches stay in one log, where they can share a
+   * write.
+   *
+   * @param turn changes about ten times a second
+   * @param width how many logs the batch can fill
+   */
+  record Spread(long turn, long width) {
+    /** One of {@code choices}, for a row with this hash. */
+    public int choose(int choices, long hash) {
+      return Math.floorMod(turn + Math.floorMod(hash, Math.min(width, choices)), choices);
+    }
+  }
+
+  /** How many publishers can share the work evenly, if each takes every n-th log. */
+  int width();
+
+  /**
+   * Whether a piece of a batch is to be published.
+   *
+   * @param piece the index of a block in its manifest; 0 for the rows in the manifest itself
+   */
+  default boolean wants(long batch, int piece) {
+    return true;
+  }
+
+  /** The log of the cursor's row. */
+  int logOf(int output, Rows row, Spread spread, long hash);
+
+  Entry encode(long batch, int output, Rows row);
+
+  /** An entry for the last log. */
+  Entry encode(WholeBatch batch);
+
+  /**
+   * Finds out how far a log is durable. The answer may be stale, and is lower than the known tip if
+   * the log has lost its end.
+   */
+  CompletableFuture<Tip> find(int log, Tip known);
+
+  /**
+   * Stores the first entries of each append, at least one, unless they would leave a gap or repeat
+   * an index. Each future has the tip after them. It may compute, such as to compress.
+   *
+   * @param timeMs the Unix time; each tip was confirmed at most two minutes before it
+   */
+  List<CompletableFuture<Tip>> append(List<Append> appends, long timeMs);
+
+  @Override
+  void close();
+}

@@ -1,0 +1,106 @@
+package takt.engine.publish;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import takt.base.Metastore;
+import takt.engine.job.JobRecord;
+import takt.engine.log.Head;
+import takt.engine.log.LogReader;
+import takt.engine.meta.Meta;
+import takt.engine.meta.Paths;
+import takt.engine.meta.Scope;
+import takt.store.Blocks;
+
+/** Reads a job's commit log as {@link Output}s, one read at a time. */
+final class OutputLog {
+  private final Meta meta;
+  private final LogReader log;
+  private final JobRecord job;
+  private final long firstBatch;
+  private final Metastore.Watch watch;
+  private @Nullable Runnable onChange;
+  private long changes;
+
+  /** No output starts before {@code firstBatch}, even if a run of empty batches does. */
+  OutputLog(Scope scope, Blocks blocks, JobRecord job, long firstBatch) {
+    this.job = job;
+    this.firstBatch = firstBatch;
+    meta = new Meta(scope);
+    log = new LogReader(scope, blocks, job.id());
+    watch = scope.world().metastore().watch(Paths.head(job.id()), scope.guard(this::changed));
+  }
+
+  /**
+   * Waits until a batch is committed, and answers with its output and perhaps later ones. The list
+   * is empty if the batch is no longer kept.
+   */
+  void read(long batch, Consumer<List<Output>> answer) {
+    long changesBefore = changes;
+    Runnable later =
+        () -> {
+          if (changes == changesBefore) {
+            onChange = () -> read(batch, answer);
+          } else {
+            read(batch, answer);
+          }
+        };
+    if (!job.traits().iterates()) {
+      read(batch, 0, answer, later);
+      return;
+    }
+    meta.recent(
+        Paths.head(job.id()),
+        found -> {
+          Head head = found == null ? Head.EMPTY : Head.FORMAT.decode(found.data());
+          if (head.shownCommitted(true) < batch) {
+            later.run();
+          } else if (batch > 0) {
+            read(batch, head.firstIteration(), answer, later);
+          } else if (head.firstKept() > 0) {
+            answer.accept(List.of());
+          } else {
+            log.readAll(
+                head,
+                0,
+                head.firstIteration(),
+                all -> answer.accept(List.of(Output.of(0, 0, all))));
+          }
+        });
+  }
+
+  void close() {
+    watch.cancel();
+  }
+
+  private void read(long batch, long zero, Consumer<List<Output>> answer, Runnable later) {
+    log.read(
+        zero + batch,
+        result -> {
+          if (result instanceof LogReader.Batches batches) {
+            answer.accept(
+                batches.manifests().stream()
+                    .map(
+                        m ->
+                            Output.of(
+                                Math.max(firstBatch, m.batch() - zero),
+                                m.lastBatch() - zero,
+                                List.of(m)))
+                    .toList());
+          } else if (result instanceof LogReader.Trimmed) {
+            answer.accept(List.of());
+          } else {
+            later.run();
+          }
+        });
+  }
+
+  private void changed() {
+    changes++;
+    Runnable waiting = onChange;
+    onChange = null;
+    if (waiting != null) {
+      waiting.run();
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package takt.engine.publish;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import takt.base.Post;
+import takt.base.Post.Route;
+import takt.engine.meta.Scope;
+
+/**
+ * Tells a job's other publishers how far this one is, and hears how far they are. News that is late
+ * is asked for, directly and through another worker.
+ */
+final class Partners {
+  /** How long news also takes the way by which it was last asked for. */
+  private static final long DETOUR_MS = 5_000;
+
+  /**
+   * The rows that one of {@code shares} publishers has in the batches before {@code nextBatch} are
+   * durable.
+   *
+   * @param tips of its logs; only publisher 0 is told, since it stores them
+   * @param asks whether the sender wants news in return
+   */
+  record News(
+      long job, int shares, int share, long nextBatch, List<Tails.End> tips, boolean asks) {}
+
+  private record Detour(Route route, long untilMs) {}
+
+  private final Scope scope;
+  private final Post post;
+  private final long job;
+  private final int self;
+  private final long[] nextBatches;
+  private final Supplier<List<String>> workers;
+  private final Supplier<List<Tails.End>> ownTips;
+  private final Map<Integer, Detour> detours = new TreeMap<>();
+
+  Partners(
+      Scope scope,
+      Post post,
+      long job,
+      Seat seat,
+      Supplier<List<String>> workers,
+      Supplier<List<Tails.End>> ownTips) {
+    this.scope = scope;
+    this.post = post;
+    this.job = job;
+    this.workers = workers;
+    this.ownTips = ownTips;
+    self = seat.share();
+    nextBatches = new long[seat.shares()];
+  }
+
+  long nextBatch(int share) {
+    return nextBatches[share];
+  }
+
+  /** Notes this publisher's progress, without a word to the others. */
+  void reached(long nextBatch) {
+    nextBatches[self] = nextBatch;
+  }
+
+  void tellAll() {
+    for (int share = 0; share < nextBatches.length; share++) {
+      if (share != self) {
+        News news = news(share, false);
+        post.send(workers.get().get(share), news);
+        Detour detour = detours.get(share);
+        if (detour != null && scope.millis() < detour.untilMs()) {
+          post.send(detour.route(), news);
+        }
+      }
+    }
+  }
+
+  void ask(int share) {
+    List<String> all = workers.get();
+    post.send(all.get(share), news(share, true));
+    int third = scope.world().random().nextInt(all.size());
+    if (third != share && third != self) {
+      post.send(new Route(all.get(share), all.get(third)), news(share, true));
+    }
+  }
+
+  /** False if the sender splits the logs otherwise, so that its news says nothing here. */
+  boolean heard(Route from, News news) {
+    if (news.shares() != nextBatches.length || news.share() == self) {
+      return false;
+    }
+    nextBatches[news.share()] = Math.max(nextBatches[news.share()], news.nextBatch());
+    if (news.asks()) {
+      post.send(from, news(news.share(), false));
+      if (from.via() != null) {
+        detours.put(news.share(), new Detour(from, scope.millis() + DETOUR_MS));
+      }
+    }
+    return true;
+  }
+
+  private News news(int to, boolean asks) {
+    return new News(
+        job,
+        nextBatches.length,
+        self,
+        nextBatches[self],
+        to == 0 ? ownTips.get() : List.of(),
+        asks);
+  }
+}

@@ -1,0 +1,142 @@
+package takt.engine.publish;
+
+import io.netty.buffer.ByteBufUtil;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import takt.engine.meta.Scope;
+import takt.engine.publish.Output.Piece;
+import takt.engine.publish.Workshop.Bench;
+import takt.store.BlockRef;
+import takt.store.Blocks;
+
+/** Fetches the pieces of one batch, has them sifted side by side, and makes a {@link Step}. */
+final class Pass {
+  /** Further pieces are fetched only as these are sifted. */
+  private static final int MOST_PIECES = 256;
+
+  private static final long MOST_BYTES = 16 << 20;
+
+  /** Less is not worth another thread. */
+  private static final long BYTES_A_BENCH = 32 << 10;
+
+  /** What every pass of a publisher has in common. */
+  record Site(Scope scope, Blocks blocks, Workshop shop, Consumer<Throwable> failed) {}
+
+  private final Site site;
+  private final Output output;
+  private final IntPredicate isOwn;
+  private final Consumer<Step> done;
+  private final List<Bench> benches;
+  private final List<Pile> piles = new ArrayList<>();
+  private final Deque<Piece> waiting = new ArrayDeque<>();
+  private final List<BlockRef> asked = new ArrayList<>();
+  private int open;
+  private long openBytes;
+  private int turn;
+  private long movedAtMs;
+
+  Pass(Site site, Output output, IntPredicate isOwn, @Nullable Rank after, Consumer<Step> done) {
+    this.site = site;
+    this.output = output;
+    this.isOwn = isOwn;
+    this.done = done;
+    Workshop shop = site.shop();
+    output.pieces().stream()
+        .filter(piece -> shop.logs.wants(output.whole().batch(), piece.index()))
+        .forEach(waiting::add);
+    benches =
+        shop.benches(Math.max(1, Math.min(waiting.size(), output.sizeBytes() / BYTES_A_BENCH)));
+    benches.forEach(
+        bench -> piles.add(new Pile(shop.logCount, after, shop.memoryBytes / benches.size())));
+    movedAtMs = site.scope().millis();
+    fetch();
+  }
+
+  /** A block that has been waited for this long, with nothing else happening. */
+  @Nullable BlockRef missingFor(long limitMs) {
+    return !asked.isEmpty() && asked.size() == open && site.scope().millis() - movedAtMs >= limitMs
+        ? asked.get(0)
+        : null;
+  }
+
+  private void fetch() {
+    if (waiting.isEmpty() && open == 0) {
+      sortPiles();
+    }
+    while (!waiting.isEmpty() && open < MOST_PIECES && openBytes < MOST_BYTES) {
+      Piece piece = waiting.remove();
+      open++;
+      openBytes += piece.sizeBytes();
+      BlockRef block = piece.block();
+      if (block == null) {
+        sift(piece, piece.rows());
+      } else {
+        asked.add(block);
+        site.scope()
+            .fetch(
+                site.blocks(),
+                block,
+                bytes -> {
+                  asked.remove(block);
+                  sift(piece, ByteBufUtil.getBytes(bytes));
+                });
+      }
+    }
+  }
+
+  private void sift(Piece piece, byte[] rows) {
+    turn = (turn + 1) % benches.size();
+    Bench bench = benches.get(turn);
+    Pile pile = piles.get(turn);
+    bench.run(
+        site.scope(),
+        () -> bench.sift(output, rows, isOwn, pile),
+        sifted -> {
+          open--;
+          openBytes -= piece.sizeBytes();
+          movedAtMs = site.scope().millis();
+          fetch();
+        },
+        site.failed());
+  }
+
+  private void sortPiles() {
+    if (piles.size() == 1) {
+      merge();
+      return;
+    }
+    open = piles.size();
+    for (int i = 0; i < piles.size(); i++) {
+      benches
+          .get(i)
+          .run(
+              site.scope(),
+              piles.get(i)::sort,
+              sorted -> {
+                if (--open == 0) {
+                  merge();
+                }
+              },
+              site.failed());
+    }
+  }
+
+  private void merge() {
+    benches
+        .get(0)
+        .run(
+            site.scope(),
+            () -> {
+              Pile all = piles.get(0);
+              piles.subList(1, piles.size()).forEach(all::absorb);
+              return new Step(output, all.counts, all.byLog(), all.through(), all.sizeBytes());
+            },
+            done,
+            site.failed());
+  }
+}

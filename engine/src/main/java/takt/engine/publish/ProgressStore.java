@@ -1,0 +1,109 @@
+package takt.engine.publish;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import takt.base.Metastore;
+import takt.base.Metastore.Found;
+import takt.engine.job.JobRecord;
+import takt.engine.log.Head;
+import takt.engine.log.Published;
+import takt.engine.meta.Meta;
+import takt.engine.meta.Paths;
+import takt.engine.meta.Scope;
+
+/** Keeps a job's {@link Appended} and {@link Published} in the metastore. Neither ever falls. */
+final class ProgressStore {
+  private final Scope scope;
+  private final Meta meta;
+  private final JobRecord job;
+
+  ProgressStore(Scope scope, JobRecord job) {
+    this.scope = scope;
+    this.job = job;
+    meta = new Meta(scope);
+  }
+
+  /** Answers null until the sink's opening is stored. */
+  void read(Consumer<@Nullable Appended> answer) {
+    meta.latest(Paths.appended(job.id()), found -> answer.accept(decode(found)));
+  }
+
+  /** Answers with the job's record, or with null unless the job is still meant to run. */
+  void readIfActive(Consumer<@Nullable Found> answer) {
+    meta.recent(
+        Paths.job(job.spec().name()),
+        found -> {
+          JobRecord now = found == null ? null : JobRecord.FORMAT.decode(found.data());
+          answer.accept(
+              now != null && now.id() == job.id() && now.state().isActive() ? found : null);
+        });
+  }
+
+  /**
+   * Tries once, and says whether the metastore now has this much. An opening is stored only if
+   * there is none.
+   */
+  void raise(Appended next, Consumer<Boolean> stored) {
+    readIfActive(
+        record -> {
+          if (record == null) {
+            stored.accept(false);
+            return;
+          }
+          List<Metastore.Change> changes = new ArrayList<>();
+          // This keeps a deleted job from getting new entries.
+          changes.add(new Metastore.Check(Paths.job(job.spec().name()), record.version()));
+          meta.recent(
+              Paths.appended(job.id()),
+              found -> {
+                Appended before = decode(found);
+                if (before != null && !before.plan().equals(next.plan())) {
+                  stored.accept(false);
+                  return;
+                }
+                if (before == null || before.mark().nextBatch() < next.mark().nextBatch()) {
+                  changes.add(
+                      Meta.put(Paths.appended(job.id()), found, Appended.FORMAT.encode(next)));
+                }
+                writeWithPublished(changes, next.mark().nextBatch(), stored);
+              });
+        });
+  }
+
+  private void writeWithPublished(
+      List<Metastore.Change> changes, long nextBatch, Consumer<Boolean> stored) {
+    String path = Paths.published(job.id());
+    meta.recent(
+        Paths.head(job.id()),
+        head ->
+            meta.recent(
+                path,
+                before -> {
+                  if (head == null) {
+                    stored.accept(false);
+                    return;
+                  }
+                  Published next =
+                      Published.before(
+                          nextBatch, Head.FORMAT.decode(head.data()), job.traits().iterates());
+                  if (before == null
+                      || Published.FORMAT.decode(before.data()).throughBatch()
+                          < next.throughBatch()) {
+                    changes.add(Meta.put(path, before, Published.FORMAT.encode(next)));
+                  }
+                  scope
+                      .world()
+                      .metastore()
+                      .write(
+                          changes,
+                          scope.guarded(
+                              outcome -> stored.accept(outcome == Metastore.Outcome.DONE)));
+                }));
+  }
+
+  private static @Nullable Appended decode(@Nullable Found found) {
+    return found == null ? null : Appended.FORMAT.decode(found.data());
+  }
+}

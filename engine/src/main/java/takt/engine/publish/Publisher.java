@@ -1,0 +1,292 @@
+package takt.engine.publish;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import takt.api.connector.LogException;
+import takt.api.connector.LogSink;
+import takt.base.Post.Route;
+import takt.base.Strand;
+import takt.base.World;
+import takt.engine.job.JobRecord;
+import takt.engine.meta.Scope;
+import takt.engine.worker.Followers.Host;
+import takt.engine.worker.Followers.Place;
+import takt.runtime.JobFailedException;
+import takt.store.BlockRef;
+
+/**
+ * One worker's part in filling one job's logs. The workers of the lowest ranks each run a {@link
+ * Share}, which carries on through a recovery if its seat stays the same. Used on the loop.
+ */
+public final class Publisher {
+  private static final Logger LOG = LoggerFactory.getLogger(Publisher.class);
+
+  /** Every publisher fetches and decodes all rows, so more would gain little. */
+  private static final int MOST_SHARES = 16;
+
+  private static final long ASK_AGAIN_MS = 50;
+  private static final long RESTART_MS = 500;
+  private static final String TOPIC = "publishing";
+
+  private final World world;
+  private final Host host;
+  private final JobRecord job;
+  private final Outlet outlet;
+  private final Scope scope;
+
+  /** For the sink's calls that block. */
+  private final Strand strand;
+
+  private final Reach reach;
+  private Place place;
+  private Scope attempt;
+
+  /** The lifetime of the share, or of the steps that lead to one. */
+  private Scope run;
+
+  private @Nullable Workshop shop;
+  private @Nullable OutputLog log;
+  private @Nullable Seat seat;
+  private @Nullable Share share;
+
+  Publisher(World world, Host host, JobRecord job, Outlet outlet, Place place) {
+    this.world = world;
+    this.host = host;
+    this.job = job;
+    this.outlet = outlet;
+    this.place = place;
+    scope = new Scope(world);
+    attempt = scope.child();
+    run = scope.child();
+    strand = world.strand("sink-" + job.spec().name());
+    reach = new Reach(scope, host, job, outlet.sink(), strand);
+    place(place);
+  }
+
+  /** Tells this worker's place in a new attempt. */
+  public void place(Place next) {
+    place = next;
+    attempt.close();
+    attempt = scope.child();
+    reach.askAmong(attempt, next.workers());
+    if (shop == null || seat == null || !seat.equals(seatIn(shop))) {
+      startAfter(0);
+    }
+  }
+
+  long jobId() {
+    return job.id();
+  }
+
+  void heard(Route from, Partners.News news) {
+    if (share != null) {
+      share.heard(from, news);
+    }
+  }
+
+  void heard(Route from, Reach.Question question) {
+    reach.heard(from, question);
+  }
+
+  /** Calls back, on any thread, once the sink is no longer in use. */
+  void close(Runnable done) {
+    endRun();
+    attempt.close();
+    host.reasons().clear(job.id(), TOPIC);
+    Runnable leave =
+        () ->
+            reach.leave(
+                () -> {
+                  scope.close();
+                  strand.execute(done);
+                  strand.close();
+                });
+    if (shop == null) {
+      leave.run();
+    } else {
+      shop.close(() -> scope.execute(leave));
+    }
+  }
+
+  private void endRun() {
+    run.close();
+    if (log != null) {
+      log.close();
+    }
+    log = null;
+    seat = null;
+    share = null;
+  }
+
+  private void startAfter(long delayMs) {
+    endRun();
+    run = scope.child();
+    if (place.rank() < MOST_SHARES) {
+      run.after(delayMs, () -> new ProgressStore(run, job).read(this::found));
+    } else {
+      standBy();
+    }
+  }
+
+  private void found(@Nullable Appended stored) {
+    if (stored == null && place.rank() == 0) {
+      begin();
+    } else if (stored == null) {
+      startAfter(ASK_AGAIN_MS);
+    } else if (shop != null) {
+      start(shop, stored);
+    } else {
+      try {
+        shop =
+            new Workshop(
+                world, job, outlet, outlet.sink().open(stored.plan()), stored.tips().size());
+        start(shop, stored);
+      } catch (IOException | RuntimeException e) {
+        fail(e);
+      }
+    }
+  }
+
+  private void begin() {
+    LogSink sink = outlet.sink();
+    reach.waitsFor(
+        "the sink, which has not answered yet", "Check that this worker reaches it.", true);
+    call(
+        () -> {
+          sink.reach();
+          return sink;
+        },
+        reached -> {
+          reach.recovered();
+          reach.waitsFor("the sink to be opened", "This ends by itself.", false);
+          call(sink::begin, this::store);
+        });
+  }
+
+  private void store(LogSink.Opening opening) {
+    long first = Math.max(opening.firstBatch(), job.spec().firstBatch());
+    Appended.Mark mark = new Appended.Mark(first, new long[opening.tips().size()]);
+    new ProgressStore(run, job)
+        .raise(
+            new Appended(opening.plan(), first, mark, opening.tips()),
+            stored -> startAfter(stored ? 0 : ASK_AGAIN_MS));
+  }
+
+  private <T> void call(Callable<T> task, Consumer<T> done) {
+    Workshop.run(strand, run, task, done, this::fail);
+  }
+
+  private void start(Workshop at, Appended from) {
+    Seat own = seatIn(at);
+    if (own.share() >= own.shares()) {
+      standBy();
+      return;
+    }
+    LOG.info(
+        "Publishing shard {} of job '{}' from batch {}",
+        own.share(),
+        job.spec().name(),
+        from.mark().nextBatch());
+    OutputLog outputs = openLog(from);
+    seat = own;
+    share = new Share(host, site(at), job, outputs, own, from, new Owner(at));
+  }
+
+  private void standBy() {
+    reach.recovered();
+    host.reasons().clear(job.id(), TOPIC);
+  }
+
+  private Seat seatIn(Workshop at) {
+    int shares = Math.min(MOST_SHARES, Math.min(at.logs.width(), place.workers().size()));
+    return new Seat(place.rank(), shares, at.logCount);
+  }
+
+  private OutputLog openLog(Appended from) {
+    endRun();
+    run = scope.child();
+    log = new OutputLog(run, host.blocks(), job, from.firstBatch());
+    return log;
+  }
+
+  private Pass.Site site(Workshop at) {
+    return new Pass.Site(run, host.blocks(), at, this::fail);
+  }
+
+  /** Starts again from what is stored. */
+  private void fail(Throwable cause) {
+    LOG.debug("Publishing job '{}' starts again", job.spec().name(), cause);
+    if (cause instanceof LogException || shop == null) {
+      reach.failed(cause);
+    } else {
+      host.reasons()
+          .waitsFor(job.id(), TOPIC, "publishing, which fails with " + cause, "It is tried again.");
+    }
+    startAfter(RESTART_MS);
+  }
+
+  private final class Owner implements Share.Owner {
+    private final Workshop at;
+
+    Owner(Workshop at) {
+      this.at = at;
+    }
+
+    @Override
+    public List<String> workers() {
+      return place.workers();
+    }
+
+    @Override
+    public void wholeBefore(long batch) {
+      outlet.wholeBefore().accept(batch);
+    }
+
+    @Override
+    public void progressed() {
+      host.reasons().clear(job.id(), TOPIC);
+    }
+
+    @Override
+    public void lacks(BlockRef block) {
+      host.reasons()
+          .waitsFor(
+              job.id(),
+              TOPIC,
+              "block " + block.id() + " to publish it, of which no worker in reach has a copy",
+              "Start the workers that are down.");
+      startAfter(0);
+    }
+
+    @Override
+    public void shrank(Appended now, int shrunk) {
+      LOG.warn(
+          "Log {} of the sink of job '{}' seems to have lost its end, and is filled again from entry {}",
+          shrunk,
+          job.spec().name(),
+          now.tips().get(shrunk).entries());
+      reach.waitsFor(
+          "the sink, which has lost rows, to get them again", "This ends by itself.", false);
+      OutputLog outputs = openLog(now);
+      Rewind.run(site(at), outputs, now, shrunk, earlier -> start(at, earlier));
+    }
+
+    @Override
+    public void failed(Throwable cause) {
+      reach.failed(cause);
+      if (cause instanceof LogException lost && lost.kind() == LogException.Kind.LOST) {
+        place.failJob().accept(new JobFailedException(lost.getMessage() + " " + lost.remedy()));
+      }
+    }
+
+    @Override
+    public void recovered() {
+      reach.recovered();
+    }
+  }
+}

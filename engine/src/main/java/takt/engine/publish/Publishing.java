@@ -1,0 +1,41 @@
+package takt.engine.publish;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import takt.base.World;
+import takt.engine.job.JobRecord;
+import takt.engine.worker.Followers.Host;
+import takt.engine.worker.Followers.Place;
+
+/** A worker's {@link Publisher}s, and the messages for them. Used on the loop. */
+public final class Publishing {
+  private final World world;
+  private final Host host;
+  private final List<Publisher> publishers = new ArrayList<>();
+
+  public Publishing(World world, Host host) {
+    this.world = world;
+    this.host = host;
+    host.post()
+        .on(Partners.News.class, (from, m) -> of(m.job()).forEach(each -> each.heard(from, m)));
+    host.post()
+        .on(Reach.Question.class, (from, m) -> of(m.job()).forEach(each -> each.heard(from, m)));
+  }
+
+  public Publisher start(JobRecord job, Outlet outlet, Place place) {
+    Publisher publisher = new Publisher(world, host, job, outlet, place);
+    publishers.add(publisher);
+    return publisher;
+  }
+
+  /** Calls back, on any thread, once the publisher no longer uses its sink. */
+  public void end(Publisher publisher, Runnable done) {
+    publishers.remove(publisher);
+    publisher.close(done);
+  }
+
+  private Stream<Publisher> of(long job) {
+    return publishers.stream().filter(each -> each.jobId() == job);
+  }
+}

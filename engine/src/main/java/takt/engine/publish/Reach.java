@@ -1,0 +1,159 @@
+package takt.engine.publish;
+
+import java.util.List;
+import java.util.function.Consumer;
+import takt.api.connector.LogException;
+import takt.api.connector.LogSink;
+import takt.base.Post.Route;
+import takt.base.Strand;
+import takt.engine.job.JobRecord;
+import takt.engine.meta.Scope;
+import takt.engine.worker.Followers.Host;
+
+/**
+ * Says why the sink stands still, and finds out whether this worker alone is to blame. It is only
+ * if another worker has reached the sink meanwhile. The coordinator then goes on without this one,
+ * until it reaches the sink again.
+ */
+final class Reach {
+  private static final String TOPIC = "sink";
+  private static final long ASK_EVERY_MS = 500;
+  private static final long PROBE_EVERY_MS = 2_000;
+
+  /**
+   * Asks a worker whether it reaches a job's sink. The answer is the same, with {@code reached}.
+   */
+  record Question(long job, long outage, boolean reached) {}
+
+  private final Scope scope;
+  private final Host host;
+  private final JobRecord job;
+  private final LogSink sink;
+  private final Strand strand;
+
+  /** Counts the outages, so that a late answer is not taken for the current one. */
+  private long outage;
+
+  private boolean unreachable;
+  private boolean alone;
+  private boolean probing;
+  private String what = "";
+  private String remedy = "";
+
+  /** Calls the sink on the strand. */
+  Reach(Scope scope, Host host, JobRecord job, LogSink sink, Strand strand) {
+    this.scope = scope;
+    this.host = host;
+    this.job = job;
+    this.sink = sink;
+    this.strand = strand;
+  }
+
+  /** Has a worker of the attempt asked now and then, for as long as the sink is out of reach. */
+  void askAmong(Scope attempt, List<String> workers) {
+    List<String> others =
+        workers.stream().filter(each -> !each.equals(host.post().address())).toList();
+    attempt.every(
+        ASK_EVERY_MS,
+        () -> {
+          if (unreachable && !alone && !others.isEmpty()) {
+            String witness = others.get(scope.world().random().nextInt(others.size()));
+            host.post().send(witness, new Question(job.id(), outage, false));
+          }
+        });
+  }
+
+  void failed(Throwable cause) {
+    if (cause instanceof LogException known) {
+      waitsFor(
+          String.valueOf(known.getMessage()),
+          known.remedy(),
+          known.kind() == LogException.Kind.UNREACHABLE);
+    } else {
+      waitsFor(
+          "the sink, which fails with " + cause,
+          "Publishing goes on by itself once that is mended.",
+          false);
+    }
+  }
+
+  void waitsFor(String nextWhat, String nextRemedy, boolean outOfReach) {
+    what = nextWhat;
+    remedy = nextRemedy;
+    unreachable |= outOfReach;
+    report();
+  }
+
+  void recovered() {
+    if (!what.isEmpty()) {
+      what = "";
+      outage++;
+      unreachable = false;
+      alone = false;
+      host.reasons().clear(job.id(), TOPIC);
+    }
+  }
+
+  void heard(Route from, Question question) {
+    if (!question.reached()) {
+      probe(
+          reached -> {
+            if (reached) {
+              host.post().send(from, new Question(job.id(), question.outage(), true));
+            }
+          });
+    } else if (unreachable && question.outage() == outage) {
+      alone = true;
+      report();
+    }
+  }
+
+  /**
+   * This worker no longer publishes. If it alone was cut off, it goes on saying so until it reaches
+   * the sink or the job ends.
+   */
+  void leave(Runnable done) {
+    if (!alone) {
+      recovered();
+      done.run();
+      return;
+    }
+    probe(reached -> alone &= !reached);
+    new ProgressStore(scope, job)
+        .readIfActive(
+            record -> {
+              alone &= record != null;
+              scope.after(PROBE_EVERY_MS, () -> leave(done));
+            });
+  }
+
+  /** Does nothing while an earlier probe lasts. */
+  private void probe(Consumer<Boolean> answer) {
+    if (probing) {
+      return;
+    }
+    probing = true;
+    Consumer<Boolean> ended =
+        reached -> {
+          probing = false;
+          answer.accept(reached);
+        };
+    Workshop.run(
+        strand,
+        scope,
+        () -> {
+          sink.reach();
+          return true;
+        },
+        ended,
+        cause -> ended.accept(false));
+  }
+
+  private void report() {
+    if (alone) {
+      host.reasons().cannotReach(job.id(), TOPIC, what, remedy);
+    } else {
+      host.reasons().waitsFor(job.id(), TOPIC, what, remedy);
+    }
+  }
+}

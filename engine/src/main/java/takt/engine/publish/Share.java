@@ -1,0 +1,243 @@
+package takt.engine.publish;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import takt.api.connector.Logs.Tip;
+import takt.base.Post.Route;
+import takt.engine.job.JobRecord;
+import takt.engine.meta.Scope;
+import takt.engine.publish.Appended.Mark;
+import takt.engine.worker.Followers.Host;
+import takt.store.BlockRef;
+
+/**
+ * Publishes some of a job's logs, from a mark on.
+ *
+ * <p>A batch's rows are written once all rows of earlier batches are durable, in every log. Each
+ * publisher counts the rows of all logs, so it knows whom to wait for. Batches share a write only
+ * while all their rows go to one log, whose own order then keeps theirs.
+ */
+final class Share {
+  private static final long TICK_MS = 50;
+  private static final long STORE_EVERY_MS = 500;
+  private static final long TELL_EVERY_MS = 5_000;
+  private static final long BLOCK_PATIENCE_MS = 4_000;
+
+  /** With this many whole batches not yet listed, publisher 0 stands still, and so the others. */
+  private static final int MOST_UNLISTED = 512;
+
+  /** What a share needs of the {@link Publisher} that runs it. */
+  interface Owner extends Tails.Trouble {
+    List<String> workers();
+
+    void wholeBefore(long batch);
+
+    /** A batch has become whole. */
+    void progressed();
+
+    /** Ends this share, as it cannot get a block. */
+    void lacks(BlockRef block);
+
+    /** Ends this share, as a log has lost entries that lie before its mark. */
+    void shrank(Appended now, int log);
+  }
+
+  /**
+   * A step whose entries may be written.
+   *
+   * @param logs those in which its batch has rows
+   * @param ends the index after its entries in each own log
+   */
+  private record Released(Step step, BitSet logs, Map<Integer, Long> ends) {}
+
+  private final Scope scope;
+  private final Owner owner;
+  private final Seat seat;
+  private final Workshop shop;
+  private final ProgressStore store;
+  private final Steps steps;
+  private final Tails tails;
+  private final Partners partners;
+  private final Appended from;
+  private final List<Tip> tips;
+  private final Deque<Released> released = new ArrayDeque<>();
+
+  /** The marks after the whole batches whose entries in the last log are not yet durable. */
+  private final Deque<Mark> unlisted = new ArrayDeque<>();
+
+  /** Before the first batch that is not known to be whole. */
+  private Mark mark;
+
+  private Mark listed;
+  private long storedBatch = -1;
+  private long movedAtMs;
+
+  Share(
+      Host host,
+      Pass.Site site,
+      JobRecord job,
+      OutputLog log,
+      Seat seat,
+      Appended from,
+      Owner owner) {
+    this.owner = owner;
+    this.seat = seat;
+    this.from = from;
+    scope = site.scope();
+    shop = site.shop();
+    store = new ProgressStore(scope, job);
+    mark = from.mark();
+    listed = mark;
+    tips = new ArrayList<>(from.tips());
+    tails =
+        new Tails(scope, host.clock(), shop, from, seat::owns, owner, this::advance, this::shrank);
+    partners = new Partners(scope, host.post(), job.id(), seat, owner::workers, tails::tips);
+    partners.reached(mark.nextBatch());
+    steps = new Steps(site, log, mark.nextBatch(), seat::owns, this::advance);
+    movedAtMs = scope.millis();
+    scope.every(TICK_MS, this::lookForHoldups);
+    scope.every(TELL_EVERY_MS, partners::tellAll);
+    if (seat.share() == 0) {
+      owner.wholeBefore(mark.nextBatch());
+      storeProgress();
+    }
+  }
+
+  void heard(Route route, Partners.News news) {
+    if (partners.heard(route, news)) {
+      news.tips().forEach(end -> tips.set(end.log(), end.tip()));
+      advance();
+    }
+  }
+
+  private void advance() {
+    do {
+      release();
+      tellDurable();
+      noteListed();
+    } while (finishFirst());
+  }
+
+  private void release() {
+    BitSet open = new BitSet();
+    released.forEach(each -> open.or(each.logs()));
+    for (Step step = steps.get(released.size()); step != null; step = steps.get(released.size())) {
+      BitSet logs = new BitSet();
+      for (int log = 0; log < seat.logs(); log++) {
+        logs.set(log, step.counts()[log] > 0);
+      }
+      open.or(logs);
+      if (!released.isEmpty() && open.cardinality() > 1) {
+        return;
+      }
+      Map<Integer, Long> ends = new TreeMap<>();
+      step.entries().forEach((log, entries) -> ends.put(log, tails.release(log, entries)));
+      released.add(new Released(step, logs, ends));
+    }
+  }
+
+  private void tellDurable() {
+    boolean awaited = false;
+    for (Released each : released) {
+      if (!isDurableHere(each)) {
+        break;
+      }
+      if (each.step().endsBatch() && each.step().nextBatch() > partners.nextBatch(seat.share())) {
+        partners.reached(each.step().nextBatch());
+        awaited |= each.logs().stream().anyMatch(seat::owns);
+      }
+    }
+    if (awaited) {
+      partners.tellAll();
+    }
+  }
+
+  private boolean finishFirst() {
+    Released first = released.peekFirst();
+    if (first == null
+        || !isDurableHere(first)
+        || awaitedShares(first).length > 0
+        || unlisted.size() >= MOST_UNLISTED) {
+      return false;
+    }
+    released.removeFirst();
+    steps.removeFirst();
+    movedAtMs = scope.millis();
+    owner.progressed();
+    Step step = first.step();
+    if (step.endsBatch()) {
+      mark = mark.after(step);
+      if (seat.share() == 0) {
+        tails.release(seat.listLog(), List.of(shop.logs.encode(step.output().whole())));
+        unlisted.add(mark);
+      }
+    }
+    return true;
+  }
+
+  private void noteListed() {
+    while (!unlisted.isEmpty()
+        && tails.has(seat.listLog(), unlisted.getFirst().entries()[seat.listLog()])) {
+      listed = unlisted.removeFirst();
+      owner.wholeBefore(listed.nextBatch());
+    }
+  }
+
+  private boolean isDurableHere(Released step) {
+    return step.ends().entrySet().stream().allMatch(end -> tails.has(end.getKey(), end.getValue()));
+  }
+
+  /** The other publishers that have rows in a batch, and have not said that those are durable. */
+  private int[] awaitedShares(Released batch) {
+    return batch.logs().stream()
+        .map(seat::shareOf)
+        .distinct()
+        .filter(
+            share ->
+                batch.step().endsBatch()
+                    && share != seat.share()
+                    && partners.nextBatch(share) < batch.step().nextBatch())
+        .toArray();
+  }
+
+  private void lookForHoldups() {
+    Released first = released.peekFirst();
+    if (first != null && isDurableHere(first) && scope.millis() - movedAtMs >= TICK_MS) {
+      for (int share : awaitedShares(first)) {
+        partners.ask(share);
+      }
+    }
+    BlockRef missing = steps.missingFor(BLOCK_PATIENCE_MS);
+    if (missing != null) {
+      owner.lacks(missing);
+    }
+  }
+
+  private void storeProgress() {
+    long nextBatch = listed.nextBatch();
+    if (nextBatch <= storedBatch) {
+      scope.after(STORE_EVERY_MS, this::storeProgress);
+      return;
+    }
+    store.raise(
+        from.with(listed, allTips()),
+        stored -> {
+          storedBatch = stored ? nextBatch : storedBatch;
+          scope.after(STORE_EVERY_MS, this::storeProgress);
+        });
+  }
+
+  private void shrank(int log) {
+    owner.shrank(from.with(seat.share() == 0 ? listed : mark, allTips()), log);
+  }
+
+  private List<Tip> allTips() {
+    tails.tips().forEach(end -> tips.set(end.log(), end.tip()));
+    return List.copyOf(tips);
+  }
+}

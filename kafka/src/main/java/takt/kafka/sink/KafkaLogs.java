@@ -1,0 +1,111 @@
+package takt.kafka.sink;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
+import takt.api.connector.Logs;
+import takt.api.connector.Rows;
+import takt.api.connector.SinkContext;
+import takt.api.connector.WholeBatch;
+import takt.connectors.format.Format;
+
+/** The partitions of all of a job's topics, as its {@link Plan} numbers them. */
+final class KafkaLogs implements Logs {
+  private final String jobName;
+  private final List<Long> oldShards;
+  private final List<SinkTopic> topics = new ArrayList<>();
+  private final List<SinkTopic> topicOfLog = new ArrayList<>();
+  private final List<OutputRows> outputs = new ArrayList<>();
+
+  KafkaLogs(PinnedSink pinned, SinkContext job, Plan plan) {
+    jobName = job.jobName();
+    oldShards = plan.oldShards();
+    for (Plan.Topic planned : plan.topics()) {
+      boolean lists = topics.size() == job.outputs().size();
+      if (!lists) {
+        outputs.add(
+            new OutputRows(
+                job.outputs().get(topics.size()),
+                Format.named(pinned.format()),
+                pinned.key(),
+                planned.maxBatchBytes()));
+      }
+      SinkTopic topic =
+          new SinkTopic(
+              pinned.connection(),
+              planned,
+              topicOfLog.size(),
+              plan.producerId(),
+              lists ? Marker.header(job.jobId()) : null);
+      topics.add(topic);
+      topicOfLog.addAll(Collections.nCopies(planned.partitions(), topic));
+    }
+  }
+
+  @Override
+  public int width() {
+    return topics.stream().mapToInt(topic -> topic.plan.partitions()).max().orElseThrow();
+  }
+
+  /** A shard of version 1 took every n-th block of each batch. */
+  @Override
+  public boolean wants(long batch, int piece) {
+    return oldShards.isEmpty() || batch >= oldShards.get(piece % oldShards.size());
+  }
+
+  @Override
+  public int logOf(int output, Rows row, Spread spread, long hash) {
+    boolean fits = outputs.get(output).fits(row);
+    SinkTopic topic = topics.get(fits ? output : outputs.size() - 1);
+    int partitions = topic.plan.partitions();
+    if (partitions == 1) {
+      return topic.firstLog;
+    }
+    byte[] key = fits ? outputs.get(output).key(row) : null;
+    return topic.firstLog
+        + (key == null
+            ? spread.choose(partitions, hash)
+            : BuiltInPartitioner.partitionForKey(key, partitions));
+  }
+
+  @Override
+  public Entry encode(long batch, int output, Rows row) {
+    OutputRows rows = outputs.get(output);
+    return rows.fits(row)
+        ? rows.encode(batch, row)
+        : rows.reject(batch, row, outputs.get(outputs.size() - 1));
+  }
+
+  @Override
+  public Entry encode(WholeBatch batch) {
+    return new Entry(null, Marker.encode(jobName, batch), -1);
+  }
+
+  @Override
+  public CompletableFuture<Tip> find(int log, Tip known) {
+    return topicOfLog.get(log).find(log, known);
+  }
+
+  @Override
+  public List<CompletableFuture<Tip>> append(List<Append> appends, long timeMs) {
+    Map<TopicLink, List<TopicLink.Call>> calls = new LinkedHashMap<>();
+    List<CompletableFuture<Tip>> tips = new ArrayList<>();
+    for (Append append : appends) {
+      SinkTopic topic = topicOfLog.get(append.log());
+      SinkTopic.Write write = topic.prepare(append, timeMs);
+      calls.computeIfAbsent(topic.link, link -> new ArrayList<>()).add(write.call());
+      tips.add(write.tip());
+    }
+    calls.forEach(TopicLink::send);
+    return tips;
+  }
+
+  @Override
+  public void close() {
+    topics.forEach(SinkTopic::close);
+  }
+}

@@ -1,0 +1,155 @@
+package takt.kafka.sink;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.InitProducerIdRequest;
+import org.apache.kafka.common.requests.InitProducerIdResponse;
+import takt.api.connector.LogException;
+import takt.api.connector.LogSink;
+import takt.api.connector.Logs;
+import takt.api.connector.ShardProgress;
+import takt.api.connector.SinkContext;
+import takt.kafka.Connection;
+import takt.kafka.KafkaFailure;
+import takt.kafka.Topics;
+import takt.kafka.Wire;
+
+/** A job's topics as a sink of logs. */
+record KafkaSink(PinnedSink pinned, SinkContext job) implements LogSink {
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final long RETRY_MS = 50;
+
+  @Override
+  public Opening begin() throws IOException {
+    try (Topics topics = new Topics(pinned.connection())) {
+      String progress = pinned.progress();
+      Integer shards = pinned.shards();
+      List<ShardProgress> old =
+          progress == null || shards == null
+              ? List.of()
+              : OldProgress.takeOver(topics, pinned, progress, shards, job.jobId());
+      List<Plan.Topic> planned = new ArrayList<>();
+      List<Logs.Tip> tips = new ArrayList<>();
+      for (String name : pinned.allTopics()) {
+        TopicDescription topic = describe(topics, name);
+        int partitions = name.equals(pinned.markers()) ? 1 : topic.partitions().size();
+        planned.add(
+            new Plan.Topic(
+                name, partitions, topics.maxBatchBytes(name), compression(topics.settings(name))));
+        for (Topics.Offset end : topics.offsets(name, partitions, OffsetSpec.latest())) {
+          tips.add(new Logs.Tip(0, end.offset(), Partition.identity(topic.topicId())));
+        }
+      }
+      Plan plan =
+          new Plan(newProducerId(), planned, old.stream().map(ShardProgress::nextBatch).toList());
+      return new Opening(plan.write(), old.isEmpty() ? 0 : old.get(0).nextWhole(), tips);
+    }
+  }
+
+  @Override
+  public Logs open(String plan) throws IOException {
+    return new KafkaLogs(pinned, job, Plan.read(plan));
+  }
+
+  @Override
+  public void reach() throws IOException {
+    try (Topics topics = new Topics(pinned.connection())) {
+      for (String name : pinned.allTopics()) {
+        var unused =
+            topics.offsets(name, describe(topics, name).partitions().size(), OffsetSpec.latest());
+      }
+    } catch (KafkaFailure e) {
+      throw e.is(TimeoutException.class)
+          ? new LogException(
+              LogException.Kind.UNREACHABLE,
+              "the sink's brokers (" + e.getMessage() + ")",
+              TopicLink.MEND_BROKERS)
+          : e;
+    }
+  }
+
+  @Override
+  public ShardProgress filled() throws IOException {
+    Connection connection = pinned.connection();
+    try (Topics topics = new Topics(connection)) {
+      Header ours = Marker.header(job.jobId());
+      AtomicReference<ShardProgress> found = new AtomicReference<>(ShardProgress.START);
+      Backward.read(
+          connection,
+          pinned.markers(),
+          end(topics, pinned.markers()),
+          record -> {
+            if (Arrays.asList(record.headers().toArray()).contains(ours)) {
+              long next = Marker.decode(record.value()).lastBatch() + 1;
+              found.set(new ShardProgress(next, next));
+            }
+          },
+          () -> !ShardProgress.START.equals(found.get()));
+      String old = pinned.topics().get(0) + "._progress";
+      return ShardProgress.START.equals(found.get()) && topics.exists(old)
+          ? OldProgress.read(connection, old, end(topics, old), 1, job.jobId()).get(0)
+          : Objects.requireNonNull(found.get());
+    }
+  }
+
+  /** Brokers hand out no id twice. One that has just started has none at first. */
+  long newProducerId() throws IOException {
+    var request =
+        new InitProducerIdRequestData()
+            .setTransactionalId(null)
+            .setTransactionTimeoutMs(Integer.MAX_VALUE);
+    long startNanos = System.nanoTime();
+    try (Wire wire = new Wire(pinned.connection(), pinned.markers())) {
+      while (true) {
+        var answer =
+            wire.ask(
+                0,
+                () -> new InitProducerIdRequest.Builder(request),
+                InitProducerIdResponse.class,
+                PATIENCE);
+        Errors error = answer == null ? Errors.REQUEST_TIMED_OUT : answer.error();
+        if (answer != null && error == Errors.NONE) {
+          return answer.data().producerId();
+        }
+        if (!(error.exception() instanceof RetriableException)
+            || System.nanoTime() - startNanos > PATIENCE.toNanos()) {
+          throw pinned.connection().failure("get a producer id", error.exception());
+        }
+        wire.poll(RETRY_MS);
+      }
+    }
+  }
+
+  /** A broker would compress anew what is not as its topic wants it, and then find it too large. */
+  private String compression(Map<String, String> topicSettings) {
+    String wanted = topicSettings.getOrDefault("compression.type", "producer");
+    return switch (wanted) {
+      case "uncompressed" -> "none";
+      case "gzip", "snappy", "lz4", "zstd" -> wanted;
+      default -> pinned.connection().settings().getOrDefault("compression.type", "lz4").strip();
+    };
+  }
+
+  private static long end(Topics topics, String name) throws IOException {
+    return topics.offsets(name, 1, OffsetSpec.latest()).get(0).offset();
+  }
+
+  private static TopicDescription describe(Topics topics, String name) throws IOException {
+    return topics
+        .describe(name)
+        .orElseThrow(() -> new IOException(topics.missing(name) + "; create it again"));
+  }
+}

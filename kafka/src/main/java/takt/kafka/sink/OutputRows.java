@@ -1,0 +1,110 @@
+package takt.kafka.sink;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import takt.api.connector.Logs.Entry;
+import takt.api.connector.Rows;
+import takt.api.connector.SinkContext;
+import takt.api.connector.SinkContext.Column;
+import takt.connectors.format.Format;
+import takt.kafka.Topics;
+
+/** How one output's rows become records. Thread-safe. */
+final class OutputRows {
+  /** JSON spells a control character with six bytes, and a key repeats a text once more. */
+  private static final int MOST_BYTES_A_BYTE = 7;
+
+  private static final int MOST_BYTES_A_NUMBER = 64;
+  private static final int QUOTED_BYTES = 256;
+
+  private final SinkContext.Output output;
+  private final Format format;
+  private final int maxBatchBytes;
+  private final boolean hasOrigin;
+  private final int keyColumn;
+  private final int[] textColumns;
+  private final long mostFixedBytes;
+
+  /** An output without the key's column has no keys. */
+  OutputRows(SinkContext.Output output, Format format, @Nullable String key, int maxBatchBytes) {
+    this.output = output;
+    this.format = format;
+    this.maxBatchBytes = maxBatchBytes;
+    List<Column> columns = output.columns();
+    hasOrigin = output.hasOrigin();
+    keyColumn = key == null ? -1 : columns.stream().map(Column::name).toList().indexOf(key);
+    textColumns =
+        IntStream.range(0, columns.size())
+            .filter(
+                i ->
+                    columns.get(i).type() == SinkContext.Type.TEXT
+                        || columns.get(i).type() == SinkContext.Type.JSON)
+            .toArray();
+    mostFixedBytes =
+        columns.stream()
+            .mapToLong(c -> (long) MOST_BYTES_A_BYTE * c.name().length() + MOST_BYTES_A_NUMBER)
+            .sum();
+  }
+
+  /** The text of the key's column, as {@code takt read} shows it. */
+  byte @Nullable [] key(Rows row) {
+    if (keyColumn < 0 || row.isNull(keyColumn)) {
+      return null;
+    }
+    return switch (output.columns().get(keyColumn).type()) {
+      case INTEGER -> Long.toString(row.getLong(keyColumn)).getBytes(UTF_8);
+      case BOOLEAN -> Boolean.toString(row.getBoolean(keyColumn)).getBytes(UTF_8);
+      case TEXT, JSON -> row.getUtf8(keyColumn);
+      case DOUBLE -> throw new IllegalStateException("a double is refused as a key at submit");
+    };
+  }
+
+  /** Whether the brokers take the row. Only one with long texts is encoded to find out. */
+  boolean fits(Rows row) {
+    long mostBytes = mostFixedBytes;
+    for (int column : textColumns) {
+      mostBytes += row.isNull(column) ? 0 : (long) MOST_BYTES_A_BYTE * row.getUtf8(column).length;
+    }
+    int limitBytes = Topics.maxRecordBytes(maxBatchBytes);
+    return mostBytes <= limitBytes || sizeBytes(row) <= limitBytes;
+  }
+
+  Entry encode(long batch, Rows row) {
+    return new Entry(
+        key(row), RowEncoding.encode(format, output.columns(), row), hasOrigin ? -1 : batch);
+  }
+
+  /** The row of {@code rejects} that stands for one which the brokers would refuse. */
+  Entry reject(long batch, Rows row, OutputRows rejects) {
+    byte[] json = row.json();
+    byte[] value =
+        reject(batch, row, new String(json, 0, Math.min(json.length, QUOTED_BYTES), UTF_8));
+    return new Entry(
+        null,
+        value.length <= Topics.maxRecordBytes(rejects.maxBatchBytes)
+            ? value
+            : reject(batch, row, ""),
+        -1);
+  }
+
+  private byte[] reject(long batch, Rows row, String start) {
+    return RowEncoding.encode(
+        format,
+        new RowEncoding.Reject(
+            batch,
+            hasOrigin ? row.getLong(1) : -1,
+            hasOrigin ? row.getLong(2) : -1,
+            "a row of '%s' has %d bytes, too many for max.message.bytes=%d; 'takt read' shows it"
+                .formatted(output.name(), sizeBytes(row), maxBatchBytes),
+            start));
+  }
+
+  private long sizeBytes(Rows row) {
+    byte[] key = key(row);
+    return (long) RowEncoding.encode(format, output.columns(), row).length
+        + (key == null ? 0 : key.length);
+  }
+}

@@ -1,0 +1,185 @@
+package takt.kafka.sink;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.record.internal.Records;
+import org.jspecify.annotations.Nullable;
+import takt.api.connector.LogException.Kind;
+import takt.api.connector.Logs.Tip;
+
+/**
+ * Finds how many of a job's entries a partition has, from the sequence of the job's last record
+ * batch below the high watermark. Offsets would do only if nobody else ever wrote there.
+ */
+final class TipSearch {
+  private static final long SEQUENCES = 1L << 31;
+  private static final int WIDENING = 16;
+
+  private final Partition partition;
+  private final long producerId;
+  private final @Nullable Header marker;
+  private final Tip known;
+  private final long end;
+  private long start;
+  private long identity;
+
+  /** The count by the last batch that has been seen; negative before there is one. */
+  private long entries = -1;
+
+  private TipSearch(
+      Partition partition, long producerId, @Nullable Header marker, Tip known, long end) {
+    this.partition = partition;
+    this.producerId = producerId;
+    this.marker = marker;
+    this.known = known;
+    this.end = end;
+  }
+
+  /** In the topic of markers, a record of another producer with this header is a rival job's. */
+  static CompletableFuture<Tip> find(
+      Partition partition, long producerId, @Nullable Header marker, Tip known) {
+    return partition
+        .end()
+        .thenCompose(
+            end ->
+                end == known.offset()
+                    ? completedFuture(known)
+                    : new TipSearch(partition, producerId, marker, known, end).run());
+  }
+
+  static int sequenceOf(long index) {
+    return (int) (index % SEQUENCES);
+  }
+
+  /**
+   * The count that a sequence stands for, since sequences wrap; negative if that is not certain.
+   *
+   * @param span how far the offset after that entry lies beyond the known one
+   */
+  static long entriesAt(long known, int lastSequence, long span) {
+    long ahead = Math.floorMod(lastSequence + 1L - known, SEQUENCES);
+    if (span >= SEQUENCES) {
+      return span % SEQUENCES == ahead ? known + span : -1;
+    }
+    return ahead <= Math.max(0, span) ? known + ahead : known + ahead - SEQUENCES;
+  }
+
+  private CompletableFuture<Tip> run() {
+    return partition
+        .identity()
+        .thenAcceptBoth(
+            partition.start(),
+            (id, first) -> {
+              identity = id;
+              start = first;
+            })
+        .thenCompose(both -> searchBefore(end, 1));
+  }
+
+  private boolean isSameTopic() {
+    return identity == known.identity();
+  }
+
+  private boolean reachesKnown() {
+    return isSameTopic() && start <= known.offset() && known.offset() <= end;
+  }
+
+  private CompletableFuture<Tip> searchBefore(long to, long width) {
+    long floor = reachesKnown() ? known.offset() : start;
+    if (entries >= 0) {
+      return tip(entries);
+    }
+    if (to <= floor) {
+      return withoutBatch();
+    }
+    long from = Math.max(floor, to - width);
+    return scan(from, to).thenCompose(scanned -> searchBefore(from, width * WIDENING));
+  }
+
+  private CompletableFuture<Long> scan(long from, long to) {
+    return from >= to
+        ? completedFuture(from)
+        : partition.fetch(from).thenCompose(records -> scan(note(records, from), to));
+  }
+
+  /** Returns the offset after the last batch. */
+  private long note(Records records, long from) {
+    long next = from;
+    for (RecordBatch batch : records.batches()) {
+      batch.ensureValid();
+      next = Math.max(next, batch.nextOffset());
+      if (batch.baseOffset() >= end) {
+        break;
+      }
+      if (batch.producerId() == producerId) {
+        // A topic that was made anew started at whatever sequence came first.
+        long span = isSameTopic() ? batch.nextOffset() - known.offset() : SEQUENCES / 2;
+        entries = entriesAt(known.entries(), batch.lastSequence(), span);
+        if (entries < 0) {
+          throw unknown("whose sequences do not fit what was published");
+        }
+      } else if (batch.baseOffset() >= known.offset() && isOfRival(batch)) {
+        throw partition.trouble(
+            Kind.LOST,
+            "has batches of another job from the same export.",
+            "Only one of them can fill this sink; give the other a new one.");
+      }
+    }
+    if (next == from) {
+      throw partition.trouble(
+          Kind.REFUSED, "which gives no records at offset " + from, TopicLink.MEND_BROKERS);
+    }
+    return next;
+  }
+
+  private boolean isOfRival(RecordBatch batch) {
+    if (marker == null || batch.isControlBatch() || !batch.iterator().hasNext()) {
+      return false;
+    }
+    return Arrays.asList(batch.iterator().next().headers()).contains(marker);
+  }
+
+  private CompletableFuture<Tip> withoutBatch() {
+    if (reachesKnown() || !isSameTopic() || (known.entries() == 0 && start <= known.offset())) {
+      return tip(known.entries());
+    }
+    if (end < known.offset()) {
+      if (start > 0 || identity == 0) {
+        throw unknown("which has lost its records from offset " + end + " on");
+      }
+      return tip(0);
+    }
+    // Records since the known tip are deleted. The leader may remember whether all or none were
+    // ours.
+    return partition
+        .lastSequence(producerId)
+        .thenCompose(
+            last -> {
+              long span = start - known.offset();
+              long found =
+                  last.map(sequence -> entriesAt(known.entries(), sequence, span)).orElse(-1L);
+              if (found != known.entries() && found != known.entries() + span) {
+                throw unknown(
+                    "whose records from offset "
+                        + known.offset()
+                        + " on were deleted before Takt had checked them");
+              }
+              return tip(found);
+            });
+  }
+
+  private CompletableFuture<Tip> tip(long count) {
+    return completedFuture(new Tip(count, end, identity));
+  }
+
+  private RuntimeException unknown(String which) {
+    return partition.trouble(
+        Kind.REFUSED,
+        which,
+        "Going on could repeat or skip rows. If this lasts, export the job and submit it with a new sink; 'takt read' has all rows.");
+  }
+}

@@ -1,0 +1,223 @@
+package takt.kafka.sink;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.ProduceRequest;
+import org.jspecify.annotations.Nullable;
+import takt.api.connector.LogException;
+import takt.api.connector.LogException.Kind;
+import takt.kafka.Connection;
+import takt.kafka.Wire;
+
+/**
+ * A thread that takes calls to the leaders of one topic's partitions. Each is sent at most once,
+ * and fails if its leader stays silent. A partition has few calls at a time, which bounds the
+ * queue.
+ */
+final class TopicLink implements AutoCloseable {
+  static final String MEND_BROKERS =
+      "Bring the brokers back, or mend the network to them; publishing then goes on.";
+
+  /** The first version that explains an error, and one that all brokers since 2.4 take. */
+  private static final short PRODUCE_VERSION = 8;
+
+  private static final short ALL_COPIES = -1;
+  private static final int REQUEST_BYTES = 4 << 20;
+  private static final long SILENCE_MS = 1_000;
+
+  /** A write that has waited longer, as in a frozen process, may no longer know its place. */
+  private static final long STALE_MS = 60_000;
+
+  /** A request, or a write that may share one with the others for its broker. */
+  static final class Call {
+    final CompletableFuture<AbstractResponse> answer = new CompletableFuture<>();
+    private final int partition;
+    private final AbstractRequest.@Nullable Builder<?> request;
+    private final PartitionProduceData write;
+    private final long madeNanos = System.nanoTime();
+
+    Call(int partition, AbstractRequest.Builder<?> request) {
+      this.partition = partition;
+      this.request = request;
+      write = new PartitionProduceData();
+    }
+
+    Call(PartitionProduceData write) {
+      this.write = write;
+      partition = write.index();
+      request = null;
+    }
+  }
+
+  private final Connection connection;
+  private final String topic;
+  private final Queue<List<Call>> inbox = new ConcurrentLinkedQueue<>();
+  private volatile @Nullable Wire current;
+  private volatile boolean closed;
+  private boolean started;
+
+  /** These belong to the link's thread. */
+  private final List<Call> waiting = new ArrayList<>();
+
+  private final Map<Node, List<Call>> sent = new HashMap<>();
+
+  TopicLink(Connection connection, String topic) {
+    this.connection = connection;
+    this.topic = topic;
+  }
+
+  synchronized void send(List<Call> calls) {
+    inbox.add(calls);
+    if (!started) {
+      started = true;
+      Connection.daemon("kafka-sink-" + topic, this::run).start();
+    }
+    wake();
+  }
+
+  /**
+   * Has the brokers asked again who leads. Only for the link's thread, which completes the calls.
+   */
+  void refresh() {
+    Wire wire = current;
+    if (wire != null) {
+      wire.refresh();
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    wake();
+  }
+
+  private void wake() {
+    Wire wire = current;
+    if (wire != null) {
+      wire.wakeup();
+    }
+  }
+
+  private void run() {
+    while (!closed) {
+      try (Wire wire = new Wire(connection, topic)) {
+        current = wire;
+        while (!closed) {
+          takeInbox();
+          dispatch(wire);
+          wire.poll(waiting.isEmpty() && sent.isEmpty() ? 1_000 : 10);
+        }
+      } catch (IOException | RuntimeException e) {
+        current = null;
+        takeInbox();
+        sent.values().forEach(waiting::addAll);
+        sent.clear();
+        String what =
+            "the sink's brokers ("
+                + connection.failure("use topic '" + topic + "'", e).getMessage()
+                + ")";
+        waiting.forEach(call -> fail(call, Kind.UNREACHABLE, what));
+        waiting.clear();
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(SILENCE_MS));
+      }
+    }
+  }
+
+  private void takeInbox() {
+    for (List<Call> calls = inbox.poll(); calls != null; calls = inbox.poll()) {
+      waiting.addAll(calls);
+    }
+  }
+
+  private void dispatch(Wire wire) {
+    // A frozen broker is not waited for once another leads in its place.
+    sent.forEach(
+        (broker, calls) ->
+            calls.stream()
+                .filter(call -> !broker.equals(wire.leader(call.partition)))
+                .forEach(call -> fail(call, Kind.REFUSED, wire.describeSilence(call.partition))));
+    Map<Node, List<Call>> next = new HashMap<>();
+    waiting.removeIf(call -> isSettled(wire, call, next));
+    next.forEach((broker, calls) -> send(wire, broker, calls));
+  }
+
+  /** Puts a call among the next for its broker or fails it, unless it is to wait. */
+  private boolean isSettled(Wire wire, Call call, Map<Node, List<Call>> next) {
+    long waitedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - call.madeNanos);
+    Node leader = wire.leader(call.partition);
+    if (leader != null
+        && waitedMs < STALE_MS
+        && !sent.containsKey(leader)
+        && wire.isReady(leader)) {
+      List<Call> calls = next.computeIfAbsent(leader, broker -> new ArrayList<>());
+      return (calls.isEmpty() || mayJoin(calls, call)) && calls.add(call);
+    }
+    if (waitedMs < (sent.containsKey(leader) ? STALE_MS : SILENCE_MS)) {
+      return false;
+    }
+    failInSilence(wire, call);
+    return true;
+  }
+
+  private static boolean mayJoin(List<Call> calls, Call call) {
+    return call.request == null
+        && calls.get(0).request == null
+        && calls.stream().noneMatch(other -> other.partition == call.partition)
+        && calls.stream().mapToLong(other -> other.write.records().sizeInBytes()).sum()
+            < REQUEST_BYTES;
+  }
+
+  private void send(Wire wire, Node broker, List<Call> calls) {
+    AbstractRequest.Builder<?> request = calls.get(0).request;
+    sent.put(broker, calls);
+    wire.send(
+        broker,
+        request != null ? request : produce(calls, wire.timeoutMs()),
+        0,
+        AbstractResponse.class,
+        answer -> {
+          sent.remove(broker);
+          for (Call call : calls) {
+            if (answer == null) {
+              wire.refresh();
+              failInSilence(wire, call);
+            } else {
+              call.answer.complete(answer);
+            }
+          }
+        });
+  }
+
+  /** The broker gives up on its followers in time to say so. */
+  private ProduceRequest.Builder produce(List<Call> calls, int timeoutMs) {
+    var writes =
+        new TopicProduceData()
+            .setName(topic)
+            .setPartitionData(calls.stream().map(call -> call.write).toList());
+    var data = new ProduceRequestData().setAcks(ALL_COPIES).setTimeoutMs(timeoutMs - timeoutMs / 4);
+    data.topicData().add(writes);
+    return new ProduceRequest.Builder(PRODUCE_VERSION, PRODUCE_VERSION, data);
+  }
+
+  private static void failInSilence(Wire wire, Call call) {
+    fail(call, Kind.UNREACHABLE, wire.describeSilence(call.partition));
+  }
+
+  private static void fail(Call call, Kind kind, String what) {
+    call.answer.completeExceptionally(new LogException(kind, what, MEND_BROKERS));
+  }
+}

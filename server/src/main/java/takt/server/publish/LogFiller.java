@@ -1,0 +1,65 @@
+package takt.server.publish;
+
+import java.util.concurrent.CountDownLatch;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import takt.api.connector.LogSink;
+import takt.api.connector.SinkContext;
+import takt.base.Loop;
+import takt.engine.job.JobRecord;
+import takt.engine.publish.Outlet;
+import takt.engine.publish.Publisher;
+import takt.engine.publish.Publishing;
+import takt.engine.worker.Followers.Place;
+
+/** Hands one job's {@link LogSink} to the engine's publisher, from a thread beside the loop. */
+final class LogFiller {
+  private static final int MOST_THREADS = 4;
+  private static final long MOST_BYTES = 256 << 20;
+
+  private final Loop loop;
+  private final Publishing publishing;
+
+  /** Used on the loop. */
+  private @Nullable Publisher publisher;
+
+  LogFiller(Loop loop, Publishing publishing) {
+    this.loop = loop;
+    this.publishing = publishing;
+  }
+
+  void place(
+      JobRecord job, Place place, LogSink sink, SinkContext context, LongConsumer wholeBefore) {
+    Runtime jvm = Runtime.getRuntime();
+    Outlet outlet =
+        new Outlet(
+            sink,
+            context.outputs(),
+            SinkRows::new,
+            Math.min(MOST_THREADS, jvm.availableProcessors()),
+            Math.min(MOST_BYTES, jvm.maxMemory() / 16),
+            wholeBefore);
+    loop.execute(
+        () -> {
+          if (publisher == null) {
+            publisher = publishing.start(job, outlet, place);
+          } else {
+            publisher.place(place);
+          }
+        });
+  }
+
+  /** The latch opens once the sink is no longer in use. */
+  CountDownLatch end() {
+    CountDownLatch ended = new CountDownLatch(1);
+    loop.execute(
+        () -> {
+          if (publisher == null) {
+            ended.countDown();
+          } else {
+            publishing.end(publisher, ended::countDown);
+          }
+        });
+    return ended;
+  }
+}
