@@ -1,6 +1,8 @@
 package takt.api;
 
+import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Where a job's definition starts.
@@ -27,6 +29,14 @@ public interface Pipeline {
    * @param check throws {@link IllegalArgumentException} to refuse a value
    */
   <P> Parameter<P> parameter(String name, Class<P> type, P initial, Consumer<? super P> check);
+
+  /**
+   * Declares something that is costly to open or holds native memory, such as a model. Each worker
+   * opens it at the first {@code get}, shares it among its threads, and closes it when the job
+   * stops or is upgraded. If the opener meets an I/O failure, the batch is tried again; any other
+   * throw fails the job.
+   */
+  <R extends AutoCloseable> Supplier<R> resource(String name, Callable<? extends R> opener);
 
   /** Declares a parameter that takes any value of its type. */
   default <P> Parameter<P> parameter(String name, Class<P> type, P initial) {

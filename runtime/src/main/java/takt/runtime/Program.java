@@ -71,6 +71,9 @@ public interface Program {
    */
   void checkUpgrade(String olderShape);
 
+  /** Closes the job's resources, once no lane runs any more. */
+  void closeResources();
+
   /** Makes a lane that holds no state yet. */
   Lane newLane(int keyGroups, Source source, ByteBufAllocator allocator);
 }

@@ -32,7 +32,8 @@ public final class Programs {
       Job job, Map<String, String> options, Semantics semantics, LongSupplier nanoClock) {
     Definition definition = new Definition(semantics);
     GivenOptions given = new GivenOptions(options);
-    try {
+    ClassLoader classes = job.getClass().getClassLoader();
+    try (var unused = new ContextLoader(classes)) {
       job.define(definition, given);
     } catch (IllegalArgumentException e) {
       throw e;
@@ -40,6 +41,6 @@ public final class Programs {
       throw new IllegalArgumentException("The job's define method failed: " + e, e);
     }
     given.requireAllAsked();
-    return definition.finish(nanoClock);
+    return definition.finish(classes, nanoClock);
   }
 }

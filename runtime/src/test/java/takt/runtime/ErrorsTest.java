@@ -13,9 +13,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import takt.api.Job;
+import takt.api.StateSpec;
 import takt.api.connector.Semantics;
 
 class ErrorsTest {
@@ -61,6 +63,40 @@ class ErrorsTest {
     Job job = throwing(new UncheckedIOException(new ConnectException("refused")));
 
     assertThat(new Lines.Run(job, 1, Semantics.V1).batch("a").rejects()).isOne();
+  }
+
+  @Test
+  void aResourceIsOpenedOnceForAllLanesAndAFailureToOpenItRejectsNothing() {
+    List<String> calls = new ArrayList<>();
+    Job job =
+        (pipeline, options) -> {
+          Supplier<AutoCloseable> model =
+              pipeline.resource(
+                  "model",
+                  () -> {
+                    calls.add("open");
+                    if (calls.size() == 1) {
+                      throw new IllegalStateException("damaged");
+                    }
+                    return () -> calls.add("close");
+                  });
+          pipeline
+              .source(Lines.Line.class)
+              .keyBy(String.class, Lines.Line::text)
+              .map(
+                  StateSpec.of("s", Long.class),
+                  Boolean.class,
+                  (line, state, context) -> model.get() != null)
+              .output("out");
+        };
+    assertThatThrownBy(() -> new Lines.Run(job, 1).batch("a"))
+        .isInstanceOf(JobFailedException.class)
+        .hasMessageContaining("'model'");
+
+    Lines.Run run = new Lines.Run(job, 4);
+    assertThat(run.batch("a", "b", "c", "d", "e").rejects()).isZero();
+    run.program.closeResources();
+    assertThat(calls).containsExactly("open", "open", "close");
   }
 
   @Test

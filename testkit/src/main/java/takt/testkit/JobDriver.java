@@ -178,6 +178,7 @@ public final class JobDriver<T extends Record> {
     while (!ended) {
       ended = run(true).last();
     }
+    runner.program().closeResources();
     return this;
   }
 

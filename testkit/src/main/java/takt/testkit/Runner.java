@@ -58,6 +58,7 @@ final class Runner {
 
   void upgrade(Program next) {
     next.checkUpgrade(program.shape());
+    program.closeResources();
     program = next;
     saved = run.fullCheckpoint();
     restart(run.nextBatch());

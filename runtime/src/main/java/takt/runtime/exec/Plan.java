@@ -14,6 +14,7 @@ import takt.runtime.state.StoreShape;
  * @param source makes the steps that follow the source, in stage 0 of phase 0
  * @param phases a batch runs the stages of one phase; a stage is a list of operators
  * @param outputs the job's own, without {@code rejects}
+ * @param classes the context class loader of the job's code
  */
 public record Plan(
     Class<?> inputType,
@@ -26,4 +27,5 @@ public record Plan(
     List<Output> outputs,
     Output rejects,
     Feedback feedback,
-    Semantics semantics) {}
+    Semantics semantics,
+    ClassLoader classes) {}

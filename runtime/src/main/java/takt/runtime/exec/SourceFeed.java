@@ -7,6 +7,7 @@ import java.util.Map;
 import takt.api.connector.Decoder;
 import takt.api.connector.RecordSink;
 import takt.api.connector.Source;
+import takt.runtime.ContextLoader;
 import takt.runtime.JobFailedException;
 import takt.runtime.Lane;
 import takt.runtime.Routing;
@@ -48,11 +49,32 @@ final class SourceFeed {
     charge();
     partition = next;
     loop.open(next, decoders.computeIfAbsent(next, this::newDecoder));
-    return loop;
+    return stage.classes.equals(Thread.currentThread().getContextClassLoader())
+        ? loop
+        : new InJobContext();
+  }
+
+  /**
+   * The source's own code runs between records, and must not find the job's copies of libraries.
+   */
+  private final class InJobContext implements RecordSink {
+    @Override
+    public void accept(long offset, byte[] bytes, int start, int length) {
+      try (var unused = new ContextLoader(stage.classes)) {
+        loop.accept(offset, bytes, start, length);
+      }
+    }
+
+    @Override
+    public void acceptAll(long firstOffset, byte[] bytes, int start, int size, int count) {
+      try (var unused = new ContextLoader(stage.classes)) {
+        loop.acceptAll(firstOffset, bytes, start, size, count);
+      }
+    }
   }
 
   private Decoder<?> newDecoder(int of) {
-    try {
+    try (var unused = new ContextLoader(stage.classes)) {
       return source.decoder(of, type);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import takt.api.RejectedException;
 import takt.api.connector.Semantics;
 import takt.runtime.Activity;
+import takt.runtime.ContextLoader;
 import takt.runtime.DamagedDataException;
 import takt.runtime.Errors;
 import takt.runtime.Parcel;
@@ -46,6 +47,7 @@ public final class Stage {
   }
 
   public final Frame frame;
+  final ClassLoader classes;
 
   /** In stage 0, those that had any record in the batch, even one that was dropped. */
   public final BitSet partitionsWithInput = new BitSet();
@@ -86,6 +88,7 @@ public final class Stage {
     this.lane = lane;
     this.feedback = plan.feedback();
     this.semantics = plan.semantics();
+    this.classes = plan.classes();
     this.depth = depth;
     this.operators = operators;
     frame = new Frame(plan.settings());
@@ -265,6 +268,12 @@ public final class Stage {
     begin(step);
     startOn(SOURCE);
     feed.run();
+    try (var unused = new ContextLoader(classes)) {
+      return runTasks(step, parcels, startNanos);
+    }
+  }
+
+  private StageResult runTasks(Step step, List<Parcel> parcels, long startNanos) {
     long nextBatch = Long.MAX_VALUE;
     Inbox inbox = lane.inbox;
     inbox.load(parcels, depth, tasks.size());

@@ -8,9 +8,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import takt.api.Parameter;
@@ -59,6 +61,7 @@ public final class Definition implements Pipeline {
   private final List<Setting<?>> settings = new ArrayList<>();
   private final Map<String, JsonParameter> parameters = new LinkedHashMap<>();
   private final List<StoreShape> stores = new ArrayList<>();
+  private final List<Resource<?>> resources = new ArrayList<>();
   private final List<Output> outputs = new ArrayList<>();
   private final List<Runnable> lastSteps = new ArrayList<>();
   private final Set<String> names = new HashSet<>();
@@ -102,6 +105,14 @@ public final class Definition implements Pipeline {
     var parameter = new JsonParameter(name, codecs.of(type), initial, (Consumer<Object>) check);
     parameters.put(name, parameter);
     return addSetting(name, Step::parameters, parameter::valueIn);
+  }
+
+  @Override
+  public <R extends AutoCloseable> Supplier<R> resource(String name, Callable<? extends R> opener) {
+    claim("resource", name);
+    Resource<R> resource = new Resource<>(name, opener);
+    resources.add(resource);
+    return resource;
   }
 
   <P> Setting<P> addSetting(
@@ -200,7 +211,7 @@ public final class Definition implements Pipeline {
   /**
    * @param nanoClock measures the load of key groups
    */
-  public Program finish(LongSupplier nanoClock) {
+  public Program finish(ClassLoader classes, LongSupplier nanoClock) {
     Flow<?> input = source;
     if (input == null) {
       throw new IllegalArgumentException("The job has no input; call Pipeline.source");
@@ -220,7 +231,8 @@ public final class Definition implements Pipeline {
             outputs,
             new Output(Output.REJECTS, codecs.of(Output.Reject.class), true),
             feedback,
-            semantics);
-    return new PlannedProgram(plan, parameters, nanoClock);
+            semantics,
+            classes);
+    return new PlannedProgram(plan, parameters, resources, nanoClock);
   }
 }

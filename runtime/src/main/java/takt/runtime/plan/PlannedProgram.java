@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import takt.api.connector.Source;
 import takt.runtime.Advance;
+import takt.runtime.ContextLoader;
 import takt.runtime.Lane;
 import takt.runtime.OutputSchema;
 import takt.runtime.Program;
@@ -24,11 +25,17 @@ import takt.runtime.rows.Output;
 final class PlannedProgram implements Program {
   private final Plan plan;
   private final Map<String, JsonParameter> parameters;
+  private final List<Resource<?>> resources;
   private final LongSupplier nanoClock;
   private final List<OutputSchema> outputs;
   private final List<List<String>> stageNames;
 
-  PlannedProgram(Plan plan, Map<String, JsonParameter> parameters, LongSupplier nanoClock) {
+  PlannedProgram(
+      Plan plan,
+      Map<String, JsonParameter> parameters,
+      List<Resource<?>> resources,
+      LongSupplier nanoClock) {
+    this.resources = resources;
     this.plan = plan;
     this.parameters = parameters;
     this.nanoClock = nanoClock;
@@ -90,12 +97,16 @@ final class PlannedProgram implements Program {
 
   @Override
   public byte[] merge(byte[] carry, byte[] left, byte[] right) {
-    return plan.feedback().mergeAny(carry, left, right);
+    try (var unused = new ContextLoader(plan.classes())) {
+      return plan.feedback().mergeAny(carry, left, right);
+    }
   }
 
   @Override
   public Advance advance(Step step, byte[] partial, boolean inputEnded) {
-    return plan.feedback().advance(step, partial, inputEnded);
+    try (var unused = new ContextLoader(plan.classes())) {
+      return plan.feedback().advance(step, partial, inputEnded);
+    }
   }
 
   @Override
@@ -124,6 +135,24 @@ final class PlannedProgram implements Program {
             .map(p -> new JobShape.Typed(p.name(), Shapes.describe(p.codec().type)))
             .toList();
     return new JobShape(JobShape.VERSION, plan.stores(), plan.feedback().shape(), types, outputs);
+  }
+
+  @Override
+  public void closeResources() {
+    try (var unused = new ContextLoader(plan.classes())) {
+      closeFrom(0);
+    }
+  }
+
+  /** The last declared goes first, since it may use the others. */
+  private void closeFrom(int index) {
+    if (index < resources.size()) {
+      try {
+        closeFrom(index + 1);
+      } finally {
+        resources.get(index).close();
+      }
+    }
   }
 
   @Override

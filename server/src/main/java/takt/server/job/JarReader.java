@@ -1,14 +1,11 @@
 package takt.server.job;
 
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Cut;
 import takt.api.connector.Position;
-import takt.api.connector.ReaderContext;
 import takt.api.connector.RecordSink;
-import takt.api.connector.Source;
 import takt.api.connector.SourceReader;
 
 /**
@@ -27,9 +24,9 @@ final class JarReader implements SourceReader {
   private volatile @Nullable Throwable failure;
   private volatile boolean closed;
 
-  JarReader(Source source, List<Position> from, ReaderContext context) throws IOException {
-    wake = context.wake();
-    own = source.open(from, context);
+  JarReader(SourceReader own, Runnable wake) {
+    this.own = own;
+    this.wake = wake;
     alwaysReady = own.isAlwaysReady();
     if (!alwaysReady) {
       asker.setDaemon(true);

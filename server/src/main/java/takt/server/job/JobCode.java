@@ -12,6 +12,7 @@ import takt.api.Job;
 import takt.api.connector.Semantics;
 import takt.api.connector.SinkContext;
 import takt.api.connector.SourceContext;
+import takt.runtime.ContextLoader;
 import takt.runtime.OutputSchema;
 import takt.runtime.Program;
 import takt.runtime.Programs;
@@ -43,7 +44,19 @@ record JobCode(Program program, ClassLoader classes, Semantics semantics) implem
 
   <P> List<P> providers(Class<P> type) {
     return linking(
-        () -> ServiceLoader.load(type, classes).stream().map(ServiceLoader.Provider::get).toList());
+        () ->
+            ServiceLoader.load(type, classes).stream()
+                .map(provider -> make(type, provider))
+                .toList());
+  }
+
+  private <P> P make(Class<P> type, ServiceLoader.Provider<P> provider) {
+    if (!(provider.type().getClassLoader() instanceof JarClassLoader)) {
+      return provider.get();
+    }
+    try (var unused = new ContextLoader(classes)) {
+      return JarConnector.around(type, provider.get(), classes);
+    }
   }
 
   SourceContext sourceContext(String jobName, long jobId, long intervalMs) {
@@ -58,8 +71,12 @@ record JobCode(Program program, ClassLoader classes, Semantics semantics) implem
 
   @Override
   public void close() throws IOException {
-    if (classes instanceof JarClassLoader jar) {
-      jar.close();
+    try {
+      program.closeResources();
+    } finally {
+      if (classes instanceof JarClassLoader jar) {
+        jar.close();
+      }
     }
   }
 
@@ -81,7 +98,9 @@ record JobCode(Program program, ClassLoader classes, Semantics semantics) implem
           "'%s' names %d jobs; its file META-INF/services/%s must name one class of the jar"
               .formatted(name, jobs.size(), Job.class.getName()));
     }
-    return jobs.get(0).get();
+    try (var unused = new ContextLoader(classes)) {
+      return jobs.get(0).get();
+    }
   }
 
   /** Makes a message for the user of what goes wrong as a jar's classes are loaded. */
