@@ -35,6 +35,7 @@ public final class SharedBroker {
   public static final Topics TOPICS;
   public static final Admin ADMIN;
 
+  private static final Path DIR;
   private static final AtomicInteger NAMES = new AtomicInteger();
   private static final Producer<byte[], byte[]> PRODUCER;
 
@@ -45,6 +46,7 @@ public final class SharedBroker {
       BOOTSTRAP = member.clientAddress();
       SASL_BOOTSTRAP = "127.0.0.1:" + ports[3];
       Path dir = Files.createTempDirectory(Path.of("target"), "broker");
+      DIR = dir;
       Runtime.getRuntime().addShutdownHook(new Thread(() -> delete(dir)));
       var ensemble = new Ensemble(Ensemble.newClusterId(1), List.of(member));
       Broker.start(
@@ -71,6 +73,11 @@ public final class SharedBroker {
   }
 
   private SharedBroker() {}
+
+  /** Where the broker keeps a partition's segments. */
+  public static Path folder(String topic, int partition) {
+    return DIR.resolve("topics").resolve(topic + "-" + partition);
+  }
 
   public static String newName() {
     return "topic" + NAMES.incrementAndGet();

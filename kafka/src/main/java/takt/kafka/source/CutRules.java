@@ -1,7 +1,7 @@
 package takt.kafka.source;
 
-/** The numbers that turn a partition's timestamps into batches. */
-record CutRules(long originMs, long intervalMs, long graceMs, long capBytes) {
+/** The numbers that turn a partition's times into batches. */
+record CutRules(long originMs, long intervalMs, long graceMs, long capBytes, long backlogEndMs) {
   /** How far a timestamp may lie ahead of the clock, and so how long it may hold up others. */
   static final long AHEAD_MS = 200;
 
@@ -13,7 +13,15 @@ record CutRules(long originMs, long intervalMs, long graceMs, long capBytes) {
     return timeMs <= originMs ? 0 : (timeMs - originMs) / intervalMs;
   }
 
+  long openMs(long batch) {
+    return originMs + batch * intervalMs;
+  }
+
   long closeMs(long batch) {
-    return originMs + (batch + 1) * intervalMs;
+    return openMs(batch + 1);
+  }
+
+  static int weight(Message message) {
+    return message.length() + RECORD_OVERHEAD_BYTES;
   }
 }

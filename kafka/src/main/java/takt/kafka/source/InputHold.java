@@ -61,10 +61,14 @@ final class InputHold {
     }
   }
 
-  /** Hears that the job no longer needs what lies before these positions, and trims what it may. */
-  void release(List<Position> positions, long nowMs) throws IOException {
+  /**
+   * Hears that the job no longer needs what lies before these positions, and trims what it may.
+   *
+   * @return whether it was time to trim
+   */
+  boolean release(List<Position> positions, long nowMs) throws IOException {
     if (!pinned.ours()) {
-      return;
+      return false;
     }
     var held = Groups.offsets(topics, group);
     Map<TopicPartition, OffsetAndMetadata> moved = new HashMap<>();
@@ -81,6 +85,7 @@ final class InputHold {
       Groups.commit(topics, group, moved);
       trim(moved, nowMs);
     }
+    return !moved.isEmpty();
   }
 
   private void trim(Map<TopicPartition, OffsetAndMetadata> ours, long nowMs) throws IOException {

@@ -2,93 +2,41 @@ package takt.kafka.source;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.clients.consumer.CloseOptions;
-import org.apache.kafka.clients.consumer.Consumer;
-import org.apache.kafka.clients.consumer.LogTruncationException;
-import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
-import org.apache.kafka.common.ClusterResource;
-import org.apache.kafka.common.ClusterResourceListener;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.InputLostException;
+import takt.kafka.KafkaFailure;
 import takt.kafka.Topics;
 
-/**
- * One process's connections to a job's topic. They outlast the readers, so that a recovery does not
- * wait for new ones. Thread-safe.
- */
-final class InputTopic implements Closeable {
-  /**
-   * A consumer, and whether it may have moved on to another topic of the same name. It fetches by
-   * the topic's id, and can learn a new one only with new metadata.
-   */
-  static final class Link extends ByteArrayDeserializer implements ClusterResourceListener {
-    final Consumer<byte[], byte[]> consumer;
-    volatile boolean unverified;
-
-    private Link(PinnedTopic pinned) throws IOException {
-      consumer = pinned.connection().consumer(this);
-    }
-
-    @Override
-    public void onUpdate(ClusterResource cluster) {
-      unverified = true;
-    }
-
-    void discard() {
-      consumer.close(CloseOptions.timeout(Duration.ZERO));
-    }
-  }
-
+/** One process's connections to a job's topic, and its judge of lost input. Thread-safe. */
+final class InputTopic implements Closeable, Fetches.Subject {
   final PinnedTopic pinned;
-  private final Deque<Link> idle = new ArrayDeque<>();
-  private @Nullable Topics topics;
-  private boolean closed;
+  final Links links;
+  private volatile @Nullable Boolean gaps;
 
   InputTopic(PinnedTopic pinned) {
     this.pinned = pinned;
+    gaps = pinned.gaps();
+    links = new Links(pinned.connection(), pinned.topic());
   }
 
-  synchronized Topics topics() throws IOException {
-    if (closed) {
-      throw new IOException("the source " + pinned + " is closed");
-    }
-    if (topics == null) {
-      topics = new Topics(pinned.connection());
-    }
-    return topics;
+  Topics topics() throws IOException {
+    return links.topics();
   }
 
-  Link borrow() throws IOException {
-    synchronized (this) {
-      if (!idle.isEmpty()) {
-        return idle.pop();
-      }
-    }
-    return new Link(pinned);
-  }
-
-  void giveBack(Link link) {
-    link.consumer.unsubscribe();
-    synchronized (this) {
-      if (!closed) {
-        idle.push(link);
-        return;
-      }
-    }
-    link.discard();
+  /** A cursor for a reader of so many partitions. */
+  Cursor cursor(int partition, long offset, int partitions) throws IOException {
+    return new Cursor(partition, offset, hasGaps(), Fetches.limitBytes(partitions));
   }
 
   /** Makes sure that the topic is still the one that was pinned, and counts its partitions. */
   int verify() throws IOException {
     TopicDescription found = topics().describe(pinned.topic()).orElse(null);
     if (found == null) {
-      new SecondOpinion(topics()).confirmMissing(pinned.topic());
+      SecondOpinion.confirmMissing(topics(), pinned.topic());
       throw new InputLostException("the job's input, " + pinned + ", has been deleted");
     }
     if (!found.topicId().toString().equals(pinned.topicId())) {
@@ -100,41 +48,49 @@ final class InputTopic implements Closeable {
     return found.partitions().size();
   }
 
-  /** Makes sure that all which a link has fetched so far came from the pinned topic. */
-  void verify(Link link) throws IOException {
-    if (link.unverified) {
-      verify();
-      link.unverified = false;
-    }
-  }
-
-  /** Finds out which records are gone. Throws an ordinary error if it may be that none are. */
-  InputLostException explain(OffsetOutOfRangeException gone) throws IOException {
-    int partitions = verify();
-    var wanted = gone.offsetOutOfRangePartitions().entrySet().iterator().next();
-    int partition = wanted.getKey().partition();
-    long first =
-        topics().offsets(pinned.topic(), partitions, OffsetSpec.earliest()).get(partition).offset();
-    // A truncation is shown by leader epochs, which a stale leader would not know.
-    if (wanted.getValue() >= first && !(gone instanceof LogTruncationException)) {
-      new SecondOpinion(topics()).confirmEndsBefore(wanted.getKey(), wanted.getValue());
-    }
-    String place = "partition " + partition + " of " + pinned;
-    return new InputLostException(
-        wanted.getValue() < first
-            ? "offsets %d to %d of %s were trimmed while the job still needed them"
-                .formatted(wanted.getValue(), first - 1, place)
-            : "the job has read %s up to offset %d, but the brokers have since lost records of it"
-                .formatted(place, wanted.getValue()));
+  @Override
+  public Uuid id() {
+    return Uuid.fromString(pinned.topicId());
   }
 
   @Override
-  public synchronized void close() {
-    closed = true;
-    idle.forEach(Link::discard);
-    idle.clear();
-    if (topics != null) {
-      topics.close();
+  public void doubted() throws IOException {
+    try {
+      verify();
+    } catch (KafkaFailure e) {
+      if (!e.is(RetriableException.class)) {
+        throw e;
+      }
     }
+  }
+
+  @Override
+  public InputLostException unreadable(int partition, long offset, String flaws)
+      throws IOException {
+    long first =
+        topics().offsets(pinned.topic(), verify(), OffsetSpec.earliest()).get(partition).offset();
+    String place = "partition " + partition + " of " + pinned;
+    return new InputLostException(
+        offset < first
+            ? "offsets %d to %d of %s were trimmed while the job still needed them"
+                .formatted(offset, first - 1, place)
+            : "the job has read %s up to offset %d, but the brokers have lost records of it: %s"
+                .formatted(place, offset, flaws));
+  }
+
+  @Override
+  public void close() {
+    links.close();
+  }
+
+  /** Version 1 did not store whether the user accepted compaction, which it otherwise refused. */
+  private boolean hasGaps() throws IOException {
+    Boolean known = gaps;
+    if (known == null) {
+      known =
+          topics().settings(pinned.topic()).getOrDefault("cleanup.policy", "").contains("compact");
+      gaps = known;
+    }
+    return known;
   }
 }

@@ -5,41 +5,49 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 import takt.api.connector.Decoder;
 import takt.api.connector.Position;
 import takt.api.connector.ReaderContext;
 import takt.api.connector.Source;
 import takt.api.connector.SourceContext;
 import takt.api.connector.SourceReader;
-import takt.kafka.Connection;
 
 /** A pinned topic, in one process. */
 final class KafkaSource implements Source {
   private final PinnedTopic pinned;
   private final SourceContext job;
   private final InputTopic topic;
-  private final ScheduledExecutorService timer =
-      Executors.newSingleThreadScheduledExecutor(task -> Connection.daemon("kafka-ends", task));
+  private final @Nullable CutTopic cuts;
 
   KafkaSource(PinnedTopic pinned, SourceContext job) {
     this.pinned = pinned;
     this.job = job;
     topic = new InputTopic(pinned);
+    cuts = pinned.cuts() == null ? null : new CutTopic(pinned.cuts());
   }
 
   @Override
   public int partitions() throws IOException {
-    return topic.verify();
+    int partitions = topic.verify();
+    if (cuts != null) {
+      cuts.provideFor(partitions);
+    }
+    return partitions;
   }
 
   @Override
   public OptionalLong origin(long nowMs) throws IOException {
     hold().confirm();
     return OptionalLong.of(pinned.originMs());
+  }
+
+  @Override
+  public long backlogEndMs() {
+    return pinned.backlogEndMs();
   }
 
   @Override
@@ -70,8 +78,13 @@ final class KafkaSource implements Source {
   @Override
   public SourceReader open(List<Position> from, ReaderContext context) {
     CutRules rules =
-        new CutRules(context.originMs(), job.intervalMs(), pinned.graceMs(), pinned.capBytes());
-    return KafkaReader.open(topic, rules, from, context, timer);
+        new CutRules(
+            context.originMs(),
+            job.intervalMs(),
+            pinned.graceMs(),
+            pinned.capBytes(),
+            pinned.backlogEndMs());
+    return KafkaReader.open(topic, cuts, rules, from, context);
   }
 
   @Override
@@ -87,8 +100,12 @@ final class KafkaSource implements Source {
 
   @Override
   public void released(List<Position> positions) throws IOException {
-    topic.verify();
-    hold().release(positions, System.currentTimeMillis());
+    int partitions = topic.verify();
+    long nowMs = System.currentTimeMillis();
+    if (hold().release(positions, nowMs) && cuts != null) {
+      var oldest = topic.topics().offsets(pinned.topic(), partitions, OffsetSpec.forTimestamp(0));
+      cuts.trim(oldest, nowMs - pinned.keepMs());
+    }
   }
 
   private InputHold hold() throws IOException {
@@ -97,7 +114,9 @@ final class KafkaSource implements Source {
 
   @Override
   public void close() {
-    timer.shutdownNow();
     topic.close();
+    if (cuts != null) {
+      cuts.close();
+    }
   }
 }

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import takt.api.connector.Source;
 import takt.api.connector.SourceContext;
@@ -26,7 +25,10 @@ public final class KafkaSourceProvider implements SourceProvider {
           "backlog",
           "keep_hours",
           "grace_ms",
-          "cap_bytes");
+          "cap_bytes",
+          "start",
+          "cuts",
+          "cuts_config");
   private static final long CAP_BYTES_A_SECOND = 8 << 20;
   private static final long MAX_CAP_BYTES = 256 << 20;
 
@@ -46,13 +48,18 @@ public final class KafkaSourceProvider implements SourceProvider {
     long capBytes = address.number("cap_bytes", 1, 1 << 30, Math.min(usualCap, MAX_CAP_BYTES));
     long backlog = address.number("backlog", 1, Long.MAX_VALUE, 5_000_000);
     long keepMs = TimeUnit.HOURS.toMillis(address.number("keep_hours", 0, 1_000_000, 7 * 24));
+    Beginning.Start start = Beginning.parse(address.option("start").orElse("earliest"));
     try (Topics topics = new Topics(address.connection())) {
       TopicDescription topic = find(address, topics);
       new TopicRisks(topics, topic).asInput().refuseUnless(address.accepted());
-      List<Long> firstOffsets =
-          topics.offsets(topic.name(), topic.partitions().size(), OffsetSpec.earliest()).stream()
-              .map(Topics.Offset::offset)
-              .toList();
+      String group = address.option("group").orElse("takt-" + job.jobName());
+      boolean gaps = address.accepted().contains("cleanup.policy");
+      Beginning beginning = new Beginning(topics, topic, gaps, System.currentTimeMillis());
+      List<Long> firstOffsets = beginning.offsets(start, group);
+      Origins origins = new Origins(topics, topic, System.currentTimeMillis());
+      CutTopic.Pin cuts = CutTopicSetup.pin(address, topics, topic, origins).orElse(null);
+      Origin origin = cuts == null ? origins.ofRecords() : cuts.origin();
+      long originMs = Math.max(origin.openMs(), beginning.timeMs(start, firstOffsets));
       PinnedTopic pinned =
           new PinnedTopic(
               topics.connection(),
@@ -62,13 +69,16 @@ public final class KafkaSourceProvider implements SourceProvider {
               decoder,
               Decoders.fields(job),
               firstOffsets,
-              Origins.choose(topics, topic, job.intervalMs(), System.currentTimeMillis()),
+              originMs - originMs % job.intervalMs(),
               graceMs,
               capBytes,
-              address.option("group").orElse("takt-" + job.jobName()),
+              group,
               backlog,
               topics.copiesIfOurs().isPresent() ? topics.clusterId() : "",
-              keepMs);
+              keepMs,
+              origin.firstSubmitMs(),
+              gaps,
+              cuts);
       new InputHold(topics, pinned, job.jobName(), job.jobId())
           .takeOnTrial(System.currentTimeMillis());
       return pinned.write();

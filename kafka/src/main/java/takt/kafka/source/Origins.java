@@ -2,75 +2,78 @@ package takt.kafka.source;
 
 import java.io.IOException;
 import java.time.Instant;
+import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthorizationException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import takt.kafka.KafkaFailure;
 import takt.kafka.Topics;
 
 /**
- * Chooses when a topic's batch 0 opens: at its oldest record, or now if it is empty. The first job
- * leaves its choice in a consumer group, so that later jobs number their batches the same way.
+ * Chooses when a topic's batch 0 opens: at its oldest record, or now if it is empty. Once a job has
+ * cut the topic, its choice stands, so that later jobs number their batches the same way.
  */
 final class Origins {
+  /** Where jobs whose source is stored in version 1 left their choice. */
   static final String GROUP_PREFIX = "takt-origin-";
-
-  private static final Logger LOG = LoggerFactory.getLogger(Origins.class);
 
   /** No Kafka record is really older; such a time is a zero, or seconds taken for milliseconds. */
   private static final long OLDEST_MS = Instant.parse("2010-01-01T00:00:00Z").toEpochMilli();
 
-  private Origins() {}
+  private final Topics topics;
+  private final TopicDescription topic;
+  private final long nowMs;
+  private final LongSummaryStatistics firstTimes;
 
-  static long choose(Topics topics, TopicDescription topic, long intervalMs, long nowMs)
-      throws IOException {
-    LongSummaryStatistics firstTimes =
+  Origins(Topics topics, TopicDescription topic, long nowMs) throws IOException {
+    this.topics = topics;
+    this.topic = topic;
+    this.nowMs = nowMs;
+    firstTimes =
         topics
             .offsets(topic.name(), topic.partitions().size(), OffsetSpec.forTimestamp(OLDEST_MS))
             .stream()
             .filter(first -> first.offset() >= 0 && first.timeMs() <= nowMs)
             .mapToLong(Topics.Offset::timeMs)
             .summaryStatistics();
-    long originMs = Math.min(nowMs, firstTimes.getMin());
+  }
+
+  /** The choice that the records alone give. */
+  Origin ofRecords() {
+    return new Origin(Math.min(nowMs, firstTimes.getMin()), nowMs);
+  }
+
+  /** The choice, given the first entries in the topic of cuts. */
+  Origin choose(List<CutEntry> entries) throws IOException {
+    Optional<CutEntry> cut = entries.stream().filter(entry -> !entry.isOffer()).findFirst();
+    if (cut.isPresent()) {
+      return cut.get().origin();
+    }
+    Stream<Origin> noted = noteInGroup().stream().mapToObj(openMs -> new Origin(openMs, nowMs));
+    // One stray old record must not renumber the batches, but history loaded since must.
+    return Stream.concat(entries.stream().map(CutEntry::origin), noted)
+        .filter(offered -> firstTimes.getCount() == 0 || firstTimes.getMax() >= offered.openMs())
+        .findFirst()
+        .orElse(ofRecords());
+  }
+
+  private OptionalLong noteInGroup() throws IOException {
     try {
-      OptionalLong earlier = recall(topics, topic);
-      // One stray old record must not renumber the batches, but history loaded since must.
-      if (earlier.isPresent()
-          && (firstTimes.getCount() == 0 || firstTimes.getMax() >= earlier.getAsLong())) {
-        originMs = earlier.getAsLong();
-      }
-      remember(topics, topic, originMs - originMs % intervalMs);
+      OffsetAndMetadata note =
+          Groups.offsets(topics, GROUP_PREFIX + topic.topicId())
+              .get(new TopicPartition(topic.name(), 0));
+      return note == null ? OptionalLong.empty() : Groups.number(note, 0);
     } catch (KafkaFailure e) {
       if (!e.is(AuthorizationException.class)) {
         throw e;
       }
-      LOG.warn("Other jobs on this topic may number its batches differently: {}", e.getMessage());
+      return OptionalLong.empty();
     }
-    return originMs - originMs % intervalMs;
-  }
-
-  private static OptionalLong recall(Topics topics, TopicDescription topic) throws IOException {
-    OffsetAndMetadata note =
-        Groups.offsets(topics, group(topic)).get(new TopicPartition(topic.name(), 0));
-    return note == null ? OptionalLong.empty() : Groups.number(note, 0);
-  }
-
-  private static void remember(Topics topics, TopicDescription topic, long originMs)
-      throws IOException {
-    Groups.commit(
-        topics,
-        group(topic),
-        Map.of(new TopicPartition(topic.name(), 0), Groups.noted(0, originMs)));
-  }
-
-  private static String group(TopicDescription topic) {
-    return GROUP_PREFIX + topic.topicId();
   }
 }

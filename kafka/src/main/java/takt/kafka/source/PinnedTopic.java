@@ -2,6 +2,7 @@ package takt.kafka.source;
 
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import takt.connectors.Pins;
 import takt.connectors.format.InputField;
 import takt.kafka.Connection;
@@ -19,6 +20,10 @@ import takt.kafka.Connection;
  * @param backlog how many records may wait before producers are held back
  * @param ownCluster the brokers' cluster id if Takt runs them, or else empty
  * @param keepMs how long input outlasts the job's need for it, if so
+ * @param backlogEndMs see {@link Origin#firstSubmitMs}; 0 in version 1
+ * @param gaps whether offsets may be missing, since the user has accepted compaction; null in
+ *     version 1
+ * @param cuts where the cuts are shared; null if the job keeps them to itself
  */
 record PinnedTopic(
     Connection connection,
@@ -34,7 +39,10 @@ record PinnedTopic(
     String group,
     long backlog,
     String ownCluster,
-    long keepMs) {
+    long keepMs,
+    long backlogEndMs,
+    @Nullable Boolean gaps,
+    CutTopic.@Nullable Pin cuts) {
   private static final int VERSION = 2;
 
   static PinnedTopic read(String pinned) throws IOException {

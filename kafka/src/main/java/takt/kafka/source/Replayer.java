@@ -1,109 +1,85 @@
 package takt.kafka.source;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import org.apache.kafka.clients.consumer.Consumer;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.RecordSink;
+import takt.kafka.Wire;
 
 /**
  * Reads past cuts again. A replay asks for many small ranges, partition by partition, so what a
  * fetch brings beyond one range is kept for the next. For one thread.
  */
 final class Replayer {
-  private static final Duration POLL = Duration.ofMillis(100);
-  private static final Duration PATIENCE = Duration.ofSeconds(15);
-
-  /** The records of a partition from one offset up to another. */
+  /** The records of a partition from one offset up to its cursor. */
   private static final class Window {
-    final Deque<ConsumerRecord<byte[], byte[]>> records = new ArrayDeque<>();
-    long from = -1;
-    long to = -1;
+    final Deque<Message> messages = new ArrayDeque<>();
+    final Cursor cursor;
+    long from;
+
+    Window(Cursor cursor) {
+      this.cursor = cursor;
+    }
   }
+
+  private record Link(Wire wire, Fetches fetches) {}
 
   private final InputTopic topic;
-  private final Map<TopicPartition, Window> windows = new HashMap<>();
-  private InputTopic.@Nullable Link link;
+  private final int partitions;
+  private final Map<Integer, Window> windows = new HashMap<>();
+  private @Nullable Link link;
 
-  Replayer(InputTopic topic) {
+  Replayer(InputTopic topic, int partitions) {
     this.topic = topic;
+    this.partitions = partitions;
   }
 
-  void read(TopicPartition partition, long from, long to, RecordSink into) throws IOException {
+  void read(int partition, long from, long to, RecordSink into) throws IOException {
     if (from >= to) {
       return;
     }
-    Window window = windows.computeIfAbsent(partition, unused -> new Window());
-    if (from < window.from || from > window.to) {
-      window.records.clear();
-      window.to = from;
+    Window window = windows.get(partition);
+    if (window == null || from < window.from || from > window.cursor.offset()) {
+      window = new Window(topic.cursor(partition, from, partitions));
+      windows.put(partition, window);
     }
     window.from = to;
     while (true) {
-      while (!window.records.isEmpty() && window.records.getFirst().offset() < to) {
-        ConsumerRecord<byte[], byte[]> record = window.records.removeFirst();
-        if (record.offset() >= from) {
-          byte[] value = PartitionQueue.valueOf(record);
-          into.accept(record.offset(), value, 0, value.length);
+      while (!window.messages.isEmpty() && window.messages.getFirst().offset() < to) {
+        Message message = window.messages.removeFirst();
+        if (message.offset() >= from) {
+          message.handTo(into);
         }
       }
-      if (window.to >= to) {
+      if (window.cursor.offset() >= to) {
         return;
       }
-      try {
-        extend(partition, window);
-      } catch (OffsetOutOfRangeException e) {
-        throw topic.explain(e);
-      } catch (KafkaException e) {
-        throw topic.pinned.connection().failure("read " + partition + " again", e);
-      }
+      extend(window);
     }
   }
 
-  /** Hands the consumer back. */
+  /** Hands the wire back. */
   void close() {
     if (link != null) {
-      topic.giveBack(link);
+      topic.links.giveBack(link.wire());
       link = null;
       windows.clear();
     }
   }
 
-  private void extend(TopicPartition partition, Window window) throws IOException {
+  private void extend(Window window) throws IOException {
     if (link == null) {
-      link = topic.borrow();
+      Wire wire = topic.links.borrow();
+      link = new Link(wire, new Fetches(wire, topic, System::currentTimeMillis));
     }
-    Consumer<byte[], byte[]> consumer = link.consumer;
-    // Paused partitions keep what the consumer has fetched of them.
-    if (!consumer.assignment().contains(partition)) {
-      consumer.assign(List.copyOf(windows.keySet()));
+    try {
+      window.messages.addAll(link.fetches().awaitMore(window.cursor));
+    } catch (KafkaException e) {
+      throw topic.links.failure(e);
     }
-    consumer.pause(consumer.assignment());
-    consumer.resume(List.of(partition));
-    consumer.seek(partition, window.to);
-    long startNanos = System.nanoTime();
-    while (System.nanoTime() - startNanos < PATIENCE.toNanos()) {
-      var fetched = Fetcher.poll(consumer, POLL);
-      var end = fetched.nextOffsets().get(partition);
-      if (end != null) {
-        topic.verify(link);
-        window.records.addAll(fetched.records(partition));
-        window.to = end.offset();
-        return;
-      }
-    }
-    topic.verify();
-    throw new IOException(
-        "no broker serves offset %d of partition %d of %s"
-            .formatted(window.to, partition.partition(), topic.pinned));
   }
 }

@@ -2,52 +2,32 @@ package takt.kafka.source;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
-import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
-import org.apache.kafka.common.TopicPartition;
 import takt.kafka.Connection;
 import takt.kafka.Topics;
 
 /**
- * Asks every broker before a job is failed for lost input. A broker that is cut off from the others
- * goes on answering clients from what it last knew: it denies newer topics and newer offsets.
- *
- * <p>Each method returns if all agree, and otherwise throws an error that a recovery tries again.
+ * Asks every broker before a job is failed for a missing topic. A broker that is cut off from the
+ * others goes on answering clients from what it last knew, so it denies newer topics.
  */
 final class SecondOpinion {
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
-  private final Topics topics;
+  private SecondOpinion() {}
 
-  SecondOpinion(Topics topics) {
-    this.topics = topics;
-  }
-
-  void confirmMissing(String topic) throws IOException {
-    confirm(
-        "topic '" + topic + "' is missing", view -> view.partitionsFor(topic, PATIENCE).isEmpty());
-  }
-
-  void confirmEndsBefore(TopicPartition partition, long offset) throws IOException {
-    confirm(
-        partition + " ends before offset " + offset,
-        view ->
-            view.endOffsets(List.of(partition), PATIENCE).getOrDefault(partition, offset) < offset);
-  }
-
-  private void confirm(String claim, Predicate<Consumer<byte[], byte[]>> agrees)
-      throws IOException {
+  /** Returns if all agree, and otherwise throws an error that a recovery tries again. */
+  static void confirmMissing(Topics topics, String topic) throws IOException {
+    String claim = "topic '" + topic + "' is missing";
     Connection all = topics.connection();
     for (Node broker : all.await("list the brokers", topics.admin().describeCluster().nodes())) {
       // A new consumer takes its first metadata from the broker that it was given.
       Connection one = new Connection(broker.host() + ":" + broker.port(), all.settings());
       Consumer<byte[], byte[]> view = one.consumer();
       try {
-        if (!agrees.test(view)) {
+        if (!view.partitionsFor(topic, PATIENCE).isEmpty()) {
           throw new IOException("a broker says that " + claim + ", but " + one + " does not");
         }
       } catch (KafkaException e) {

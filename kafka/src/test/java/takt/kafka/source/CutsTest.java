@@ -2,7 +2,9 @@ package takt.kafka.source;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static takt.kafka.SharedBroker.ADMIN;
+import static takt.kafka.SharedBroker.TOPICS;
 import static takt.kafka.SharedBroker.newTopic;
 import static takt.kafka.SharedBroker.record;
 import static takt.kafka.SharedBroker.send;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import takt.api.connector.SourceReader;
@@ -94,19 +97,58 @@ class CutsTest {
   }
 
   @Test
-  void aJobOnAnEmptyTopicAndALaterBackfillDifferOnlyInLateRecords() throws Exception {
-    String topic = newTopic(3);
+  void aBackfillAgreesWithTheLiveJobOnLateAndFutureRecordsAndNewPartitions() throws Exception {
+    String topic = newTopic(2);
     try (Run live = new Run(topic, "").untilNow()) {
       send(topic, 0, System.currentTimeMillis(), "first");
       live.until(1).untilNow();
       send(topic, 1, past, "stray");
-      send(topic, 0, System.currentTimeMillis(), "second");
+      long soonMs = System.currentTimeMillis() + 1_000;
+      send(topic, 0, soonMs, "early");
       live.until(3);
-      assertThat(live.late).isEqualTo(1);
-      try (Run backfill = new Run(topic, "").until(3)) {
-        assertThat(backfill.records).contains("0 1 stray");
-        assertThat(withoutStray(backfill.records)).hasSize(2).isEqualTo(withoutStray(live.records));
+      assertThat(live.late).isPositive();
+      ADMIN.createPartitions(Map.of(topic, NewPartitions.increaseTo(3))).all().get();
+      send(topic, 2, System.currentTimeMillis(), "in a new partition");
+      live.untilNow().untilNow().reopen();
+      live.until(4);
+      Thread.sleep(Math.max(0, soonMs - System.currentTimeMillis()));
+      try (Run backfill = new Run(topic, "").until(4);
+          Run byTimestamps = new Run(topic, "cuts=none").until(4)) {
+        assertThat(backfill.records).isEqualTo(live.records);
+        assertThat(backfill.source.backlogEndMs()).isEqualTo(live.source.backlogEndMs());
+        assertThat(byTimestamps.records).startsWith("0 1 stray");
       }
+    }
+  }
+
+  @Test
+  void aJobGoesOnIfItsCutsAreDeletedAndTheyCanBeKeptOnOtherBrokers() throws Exception {
+    String topic = newTopic(1);
+    try (Run run = new Run(topic, "cuts=" + SharedBroker.BOOTSTRAP).untilNow()) {
+      String cuts = CutTopicSetup.name(TOPICS.describe(topic).orElseThrow());
+      ADMIN.deleteTopics(List.of(cuts)).all().get();
+      run.source.partitions();
+      assertThatIOException().isThrownBy(() -> run.until(2)).withMessageContaining("made anew");
+      send(topic, 0, past, "late");
+      run.reopen();
+      assertThat(run.until(1).values()).containsExactly("late");
+      try (Run backfill = new Run(topic, "").until(1)) {
+        assertThat(backfill.records).isEqualTo(run.records);
+      }
+    }
+  }
+
+  @Test
+  void theOriginOfAnEarlierReleaseStandsUnlessHistoryWasLoadedSince() throws Exception {
+    String topic = newTopic(1);
+    String group = Origins.GROUP_PREFIX + TOPICS.describe(topic).orElseThrow().topicId();
+    Groups.commit(TOPICS, group, Map.of(new TopicPartition(topic, 0), Groups.noted(0, past)));
+    try (Run neverCuts = new Run(topic, "")) {
+      assertThat(neverCuts.originMs).isEqualTo(past);
+    }
+    send(topic, 0, past - 500, "history");
+    try (Run run = new Run(topic, "")) {
+      assertThat(run.originMs).isEqualTo(past - 500);
     }
   }
 
@@ -126,17 +168,6 @@ class CutsTest {
   }
 
   @Test
-  void addedPartitionsAreReadFromTheirStart() throws Exception {
-    String topic = newTopic(1);
-    try (Run run = new Run(topic, "").untilNow()) {
-      ADMIN.createPartitions(Map.of(topic, NewPartitions.increaseTo(2))).all().get();
-      send(topic, 1, System.currentTimeMillis(), "new");
-      run.untilNow().reopen();
-      assertThat(run.until(1).records.get(0)).endsWith(" 1 new");
-    }
-  }
-
-  @Test
   void aBacklogFarLargerThanTheBufferIsReadWhole() throws Exception {
     String topic = newTopic(2);
     String padding = "x".repeat(10_000);
@@ -152,10 +183,6 @@ class CutsTest {
           .doesNotHaveDuplicates()
           .contains("0 1 0", "49 0 4999");
     }
-  }
-
-  private static List<String> withoutStray(List<String> records) {
-    return records.stream().filter(record -> !record.endsWith("stray")).toList();
   }
 
   private static List<String> replay(Run run) throws Exception {

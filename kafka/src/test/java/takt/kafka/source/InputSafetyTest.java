@@ -15,7 +15,10 @@ import static takt.kafka.SharedBroker.send;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.RandomAccessFile;
 import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,7 +28,6 @@ import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -33,6 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
 import takt.api.connector.Decoder;
 import takt.api.connector.InputLostException;
 import takt.api.connector.Position;
+import takt.api.connector.ReaderContext;
 import takt.api.connector.SourceContext;
 import takt.kafka.SharedBroker;
 
@@ -67,24 +70,47 @@ class InputSafetyTest {
   }
 
   @Test
-  void oneStaleBrokersWordDoesNotFailTheJob() throws Exception {
+  void aDeletedTopicFailsTheJobOnlyIfEveryBrokerSaysSo() throws Exception {
     String topic = filled(5);
-    TopicPartition partition = new TopicPartition(topic, 0);
-    try (Run run = new Run(topic, "");
-        InputTopic input = new InputTopic(PinnedTopic.read(run.pinned))) {
-      var stale = new OffsetOutOfRangeException(Map.of(partition, 5L));
-      assertThatThrownBy(() -> input.explain(stale))
-          .isExactlyInstanceOf(IOException.class)
-          .hasMessageContaining("ends before offset 5");
-      assertThatThrownBy(() -> new SecondOpinion(TOPICS).confirmMissing(topic))
+    try (Run run = new Run(topic, "")) {
+      assertThatThrownBy(() -> SecondOpinion.confirmMissing(TOPICS, topic))
           .isExactlyInstanceOf(IOException.class);
-
-      assertThat(input.explain(new OffsetOutOfRangeException(Map.of(partition, 6L))))
-          .hasMessageContaining("lost records");
       ADMIN.deleteTopics(List.of(topic)).all().get();
       assertThatThrownBy(() -> run.until(6))
           .isInstanceOf(InputLostException.class)
           .hasMessageContaining("has been deleted");
+    }
+  }
+
+  @Test
+  void offsetsThatNoCopyHasStopTheJobAndAreNamed() throws Exception {
+    String topic = filled(5);
+    Path segment = SharedBroker.folder(topic, 0).resolve("00000000000000000000.log");
+    try (var file = new RandomAccessFile(segment.toFile(), "rw")) {
+      file.seek(file.length() / 5 * 2);
+      file.writeLong(2 | 1 << 16);
+    }
+    try (Run run = new Run(topic, "")) {
+      assertThatThrownBy(() -> run.until(5))
+          .isInstanceOf(InputLostException.class)
+          .hasMessageContainingAll(topic, "up to offset 2", "has offset 65538 where 2 should be");
+    }
+  }
+
+  @Test
+  void aReaderSaysThatItCannotReachTheBrokers() throws Exception {
+    try (Run run = new Run(filled(1), "");
+        var silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      String address = "127.0.0.1:" + silent.getLocalPort();
+      String moved = run.pinned.replace(SharedBroker.BOOTSTRAP, address);
+      var context = new ReaderContext(run.originMs, System::currentTimeMillis, () -> {});
+      try (var source = new KafkaSourceProvider().open(moved, run.job);
+          var reader = source.open(run.positions(), context)) {
+        while (!reader.ready(0) && reader.waitingFor().isEmpty()) {
+          Thread.sleep(20);
+        }
+        assertThat(reader.waitingFor()).contains(address, "cannot reach");
+      }
     }
   }
 
@@ -256,13 +282,31 @@ class InputSafetyTest {
         "grace_ms":50,"cap_bytes":9,"group":"g","backlog":7,"own_cluster":"c","keep_ms":3}\
         """;
     assertThat(PinnedTopic.read(golden).firstOffset(0)).isEqualTo(5);
-    String second =
-        golden
-            .replace("\"version\":1", "\"version\":2")
-            .replace("false}", "false,\"choice\":false,\"required\":null,\"exact\":false}");
-    assertThat(PinnedTopic.read(golden).write()).isEqualTo(second);
-    assertThat(PinnedTopic.read(second)).isEqualTo(PinnedTopic.read(golden));
+    assertThat(PinnedTopic.read(golden).cuts()).isNull();
+    assertThat(PinnedTopic.read(golden).gaps()).isNull();
     assertThat(Groups.noted(0, 12, 34).metadata()).isEqualTo("takt1 12 34");
+  }
+
+  @Test
+  void aPinOfVersion2AndACutKeepTheirBytes() throws Exception {
+    String golden =
+        """
+        {"version":2,"connection":{"bootstrap":"h:1","settings":{"a":"b"}},"topic":"t",\
+        "topic_id":"id","format":"json","decoder":"",\
+        "fields":[{"name":"n","text":false,"choice":false,"required":null,"exact":false}],\
+        "first_offsets":[5,0],"origin_ms":100,\
+        "grace_ms":50,"cap_bytes":9,"group":"g","backlog":7,"own_cluster":"c","keep_ms":3,\
+        "backlog_end_ms":456,"gaps":false,"cuts":{"connection":{"bootstrap":"h:2","settings":{}},"topic":"c",\
+        "settings":{"retention.ms":"-1"},"origin":{"open_ms":123,"first_submit_ms":456}}}\
+        """;
+    assertThat(PinnedTopic.read(golden).write()).isEqualTo(golden);
+    CutEntry entry = new CutEntry(new Seal(1, 2), new Origin(3, 4));
+    byte[] bytes = entry.toBytes();
+    assertThat(bytes).asHexString().isEqualTo("63757401%016X%016X%016X%016X".formatted(1, 2, 3, 4));
+    var stored = List.of(new Message(0, 0, bytes, 0, 3), new Message(1, 0, bytes, 0, bytes.length));
+    assertThat(CutEntry.readAll(stored)).containsExactly(entry);
+    bytes[3] = 2;
+    assertThatThrownBy(() -> CutEntry.readAll(stored)).hasMessageContaining("upgrade Takt");
   }
 
   private static void assertRefusedWithoutPassword(String address) {

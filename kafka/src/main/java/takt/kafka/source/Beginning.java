@@ -1,0 +1,174 @@
+package takt.kafka.source;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import takt.kafka.Topics;
+import takt.kafka.Wire;
+
+/** Finds where in a topic a new job begins, by the address's {@code start}. */
+final class Beginning implements Fetches.Subject {
+  /** What the address says. */
+  sealed interface Start permits Place, Time {}
+
+  enum Place implements Start {
+    EARLIEST,
+    LATEST,
+    GROUP
+  }
+
+  record Time(Instant at) implements Start {}
+
+  private static final int FETCH_BYTES = 16 << 10;
+
+  private final Topics topics;
+  private final TopicDescription topic;
+  private final boolean gaps;
+  private final long nowMs;
+
+  Beginning(Topics topics, TopicDescription topic, boolean gaps, long nowMs) {
+    this.topics = topics;
+    this.topic = topic;
+    this.gaps = gaps;
+    this.nowMs = nowMs;
+  }
+
+  static Start parse(String text) {
+    return switch (text) {
+      case "earliest" -> Place.EARLIEST;
+      case "latest" -> Place.LATEST;
+      case "group" -> Place.GROUP;
+      default -> new Time(parseTime(text));
+    };
+  }
+
+  private static Instant parseTime(String text) {
+    Instant at;
+    try {
+      at = OffsetDateTime.parse(text).toInstant();
+    } catch (DateTimeParseException e) {
+      throw new IllegalArgumentException(
+          "start=%s must be earliest, latest, group, or a time with its zone such as %s"
+              .formatted(text, "2026-03-01T08:00:00Z"),
+          e);
+    }
+    if (at.isAfter(Instant.now())) {
+      throw new IllegalArgumentException(
+          "start=" + text + " lies in the future; to read only what comes next, use start=latest");
+    }
+    return at.isBefore(Instant.EPOCH) ? Instant.EPOCH : at;
+  }
+
+  /** The first offset to read in each partition. */
+  List<Long> offsets(Start start, String group) throws IOException {
+    if (start instanceof Time time) {
+      // The ends come first, so that a record written during the search is not passed over.
+      List<Long> offsets = new ArrayList<>(offsets(OffsetSpec.latest()));
+      List<Long> found = offsets(OffsetSpec.forTimestamp(time.at().toEpochMilli()));
+      for (int partition = 0; partition < offsets.size(); partition++) {
+        if (found.get(partition) >= 0) {
+          offsets.set(partition, found.get(partition));
+        }
+      }
+      return offsets;
+    }
+    return switch ((Place) start) {
+      case EARLIEST -> offsets(OffsetSpec.earliest());
+      case LATEST -> offsets(OffsetSpec.latest());
+      case GROUP -> ofGroup(group);
+    };
+  }
+
+  /** When the job's batch 0 opens, unless the topic's opens later. */
+  long timeMs(Start start, List<Long> offsets) throws IOException {
+    if (start instanceof Time time) {
+      return time.at().toEpochMilli();
+    }
+    return switch ((Place) start) {
+      case EARLIEST -> 0;
+      case LATEST -> nowMs;
+      case GROUP -> oldestAt(offsets);
+    };
+  }
+
+  private List<Long> offsets(OffsetSpec which) throws IOException {
+    return topics.offsets(topic.name(), topic.partitions().size(), which).stream()
+        .map(Topics.Offset::offset)
+        .toList();
+  }
+
+  /** A partition of which the group has read nothing is read whole. */
+  private List<Long> ofGroup(String group) throws IOException {
+    var committed = Groups.offsets(topics, group);
+    if (committed.keySet().stream().noneMatch(each -> each.topic().equals(topic.name()))) {
+      throw new IllegalArgumentException(
+          ("start=group, but group '%s' has no offsets in topic '%s'; name another with"
+                  + " group=NAME, or use start=earliest or start=latest")
+              .formatted(group, topic.name()));
+    }
+    List<Long> offsets = new ArrayList<>(offsets(OffsetSpec.earliest()));
+    List<Long> ends = offsets(OffsetSpec.latest());
+    for (int partition = 0; partition < offsets.size(); partition++) {
+      OffsetAndMetadata at = committed.get(new TopicPartition(topic.name(), partition));
+      if (at == null) {
+        continue;
+      }
+      if (at.offset() < offsets.get(partition) || at.offset() > ends.get(partition)) {
+        throw new IllegalArgumentException(
+            ("group '%s' is at offset %d in partition %d of topic '%s', which starts at %d and"
+                    + " ends at %d; use start=earliest or start=latest")
+                .formatted(
+                    group,
+                    at.offset(),
+                    partition,
+                    topic.name(),
+                    offsets.get(partition),
+                    ends.get(partition)));
+      }
+      offsets.set(partition, at.offset());
+    }
+    return offsets;
+  }
+
+  private long oldestAt(List<Long> offsets) throws IOException {
+    long oldestMs = nowMs;
+    try (Wire wire = new Wire(topics.connection(), topic.name())) {
+      Fetches fetches = new Fetches(wire, this, System::currentTimeMillis);
+      for (int partition = 0; partition < offsets.size(); partition++) {
+        Cursor cursor = new Cursor(partition, offsets.get(partition), gaps, FETCH_BYTES);
+        List<Message> messages = List.of();
+        for (long at = -1; at < cursor.offset() && messages.isEmpty(); ) {
+          at = cursor.offset();
+          messages = fetches.awaitMoreOrEnd(cursor);
+        }
+        if (!messages.isEmpty()) {
+          oldestMs = Math.min(oldestMs, messages.get(0).timeMs());
+        }
+      }
+    }
+    return oldestMs;
+  }
+
+  @Override
+  public Uuid id() {
+    return topic.topicId();
+  }
+
+  /** A broker may not have heard of a new topic yet; the wait for it ends by itself. */
+  @Override
+  public void doubted() {}
+
+  @Override
+  public IOException unreadable(int partition, long offset, String flaws) {
+    return new IOException(
+        "cannot read partition %d of topic '%s': %s".formatted(partition, topic.name(), flaws));
+  }
+}

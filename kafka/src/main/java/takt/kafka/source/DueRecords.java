@@ -1,0 +1,143 @@
+package takt.kafka.source;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import takt.api.connector.Cut;
+import takt.api.connector.Position;
+import takt.api.connector.RecordSink;
+
+/**
+ * One partition's records that know in which batch they are due, and the cuts through them. No I/O,
+ * and no lock. A cut's position does not depend on how far beyond it the reader has come.
+ *
+ * <p>A {@link Position#mark} is twice the first batch in which a later record can be due, plus one
+ * if the cap ended the cut.
+ */
+final class DueRecords {
+  /** A batch's records, and where they end. */
+  record Taken(List<List<Message>> runs, Cut cut) {
+    void handTo(RecordSink into) {
+      for (List<Message> run : runs) {
+        for (Message message : run) {
+          message.handTo(into);
+        }
+      }
+    }
+  }
+
+  /** Consecutive records of one batch. Without any, it says that no later one is due sooner. */
+  private static final class Run {
+    final List<Message> messages;
+    final long offset;
+    final long due;
+    final boolean late;
+    long weightBytes;
+
+    Run(List<Message> messages, long offset, long due, boolean late) {
+      this.messages = messages;
+      this.offset = offset;
+      this.due = due;
+      this.late = late;
+    }
+  }
+
+  private final long capBytes;
+  private final long backlogEnd;
+  private final Deque<Run> runs = new ArrayDeque<>();
+  private long heldBytes;
+  private long lastRecordDue = -1;
+
+  DueRecords(CutRules rules) {
+    capBytes = rules.capBytes();
+    backlogEnd = rules.batchAt(rules.backlogEndMs());
+  }
+
+  void add(Message message, long due, boolean late) {
+    Run run = runs.peekLast();
+    if (run == null || run.due != due || run.late != late || run.messages.isEmpty()) {
+      run = new Run(new ArrayList<>(), message.offset(), due, late);
+      runs.add(run);
+    }
+    run.messages.add(message);
+    lastRecordDue = due;
+    run.weightBytes += CutRules.weight(message);
+    heldBytes += CutRules.weight(message);
+  }
+
+  /** Hears that no record from this offset on is due before this batch. */
+  void reach(long offset, long due) {
+    Run run = runs.peekLast();
+    if (run != null && run.messages.isEmpty() && run.offset == offset) {
+      runs.removeLast();
+    }
+    runs.add(new Run(List.of(), offset, due, false));
+  }
+
+  long heldBytes() {
+    return heldBytes;
+  }
+
+  /**
+   * The watermark waits for a partition whose next record lies in the backlog. So a cut waits until
+   * it is known whether there is one, and every run then says the same.
+   */
+  boolean canCut(long batch) {
+    return heldBytes >= capBytes
+        || lastRecordDue > batch
+        || (!runs.isEmpty() && runs.getLast().due >= Math.max(batch + 1, backlogEnd));
+  }
+
+  /** Only if {@link #canCut}. */
+  Taken cut(long batch, Position from) {
+    List<List<Message>> taken = new ArrayList<>();
+    long roomBytes = capBytes;
+    long late = 0;
+    while (runs.getFirst().due <= batch) {
+      Run run = takeFirst(roomBytes);
+      taken.add(run.messages);
+      roomBytes -= run.weightBytes;
+      // What the cap put off is not late.
+      late += (run.late || run.due < batch) && from.mark() % 2 == 0 ? run.messages.size() : 0;
+      if (roomBytes <= 0) {
+        long offset = run.messages.get(run.messages.size() - 1).offset() + 1;
+        Position end = new Position(from.partition(), offset, 2 * run.due + 1);
+        return new Taken(taken, new Cut(end, batch + 1, late));
+      }
+    }
+    Position end = new Position(from.partition(), runs.getFirst().offset, 2 * (batch + 1));
+    return new Taken(taken, new Cut(end, nextDue(), late));
+  }
+
+  /** Takes the first run, up to the record that uses up the room. */
+  private Run takeFirst(long roomBytes) {
+    Run run = runs.removeFirst();
+    if (run.weightBytes > roomBytes) {
+      int count = 0;
+      long weightBytes = 0;
+      while (weightBytes < roomBytes) {
+        weightBytes += CutRules.weight(run.messages.get(count++));
+      }
+      List<Message> rest = run.messages.subList(count, run.messages.size());
+      if (!rest.isEmpty()) {
+        Run later = new Run(new ArrayList<>(rest), rest.get(0).offset(), run.due, run.late);
+        later.weightBytes = run.weightBytes - weightBytes;
+        runs.addFirst(later);
+        rest.clear();
+        run.weightBytes = weightBytes;
+      }
+    }
+    heldBytes -= run.weightBytes;
+    return run;
+  }
+
+  private long nextDue() {
+    for (Run run : runs) {
+      if (!run.messages.isEmpty()) {
+        return run.due;
+      }
+    }
+    return runs.getLast().due;
+  }
+}

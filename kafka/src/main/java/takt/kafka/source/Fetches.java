@@ -1,0 +1,310 @@
+package takt.kafka.source;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import takt.kafka.Wire;
+
+/**
+ * Moves cursors on through a topic's committed records. It waits out brokers that are down, and
+ * reads another copy where the leader's has a flaw. For one thread.
+ */
+final class Fetches {
+  private static final Logger LOG = LoggerFactory.getLogger(Fetches.class);
+
+  /** The last version of a fetch that names its topic, for brokers without ids. */
+  private static final short BY_NAME = 12;
+
+  private static final Duration PATIENCE = Duration.ofSeconds(15);
+  private static final Duration VERIFY_EVERY = Duration.ofSeconds(1);
+  private static final Duration WARN_EVERY = Duration.ofSeconds(10);
+  private static final int POLL_MS = 20;
+
+  /** The topic that is meant, which one of the same name could replace. */
+  interface Subject {
+    Uuid id();
+
+    /** Hears that the brokers list no such topic, or another. Throws if it is gone for good. */
+    void doubted() throws IOException;
+
+    /** Says what it means that every copy of a partition has a flaw at this offset. */
+    IOException unreadable(int partition, long offset, String flaws) throws IOException;
+  }
+
+  /**
+   * What one fetch brought of one partition.
+   *
+   * @param endOffset where it ended, past any markers and aborted records
+   * @param atEnd whether its leader had no more at some moment after {@code askedAtMs}
+   */
+  record Fetched(
+      int partition, List<Message> messages, long endOffset, boolean atEnd, long askedAtMs) {}
+
+  private record Request(Node broker, List<Cursor> cursors, long askedAtMs) {}
+
+  private record Answer(Request request, @Nullable FetchResponse body) {}
+
+  /** The search for a sound copy of one offset. */
+  private static final class Search {
+    /** By broker. */
+    final Map<Integer, String> flaws = new TreeMap<>();
+
+    int turn;
+    long turnSinceNanos;
+    String reason = "";
+  }
+
+  private final Wire wire;
+  private final Subject subject;
+  private final LongSupplier clockMs;
+  private final Delays delays;
+  private final BufferSupplier buffers = BufferSupplier.create();
+  private final Map<Cursor, Request> underWay = new HashMap<>();
+  private final Map<Cursor, Search> searches = new HashMap<>();
+  private final Queue<Answer> answers = new ArrayDeque<>();
+  private long verifiedNanos = System.nanoTime() - VERIFY_EVERY.toNanos();
+  private long warnedNanos = System.nanoTime() - WARN_EVERY.toNanos();
+
+  Fetches(Wire wire, Subject subject, LongSupplier clockMs) {
+    this.wire = wire;
+    this.subject = subject;
+    this.clockMs = clockMs;
+    delays = new Delays(wire);
+  }
+
+  /** How much to fetch of each of so many partitions at a time. */
+  static int limitBytes(int partitions) {
+    return Math.max(64 << 10, Math.min(1 << 20, (8 << 20) / partitions));
+  }
+
+  /** Empty unless a partition has not answered for a while. */
+  String waitingFor() {
+    return delays.describe();
+  }
+
+  /** Stops counting a partition as awaited, since nothing of it is wanted for now. */
+  void rest(int partition) {
+    delays.end(partition);
+  }
+
+  /** Waits until the cursor has moved on. */
+  List<Message> awaitMore(Cursor cursor) throws IOException {
+    return await(cursor, false);
+  }
+
+  /** The same, unless the partition ends there. */
+  List<Message> awaitMoreOrEnd(Cursor cursor) throws IOException {
+    return await(cursor, true);
+  }
+
+  private List<Message> await(Cursor cursor, boolean orEnd) throws IOException {
+    long startNanos = System.nanoTime();
+    long from = cursor.offset();
+    while (System.nanoTime() - startNanos < PATIENCE.toNanos()) {
+      if (Thread.currentThread().isInterrupted()) {
+        throw new InterruptedIOException("interrupted while reading " + wire);
+      }
+      for (Fetched fetched : poll(List.of(cursor), orEnd ? 0 : POLL_MS)) {
+        if (fetched.endOffset() > from || (orEnd && fetched.atEnd())) {
+          return fetched.messages();
+        }
+      }
+    }
+    String reason = waitingFor();
+    throw new IOException(
+        "no broker serves offset %d of partition %d of %s%s"
+            .formatted(
+                from, cursor.partition, wire, reason.isEmpty() ? "" : "; waited for " + reason));
+  }
+
+  /**
+   * Fetches for those of the cursors that have no fetch under way, and waits briefly for answers.
+   *
+   * @param waitMs how long a broker may hold a fetch for which it has no records
+   */
+  List<Fetched> poll(Collection<Cursor> cursors, int waitMs) throws IOException {
+    Map<Node, List<Cursor>> byBroker = new HashMap<>();
+    for (Cursor cursor : cursors) {
+      Node broker = delays.mayAsk(cursor.partition) ? brokerFor(cursor) : null;
+      Request earlier = underWay.get(cursor);
+      if (broker != null && (earlier == null || earlier.broker().id() != broker.id())) {
+        byBroker.computeIfAbsent(broker, unused -> new ArrayList<>()).add(cursor);
+      }
+    }
+    if (isSubject()) {
+      byBroker.forEach((broker, its) -> send(broker, its, waitMs));
+    }
+    wire.poll(answers.isEmpty() ? POLL_MS : 0);
+    List<Fetched> fetched = new ArrayList<>();
+    while (!answers.isEmpty()) {
+      take(answers.remove(), fetched);
+    }
+    return fetched;
+  }
+
+  private boolean isSubject() throws IOException {
+    boolean same = wire.knowsTopic() && wire.topicId().equals(subject.id());
+    if (!same) {
+      wire.refresh();
+      if ((wire.knowsTopic() || wire.missesTopic())
+          && System.nanoTime() - verifiedNanos >= VERIFY_EVERY.toNanos()) {
+        subject.doubted();
+        verifiedNanos = System.nanoTime();
+      }
+    }
+    return same;
+  }
+
+  private @Nullable Node brokerFor(Cursor cursor) {
+    Search search = searches.get(cursor);
+    List<Node> copies = search == null ? List.of() : wire.copies(cursor.partition);
+    if (search == null || copies.isEmpty()) {
+      return wire.leader(cursor.partition);
+    }
+    if (copies.get(search.turn % copies.size()).isEmpty()
+        || System.nanoTime() - search.turnSinceNanos > wire.timeoutMs() * 1_000_000L) {
+      nextCopy(cursor, search);
+    }
+    return copies.get(search.turn % copies.size());
+  }
+
+  private void send(Node broker, List<Cursor> cursors, int waitMs) {
+    if (!wire.isReady(broker)) {
+      return;
+    }
+    Uuid id = subject.id();
+    Map<TopicPartition, FetchRequest.PartitionData> wanted = new LinkedHashMap<>();
+    Request request = new Request(broker, cursors, clockMs.getAsLong());
+    for (Cursor cursor : cursors) {
+      wanted.put(
+          new TopicPartition(wire.topic(), cursor.partition),
+          new FetchRequest.PartitionData(
+              id,
+              cursor.fetchOffset(),
+              FetchRequest.INVALID_LOG_START_OFFSET,
+              cursor.limitBytes(),
+              wire.leaderEpoch(cursor.partition),
+              cursor.lastEpoch()));
+      underWay.put(cursor, request);
+    }
+    short version = id.equals(Uuid.ZERO_UUID) ? BY_NAME : ApiKeys.FETCH.latestVersion();
+    wire.send(
+        broker,
+        FetchRequest.Builder.forConsumer(version, waitMs, 1, wanted)
+            .isolationLevel(IsolationLevel.READ_COMMITTED),
+        waitMs,
+        FetchResponse.class,
+        body -> answers.add(new Answer(request, body)));
+  }
+
+  private void take(Answer answer, List<Fetched> into) throws IOException {
+    Map<Integer, PartitionData> parts = new HashMap<>();
+    if (answer.body() != null) {
+      for (var topic : answer.body().data().responses()) {
+        topic.partitions().forEach(part -> parts.put(part.partitionIndex(), part));
+      }
+    }
+    for (Cursor cursor : answer.request().cursors()) {
+      if (underWay.remove(cursor, answer.request())) {
+        try {
+          take(cursor, parts.get(cursor.partition), answer.request(), into);
+        } catch (Cursor.Flaw flaw) {
+          flawed(cursor, answer.request().broker(), flaw);
+        }
+      }
+    }
+  }
+
+  private void take(
+      Cursor cursor, @Nullable PartitionData part, Request request, List<Fetched> into)
+      throws Cursor.Flaw {
+    Errors error = part == null ? Errors.NETWORK_EXCEPTION : Errors.forCode(part.errorCode());
+    long from = cursor.fetchOffset();
+    Search search = searches.get(cursor);
+    if (error == Errors.OFFSET_OUT_OF_RANGE) {
+      if (cursor.returnToStart()) {
+        return;
+      }
+      throw new Cursor.Flaw("does not hold offset " + from, true);
+    }
+    if (error == Errors.CORRUPT_MESSAGE) {
+      throw new Cursor.Flaw("is damaged at offset " + from, true);
+    }
+    if (error == Errors.KAFKA_STORAGE_ERROR) {
+      throw new Cursor.Flaw("cannot be read at offset " + from, false);
+    }
+    if (part == null || error != Errors.NONE) {
+      if (search == null) {
+        delays.refused(cursor.partition, error);
+      } else {
+        nextCopy(cursor, search);
+      }
+      return;
+    }
+    if (FetchResponse.isDivergingEpoch(part)) {
+      throw new Cursor.Flaw("has lost records before offset " + from, true);
+    }
+    List<Message> messages =
+        cursor.advance(part, wire.leaderEpoch(cursor.partition).orElse(-1), buffers);
+    boolean leads = request.broker().equals(wire.leader(cursor.partition));
+    boolean atEnd = leads && cursor.fetchOffset() >= part.lastStableOffset();
+    if (atEnd || cursor.fetchOffset() != from) {
+      searches.remove(cursor);
+      delays.end(cursor.partition);
+    } else if (search != null && part.lastStableOffset() <= from) {
+      nextCopy(cursor, search);
+    }
+    into.add(new Fetched(cursor.partition, messages, cursor.offset(), atEnd, request.askedAtMs()));
+  }
+
+  /** One broker's word is not enough: one that is cut off answers from what it last knew. */
+  private void flawed(Cursor cursor, Node broker, Cursor.Flaw flaw) throws IOException {
+    Search search = searches.computeIfAbsent(cursor, unused -> new Search());
+    String said = "the copy on broker %d %s".formatted(broker.id(), flaw.getMessage());
+    if (flaw.certain) {
+      search.flaws.put(broker.id(), said);
+    }
+    List<Node> copies = wire.copies(cursor.partition);
+    if (!copies.isEmpty() && copies.stream().allMatch(at -> search.flaws.containsKey(at.id()))) {
+      throw subject.unreadable(
+          cursor.partition, cursor.offset(), String.join(", ", search.flaws.values()));
+    }
+    search.reason =
+        "a sound copy of partition %d of %s, since %s".formatted(cursor.partition, wire, said);
+    if (System.nanoTime() - warnedNanos >= WARN_EVERY.toNanos()) {
+      warnedNanos = System.nanoTime();
+      LOG.warn("Looking for {}", search.reason);
+    }
+    search.turn = Math.max(0, copies.indexOf(broker));
+    nextCopy(cursor, search);
+  }
+
+  private void nextCopy(Cursor cursor, Search search) {
+    search.turn++;
+    search.turnSinceNanos = System.nanoTime();
+    delays.failed(cursor.partition, search.reason);
+  }
+}

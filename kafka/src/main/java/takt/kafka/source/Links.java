@@ -1,0 +1,69 @@
+package takt.kafka.source;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+import takt.kafka.Connection;
+import takt.kafka.Topics;
+import takt.kafka.Wire;
+
+/**
+ * One process's wires and admin client for a topic. They outlast the readers, so that a recovery
+ * does not wait for new connections. Thread-safe.
+ */
+final class Links implements Closeable {
+  private final Connection connection;
+  private final String topic;
+  private final Deque<Wire> idle = new ArrayDeque<>();
+  private @Nullable Topics topics;
+  private boolean closed;
+
+  Links(Connection connection, String topic) {
+    this.connection = connection;
+    this.topic = topic;
+  }
+
+  /** Made on first use, since a worker that only reads needs none. */
+  synchronized Topics topics() throws IOException {
+    if (closed) {
+      throw new IOException("the source " + connection + "/" + topic + " is closed");
+    }
+    if (topics == null) {
+      topics = new Topics(connection);
+    }
+    return topics;
+  }
+
+  Wire borrow() throws IOException {
+    synchronized (this) {
+      if (!idle.isEmpty()) {
+        return idle.pop();
+      }
+    }
+    return new Wire(connection, topic);
+  }
+
+  synchronized void giveBack(Wire wire) {
+    if (closed) {
+      wire.close();
+    } else {
+      idle.push(wire);
+    }
+  }
+
+  IOException failure(Throwable cause) {
+    return connection.failure("read topic '" + topic + "'", cause);
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    idle.forEach(Wire::close);
+    idle.clear();
+    if (topics != null) {
+      topics.close();
+    }
+  }
+}

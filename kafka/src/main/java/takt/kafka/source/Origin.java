@@ -1,0 +1,9 @@
+package takt.kafka.source;
+
+/**
+ * The times of a topic on which all its jobs agree.
+ *
+ * @param openMs when batch 0 opens, before that is rounded to a job's interval
+ * @param firstSubmitMs what is due before this was history to the first job
+ */
+record Origin(long openMs, long firstSubmitMs) {}

@@ -1,0 +1,176 @@
+package takt.kafka.source;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import takt.api.connector.Position;
+
+/**
+ * What a reader holds of its partitions. Here the threads meet that fetch records, that store and
+ * fetch seals, and that cut batches. Thread-safe.
+ */
+final class Partitions {
+  /** How much all partitions together fetch beyond the next batch. */
+  private static final long PREFETCH_BYTES = 16 << 20;
+
+  /** Hears of changes, outside the lock. */
+  interface Listener {
+    /** The batch that was asked for can be cut now. */
+    void becameReady();
+
+    void proposed();
+
+    void madeRoom();
+  }
+
+  private record Partition(Sealer sealer, DueRecords due) {}
+
+  private final Map<Integer, Partition> all = new LinkedHashMap<>();
+  private final long capBytes;
+  private final long shareBytes;
+  private final boolean storesSeals;
+  private final Listener listener;
+
+  /** The batch that is cut next, and whether the engine waits to hear that it is ready. */
+  private long next;
+
+  private boolean awaited;
+  private @Nullable IOException failure;
+
+  /**
+   * Holds nothing yet.
+   *
+   * @param storesSeals if false, a seal counts as soon as it is proposed
+   */
+  Partitions(List<Position> from, CutRules rules, boolean storesSeals, Listener listener) {
+    this.storesSeals = storesSeals;
+    this.listener = listener;
+    for (Position at : from) {
+      DueRecords due = new DueRecords(rules);
+      all.put(at.partition(), new Partition(new Sealer(at, rules, due), due));
+    }
+    capBytes = rules.capBytes();
+    shareBytes = PREFETCH_BYTES / Math.max(1, from.size());
+  }
+
+  boolean ready(long batch) {
+    boolean ready;
+    boolean proposed;
+    synchronized (this) {
+      next = Math.max(next, batch);
+      all.values().forEach(partition -> partition.sealer().cutFrom(batch));
+      proposed = propose();
+      ready = isReady();
+      awaited = !ready;
+    }
+    if (proposed) {
+      listener.proposed();
+    }
+    return ready;
+  }
+
+  DueRecords.Taken cut(long batch, Position from) throws IOException {
+    DueRecords.Taken taken;
+    boolean wasFull;
+    synchronized (this) {
+      if (failure != null) {
+        throw failure;
+      }
+      wasFull = !hasRoom(from.partition());
+      taken = partition(from.partition()).due().cut(batch, from);
+      next = Math.max(next, batch + 1);
+    }
+    if (wasFull) {
+      listener.madeRoom();
+    }
+    return taken;
+  }
+
+  /** Whether to fetch more records of a partition. */
+  synchronized boolean hasRoom(int number) {
+    Partition partition = partition(number);
+    long heldBytes = partition.sealer().heldBytes();
+    return heldBytes < capBytes && (heldBytes < shareBytes || !partition.due().canCut(next));
+  }
+
+  synchronized boolean hasRoomForSeals(int number) {
+    return partition(number).sealer().hasRoomForSeals();
+  }
+
+  /** When the end of one of these partitions will next be worth knowing. */
+  synchronized long nextQuietMs(List<Cursor> cursors) {
+    return cursors.stream()
+        .mapToLong(cursor -> partition(cursor.partition).sealer().nextQuietMs())
+        .min()
+        .orElse(0);
+  }
+
+  synchronized @Nullable Seal proposal(int number) {
+    return partition(number).sealer().proposal();
+  }
+
+  /** Names records that earlier cuts covered, and that the partition has not shown; else empty. */
+  synchronized String missingRecords() {
+    for (var each : all.entrySet()) {
+      long offset = each.getValue().sealer().missingOffset();
+      if (offset >= 0 && !each.getValue().due().canCut(next)) {
+        return "the records before offset %d of partition %d".formatted(offset, each.getKey());
+      }
+    }
+    return "";
+  }
+
+  void add(List<Fetches.Fetched> fetched, long nowMs) {
+    change(() -> fetched.forEach(its -> partition(its.partition()).sealer().add(its, nowMs)));
+  }
+
+  void addSeals(int number, List<Seal> seals) {
+    change(() -> partition(number).sealer().add(seals));
+  }
+
+  void fail(IOException cause) {
+    change(() -> failure = failure == null ? cause : failure);
+  }
+
+  private void change(Runnable update) {
+    boolean proposed;
+    boolean wake;
+    synchronized (this) {
+      update.run();
+      proposed = propose();
+      wake = awaited && isReady();
+      awaited &= !wake;
+    }
+    if (proposed) {
+      listener.proposed();
+    }
+    if (wake) {
+      listener.becameReady();
+    }
+  }
+
+  /** Returns whether a seal waits to be stored. */
+  private boolean propose() {
+    for (Partition partition : all.values()) {
+      for (Seal seal; (seal = partition.sealer().proposal()) != null; ) {
+        if (storesSeals) {
+          return true;
+        }
+        partition.sealer().add(List.of(seal));
+      }
+    }
+    return false;
+  }
+
+  private boolean isReady() {
+    return failure != null || all.values().stream().allMatch(each -> each.due().canCut(next));
+  }
+
+  private Partition partition(int number) {
+    return requireNonNull(all.get(number), "this reader does not have that partition");
+  }
+}

@@ -1,0 +1,82 @@
+package takt.kafka.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static takt.kafka.SharedBroker.TOPICS;
+import static takt.kafka.SharedBroker.newTopic;
+import static takt.kafka.SharedBroker.send;
+
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+class BeginningTest {
+  private final long past = (System.currentTimeMillis() - 3_600_000) / 100 * 100;
+  private String topic = "";
+
+  @BeforeEach
+  void fill() throws Exception {
+    topic = newTopic(2);
+    send(topic, 0, past, "a");
+    send(topic, 0, past + 500, "b");
+    send(topic, 0, past + 900, "c");
+    send(topic, 1, past + 300, "d");
+  }
+
+  @Test
+  void latestReadsOnlyWhatComesNext() throws Exception {
+    long beforeMs = System.currentTimeMillis();
+    try (Run run = new Run(topic, "start=latest")) {
+      send(topic, 1, System.currentTimeMillis(), "next");
+      assertThat(run.until(1).untilNow().values()).containsExactly("next");
+      assertThat(run.originMs).isGreaterThan(beforeMs - Run.INTERVAL_MS);
+    }
+    try (Run whole = new Run(topic, "start=earliest").until(5)) {
+      assertThat(whole.records).startsWith("0 0 a", "3 1 d", "5 0 b", "9 0 c");
+    }
+  }
+
+  @Test
+  void aTimeOpensBatch0() throws Exception {
+    var time = Instant.ofEpochMilli(past + 400).atOffset(ZoneOffset.ofHours(2));
+    try (Run run = new Run(topic, "start=" + time).untilNow()) {
+      assertThat(run.records).containsExactly("1 0 b", "5 0 c");
+    }
+    try (Run run = new Run(topic, "start=1900-01-01T00:00:00Z")) {
+      assertThat(run.originMs).isEqualTo(past);
+    }
+  }
+
+  @Test
+  void aGroupIsGoneOnFromAndItsUnreadPartitionsAreReadWhole() throws Exception {
+    Groups.commit(TOPICS, topic, Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(2)));
+    try (Run run = new Run(topic, "start=group&group=" + topic).untilNow()) {
+      assertThat(run.records).containsExactly("0 1 d", "6 0 c");
+    }
+  }
+
+  @Test
+  void aStartThatCannotBeMetIsRefused() throws Exception {
+    Groups.commit(TOPICS, topic, Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(4)));
+    Map.of(
+            "start=group",
+            "has no offsets",
+            "start=group&group=" + topic,
+            "ends at 3",
+            "start=2026-03-01T08:00:00",
+            "with its zone",
+            "start=9999-01-01T00:00:00Z",
+            "future")
+        .forEach(
+            (options, why) ->
+                assertThatIllegalArgumentException()
+                    .isThrownBy(() -> new Run(topic, options))
+                    .withMessageContaining(why));
+  }
+}

@@ -1,0 +1,166 @@
+package takt.kafka.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import takt.api.connector.Cut;
+import takt.api.connector.Position;
+
+/** Races readers over one partition and its seals, with wrong clocks, stalls and restarts. */
+class SealsTest {
+  private static final long ORIGIN_MS = 1_000_000;
+
+  private static final long BACKLOG_END_MS = ORIGIN_MS + 1_700;
+
+  private final List<Message> log = new ArrayList<>();
+  private final List<Seal> seals = new ArrayList<>();
+  private long endOffset;
+  private long nowMs;
+  private Random random = new Random(0);
+
+  /** All of a cut that a job's output or lineage depends on. */
+  private record Outcome(Position end, boolean backlogLeft) {}
+
+  private final class Reader {
+    final CutRules rules;
+    final long skewMs = random.nextInt(3) == 0 ? random.nextInt(1_000) - 500 : 0;
+    final Map<Long, Long> batchOfOffset = new TreeMap<>();
+    final Map<Long, Outcome> cuts = new TreeMap<>();
+
+    /** Proposals on their way, which may land long after a restart. */
+    final List<Seal> sent = new ArrayList<>();
+
+    Position at = new Position(0, 0, 0);
+    long batch;
+    DueRecords due;
+    Sealer sealer;
+    long fetchedTo;
+    int sealsRead;
+
+    Reader(long intervalMs, long capBytes) {
+      rules = new CutRules(ORIGIN_MS, intervalMs, random.nextInt(60), capBytes, BACKLOG_END_MS);
+      restart();
+    }
+
+    void restart() {
+      due = new DueRecords(rules);
+      sealer = new Sealer(at, rules, due);
+      fetchedTo = at.offset();
+      sealsRead = 0;
+    }
+
+    void step(boolean faults) {
+      switch (random.nextInt(faults ? 6 : 5)) {
+        case 0 -> fetch();
+        case 1 -> readSeals(Math.min(seals.size(), sealsRead + random.nextInt(40)));
+        case 2 -> {
+          Seal seal = sealer.proposal();
+          if (seal != null && (faults || sealsRead == seals.size())) {
+            sent.add(seal);
+          }
+        }
+        case 3 -> {
+          if (!sent.isEmpty()) {
+            seals.add(sent.remove(random.nextInt(sent.size())));
+          }
+        }
+        case 4 -> cut();
+        default -> {
+          if (random.nextInt(10) == 0) {
+            restart();
+          }
+        }
+      }
+    }
+
+    void fetch() {
+      if (sealer.heldBytes() < rules.capBytes()) {
+        long from = fetchedTo;
+        fetchedTo = Math.min(endOffset, from + 1 + random.nextInt(20));
+        var messages = log.stream().filter(m -> m.offset() >= from && m.offset() < fetchedTo);
+        sealer.add(
+            new Fetches.Fetched(
+                0, messages.toList(), fetchedTo, fetchedTo == endOffset, nowMs + skewMs),
+            nowMs + skewMs);
+      }
+    }
+
+    void readSeals(int to) {
+      sealer.add(seals.subList(sealsRead, to));
+      sealsRead = to;
+    }
+
+    void cut() {
+      sealer.cutFrom(batch);
+      if (due.canCut(batch)) {
+        DueRecords.Taken taken = due.cut(batch, at);
+        taken.handTo(
+            (offset, bytes, start, length) ->
+                assertThat(batchOfOffset.put(offset, batch)).isNull());
+        Cut cut = taken.cut();
+        at = cut.end();
+        cuts.put(batch, new Outcome(at, cut.nextBatch() < rules.batchAt(BACKLOG_END_MS)));
+        batch = random.nextBoolean() ? batch + 1 : cut.nextBatch();
+      }
+    }
+
+    void finish() {
+      for (int i = 0; batchOfOffset.size() < log.size() && i < 1_000_000; i++) {
+        nowMs++;
+        step(false);
+      }
+      assertThat(batchOfOffset.keySet())
+          .containsExactlyElementsOf(log.stream().map(Message::offset).toList());
+    }
+  }
+
+  @Test
+  void rivalReadersAndALaterBackfillMakeTheSameCuts() {
+    for (int seed = 0; seed < 300; seed++) {
+      random = new Random(seed);
+      log.clear();
+      seals.clear();
+      endOffset = 0;
+      nowMs = ORIGIN_MS;
+      long capBytes = seed % 3 == 0 ? 200 : 1 << 20;
+      List<Reader> twins = List.of(new Reader(100, capBytes), new Reader(100, capBytes));
+      Reader otherInterval = new Reader(30, 1 << 20);
+      for (int i = 0; i < 3_000; i++) {
+        nowMs += random.nextInt(4);
+        if (i / 300 % 2 == 0 && random.nextInt(8) == 0) {
+          produce();
+        }
+        twins.get(random.nextInt(2)).step(true);
+        if (seed % 2 == 0) {
+          otherInterval.step(true);
+        }
+      }
+      twins.forEach(Reader::finish);
+      nowMs += 1_000_000_000;
+      Reader backfill = new Reader(100, capBytes);
+      backfill.finish();
+      for (Reader twin : twins) {
+        assertThat(twin.batchOfOffset).as("seed %d", seed).isEqualTo(backfill.batchOfOffset);
+        twin.cuts.keySet().retainAll(backfill.cuts.keySet());
+        assertThat(backfill.cuts).as("seed %d", seed).containsAllEntriesOf(twin.cuts);
+      }
+    }
+  }
+
+  /** Some records are late, some are from the future, and some offsets are markers. */
+  private void produce() {
+    long errorMs =
+        switch (random.nextInt(20)) {
+          case 0 -> -random.nextInt(2_000);
+          case 1 -> random.nextInt(2_000);
+          default -> -random.nextInt(30);
+        };
+    log.add(new Message(endOffset, nowMs + errorMs, new byte[0], 0, 0));
+    endOffset += random.nextInt(10) == 0 ? 2 : 1;
+  }
+}
