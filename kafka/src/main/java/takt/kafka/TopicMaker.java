@@ -30,7 +30,7 @@ final class TopicMaker {
     this.topic = topic;
     this.partitions = partitions;
     settings = new TreeMap<>(more);
-    settings.put("flush.messages", "1");
+    settings.putIfAbsent("flush.messages", "1");
     settings.put("min.insync.replicas", "2");
     settings.put("unclean.leader.election.enable", "false");
   }
