@@ -1,7 +1,8 @@
 package takt.platform;
 
 import java.io.IOException;
-import java.io.Reader;
+import java.io.StringReader;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -98,8 +99,10 @@ public record ClusterSettings(
   static ClusterSettings read(Path folder) throws IOException {
     Path file = folder.resolve(FILE);
     Properties lines = new Properties();
-    try (Reader in = Files.newBufferedReader(file)) {
-      lines.load(in);
+    try {
+      lines.load(new StringReader(Files.readString(file).replaceFirst("^\uFEFF", "")));
+    } catch (CharacterCodingException e) {
+      throw new SetupException(file + " is not UTF-8; save it as that", e);
     }
     Map<String, String> rest = new TreeMap<>();
     lines.stringPropertyNames().forEach(key -> rest.put(key, lines.getProperty(key).strip()));

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -14,6 +13,7 @@ import takt.api.connector.Decoder;
 import takt.api.connector.RecordSink;
 import takt.api.connector.SourceContext;
 import takt.connectors.format.DecodeException;
+import takt.connectors.format.Delimiters;
 
 /** Makes sure, at submit, that the job can read something of a file. */
 final class FileCheck implements RecordSink {
@@ -60,11 +60,7 @@ final class FileCheck implements RecordSink {
   }
 
   private static List<Layout> likeliestFirst(String header) {
-    return Layout.csv().stream()
-        .sorted(
-            Comparator.comparingLong(
-                layout -> -header.chars().filter(next -> next == layout.delimiter()).count()))
-        .toList();
+    return Delimiters.likeliestFirst(header).stream().map(Layout::separatedBy).toList();
   }
 
   private void tryRecords(InputFile input, String firstLine) throws IOException {

@@ -1,7 +1,6 @@
 package takt.connectors.files;
 
 import java.util.Arrays;
-import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -29,12 +28,11 @@ enum Layout {
     return this != JSON_LINES;
   }
 
-  static List<Layout> csv() {
-    return Arrays.stream(values()).filter(Layout::isCsv).toList();
-  }
-
   static Layout separatedBy(char delimiter) {
-    return csv().stream().filter(each -> each.delimiter == delimiter).findFirst().orElseThrow();
+    return Arrays.stream(values())
+        .filter(each -> each.delimiter == delimiter)
+        .findFirst()
+        .orElseThrow();
   }
 
   static boolean isGzip(String name) {

@@ -27,7 +27,7 @@ final class Listing extends SimpleFileVisitor<Path> {
   /** What writers, editors and downloads leave beside the data. */
   private static final Pattern LEFTOVER =
       Pattern.compile(
-          "(?is)([._#]|~\\$).*|.*(~|\\.(tmp|temp|part|partial|crdownload|inprogress|bak|swp|lock"
+          "(?is)([._]|~\\$).*|#.*#|.*(~|\\.(tmp|temp|part|partial|crdownload|inprogress|bak|swp|lock"
               + "|_COPYING_))|thumbs\\.db|desktop\\.ini");
 
   private static final Pattern NOTE =

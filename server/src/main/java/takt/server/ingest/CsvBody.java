@@ -27,6 +27,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import takt.client.Json;
 import takt.connectors.format.DecodeException;
+import takt.connectors.format.Delimiters;
 import takt.connectors.format.FieldNames;
 import takt.connectors.format.Format;
 import takt.connectors.format.InputField;
@@ -77,17 +78,13 @@ record CsvBody(Format topic, List<InputField> fields, boolean upgraded) {
   /** The body's first records, up to a limit. */
   List<byte[]> records(byte[] body, int limit) {
     List<byte[]> records = new ArrayList<>();
-    try (CsvReader<CsvRecord> reader =
-        CsvReader.builder()
-            .trimWhitespacesAroundQuotes(true)
-            .allowMissingFields(true)
-            .allowExtraFields(true)
-            .build(CsvRecordHandler.of(cells -> cells.fieldModifier(UNPADDED)), text(body))) {
-      Iterator<CsvRecord> rows = reader.stream().filter(row -> !isBlank(row)).iterator();
+    String text = text(body);
+    try (CsvReader<CsvRecord> reader = reader(text, delimiter(text))) {
+      Iterator<CsvRecord> rows = rows(reader);
       if (!rows.hasNext()) {
         return records;
       }
-      List<String> header = rows.next().getFields().stream().map(CsvBody::unpadded).toList();
+      List<String> header = header(rows.next());
       int[] columns = columns(header);
       List<Integer> others =
           IntStream.range(0, header.size())
@@ -105,10 +102,45 @@ record CsvBody(Format topic, List<InputField> fields, boolean upgraded) {
                 : Json.text(withOthers(asJson(cells), row, header, others));
         records.add(record.getBytes(UTF_8));
       }
+    } catch (DecodeException e) {
+      throw refusal("the CSV has a bad header: " + e.getMessage());
     } catch (CsvParseException | IOException e) {
       throw refusal("the body is not CSV: " + requireNonNullElse(e.getCause(), e).getMessage());
     }
     return records;
+  }
+
+  private static CsvReader<CsvRecord> reader(String text, char delimiter) {
+    return CsvReader.builder()
+        .fieldSeparator(delimiter)
+        .trimWhitespacesAroundQuotes(true)
+        .allowMissingFields(true)
+        .allowExtraFields(true)
+        .build(CsvRecordHandler.of(cells -> cells.fieldModifier(UNPADDED)), text);
+  }
+
+  private static Iterator<CsvRecord> rows(CsvReader<CsvRecord> reader) {
+    return reader.stream().filter(row -> !isBlank(row)).iterator();
+  }
+
+  private static List<String> header(CsvRecord first) {
+    return first.getFields().stream().map(CsvBody::unpadded).toList();
+  }
+
+  /** The one by which the header names the job's fields, or else the likeliest. */
+  private char delimiter(String text) {
+    String firstLine = text.lines().filter(line -> !line.isBlank()).findFirst().orElse("");
+    List<Character> all = Delimiters.likeliestFirst(firstLine);
+    return all.stream().filter(each -> namesFields(text, each)).findFirst().orElse(all.get(0));
+  }
+
+  private boolean namesFields(String text, char delimiter) {
+    try (CsvReader<CsvRecord> reader = reader(text, delimiter)) {
+      Iterator<CsvRecord> rows = rows(reader);
+      return rows.hasNext() && columns(header(rows.next())).length > 0;
+    } catch (CsvParseException | IOException e) {
+      return false;
+    }
   }
 
   private static String text(byte[] body) {
@@ -126,14 +158,10 @@ record CsvBody(Format topic, List<InputField> fields, boolean upgraded) {
         : row.getField(0).isEmpty();
   }
 
-  private int[] columns(List<String> header) {
-    try {
-      return new FieldNames(
-              upgraded ? fields.stream().map(InputField::perhapsDropped).toList() : fields)
-          .columns(header);
-    } catch (DecodeException e) {
-      throw refusal("the CSV must start with a header of names and commas, but " + e.getMessage());
-    }
+  private int[] columns(List<String> header) throws DecodeException {
+    List<InputField> now =
+        upgraded ? fields.stream().map(InputField::perhapsDropped).toList() : fields;
+    return new FieldNames(now).columns(header);
   }
 
   private static void requireWhole(CsvRecord row, List<String> header) {

@@ -83,7 +83,7 @@ class BodiesTest {
   void aFieldThatAnUpgradeAddedGetsItsColumn() {
     record Before(String title, long dropped) {}
     assertThat(
-            read(true, Format.JSON, "title,Is New,text\na,1,b", fields(Before.class), Note.class))
+            read(true, Format.JSON, "title;Is New;text\na;1;b", fields(Before.class), Note.class))
         .containsExactly(new Note("a", "b", null, 1L));
   }
 
