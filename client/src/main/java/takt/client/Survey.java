@@ -92,10 +92,17 @@ final class Survey {
         stored.leader().map(leader -> leader.coordinator().http()).orElse(""),
         nodes,
         stored.jobs().get(),
-        stored.known() ? null : problem(quorum, silent));
+        stored.known() ? null : problem(quorum, silent, members.join()));
   }
 
-  private static String problem(boolean quorum, List<String> silent) {
+  private static String problem(boolean quorum, List<String> silent, List<MemberStatus> members) {
+    List<String> full =
+        members.stream().filter(MemberStatus::unwritable).map(MemberStatus::id).toList();
+    if (!full.isEmpty()) {
+      return "the metastore does not answer, so the epoch and the jobs are unknown; make room on the disks of "
+          + String.join(" and ", full)
+          + (silent.isEmpty() ? "" : ", and bring back " + String.join(" and ", silent));
+    }
     return quorum
         ? "the metastore does not answer, so the epoch and the jobs are unknown; check that most of its members run and reach each other"
         : "the metastore has no majority, so the epoch and the jobs are unknown and nothing is committed; bring back "

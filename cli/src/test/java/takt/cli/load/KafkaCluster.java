@@ -67,12 +67,20 @@ final class KafkaCluster implements AutoCloseable {
   }
 
   HttpResponse<String> ingest(String job, String contentType, String body) {
+    return ingest(job, body, List.of("Content-Type", contentType));
+  }
+
+  HttpResponse<String> ingestOnce(String job, String key, String body) {
+    return ingest(job, body, List.of("Idempotency-Key", key));
+  }
+
+  private HttpResponse<String> ingest(String job, String body, List<String> header) {
     String url = client.catalog().leader().orElseThrow().coordinator().http();
     try {
       return http.send(
           HttpRequest.newBuilder(URI.create(url + "/v1/ingest/" + job))
               .header("Authorization", "Bearer " + local.access().secret().token())
-              .header("Content-Type", contentType)
+              .header(header.get(0), header.get(1))
               .POST(HttpRequest.BodyPublishers.ofString(body))
               .build(),
           HttpResponse.BodyHandlers.ofString());

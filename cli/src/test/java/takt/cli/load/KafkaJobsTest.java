@@ -202,7 +202,12 @@ class KafkaJobsTest {
     List<String> workers = cluster.local.nodes(Role.WORKER).stream().map(LocalNode::id).toList();
     workers.forEach(cluster.local::pause);
     try {
-      assertThat(cluster.ingest("h", JSON_LINES, lines(0, 150)).statusCode()).isEqualTo(200);
+      var first = cluster.ingestOnce("h", "a", lines(0, 150));
+      assertThat(first.statusCode()).isEqualTo(200);
+      assertThat(cluster.ingestOnce("h", "a", lines(0, 150)).body()).isEqualTo(first.body());
+      assertThat(cluster.ingestOnce("h", "a", lines(0, 9)).statusCode()).isEqualTo(422);
+      assertThat(cluster.ingestOnce("h", "b", lines(0, 9)).statusCode()).isEqualTo(429);
+      assertThat(cluster.ingestOnce("h", "c".repeat(256), lines(0, 9)).statusCode()).isEqualTo(400);
       var refused = cluster.ingest("h", JSON_LINES, lines(150, 160));
       assertThat(refused.statusCode()).isEqualTo(429);
       assertThat(refused.headers().firstValue("Retry-After")).hasValue("1");

@@ -40,10 +40,10 @@ public final class MemberProbe {
 
   private static MemberStatus status(String id, String address, @Nullable Report report) {
     if (report == null) {
-      return new MemberStatus(id, address, 0, "", false, false, false);
+      return new MemberStatus(id, address, 0, "", false, false, false, false);
     }
     Phase phase = report.phase();
     return new MemberStatus(
-        id, address, report.pid(), report.dir(), true, phase.isServing(), phase == Phase.LEADING);
+        id, address, report.pid(), report.dir(), true, phase.isServing(), phase == Phase.LEADING, phase == Phase.UNWRITABLE);
   }
 }

@@ -6,6 +6,7 @@ package takt.platform.metastore;
  * @param pid 0 if the member does not answer
  * @param dir empty if the member does not answer
  * @param serving whether it has caught up and is part of a quorum
+ * @param unwritable whether it waits for room on its disk
  */
 public record MemberStatus(
     String id,
@@ -14,7 +15,8 @@ public record MemberStatus(
     String dir,
     boolean alive,
     boolean serving,
-    boolean leader) {
+    boolean leader,
+    boolean unwritable) {
   public static String id(int index) {
     return "metastore-" + index;
   }

@@ -71,6 +71,7 @@ class MetastoreTest {
     }
     assertThat(client.write(new Create("/full/lost", DATA))).isEqualTo(Outcome.UNKNOWN);
     ensemble.await(members -> members.stream().allMatch(m -> m.alive() && !m.serving()));
+    ensemble.await(members -> members.stream().anyMatch(MemberStatus::unwritable));
     for (int member = 0; member < 3; member++) {
       ensemble.limitFiles(member, "unlimited");
     }
