@@ -44,6 +44,13 @@ public final class MemberProbe {
     }
     Phase phase = report.phase();
     return new MemberStatus(
-        id, address, report.pid(), report.dir(), true, phase.isServing(), phase == Phase.LEADING, phase == Phase.UNWRITABLE);
+        id,
+        address,
+        report.pid(),
+        report.dir(),
+        true,
+        phase.isServing(),
+        phase == Phase.LEADING,
+        phase == Phase.UNWRITABLE);
   }
 }

@@ -13,18 +13,16 @@ import java.util.stream.Stream;
  */
 final class Admission {
   private enum Kind {
-    OUTPUT(1024, 503, "for batches and rows"),
-    STATUS(128, 503, "for the cluster's status"),
-    INGEST(128, 429, "with input"),
-    CHANGE(64, 503, "for changes");
+    OUTPUT(1024, "for batches and rows"),
+    STATUS(128, "for the cluster's status"),
+    INGEST(128, "with input"),
+    CHANGE(64, "for changes");
 
     final int limit;
-    final int refusal;
     final String words;
 
-    Kind(int limit, int refusal, String words) {
+    Kind(int limit, String words) {
       this.limit = limit;
-      this.refusal = refusal;
       this.words = words;
     }
   }
@@ -45,12 +43,17 @@ final class Admission {
     Kind kind = kindOf(exchange);
     Semaphore free = Objects.requireNonNull(places.get(kind));
     if (!free.tryAcquire()) {
-      throw new HttpError(
-          kind.refusal,
+      throw notBegun(
+          exchange,
           "%d requests %s are under way, so this one was not begun; try again"
               .formatted(kind.limit, kind.words));
     }
     return free::release;
+  }
+
+  /** Refuses a request for now. To a sender of input, 503 would mean that it may be stored. */
+  static HttpError notBegun(HttpExchange exchange, String why) {
+    return new HttpError(kindOf(exchange) == Kind.INGEST ? 429 : 503, why);
   }
 
   private static Kind kindOf(HttpExchange exchange) {

@@ -129,7 +129,9 @@ final class Gate implements HttpHandler {
           otherLeader
               .get()
               .orElseThrow(
-                  () -> new HttpError(503, "no coordinator leads at the moment; try again"));
+                  () ->
+                      Admission.notBegun(
+                          exchange, "no coordinator leads at the moment; try again"));
       String query = exchange.getRequestURI().getRawQuery();
       String target = exchange.getRequestURI().getRawPath() + (query == null ? "" : "?" + query);
       exchange.getResponseHeaders().set("Location", leader + target);
