@@ -33,6 +33,7 @@ public final class Api {
       @Nullable Long retainMs,
       Settings.@Nullable Shuffling shuffle,
       @Nullable Boolean fullRecovery,
+      @Nullable String spread,
       @Nullable String token,
       byte @Nullable [] jar,
       byte @Nullable [] from) {
@@ -52,6 +53,7 @@ public final class Api {
           settings.retainMs(),
           settings.shuffling(),
           !settings.partialRecovery(),
+          settings.spreadText(),
           token,
           submission.jar(),
           submission.from() == null ? null : Export.FORMAT.encode(submission.from()));
@@ -73,7 +75,8 @@ public final class Api {
               requireNonNullElse(checkpointMs, usual.checkpointMs()),
               requireNonNullElse(retainMs, usual.retainMs()),
               requireNonNullElse(shuffle, usual.shuffling()),
-              !requireNonNullElse(fullRecovery, false)),
+              !requireNonNullElse(fullRecovery, false),
+              Settings.parseSpread(requireNonNullElse(spread, "auto"))),
           requireNonNullElse(token, ""),
           from == null ? null : export(from));
     }

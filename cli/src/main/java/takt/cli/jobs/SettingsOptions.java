@@ -60,6 +60,12 @@ public final class SettingsOptions {
           "Keeps no shuffled data, so a lost worker rebuilds all state and not only its own.")
   boolean fullRecovery;
 
+  @Option(
+      names = "--spread",
+      paramLabel = "auto|all|N",
+      description = "How many workers compute the job. Default: as many as make it quickest.")
+  String spread = "auto";
+
   @Spec(Spec.Target.MIXEE)
   CommandSpec spec;
 
@@ -76,7 +82,8 @@ public final class SettingsOptions {
         orAutomatic("--checkpoint", checkpointMs),
         retainMs,
         shuffling,
-        !fullRecovery);
+        !fullRecovery,
+        Settings.parseSpread(spread));
   }
 
   private long orAutomatic(String option, @Nullable Number given) {

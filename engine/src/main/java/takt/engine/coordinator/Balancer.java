@@ -33,6 +33,12 @@ final class Balancer {
   private static final double LEAST_PACED_GAIN = 0.12;
   private static final long LASTING_MS = 3000;
 
+  /** By then a worker has measured its lanes over a whole second of an attempt. */
+  private static final long MEASURED_MS = 2000;
+
+  /** What a job is taken to win by doing without workers that it does not need. */
+  private static final double NARROWING_GAIN = 0.5;
+
   /** A worker that was cut off is back with its first links, and needs this long for the rest. */
   private static final long LINKS_MS = 2000;
 
@@ -107,6 +113,7 @@ final class Balancer {
       return null;
     }
     reviewedAtMs = moment.nowMs();
+    maybeReviewSpread(layout, moment);
     BitSet sidelined = sidelined(layout);
     int[] comers = comers(layout, sidelined);
     IntPredicate leavers =
@@ -165,8 +172,20 @@ final class Balancer {
     }
   }
 
+  private void maybeReviewSpread(Layout layout, Moment moment) {
+    long measuredMs =
+        moment.calmMs() - MEASURED_MS - Heartbeat.intervalMs(term.roster().members().size());
+    if (measuredMs >= 0) {
+      long micros =
+          Arrays.stream(layout.seats())
+              .mapToLong(seat -> Arrays.stream(crew.loadOn(seat).microsPerSecond()).sum())
+              .sum();
+      crew.spread().review(layout.holders(), micros / 1e6, measuredMs);
+    }
+  }
+
   private BitSet sidelined(Layout layout) {
-    return Sidelines.of(term.roster(), term.office().sightings(), layout.holders());
+    return crew.sidelined(layout.holders());
   }
 
   private int[] comers(Layout layout, BitSet sidelined) {
@@ -195,8 +214,11 @@ final class Balancer {
       starvedSinceMs = moment.nowMs();
       return null;
     }
-    String reason = named(seats, " is", " are") + " short of CPU time";
     BitSet holders = layout.holders();
+    boolean starved =
+        Arrays.stream(seats)
+            .allMatch(Sidelines.of(term.roster(), term.office().sightings(), holders)::get);
+    String reason = named(seats, " is", " are") + (starved ? " short of CPU time" : " not needed");
     if (handover != null && Arrays.stream(seats).anyMatch(seat -> !holders.get(seat))) {
       return new Wish(reason);
     }
@@ -206,9 +228,10 @@ final class Balancer {
             .max()
             .orElseThrow();
     // The slowest worker sets the pace, but a job that is on time gains only a little latency.
-    double gain = stolen / (pauses.isPromised(moment.timing()) ? 1000.0 : 100.0);
+    double gain =
+        starved ? stolen / (pauses.isPromised(moment.timing()) ? 1000.0 : 100.0) : NARROWING_GAIN;
     long lastedMs = moment.lastedMs(starvedSinceMs);
-    if (lastedMs < LASTING_MS) {
+    if (starved && lastedMs < LASTING_MS) {
       return null;
     }
     loads.emptyLeavers();
@@ -230,9 +253,11 @@ final class Balancer {
     }
     waiting = comers.length;
     long lastedMs = moment.lastedMs(unevenSinceMs);
+    boolean urgent = crew.spread().needsMemory();
     if (!filling
         || (waiting > 0 && lastedMs < LINKS_MS)
-        || !pauses.isWorthIt(new Pauses.Case(gain, lastedMs, workers, 0, false), moment.timing())) {
+        || !pauses.isWorthIt(
+            new Pauses.Case(gain, lastedMs, workers, 0, urgent), moment.timing())) {
       return null;
     }
     // A worker's first attempt and its first groups each meet cold code. Where attempts are cheap,
@@ -249,7 +274,10 @@ final class Balancer {
     }
     String reason = comers.length > 0 ? arrivalOf(comers) : "some lanes have too little work";
     return ask(
-        reason, loads, new Pauses.Case(gain, lastedMs, workers, loads.movedBytes(), false), moment);
+        reason,
+        loads,
+        new Pauses.Case(gain, lastedMs, workers, loads.movedBytes(), urgent),
+        moment);
   }
 
   private @Nullable Wish relieveBusiestLane(Layout layout, LaneLoads loads, Moment moment) {

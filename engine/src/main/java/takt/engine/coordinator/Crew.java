@@ -2,6 +2,8 @@ package takt.engine.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -20,7 +22,7 @@ import takt.engine.plan.Reason;
 import takt.store.BlockId;
 
 /** Which workers have a job loaded, and so can take part in its next attempt. */
-record Crew(Term term, Supplier<JobSpec> spec, Exclusions exclusions) {
+record Crew(Term term, Supplier<JobSpec> spec, Exclusions exclusions, Spread spread) {
   /** How long a job that runs nowhere waits for as many workers again as it has. */
   private static final long GATHER_MS = 3000;
 
@@ -58,6 +60,23 @@ record Crew(Term term, Supplier<JobSpec> spec, Exclusions exclusions) {
       }
     }
     return sessions;
+  }
+
+  /**
+   * The workers that are up and should have no part in the job: the starved, and those beyond its
+   * spread.
+   *
+   * @param holders those that have some of its key groups
+   */
+  BitSet sidelined(BitSet holders) {
+    BitSet out = Sidelines.of(term.roster(), term.office().sightings(), holders);
+    BitSet candidates = new BitSet();
+    Arrays.stream(term.roster().seats(standing -> standing == Roster.Standing.UP))
+        .filter(seat -> !out.get(seat) && sessionOn(seat) != 0)
+        .forEach(candidates::set);
+    out.or(candidates);
+    out.andNot(spread.choose(candidates, holders));
+    return out;
   }
 
   /** Whether the job can do without the others for a while. */

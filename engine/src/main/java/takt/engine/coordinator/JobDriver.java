@@ -71,7 +71,8 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
     this.record = record;
     this.version = version;
     scope = term.scope().child();
-    crew = new Crew(term, () -> this.record.spec(), new Exclusions());
+    crew =
+        new Crew(term, () -> this.record.spec(), new Exclusions(), new Spread(term, this::record));
     standstill = new Standstill(term, scope, crew, this::record, this::cause);
     scope.every(REVIEW_MS, this::review);
     fallback = new Fallback(term, scope, this::restart);

@@ -38,6 +38,7 @@ final class Placement {
   private final Layout layout;
 
   /**
+   * @param sidelined the seats that should take no groups
    * @param side of the shelves that the checkpoint lies on
    * @param weights what each group lately cost, and at least 1
    */
@@ -45,6 +46,7 @@ final class Placement {
       Term term,
       JobRecord job,
       Survivors survivors,
+      BitSet sidelined,
       int side,
       long[] weights,
       Wish wish,
@@ -54,7 +56,6 @@ final class Placement {
     laneStride = roster.members().stream().mapToInt(Roster.Member::lanes).max().orElseThrow();
     laneOfGroup = new int[job.spec().settings().keyGroups()];
     int[] answering = survivors.answers().stream().mapToInt(Control.Stopped::seat).toArray();
-    BitSet sidelined = Sidelines.of(roster, term.office().sightings(), survivors.holders());
     int[] takers =
         orElse(
             Arrays.stream(answering).filter(seat -> isUp(seat) && !sidelined.get(seat)).toArray(),
@@ -87,21 +88,18 @@ final class Placement {
                         || survivors.keptRunsOf(answer.seat()).length > 0)
             .mapToInt(Control.Stopped::seat)
             .toArray();
-    Grid grid =
-        switch (job.spec().settings().shuffling()) {
-          case AUTOMATIC -> links;
-          case DIRECT -> new Grid(roster, false);
-          case GRID -> new Grid(roster, true);
-        };
-    int[] places =
-        Arrays.stream(seats)
-            .map(seat -> grid.row(seat) * grid.columns() + grid.column(seat))
-            .toArray();
+    Places places = Places.of(roster, seats, job.spec().settings().shuffling());
     int committer =
         Arrays.binarySearch(seats, committerSeat(takers, job.id(), wish.avoidSeat(), earlier));
     layout =
         new Layout(
-            seats, places, grid.columns(), committer, laneStride, laneOfGroup, survivors.rebuilt());
+            seats,
+            places.places(),
+            places.columns(),
+            committer,
+            laneStride,
+            laneOfGroup,
+            survivors.rebuilt());
   }
 
   Layout layout() {

@@ -3,11 +3,13 @@ package takt.engine.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import takt.base.Fence;
 import takt.engine.job.JobRecord;
@@ -38,6 +40,7 @@ final class Recovery {
   private final Head head;
   private final Wish wish;
   private final long[] weights;
+  private final UnaryOperator<BitSet> sidelined;
   private final Map<Integer, Long> sessions;
   private final @Nullable Earlier earlier;
   private final Control.Plan plan;
@@ -48,12 +51,16 @@ final class Recovery {
   private final long begunAtMs;
   private @Nullable Manifest last;
 
+  /**
+   * @param sidelined gives the seats that should take no groups, for those that hold some
+   */
   Recovery(
       Term term,
       Scope scope,
       Footing footing,
       Wish wish,
       long[] weights,
+      UnaryOperator<BitSet> sidelined,
       Map<Integer, Long> sessions,
       @Nullable Earlier earlier,
       Control.Plan plan,
@@ -63,6 +70,7 @@ final class Recovery {
     this.footing = footing;
     this.wish = wish;
     this.weights = weights;
+    this.sidelined = sidelined;
     this.sessions = sessions;
     this.earlier = earlier;
     this.plan = plan;
@@ -141,6 +149,7 @@ final class Recovery {
             term,
             job,
             survivors,
+            sidelined.apply(survivors.holders()),
             footing.base().side(),
             weights,
             wish,

@@ -108,6 +108,7 @@ final class Supervision {
             footing,
             wish,
             balancer.weights(),
+            crew::sidelined,
             sessions,
             earlier,
             planner.plan(),

@@ -1,5 +1,7 @@
 package takt.engine.job;
 
+import takt.base.Since;
+
 /**
  * How a job runs. None of this changes its output, but for the interval.
  *
@@ -10,6 +12,7 @@ package takt.engine.job;
  * @param retainMs how long committed output is kept at least
  * @param partialRecovery whether workers keep the parcels they sent, so that a loss does not
  *     rebuild everything
+ * @param spread how many workers compute it, {@link #AUTOMATIC} or {@link #ALL_WORKERS}
  */
 public record Settings(
     long intervalMs,
@@ -18,8 +21,10 @@ public record Settings(
     long checkpointMs,
     long retainMs,
     Shuffling shuffling,
-    boolean partialRecovery) {
+    boolean partialRecovery,
+    @Since(2) int spread) {
   public static final int AUTOMATIC = 0;
+  public static final int ALL_WORKERS = -1;
   public static final int MAX_KEY_GROUPS = 1 << 16;
   public static final long DAY_MS = 86_400_000;
   public static final Settings DEFAULT =
@@ -45,11 +50,52 @@ public record Settings(
             + MAX_KEY_GROUPS);
     require(checkpointMs >= 0, "the time between checkpoints is negative");
     require(retainMs >= 0, "the retention is negative");
+    require(spread >= ALL_WORKERS, "the spread is " + spread + "; give auto, all, or 1 or more");
+  }
+
+  /** With the automatic spread. */
+  public Settings(
+      long intervalMs,
+      int group,
+      int keyGroups,
+      long checkpointMs,
+      long retainMs,
+      Shuffling shuffling,
+      boolean partialRecovery) {
+    this(
+        intervalMs,
+        group,
+        keyGroups,
+        checkpointMs,
+        retainMs,
+        shuffling,
+        partialRecovery,
+        AUTOMATIC);
+  }
+
+  /** Reads {@code auto}, {@code all} or a number of workers. */
+  public static int parseSpread(String text) {
+    require(
+        text.matches("auto|all|[1-9][0-9]{0,8}"),
+        "the spread is '" + text + "'; give auto, all, or a number of workers");
+    return text.equals("auto")
+        ? AUTOMATIC
+        : text.equals("all") ? ALL_WORKERS : Integer.parseInt(text);
+  }
+
+  /** The inverse of {@link #parseSpread}. */
+  public String spreadText() {
+    return spread == AUTOMATIC ? "auto" : spread == ALL_WORKERS ? "all" : Integer.toString(spread);
+  }
+
+  public Settings withSpread(int workers) {
+    return new Settings(
+        intervalMs, group, keyGroups, checkpointMs, retainMs, shuffling, partialRecovery, workers);
   }
 
   public Settings withKeyGroups(int count) {
     return new Settings(
-        intervalMs, group, count, checkpointMs, retainMs, shuffling, partialRecovery);
+        intervalMs, group, count, checkpointMs, retainMs, shuffling, partialRecovery, spread);
   }
 
   private static void require(boolean holds, String problem) {

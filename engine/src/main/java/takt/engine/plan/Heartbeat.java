@@ -21,6 +21,7 @@ import takt.store.BlockId;
  */
 public record Heartbeat(
     Roster.Member self,
+    Machine machine,
     long sequence,
     long epoch,
     long ping,

@@ -18,6 +18,7 @@ import takt.engine.meta.Scope;
 import takt.engine.plan.ClusterClock;
 import takt.engine.plan.Control;
 import takt.engine.plan.Heartbeat;
+import takt.engine.plan.Machine;
 import takt.engine.plan.Reason;
 import takt.engine.plan.Reasons;
 import takt.store.BlockId;
@@ -41,6 +42,7 @@ final class CoordinatorLink {
   private final Blocks blocks;
   private final BlockServer store;
   private final Roster.Member self;
+  private final Machine machine;
   private final Supplier<List<Heartbeat.Job>> jobs;
   private final Reasons reasons;
   private List<Reason> toldReasons = List.of();
@@ -70,6 +72,7 @@ final class CoordinatorLink {
     this.jobs = jobs;
     scope = new Scope(world);
     reasons = new Reasons(clock::millis);
+    machine = config.machine();
     self =
         new Roster.Member(
             config.id(),
@@ -192,6 +195,7 @@ final class CoordinatorLink {
     toldMissing = missingBlocks();
     return new Heartbeat(
         self,
+        machine,
         ++sequence,
         epoch,
         ping,

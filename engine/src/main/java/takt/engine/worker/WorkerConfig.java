@@ -1,5 +1,7 @@
 package takt.engine.worker;
 
+import takt.engine.plan.Machine;
+
 /**
  * A worker's own settings.
  *
@@ -8,4 +10,8 @@ package takt.engine.worker;
  * @param lanes threads that compute, for each job
  * @param keptBytes the most that a job keeps of sent parcels, off the heap, for a quick recovery
  */
-public record WorkerConfig(String id, String host, int lanes, long keptBytes) {}
+public record WorkerConfig(String id, String host, int lanes, long keptBytes, Machine machine) {
+  public WorkerConfig(String id, String host, int lanes, long keptBytes) {
+    this(id, host, lanes, keptBytes, Machine.UNKNOWN);
+  }
+}

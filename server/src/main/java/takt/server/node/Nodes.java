@@ -8,9 +8,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.engine.coordinator.Coordinator;
 import takt.engine.coordinator.CoordinatorConfig;
+import takt.engine.plan.Machine;
 import takt.engine.worker.Worker;
 import takt.engine.worker.WorkerConfig;
 import takt.platform.Access;
+import takt.platform.Cores;
 import takt.platform.Endpoint;
 import takt.platform.RealWorld;
 import takt.server.http.HttpApi;
@@ -48,7 +50,8 @@ public final class Nodes {
     RealWorld world = place.open();
     // The rest is for frames in flight, blocks on their way to disk, and a second job.
     long keptBytes = Math.min(KEPT_BYTES_A_LANE * lanes, PlatformDependent.maxDirectMemory() / 3);
-    WorkerConfig config = new WorkerConfig(place.id, host, lanes, keptBytes);
+    Machine machine = new Machine(Cores.allowed(), Runtime.getRuntime().maxMemory());
+    WorkerConfig config = new WorkerConfig(place.id, host, lanes, keptBytes, machine);
     Loader loader = place.loader();
     Worker worker = world.call(() -> new Worker(world, config, loader, new Publishers(world)));
     world.loop().execute(new HeapGuard(world, lanes, worker::shedJob)::watch);

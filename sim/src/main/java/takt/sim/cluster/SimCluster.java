@@ -23,6 +23,7 @@ import takt.engine.job.JobRecord;
 import takt.engine.log.Head;
 import takt.engine.meta.Leader;
 import takt.engine.meta.Paths;
+import takt.engine.plan.Machine;
 import takt.engine.worker.Followers;
 import takt.engine.worker.Worker;
 import takt.engine.worker.WorkerConfig;
@@ -66,8 +67,8 @@ public final class SimCluster {
     return node;
   }
 
-  public Node addWorker(String host, int lanes, long keptBytes) {
-    WorkerConfig config = new WorkerConfig("w" + workers.size(), host, lanes, keptBytes);
+  public Node addWorker(String host, int lanes, long keptBytes, Machine machine) {
+    WorkerConfig config = new WorkerConfig("w" + workers.size(), host, lanes, keptBytes, machine);
     Node node = add(config.id(), host, world -> new Worker(world, config, loader, Followers.NONE));
     workers.add(node);
     return node;

@@ -57,7 +57,9 @@ final class RandomJobs {
             Pick.of(random, 0L, 200L, 1_000L, 3_000L),
             Pick.of(random, Settings.DAY_MS, Settings.DAY_MS, 8_000L, 0L),
             large ? Settings.Shuffling.AUTOMATIC : Pick.of(random, Settings.Shuffling.values()),
-            random.nextInt(5) > 0);
+            random.nextInt(5) > 0,
+            Pick.of(
+                random, AUTOMATIC, AUTOMATIC, AUTOMATIC, Settings.ALL_WORKERS, (workers + 1) / 2));
     return new SimJob(
         name, workload, log(workload, intervalMs), settings, Pick.of(random, 0, 0, 3_000));
   }

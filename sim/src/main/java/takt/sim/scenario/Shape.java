@@ -1,6 +1,8 @@
 package takt.sim.scenario;
 
+import java.util.BitSet;
 import java.util.random.RandomGenerator;
+import takt.engine.plan.Machine;
 
 /**
  * A cluster's hardware and settings.
@@ -9,16 +11,28 @@ import java.util.random.RandomGenerator;
  * @param keptBytes the most that a worker keeps of a job's sent parcels
  */
 public record Shape(
-    int workers, int workersPerHost, int lanes, int coordinators, int copies, long keptBytes) {
+    int workers,
+    int workersPerHost,
+    int lanes,
+    int coordinators,
+    int copies,
+    long keptBytes,
+    Machine machine) {
   private static final long AMPLE_BYTES = 256 << 20;
+
+  private static final Machine TWO_CORES = new Machine(BitSet.valueOf(new long[] {0b11}), 1L << 30);
 
   /** One-core machines with all defaults. */
   public static Shape of(int workers) {
-    return new Shape(workers, 1, 1, 2, 3, AMPLE_BYTES);
+    return new Shape(workers, 1, 1, 2, 3, AMPLE_BYTES, Machine.UNKNOWN);
   }
 
   public Shape onHostsOf(int perHost) {
-    return new Shape(workers, perHost, lanes, coordinators, copies, keptBytes);
+    return new Shape(workers, perHost, lanes, coordinators, copies, keptBytes, machine);
+  }
+
+  public Shape on(Machine each) {
+    return new Shape(workers, workersPerHost, lanes, coordinators, copies, keptBytes, each);
   }
 
   static Shape random(RandomGenerator random, int workers) {
@@ -28,6 +42,7 @@ public record Shape(
         Pick.of(random, 1, 1, 2, 3),
         Pick.of(random, 1, 2, 2, 2, 3),
         Pick.of(random, 1, 2, 3, 3, 3),
-        Pick.of(random, AMPLE_BYTES, AMPLE_BYTES, AMPLE_BYTES, 20_000L, 2_000L));
+        Pick.of(random, AMPLE_BYTES, AMPLE_BYTES, AMPLE_BYTES, 20_000L, 2_000L),
+        Pick.of(random, Machine.UNKNOWN, Machine.UNKNOWN, TWO_CORES));
   }
 }

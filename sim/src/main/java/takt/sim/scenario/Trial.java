@@ -81,7 +81,10 @@ public final class Trial {
   public Node addWorker() {
     int index = cluster.workers().size();
     return cluster.addWorker(
-        "h" + index / shape.workersPerHost(), 1 + index % shape.lanes(), shape.keptBytes());
+        "h" + index / shape.workersPerHost(),
+        1 + index % shape.lanes(),
+        shape.keptBytes(),
+        shape.machine());
   }
 
   /** Has a user submit a job, and a reader follow it. */

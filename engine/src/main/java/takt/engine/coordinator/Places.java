@@ -1,0 +1,40 @@
+package takt.engine.coordinator;
+
+import java.util.Arrays;
+import takt.base.Grid;
+import takt.base.Roster;
+import takt.engine.job.Settings;
+
+/**
+ * Where an attempt's workers stand in its routes: as in the cluster's grid, whose links are open,
+ * but without the rows and columns in which none of them is.
+ *
+ * @param places see {@link takt.engine.plan.Layout}
+ */
+record Places(int[] places, int columns) {
+  static Places of(Roster roster, int[] seats, Settings.Shuffling shuffling) {
+    boolean routed =
+        switch (shuffling) {
+          case AUTOMATIC -> Grid.of(roster).rows() > 1 && !isFew(roster, seats);
+          case DIRECT -> false;
+          case GRID -> true;
+        };
+    Grid grid = new Grid(roster, routed);
+    int[] rows = Arrays.stream(seats).map(grid::row).distinct().sorted().toArray();
+    int[] columns = Arrays.stream(seats).map(grid::column).distinct().sorted().toArray();
+    return new Places(
+        Arrays.stream(seats)
+            .map(
+                seat ->
+                    Arrays.binarySearch(rows, grid.row(seat)) * columns.length
+                        + Arrays.binarySearch(columns, grid.column(seat)))
+            .toArray(),
+        columns.length);
+  }
+
+  /** A few losses do not make a grid's workers open all links to each other. */
+  private static boolean isFew(Roster roster, int[] seats) {
+    int members = roster.seats(standing -> standing != Roster.Standing.GONE).length;
+    return seats.length <= Grid.DIRECT_LIMIT && 4 * seats.length <= 3 * members;
+  }
+}

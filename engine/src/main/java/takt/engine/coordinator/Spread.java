@@ -1,0 +1,221 @@
+package takt.engine.coordinator;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import takt.base.Grid;
+import takt.base.Roster;
+import takt.engine.job.JobRecord;
+import takt.engine.job.Settings;
+import takt.engine.plan.Heartbeat;
+import takt.engine.plan.Machine;
+
+/**
+ * Chooses the workers that compute a job. Every hop of a batch waits for each of them, and each
+ * costs messages and wake-ups before it has done any work, so more are not always quicker. The
+ * others store blocks, and are spares.
+ */
+final class Spread {
+  /** Up to this many jobs, each one that runs by the clock uses all cores. */
+  private static final int FEW_JOBS = 8;
+
+  /** Beyond that, a light job gets so many workers that each has about this many jobs. */
+  private static final int JOBS_A_WORKER = 2;
+
+  /** How busy a job's lanes would be on its share of the workers. */
+  private static final double LIGHT = 0.1;
+
+  private static final double HEAVY = 0.3;
+
+  /** An iterative job keeps its workers while their lanes are between these. */
+  private static final double MOSTLY_WAITING = 0.2;
+
+  private static final double MOSTLY_WORKING = 0.8;
+
+  private static final long FIRST_WIDENING_MS = 1000;
+
+  /** The part of a heap that state may take before all workers are needed, and to do with fewer. */
+  private static final double HEAP_TIGHT = 0.3;
+
+  private static final double HEAP_ROOMY = 0.15;
+
+  private static final int ALL = Integer.MAX_VALUE;
+
+  private final Term term;
+  private final Supplier<JobRecord> job;
+  private boolean measured;
+  private boolean heavy;
+  private boolean needsMemory;
+  private int iteratingWorkers = ALL;
+  private long wideningMs = FIRST_WIDENING_MS;
+
+  Spread(Term term, Supplier<JobRecord> job) {
+    this.term = term;
+    this.job = job;
+  }
+
+  /**
+   * Those of the candidates that should compute.
+   *
+   * @param holders the seats that have key groups, which stay if they can
+   */
+  BitSet choose(BitSet candidates, BitSet holders) {
+    int wanted = job.get().spec().settings().spread();
+    if (wanted == Settings.ALL_WORKERS || (wanted == Settings.AUTOMATIC && needsMemory)) {
+      return candidates;
+    }
+    if (wanted == Settings.AUTOMATIC) {
+      return first(automaticCount(holders), withOwnCores(inOrder(candidates, holders, 0), holders));
+    }
+    return first(wanted, inOrder(candidates, holders, wanted));
+  }
+
+  /** Whether the job has more workers than their cores call for, because its state needs them. */
+  boolean needsMemory() {
+    return needsMemory;
+  }
+
+  /**
+   * Takes a running attempt's load.
+   *
+   * @param busyLanes the lanes' time, in cores
+   * @param calmMs how long the attempt has run since that load could first be measured
+   */
+  void review(BitSet holders, double busyLanes, long calmMs) {
+    Roster roster = term.roster();
+    int workers = holders.cardinality();
+    double lanesEach =
+        holders.stream().map(seat -> roster.member(seat).lanes()).average().orElse(1);
+    measured = true;
+    heavy = busyLanes / (fairShare() * lanesEach) > (heavy ? LIGHT : HEAVY);
+    if (job.get().traits().iterates()) {
+      reviewIterations(workers, busyLanes / (workers * lanesEach), calmMs);
+    }
+    reviewMemory(holders);
+  }
+
+  /**
+   * On n workers an iteration takes W / n + c n, of which the lanes are busy for the part b. That
+   * is least on n sqrt(b / (1 - b)) workers. Each widening waits longer, so that a wrong c cannot
+   * keep the job moving.
+   */
+  private void reviewIterations(int workers, double busy, long calmMs) {
+    if (busy < MOSTLY_WAITING) {
+      int best = (int) Math.ceil(workers * Math.sqrt(busy / (1 - busy)));
+      iteratingWorkers = Math.min(iteratingWorkers, Math.max(1, best));
+    } else if (busy > MOSTLY_WORKING && iteratingWorkers <= workers && calmMs >= wideningMs) {
+      iteratingWorkers = 2 * workers;
+      wideningMs *= 2;
+    }
+  }
+
+  private void reviewMemory(BitSet holders) {
+    Roster roster = term.roster();
+    needsMemory = false;
+    BitSet up = new BitSet();
+    Arrays.stream(roster.seats(standing -> standing == Roster.Standing.UP)).forEach(up::set);
+    int fewer = Math.max(1, choose(up, holders).cardinality());
+    double growth = Math.max(1, (double) holders.cardinality() / fewer);
+    double limit = growth > 1 ? HEAP_ROOMY : HEAP_TIGHT;
+    needsMemory =
+        fewer < up.cardinality()
+            && holders.stream().anyMatch(seat -> heapShare(seat, growth) > limit);
+  }
+
+  /** What all jobs' state would take of a worker's heap, if this job's grew by a factor. */
+  private double heapShare(int seat, double growth) {
+    Heartbeat heartbeat = term.office().sightings().of(term.roster().member(seat));
+    if (heartbeat == null) {
+      return 0;
+    }
+    double sizeBytes = 0;
+    for (Heartbeat.Job each : heartbeat.jobs()) {
+      sizeBytes +=
+          Arrays.stream(each.load().stateBytes()).sum()
+              * (each.id() == job.get().id() ? growth : 1);
+    }
+    return sizeBytes / heartbeat.machine().heapBytes();
+  }
+
+  private int automaticCount(BitSet holders) {
+    JobRecord.Traits traits = job.get().traits();
+    if (traits.iterates()) {
+      return iteratingWorkers;
+    }
+    int share = fairShare();
+    int held = holders.cardinality();
+    if (!traits.paced() || heavy || share == ALL) {
+      return ALL;
+    }
+    // A job is not moved for a small change in the number of jobs, or before its load is known.
+    return held < 2 * share || !measured ? Math.max(share, held) : share;
+  }
+
+  private int fairShare() {
+    int jobs = activeJobs().size();
+    int workers = term.roster().seats(standing -> standing == Roster.Standing.UP).length;
+    return jobs <= FEW_JOBS ? ALL : Math.max(1, JOBS_A_WORKER * workers / jobs);
+  }
+
+  private List<JobRecord> activeJobs() {
+    return term.jobs().stream().map(JobDriver::record).filter(j -> j.state().isActive()).toList();
+  }
+
+  /** Drops the workers whose machine has no core left. Holders claim theirs first. */
+  private int[] withOwnCores(int[] seats, BitSet holders) {
+    Roster roster = term.roster();
+    Map<String, BitSet> cores = new HashMap<>();
+    for (int seat : seats) {
+      cores
+          .computeIfAbsent(roster.member(seat).host(), h -> new BitSet())
+          .or(machine(seat).cores());
+    }
+    Map<String, Integer> taken = new HashMap<>();
+    BitSet kept = new BitSet();
+    for (int seat : seats) {
+      Roster.Member member = roster.member(seat);
+      int lanesBefore = taken.merge(member.host(), member.lanes(), Integer::sum) - member.lanes();
+      int all = cores.getOrDefault(member.host(), new BitSet()).cardinality();
+      kept.set(seat, all == 0 || lanesBefore < all);
+    }
+    return inOrder(kept, holders, automaticCount(holders));
+  }
+
+  private Machine machine(int seat) {
+    Heartbeat heartbeat = term.office().sightings().of(term.roster().member(seat));
+    return heartbeat == null ? Machine.UNKNOWN : heartbeat.machine();
+  }
+
+  /**
+   * Holders come first, and then the others as the grid has them, so that the chosen ones have
+   * their links. Jobs of a few workers each begin at different places.
+   */
+  private int[] inOrder(BitSet seats, BitSet holders, int count) {
+    Grid grid = Grid.of(term.roster());
+    List<Integer> placed =
+        seats.stream()
+            .boxed()
+            .sorted(Comparator.comparingInt(grid::row).thenComparingInt(grid::column))
+            .toList();
+    long submittedAtMs = job.get().traits().submittedAtMs();
+    long earlier =
+        activeJobs().stream().filter(j -> j.traits().submittedAtMs() < submittedAtMs).count();
+    long first = count < placed.size() ? earlier * count : 0;
+    return IntStream.range(0, placed.size())
+        .mapToObj(i -> placed.get((int) ((first + i) % placed.size())))
+        .sorted(Comparator.comparing(seat -> !holders.get(seat)))
+        .mapToInt(seat -> seat)
+        .toArray();
+  }
+
+  private static BitSet first(int count, int[] seats) {
+    BitSet chosen = new BitSet();
+    Arrays.stream(seats).limit(count).forEach(chosen::set);
+    return chosen;
+  }
+}

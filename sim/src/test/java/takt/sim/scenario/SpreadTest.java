@@ -1,0 +1,94 @@
+package takt.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import takt.engine.job.Settings;
+import takt.engine.plan.Heartbeat;
+import takt.engine.plan.Machine;
+import takt.sim.input.SimLog;
+import takt.sim.input.Traffic;
+import takt.sim.scenario.Runs.Run;
+import takt.sim.workload.Fraud;
+import takt.sim.workload.Refit;
+import takt.sim.world.Simulation;
+
+/** How many workers compute a job. */
+class SpreadTest {
+  @Test
+  void aJobKeepsTheNumberThatItAskedForThroughALoss() {
+    Trial trial = Runs.cluster(1, 30);
+    Run run = paced(trial, Settings.DEFAULT.withSpread(5), 80).until(10);
+    List<String> first = computing(run);
+    assertThat(first).hasSize(5);
+
+    trial.cluster().workers().stream()
+        .filter(worker -> worker.id().equals(first.get(0)))
+        .forEach(worker -> worker.machine().kill());
+    run.until(70);
+    assertThat(computing(run)).hasSize(5).containsAll(first.subList(1, 5));
+    run.finish();
+  }
+
+  @Test
+  void noMoreWorkersOfAHostComputeThanItHasCores() {
+    Trial trial = crowded(Long.MAX_VALUE);
+    assertThat(computing(paced(trial, Settings.DEFAULT, 20).until(10))).hasSize(2 * 3);
+    Settings all = Settings.DEFAULT.withSpread(Settings.ALL_WORKERS);
+    assertThat(computing(paced(trial, all, 20).until(10))).hasSize(15);
+  }
+
+  @Test
+  void unlessItsStateNeedsTheirMemory() {
+    Run run = paced(crowded(10_000), Settings.DEFAULT, 150).until(140);
+    assertThat(computing(run)).hasSize(15);
+    run.finish();
+  }
+
+  @Test
+  void manyLightJobsShareTheWorkersOut() {
+    Trial trial = Runs.cluster(1, 4);
+    List<Run> runs =
+        IntStream.range(0, 12).mapToObj(i -> paced(trial, Settings.DEFAULT, 120).until(1)).toList();
+    runs.get(11).until(70);
+    assertThat(runs).allSatisfy(run -> assertThat(computing(run)).hasSize(1));
+    assertThat(runs.stream().flatMap(run -> computing(run).stream()).distinct()).hasSize(4);
+    runs.get(0).finish();
+  }
+
+  @Test
+  void anIterativeJobThatMostlyWaitsTakesFewerWorkers() {
+    Trial trial = Runs.cluster(1, 12);
+    Run run =
+        Runs.submit(
+            trial, new Refit(6000, 1), SimLog.Kind.UNPACED, Runs.uneven(5), Settings.DEFAULT);
+    run.until(5000);
+    assertThat(computing(run).size()).isLessThanOrEqualTo(6);
+    run.finish();
+  }
+
+  /** Three hosts of two cores, with five workers each. */
+  private static Trial crowded(long heapBytes) {
+    Machine machine = new Machine(BitSet.valueOf(new long[] {0b11}), heapBytes);
+    return new Trial(new Simulation(1), Shape.of(15).onHostsOf(5).on(machine));
+  }
+
+  private static Run paced(Trial trial, Settings settings, int batches) {
+    return Runs.paced(trial, new Fraud(500), Traffic.steady(8, batches, 2), settings);
+  }
+
+  private static List<String> computing(Run run) {
+    run.sim().runFor(600);
+    return Runs.insight(run.trial()).heartbeats().values().stream()
+        .filter(
+            beat -> {
+              Heartbeat.Job job = beat.job(run.ledger().record().id());
+              return job != null && job.started().equals(run.ledger().record().fence());
+            })
+        .map(beat -> beat.self().id())
+        .toList();
+  }
+}
