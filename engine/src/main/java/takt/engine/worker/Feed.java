@@ -147,14 +147,18 @@ final class Feed {
     return backlog ? Remainder.BACKLOG : Remainder.LIVE;
   }
 
-  /** Called on the loop, like the next three. */
+  /** Called on the loop, like the next four. */
   String waitingFor() {
     SourceReader open = reader;
     return open == null ? "" : open.waitingFor();
   }
 
+  boolean hasPartitions() {
+    return partitions.length > 0;
+  }
+
   boolean isOpening() {
-    return reader == null && partitions.length > 0;
+    return reader == null && hasPartitions();
   }
 
   List<Position> positions() {

@@ -17,7 +17,7 @@ final class ReadWatch {
   ReadWatch(Site site, Schedule schedule) {
     this.site = site;
     this.schedule = schedule;
-    feeds = Arrays.stream(site.feeds).filter(feed -> !feed.positions().isEmpty()).toList();
+    feeds = Arrays.stream(site.feeds).filter(Feed::hasPartitions).toList();
     readThrough = site.start.committed().batch();
   }
 

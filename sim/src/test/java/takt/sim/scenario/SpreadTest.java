@@ -52,7 +52,7 @@ class SpreadTest {
   void manyLightJobsShareTheWorkersOut() {
     Trial trial = Runs.cluster(1, 4);
     List<Run> runs =
-        IntStream.range(0, 12).mapToObj(i -> paced(trial, Settings.DEFAULT, 120).until(1)).toList();
+        IntStream.range(0, 12).mapToObj(i -> paced(trial, Settings.DEFAULT, 250).until(1)).toList();
     runs.get(11).until(70);
     assertThat(runs).allSatisfy(run -> assertThat(computing(run)).hasSize(1));
     assertThat(runs.stream().flatMap(run -> computing(run).stream()).distinct()).hasSize(4);
