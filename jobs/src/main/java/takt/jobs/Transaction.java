@@ -41,7 +41,7 @@ public record Transaction(
    *
    * @param label 1 for a payment known to be fraud
    */
-  record Labelled(
+  public record Labelled(
       long txnId,
       long timeMs,
       long card,

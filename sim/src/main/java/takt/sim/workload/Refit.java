@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import takt.api.Job;
 import takt.jobs.RefitJob;
+import takt.jobs.Transaction;
 import takt.reference.RefitLoop;
 
 /** The model refit, held to the reference loop bit for bit. */
@@ -24,7 +25,17 @@ public record Refit(int iterations, int slices) implements Workload {
 
   @Override
   public Record decode(long bits) {
-    return Payments.decode(bits, CARDS);
+    Transaction txn = Payments.decode(bits, CARDS);
+    return new Transaction.Labelled(
+        txn.txnId(),
+        txn.timeMs(),
+        txn.card(),
+        txn.merchant(),
+        txn.amountCents(),
+        txn.mcc(),
+        txn.country(),
+        txn.channel(),
+        txn.label());
   }
 
   @Override
