@@ -9,6 +9,9 @@ package takt.engine.coordinator;
 record Cause(String what, String remedy) {
   static final String CHECK_WORKERS = "Check that the workers run, and read their logs.";
 
+  /** A write that has taken less is not to blame. */
+  static final long METASTORE_SLOW_MS = 500;
+
   static final Cause METASTORE =
       new Cause(
           "the metastore", "Check that most of its members run, and have room on their disks.");

@@ -101,7 +101,11 @@ record Crew(Term term, Supplier<JobSpec> spec, Exclusions exclusions, Spread spr
             .anyMatch(seat -> !requireNonNull(stateOn(seat)).started().equals(Fence.NONE))) {
       return true;
     }
-    int loading = roster.seats(Roster.Standing::answers).length - ready.size();
+    int loading =
+        (int)
+            Arrays.stream(roster.seats(Roster.Standing::answers))
+                .filter(seat -> !ready.contains(seat) && !exclusions.has(seat))
+                .count();
     int missing = loading + term.membership().mayArrive(GATHER_MS);
     long loadMs = loading == 0 ? 0 : GATHER_MS + LOAD_MS_A_WORKER * ready.size();
     return waitedMs >= Math.min(LONGEST_WAIT_MS, loadMs + GATHER_MS * missing / ready.size());

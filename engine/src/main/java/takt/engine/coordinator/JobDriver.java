@@ -58,6 +58,7 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
   private boolean checking;
   private @Nullable SourceWatch source;
   private long loadingSinceMs;
+  private long storedFromMs;
   private boolean cold;
 
   /** Why a new attempt is wanted; null if none is. */
@@ -263,7 +264,7 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
     Cause own =
         attempt != null
             ? attempt.cause()
-            : writing
+            : writing && scope.millis() - storedFromMs >= Cause.METASTORE_SLOW_MS
                 ? Cause.METASTORE
                 : record.originMs() == JobRecord.NO_ORIGIN && workersReady()
                     ? Cause.FIRST_RECORD
@@ -421,6 +422,7 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
   }
 
   private void store(JobRecord next, Runnable done) {
+    storedFromMs = scope.millis();
     String path = Paths.job(next.spec().name());
     byte[] bytes = JobRecord.FORMAT.encode(next);
     term.write(

@@ -170,7 +170,7 @@ final class Supervision {
           running == null && recovery != null ? recovery.waitingFor() : "the workers to start",
           Cause.CHECK_WORKERS);
     }
-    if (commits.metastoreStalledMs() > 0) {
+    if (commits.metastoreStalledMs() >= Cause.METASTORE_SLOW_MS) {
       return Cause.METASTORE;
     }
     if (ending) {
