@@ -14,11 +14,13 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import takt.broker.Broker;
 import takt.broker.BrokerOptions;
+import takt.broker.BrokerProbe;
 import takt.broker.BrokerTls;
 import takt.broker.Ensemble;
 import takt.platform.Access;
@@ -28,6 +30,7 @@ import takt.platform.RealWorld;
 import takt.platform.Restart;
 import takt.platform.SetupException;
 import takt.platform.metastore.Member;
+import takt.server.http.HealthPort;
 import takt.server.node.Logging;
 import takt.server.node.Nodes;
 import takt.server.node.Role;
@@ -58,6 +61,12 @@ public final class NodeCommand {
         description = "The node's own folder, for its data and its log.")
     Path dir = Path.of("");
 
+    @Option(
+        names = "--health",
+        paramLabel = "HOST[:PORT]",
+        description = "Answers /health and /health/ready there, in plain HTTP (port 7430).")
+    @Nullable String health;
+
     /** Logs to the folder alone. */
     @Option(names = "--detached", hidden = true)
     boolean detached;
@@ -76,8 +85,8 @@ public final class NodeCommand {
       this.role = role;
     }
 
-    /** May return while the node goes on. */
-    abstract void start() throws IOException, InterruptedException;
+    /** May return while the node goes on. Hands over its health check as soon as it has one. */
+    abstract void start(Consumer<HealthPort.Check> checks) throws IOException, InterruptedException;
 
     @Override
     @SuppressWarnings("FutureReturnValueIgnored")
@@ -89,7 +98,7 @@ public final class NodeCommand {
         Runnable end = () -> RealWorld.halt(new SetupException("the process that owns it is gone"));
         ProcessHandle.of(ownerPid).ifPresentOrElse(owner -> owner.onExit().thenRun(end), end);
       }
-      start();
+      start(health == null ? check -> {} : HealthPort.open(endpoint(health, 7430))::use);
       new CountDownLatch(1).await();
       return 0;
     }
@@ -170,12 +179,13 @@ public final class NodeCommand {
     }
 
     @Override
-    void start() throws IOException {
+    void start(Consumer<HealthPort.Check> checks) throws IOException {
       if (cores < 1 || cores > LocalCluster.MAX_CORES) {
         throw new SetupException("--cores is " + cores + "; choose 1 to " + LocalCluster.MAX_CORES);
       }
       Nodes.Place place = place();
-      Nodes.startWorker(place, host != null ? host : place.advertised().host(), cores);
+      checks.accept(
+          Nodes.startWorker(place, host != null ? host : place.advertised().host(), cores));
     }
   }
 
@@ -188,8 +198,8 @@ public final class NodeCommand {
     }
 
     @Override
-    void start() throws IOException {
-      Nodes.startCoordinator(place());
+    void start(Consumer<HealthPort.Check> checks) throws IOException {
+      checks.accept(Nodes.startCoordinator(place()));
     }
   }
 
@@ -223,10 +233,12 @@ public final class NodeCommand {
     }
 
     @Override
-    void start() throws IOException, InterruptedException {
+    void start(Consumer<HealthPort.Check> checks) throws IOException, InterruptedException {
       Access access = Access.resolve(cluster);
       int place = index != null ? index : localMember(access.settings().members());
-      Member.open(access, place, dir, listen, without).run();
+      Member member = Member.open(access, place, dir, listen, without);
+      checks.accept(new HealthPort.Check(member.loop(), member::whyNotServing));
+      member.run();
     }
 
     private static int localMember(List<Endpoint> members) throws IOException {
@@ -279,9 +291,21 @@ public final class NodeCommand {
     }
 
     @Override
-    void start() throws IOException, InterruptedException {
-      Broker.run(options());
+    void start(Consumer<HealthPort.Check> checks) throws IOException, InterruptedException {
+      BrokerOptions options = options();
+      checks.accept(new HealthPort.Check(Runnable::run, () -> whyNotServing(options)));
+      Broker.run(options);
       throw new SetupException("the broker has stopped");
+    }
+
+    private static String whyNotServing(BrokerOptions options) {
+      try {
+        return BrokerProbe.alive(options.ensemble(), options.index(), options.tls())
+            ? ""
+            : "it does not serve clients; its log says what it waits for";
+      } catch (IOException e) {
+        return e.toString();
+      }
     }
 
     private BrokerOptions options() {

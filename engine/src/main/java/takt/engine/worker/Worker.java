@@ -82,6 +82,12 @@ public final class Worker {
     return node.coordinators().incarnation();
   }
 
+  /** Whether the latest roster that it has heard of lists this process as answering. */
+  public boolean isUp() {
+    return node.coordinators().roster().members().stream()
+        .anyMatch(member -> member.incarnation() == incarnation() && member.standing().answers());
+  }
+
   /** Whether any job is loaded here. */
   public boolean hasJobs() {
     return !jobs.isEmpty();

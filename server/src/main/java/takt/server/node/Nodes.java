@@ -15,6 +15,7 @@ import takt.platform.Access;
 import takt.platform.Cores;
 import takt.platform.Endpoint;
 import takt.platform.RealWorld;
+import takt.server.http.HealthPort;
 import takt.server.http.HttpApi;
 import takt.server.job.Loader;
 import takt.server.publish.Publishers;
@@ -46,7 +47,8 @@ public final class Nodes {
     return dir.resolve("incarnation");
   }
 
-  public static void startWorker(Place place, String host, int lanes) throws IOException {
+  public static HealthPort.Check startWorker(Place place, String host, int lanes)
+      throws IOException {
     RealWorld world = place.open();
     // The rest is for frames in flight, blocks on their way to disk, and a second job.
     long keptBytes = Math.min(KEPT_BYTES_A_LANE * lanes, PlatformDependent.maxDirectMemory() / 3);
@@ -62,6 +64,8 @@ public final class Nodes {
     } catch (IOException e) {
       LOG.warn("Cannot write in {}: {}", place.dir, e.toString()); // A full disk can still be read.
     }
+    return new HealthPort.Check(
+        world.loop(), () -> worker.isUp() ? "" : "no leading coordinator has listed it as up");
   }
 
   /** A node cannot tell what it lacks once the heap has ended one of its threads. */
@@ -73,7 +77,7 @@ public final class Nodes {
   }
 
   /** The HTTP API is on the port after the node's own. */
-  public static void startCoordinator(Place place) throws IOException {
+  public static HealthPort.Check startCoordinator(Place place) throws IOException {
     RealWorld world = place.open();
     HttpApi http =
         HttpApi.bind(
@@ -87,5 +91,6 @@ public final class Nodes {
     Coordinator coordinator = world.call(() -> new Coordinator(world, config, loader));
     http.start(coordinator.admin());
     LOG.info("{} listens on {} and {}", place.id, world.network().address(), http.url());
+    return new HealthPort.Check(world.loop(), () -> "");
   }
 }
