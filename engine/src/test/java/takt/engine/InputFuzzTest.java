@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -101,8 +103,8 @@ class InputFuzzTest {
           assertThat(number(tree, "id")).as(text).isEqualByComparingTo("" + found[0].id());
           assertThat(number(tree, "small")).as(text).isEqualByComparingTo("" + found[0].small());
           assertThat(number(tree, "tiny")).as(text).isEqualByComparingTo("" + found[0].tiny());
-          assertThat(tree.path("note").textValue()).as(text).isEqualTo(found[0].note());
-        } catch (IOException e) {
+          assertThat(member(tree, "note").textValue()).as(text).isEqualTo(found[0].note());
+        } catch (IOException | NumberFormatException e) {
           throw new AssertionError(text, e);
         }
       }
@@ -110,6 +112,16 @@ class InputFuzzTest {
   }
 
   private static BigDecimal number(JsonNode tree, String field) {
-    return new BigDecimal(tree.path(field).asText().strip());
+    return new BigDecimal(member(tree, field).asText().strip());
+  }
+
+  /** Damage may only have changed how a key is spelled. */
+  private static JsonNode member(JsonNode tree, String field) {
+    String spellings = "(?i)\\s*" + String.join("[\\s_.-]*", field.split("")) + "[\\s_.-]*";
+    return tree.properties().stream()
+        .filter(member -> member.getKey().replace("\uFEFF", "").matches(spellings))
+        .map(Map.Entry::getValue)
+        .findFirst()
+        .orElse(MissingNode.getInstance());
   }
 }

@@ -28,7 +28,8 @@ class DumpTest {
 
   @Test
   void filesAreDumpedInTheOrderAJobTakesThem(@TempDir Path folder) throws IOException {
-    Files.writeString(folder.resolve("a.csv"), FIELDS + ",label\n1,2,3,4,5,6,7,8,1\n1,x\n");
+    Files.writeString(
+        folder.resolve("a.csv"), FIELDS + ",label\n1,2,3,4,5,6,7,8,1\n1,x,3,4,5,6,7,8,1\n");
     Files.writeString(folder.resolve("b.csv"), FIELDS + "\n9,2,-3,4,5,6,7,0\n");
     assertThat(run("log", "dump", "files:" + folder + "?records=1"))
         .containsExactly(
