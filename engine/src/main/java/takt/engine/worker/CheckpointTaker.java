@@ -75,6 +75,10 @@ final class CheckpointTaker {
   private int lanesLeft;
   private int chunks;
 
+ /** How often it has begun. Each replay begins the rebuilt groups anew. */
+ private int beginnings;
+
+
   private long writtenBytes;
 
   /** When the pace allows the next slice. */
@@ -112,7 +116,8 @@ final class CheckpointTaker {
 
   /** Takes on the groups that the lanes are assigned, before they run a later batch. */
   void begin(BitSet[] groupsByLane) {
-    Arrays.stream(groupsByLane).forEach(groups::or);
+    beginnings++;
+ Arrays.stream(groupsByLane).forEach(groups::or);
     lanes.changeAll(lane -> lane.beginCheckpoint(order.batch(), order.sinceBatch()));
   }
 
@@ -187,7 +192,8 @@ final class CheckpointTaker {
   }
 
   private void sliceIfDue(Turn now) {
-    if (order.spreadMs() == 0 || scope.millis() >= overdueAtMs) {
+    // Losses that come faster than a paced checkpoint is written would never let it end.
+ if (order.spreadMs() == 0 || scope.millis() >= overdueAtMs || beginnings > 2) {
       sliceIdleLanes(now, MAX_STEPS, true);
       return;
     }
