@@ -1,5 +1,6 @@
 package takt.sim.scenario;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -53,6 +54,21 @@ class LostCopiesTest {
     assertThat(events()).anyMatch(text -> text.contains("key groups from batch 0"));
     assertThat(run.ledger().head().checkpoint().baseBatch()).isGreaterThan(committed);
     run.finish();
+  }
+
+  @Test
+  void aNewLeaderFallsBackForAnAttemptThatItTookOver() {
+    run.until(100);
+    workers.forEach(worker -> worker.machine().kill());
+    // The indexes have five copies, so the attempt starts and then waits for chunks.
+    workers.subList(0, 3).forEach(worker -> worker.machine().disk().wipe());
+    workers.forEach(Node::start);
+    trial.await(
+        () -> events().stream().anyMatch(text -> text.contains("rebuilding 256")), 20_000, () -> "no attempt began");
+    trial.sim().runFor(100);
+    requireNonNull(trial.cluster().leader()).machine().kill();
+    run.finish();
+    assertThat(events()).anyMatch(text -> text.contains("as it runs")).anyMatch(text -> text.contains("no worker in reach has key group"));
   }
 
   @Test
