@@ -267,9 +267,10 @@ final class Attempt implements Committer.Host {
     checkpointCounted(news.checkpointed());
     if (done >= base) {
       site.holdings.confirm();
-      // Before the schedule hears the new limit, so that no lane runs past the checkpoint unawares.
-      maybeTakeCheckpoint(news);
     }
+    // Before the schedule hears the new limit, so that no lane runs past the checkpoint unawares.
+    // A replay writes one as soon as it has passed its batch, or repeated losses would starve it.
+    maybeTakeCheckpoint(news);
     schedule.progress(news);
     if (isBehind(REPAIR_BEHIND_MS)) {
       site.node.store().giveWay();
