@@ -34,13 +34,14 @@ final class Fallback {
   /** When nothing is left, replays that failed are tried again: the input may have come back. */
   private static final long RETRY_MS = 30_000;
 
-  /** The choice for one attempt, until its rebuild is over. */
+  /** The choice for one attempt, until it commits. */
   private static final class Choice {
     final Head head;
     final List<Checkpoint> bases;
     final Checkpoint base;
     final boolean isHopeless;
     final long madeAtMs;
+    boolean isConfirmed;
     final Set<BlockId> sought = new HashSet<>();
     final List<Checkpoint.Index> indexes = new ArrayList<>();
 
@@ -59,6 +60,7 @@ final class Fallback {
 
   private final Term term;
   private final Scope scope;
+  private final long job;
   private final Consumer<Wish> restart;
 
   /** The blocks that this coordinator looks for, and since when nobody has had each. */
@@ -72,9 +74,11 @@ final class Fallback {
 
   private Scope searches;
   private @Nullable Choice choice;
+  private boolean hasChosen;
   private long damagedBaseBatch = Long.MIN_VALUE;
 
-  Fallback(Term term, Scope scope, Consumer<Wish> restart) {
+  Fallback(Term term, Scope scope, long job, Consumer<Wish> restart) {
+    this.job = job;
     this.term = term;
     this.scope = scope;
     this.restart = restart;
@@ -83,8 +87,9 @@ final class Fallback {
   }
 
   /** The newest state that may be whole. If there is none, the attempt waits for the checkpoint. */
-  Checkpoint choose(JobRecord job, Head head) {
-    List<Checkpoint> bases = head.bases(job.spec().descent() == null);
+  Checkpoint choose(JobRecord record, Head head) {
+    hasChosen = true;
+    List<Checkpoint> bases = head.bases(record.spec().descent() == null);
     Optional<Checkpoint> usable = bases.stream().filter(base -> flawOf(base).isEmpty()).findFirst();
     Choice next = new Choice(head, bases, usable, scope.millis());
     choice = next;
@@ -105,7 +110,14 @@ final class Fallback {
 
   /** One worker's word is not enough, since it may be the one that is cut off. */
   void heard(Heartbeat heartbeat) {
-    heartbeat.missingBlocks().forEach(this::seek);
+    for (BlockId block : heartbeat.missingBlocks()) {
+      if (hasChosen) {
+        seek(block);
+      } else if (block.job() == job && block.kind() == BlockId.Kind.CHECKPOINT) {
+        hasChosen = true;
+        again("an earlier leader's attempt waits for a block of its checkpoint");
+      }
+    }
   }
 
   /**
@@ -114,7 +126,7 @@ final class Fallback {
    */
   boolean excuses(String failure) {
     Choice now = choice;
-    if (now == null || !now.fallsBack()) {
+    if (now == null || now.isConfirmed || !now.fallsBack()) {
       return false;
     }
     failures.put(now.base.batch(), failure);
@@ -122,7 +134,17 @@ final class Fallback {
     return true;
   }
 
-  /** Hears that all key groups have their state, or that the job has ended. */
+  /** With no batch to replay, only a commit shows that the workers have their state. */
+  void committerSays(Heartbeat.Commits commits) {
+    Choice now = choice;
+    if (now != null && commits.committed() > now.head.committed()) {
+      rebuildIsOver();
+    } else if (now != null) {
+      now.isConfirmed = !commits.rebuilding();
+    }
+  }
+
+  /** Forgets what was lost, since the job has its state again or has ended. */
   void rebuildIsOver() {
     if (choice != null || !missingSinceMs.isEmpty()) {
       choice = null;

@@ -76,7 +76,7 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
         new Crew(term, () -> this.record.spec(), new Exclusions(), new Spread(term, this::record));
     standstill = new Standstill(term, scope, crew, this::record, this::cause);
     scope.every(REVIEW_MS, this::review);
-    fallback = new Fallback(term, scope, this::restart);
+    fallback = new Fallback(term, scope, record.id(), this::restart);
     afterlife = new Afterlife(term, scope, record.id());
     fitToState();
     scope.execute(this::takeOn);

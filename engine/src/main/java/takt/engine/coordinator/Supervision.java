@@ -322,8 +322,8 @@ final class Supervision {
       event(Insight.Kind.RECOVERY, "rebuilt in " + (scope.millis() - now.sinceMs()) + " ms");
     }
     commits = latest;
-    if (fallback != null && !latest.rebuilding()) {
-      fallback.rebuildIsOver();
+    if (fallback != null) {
+      fallback.committerSays(latest);
     }
     if (latest.timing().resumedAtMs() != Heartbeat.Timing.NOT_YET) {
       long dueAtMs = job.traits().onSchedule() ? job.closesAtMs(startedAfter + 1) : 0;

@@ -75,9 +75,8 @@ final class CheckpointTaker {
   private int lanesLeft;
   private int chunks;
 
- /** How often it has begun. Each replay begins the rebuilt groups anew. */
- private int beginnings;
-
+  /** How often it has begun. Each replay begins the rebuilt groups anew. */
+  private int beginnings;
 
   private long writtenBytes;
 
@@ -117,7 +116,7 @@ final class CheckpointTaker {
   /** Takes on the groups that the lanes are assigned, before they run a later batch. */
   void begin(BitSet[] groupsByLane) {
     beginnings++;
- Arrays.stream(groupsByLane).forEach(groups::or);
+    Arrays.stream(groupsByLane).forEach(groups::or);
     lanes.changeAll(lane -> lane.beginCheckpoint(order.batch(), order.sinceBatch()));
   }
 
@@ -193,7 +192,7 @@ final class CheckpointTaker {
 
   private void sliceIfDue(Turn now) {
     // Losses that come faster than a paced checkpoint is written would never let it end.
- if (order.spreadMs() == 0 || scope.millis() >= overdueAtMs || beginnings > 2) {
+    if (order.spreadMs() == 0 || scope.millis() >= overdueAtMs || beginnings > 2) {
       sliceIdleLanes(now, MAX_STEPS, true);
       return;
     }

@@ -64,11 +64,15 @@ class LostCopiesTest {
     workers.subList(0, 3).forEach(worker -> worker.machine().disk().wipe());
     workers.forEach(Node::start);
     trial.await(
-        () -> events().stream().anyMatch(text -> text.contains("rebuilding 256")), 20_000, () -> "no attempt began");
+        () -> events().stream().anyMatch(text -> text.contains("rebuilding 256")),
+        20_000,
+        () -> "no attempt began");
     trial.sim().runFor(100);
     requireNonNull(trial.cluster().leader()).machine().kill();
     run.finish();
-    assertThat(events()).anyMatch(text -> text.contains("as it runs")).anyMatch(text -> text.contains("no worker in reach has key group"));
+    assertThat(events())
+        .anyMatch(text -> text.contains("as it runs"))
+        .anyMatch(text -> text.contains("no worker in reach has key group"));
   }
 
   @Test
