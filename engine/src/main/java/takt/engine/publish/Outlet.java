@@ -1,10 +1,8 @@
 package takt.engine.publish;
 
-import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import takt.api.connector.LogSink;
-import takt.api.connector.SinkContext;
 import takt.runtime.OutputSchema;
 
 /**
@@ -16,7 +14,6 @@ import takt.runtime.OutputSchema;
  */
 public record Outlet(
     LogSink sink,
-    List<SinkContext.Output> outputs,
     Function<OutputSchema, RowCursor> cursors,
     int threads,
     long memoryBytes,

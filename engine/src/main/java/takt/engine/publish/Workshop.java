@@ -12,6 +12,7 @@ import takt.base.Strand;
 import takt.base.World;
 import takt.engine.job.JobRecord;
 import takt.engine.meta.Scope;
+import takt.runtime.OutputSchema;
 
 /** A job's open logs on one worker, and the threads that encode and compress for them. */
 final class Workshop {
@@ -39,7 +40,7 @@ final class Workshop {
     Pile sift(Output batch, byte[] piece, IntPredicate isOwn, Pile pile) {
       Logs.Spread spread = spread(batch);
       for (int output = 0; output < cursors.size(); output++) {
-        SinkContext.Output shape = outlet.outputs().get(output);
+        SinkContext.Output shape = shapes.get(output);
         boolean hasOrigin = shape.hasOrigin();
         RowCursor row = cursors.get(output).open(piece);
         while (row.next()) {
@@ -69,6 +70,7 @@ final class Workshop {
 
   private final JobRecord job;
   private final Outlet outlet;
+  private final List<SinkContext.Output> shapes;
   private final List<Bench> benches = new ArrayList<>();
   private int turn;
 
@@ -76,6 +78,7 @@ final class Workshop {
     this.job = job;
     this.outlet = outlet;
     this.logs = logs;
+    shapes = job.traits().outputs().stream().map(OutputSchema::forSink).toList();
     this.logCount = logCount;
     memoryBytes = outlet.memoryBytes();
     sender = new Bench(world.strand("send-" + job.spec().name()));

@@ -66,7 +66,7 @@ record JobCode(Program program, ClassLoader classes, Semantics semantics) implem
 
   SinkContext sinkContext(String jobName, long jobId) {
     return new SinkContext(
-        jobName, jobId, program.outputs().stream().map(JobCode::output).toList());
+        jobName, jobId, program.outputs().stream().map(OutputSchema::forSink).toList());
   }
 
   @Override
@@ -78,14 +78,6 @@ record JobCode(Program program, ClassLoader classes, Semantics semantics) implem
         jar.close();
       }
     }
-  }
-
-  private static SinkContext.Output output(OutputSchema schema) {
-    return new SinkContext.Output(
-        schema.name(),
-        schema.columns().stream()
-            .map(c -> new SinkContext.Column(c.name(), SinkContext.Type.valueOf(c.type().name())))
-            .toList());
   }
 
   private static Job jobOf(String name, JarClassLoader classes) {

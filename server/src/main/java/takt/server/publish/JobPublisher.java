@@ -114,12 +114,7 @@ final class JobPublisher {
       Sink open = sink != null ? sink : openSink();
       sink = open;
       if (open instanceof LogSink logSink) {
-        logs.place(
-            log.job(),
-            at,
-            logSink,
-            code.sinkContext(spec),
-            batch -> nextWhole.accumulateAndGet(batch, Math::max));
+        logs.place(log.job(), at, logSink, batch -> nextWhole.accumulateAndGet(batch, Math::max));
         return true;
       }
       for (int shard = at.rank(); shard < open.shards(); shard += at.workers().size()) {

@@ -4,7 +4,6 @@ import java.util.concurrent.CountDownLatch;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.LogSink;
-import takt.api.connector.SinkContext;
 import takt.base.Loop;
 import takt.engine.job.JobRecord;
 import takt.engine.publish.Outlet;
@@ -28,13 +27,11 @@ final class LogFiller {
     this.publishing = publishing;
   }
 
-  void place(
-      JobRecord job, Place place, LogSink sink, SinkContext context, LongConsumer wholeBefore) {
+  void place(JobRecord job, Place place, LogSink sink, LongConsumer wholeBefore) {
     Runtime jvm = Runtime.getRuntime();
     Outlet outlet =
         new Outlet(
             sink,
-            context.outputs(),
             SinkRows::new,
             Math.min(MOST_THREADS, jvm.availableProcessors()),
             Math.min(MOST_BYTES, jvm.maxMemory() / 16),

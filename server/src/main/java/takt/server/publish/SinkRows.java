@@ -9,10 +9,9 @@ import takt.client.JsonRows;
 import takt.client.RowWriter;
 import takt.engine.publish.RowCursor;
 import takt.runtime.OutputSchema;
-import takt.runtime.RowReader;
 
-/** One output's rows, as a sink sees them. */
-final class SinkRows implements RowCursor {
+/** Spells rows as {@code takt read} does. */
+final class SinkRows extends RowCursor {
   private static final class Line extends ByteArrayOutputStream {
     byte[] takeWithoutEnd() {
       byte[] line = Arrays.copyOf(buf, count - 1);
@@ -21,65 +20,14 @@ final class SinkRows implements RowCursor {
     }
   }
 
-  private final RowReader row;
   private final Line line = new Line();
   private final RowWriter json;
   private final RowWriter csv;
-  private boolean hadRows;
 
   SinkRows(OutputSchema schema) {
-    row = new RowReader(schema);
+    super(schema);
     json = new JsonRows(schema, line);
     csv = new CsvRows(schema, line);
-  }
-
-  @Override
-  public SinkRows open(byte[] rows) {
-    row.open(rows);
-    hadRows = false;
-    return this;
-  }
-
-  /** Whether {@link #next} has found a row since {@link #open}. */
-  boolean hadRows() {
-    return hadRows;
-  }
-
-  @Override
-  public boolean next() {
-    boolean found = row.next();
-    hadRows |= found;
-    return found;
-  }
-
-  @Override
-  public boolean isNull(int column) {
-    return row.isNull(column);
-  }
-
-  @Override
-  public long getLong(int column) {
-    return row.getLong(column);
-  }
-
-  @Override
-  public double getDouble(int column) {
-    return row.getDouble(column);
-  }
-
-  @Override
-  public boolean getBoolean(int column) {
-    return row.getBoolean(column);
-  }
-
-  @Override
-  public String getText(int column) {
-    return row.getText(column);
-  }
-
-  @Override
-  public byte[] getUtf8(int column) {
-    return row.getUtf8(column);
   }
 
   @Override

@@ -6,11 +6,11 @@ import java.util.Map;
 import takt.base.Metastore;
 
 /** Takes metastore writes apart. */
-final class Writes {
+public final class Writes {
   private Writes() {}
 
   /** What a write leaves in the entries that it makes or changes. */
-  static Map<String, byte[]> dataByPath(List<Metastore.Change> changes) {
+  public static Map<String, byte[]> dataByPath(List<Metastore.Change> changes) {
     Map<String, byte[]> written = new LinkedHashMap<>();
     for (Metastore.Change change : changes) {
       if (change instanceof Metastore.Create create) {

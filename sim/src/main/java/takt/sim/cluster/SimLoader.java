@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import takt.api.connector.Source;
 import takt.engine.job.Endpoint;
 import takt.engine.job.JobLoader;
@@ -15,6 +16,7 @@ import takt.engine.job.LoadedJob;
 import takt.engine.job.Submission;
 import takt.runtime.Program;
 import takt.runtime.Programs;
+import takt.sim.sink.SimSink;
 import takt.sim.workload.Workload;
 import takt.sim.world.Simulation;
 
@@ -31,10 +33,20 @@ public final class SimLoader implements JobLoader {
   }
 
   private final Map<String, SimJob> jobs = new HashMap<>();
+  private final Map<String, SimSink> sinks = new HashMap<>();
   private UnaryOperator<Program> wrapper = UnaryOperator.identity();
 
   public void add(SimJob job) {
     jobs.put(job.name(), job);
+  }
+
+  /** Gives a job that is not yet submitted an outside sink. */
+  public void add(String job, SimSink sink) {
+    sinks.put(job, sink);
+  }
+
+  public @Nullable SimSink sinkOf(String job) {
+    return sinks.get(job);
   }
 
   /** Puts something between the engine and every program that is loaded from now on. */
@@ -42,9 +54,16 @@ public final class SimLoader implements JobLoader {
     this.wrapper = wrapper;
   }
 
+  public static Program compile(SimJob job) {
+    return COMPILED.computeIfAbsent(
+        job.workload(), w -> Programs.compile(w.job(), w.options(), Simulation::strandNanos));
+  }
+
   @Override
   public Pinned pin(long jobId, Submission submission) {
-    return new Pinned(new Endpoint("sim", submission.source(), ""), Endpoint.STORE);
+    Endpoint sink =
+        sinks.containsKey(submission.name()) ? new Endpoint("sim", "sim:sink", "") : Endpoint.STORE;
+    return new Pinned(new Endpoint("sim", submission.source(), ""), sink);
   }
 
   @Override
@@ -54,9 +73,7 @@ public final class SimLoader implements JobLoader {
       throw new AssertionError("the jar of " + job.name() + " is not the one that was submitted");
     }
     Simulation.spend(LOAD_NANOS);
-    Program program =
-        COMPILED.computeIfAbsent(
-            job.workload(), w -> Programs.compile(w.job(), w.options(), Simulation::strandNanos));
+    Program program = compile(job);
     return new Loaded(wrapper.apply(program), job.log().open(job.workload()::decode));
   }
 }

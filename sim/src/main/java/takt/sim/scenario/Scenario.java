@@ -55,7 +55,9 @@ public final class Scenario {
     RandomJobs jobs = new RandomJobs(sim, shape.workers(), sluggish, stormMs);
     long clockErrorMs = faults.contains(Fault.SKEW_CLOCK) ? 2 * Storm.COORDINATOR_SKEW_MS : 50;
     for (int left = Pick.of(random, 1, 1, 1, 1, 2, 3); left > 0; left--) {
-      trial.submit(jobs.next("j" + left)).ledger().allowClockError(clockErrorMs);
+      Owner owner = trial.submit(jobs.next("j" + left));
+      owner.ledger().allowClockError(clockErrorMs);
+      Sinks.maybeAdd(trial, owner, stormMs);
     }
     Storm storm = new Storm(trial, faults, Pick.scaled(random, 100, 3_000), sim.millis() + stormMs);
     sim.runFor(stormMs);

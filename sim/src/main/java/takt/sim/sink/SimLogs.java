@@ -1,0 +1,79 @@
+package takt.sim.sink;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import takt.api.connector.LogException;
+import takt.api.connector.LogSink;
+import takt.api.connector.Logs;
+import takt.api.connector.Rows;
+import takt.api.connector.ShardProgress;
+import takt.api.connector.WholeBatch;
+
+/** One worker's connection to a {@link SimSink}. */
+record SimLogs(SimSink sink, String address) implements LogSink, Logs {
+  @Override
+  public Opening begin() throws IOException {
+    reach();
+    return new Opening(
+        "made by " + address, 0, Collections.nCopies(sink.logCount(), new Tip(0, 0, 0)));
+  }
+
+  @Override
+  public Logs open(String plan) {
+    return this;
+  }
+
+  @Override
+  public void reach() throws IOException {
+    if (!sink.reaches(address)) {
+      throw new LogException(LogException.Kind.UNREACHABLE, "the simulated sink", "Wait.");
+    }
+  }
+
+  @Override
+  public ShardProgress filled() {
+    return new ShardProgress(sink.nextListed(), sink.nextListed());
+  }
+
+  @Override
+  public int width() {
+    return sink.layout().partitions();
+  }
+
+  @Override
+  public int logOf(int output, Rows row, Spread spread, long hash) {
+    int partition =
+        sink.layout().keyed()
+            ? Math.floorMod(Arrays.hashCode(row.json()), width())
+            : spread.choose(width(), hash);
+    return output * width() + partition;
+  }
+
+  @Override
+  public Entry encode(long batch, int output, Rows row) {
+    return new Entry(null, row.json(), batch);
+  }
+
+  @Override
+  public Entry encode(WholeBatch batch) {
+    return new Entry(null, batch.toString().getBytes(UTF_8), -1);
+  }
+
+  @Override
+  public CompletableFuture<Tip> find(int log, Tip known) {
+    return sink.find(address, log);
+  }
+
+  @Override
+  public List<CompletableFuture<Tip>> append(List<Append> appends, long timeMs) {
+    return appends.stream().map(append -> sink.append(address, append)).toList();
+  }
+
+  @Override
+  public void close() {}
+}

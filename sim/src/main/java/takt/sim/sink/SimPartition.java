@@ -1,0 +1,67 @@
+package takt.sim.sink;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import takt.api.connector.Logs.Entry;
+
+/** What a partition's leader does with one idempotent producer's writes. */
+final class SimPartition {
+  private static final int REMEMBERED_WRITES = 5;
+
+  private record Write(long first, int count) {}
+
+  private final List<Entry> entries = new ArrayList<>();
+  private final Deque<Write> recent = new ArrayDeque<>();
+  private int highWatermark;
+  private int leaderEpoch;
+
+  /**
+   * Takes the next entries, or passes over an exact repeat of a recent write, whatever it holds.
+   */
+  boolean append(long first, List<Entry> more) {
+    Write write = new Write(first, more.size());
+    if (recent.contains(write)) {
+      return true;
+    }
+    if (first != entries.size()) {
+      return false;
+    }
+    entries.addAll(more);
+    recent.add(write);
+    if (recent.size() > REMEMBERED_WRITES) {
+      recent.remove();
+    }
+    return true;
+  }
+
+  /** Returns the entries that consumers can now see for the first time since they were written. */
+  List<Entry> replicateUpTo(int end) {
+    int before = highWatermark;
+    highWatermark = Math.max(before, end);
+    return List.copyOf(entries.subList(before, highWatermark));
+  }
+
+  /** Another copy leads, which has only the writes that end by this offset. */
+  void elect(int end) {
+    int kept =
+        recent.stream()
+            .filter(w -> w.first() < end && end < w.first() + w.count())
+            .mapToInt(w -> (int) w.first())
+            .findFirst()
+            .orElse(end);
+    entries.subList(kept, entries.size()).clear();
+    recent.removeIf(write -> write.first() >= kept);
+    highWatermark = Math.min(highWatermark, kept);
+    leaderEpoch++;
+  }
+
+  int highWatermark() {
+    return highWatermark;
+  }
+
+  int leaderEpoch() {
+    return leaderEpoch;
+  }
+}

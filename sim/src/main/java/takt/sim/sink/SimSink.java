@@ -1,0 +1,227 @@
+package takt.sim.sink;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import takt.api.connector.LogException;
+import takt.api.connector.Logs.Append;
+import takt.api.connector.Logs.Entry;
+import takt.api.connector.Logs.Tip;
+import takt.engine.log.Published;
+import takt.engine.meta.Paths;
+import takt.sim.check.Ledger;
+import takt.sim.check.Violation;
+import takt.sim.check.Writes;
+import takt.sim.world.Simulation;
+
+/**
+ * The brokers of one job's sink. While they are in trouble, requests and answers are lost or come
+ * seconds late, leaders change and drop what was not replicated, and a deposed one tells an old
+ * end.
+ */
+public final class SimSink {
+  private static final long TIMEOUT_MS = 1_000;
+
+  /**
+   * How a sink is laid out and filled.
+   *
+   * @param partitions of each output
+   * @param keyed whether each row chooses its own partition
+   * @param entriesAWrite the most that fit one
+   * @param memoryBytes a small value makes publishers read a batch in several passes
+   */
+  public record Layout(
+      int partitions, boolean keyed, int entriesAWrite, int threads, long memoryBytes) {}
+
+  private final Simulation sim;
+  private final RandomGenerator random;
+  private final Layout layout;
+  private final Ledger ledger;
+  private final List<SimPartition> logs = new ArrayList<>();
+  private final Set<String> cutOff = new HashSet<>();
+  private final List<Ledger.Commit> fresh = new ArrayList<>();
+  private final SinkCheck check;
+  private long troubleUntilMs;
+
+  /** Call it before the job's first commit. */
+  public SimSink(
+      Simulation sim, RandomGenerator random, Layout layout, int outputs, Ledger ledger) {
+    this.sim = sim;
+    this.random = random;
+    this.layout = layout;
+    this.ledger = ledger;
+    while (logs.size() <= outputs * layout.partitions()) {
+      logs.add(new SimPartition());
+    }
+    check = new SinkCheck(ledger.job().name(), logs.size());
+    sim.metastore().observe((writer, changes) -> noteWrite(Writes.dataByPath(changes)));
+    ledger.onCommit(fresh::add);
+  }
+
+  /** Makes trouble for a while. Copies lose their ends only if they may be filled again. */
+  public void trouble(long durationMs, boolean losesEnds) {
+    troubleUntilMs = sim.millis() + durationMs;
+    for (long atMs = random.nextLong(1_000); atMs < durationMs; atMs += random.nextLong(1_000)) {
+      sim.after(
+          atMs,
+          () -> {
+            int log = random.nextInt(logs.size());
+            elect(log, losesEnds && random.nextInt(4) == 0 ? random.nextInt(100) : 0);
+          });
+    }
+  }
+
+  /** Gives a log another leader, which lacks what was not replicated and this many entries more. */
+  public void elect(int log, int lost) {
+    SimPartition partition = logs.get(log);
+    sim.log(
+        "log "
+            + log
+            + " of the sink gets a leader that lacks "
+            + lost
+            + " of "
+            + partition.highWatermark());
+    partition.elect(Math.max(0, partition.highWatermark() - lost));
+  }
+
+  public void setCutOff(String address, boolean isCutOff) {
+    if (isCutOff) {
+      cutOff.add(address);
+    } else {
+      cutOff.remove(address);
+    }
+  }
+
+  /** The first batch, as users count them, that is not listed as whole. */
+  public long nextListed() {
+    return check.nextListed();
+  }
+
+  /** Whether every log holds all that a consumer has ever seen in it. */
+  public boolean lacksNothing() {
+    return IntStream.range(0, logs.size())
+        .allMatch(log -> logs.get(log).highWatermark() == check.seen(log));
+  }
+
+  Layout layout() {
+    return layout;
+  }
+
+  int logCount() {
+    return logs.size();
+  }
+
+  boolean reaches(String address) {
+    return !cutOff.contains(address);
+  }
+
+  CompletableFuture<Tip> find(String from, int log) {
+    return call(
+        from,
+        answer ->
+            answer.accept(
+                Math.max(
+                    0, logs.get(log).highWatermark() - (strikes(10) ? random.nextInt(20) : 0))));
+  }
+
+  CompletableFuture<Tip> append(String from, Append append) {
+    List<Entry> entries =
+        append
+            .entries()
+            .subList(
+                0, Math.min(append.entries().size(), 1 + random.nextInt(layout.entriesAWrite())));
+    SimPartition partition = logs.get(append.log());
+    int end = (int) append.at().entries() + entries.size();
+    return call(
+        from,
+        answer -> {
+          int epoch = partition.leaderEpoch();
+          if (!partition.append(append.at().entries(), entries)) {
+            answer.accept(-1);
+            return;
+          }
+          travel(
+              () -> {
+                if (partition.leaderEpoch() == epoch) {
+                  replicate(append.log(), end);
+                }
+                answer.accept(partition.leaderEpoch() == epoch ? end : -1);
+              });
+        });
+  }
+
+  private void replicate(int log, int end) {
+    int offset = logs.get(log).highWatermark();
+    for (Entry entry : logs.get(log).replicateUpTo(end)) {
+      check.saw(log, offset++, entry);
+    }
+  }
+
+  /** The broker answers with an offset, or with -1 to refuse. */
+  private CompletableFuture<Tip> call(String from, Consumer<Consumer<Integer>> broker) {
+    CompletableFuture<Tip> answer = new CompletableFuture<>();
+    sim.after(TIMEOUT_MS, () -> fail(answer, LogException.Kind.UNREACHABLE));
+    Consumer<Integer> reply =
+        offset -> {
+          if (offset < 0) {
+            fail(answer, LogException.Kind.REFUSED);
+          } else {
+            answer.complete(new Tip(offset, offset, 0));
+          }
+        };
+    send(from, () -> broker.accept(offset -> send(from, () -> reply.accept(offset))));
+    return answer;
+  }
+
+  private void send(String worker, Runnable arrive) {
+    if (reaches(worker) && !strikes(100)) {
+      travel(arrive);
+    }
+  }
+
+  private void travel(Runnable arrive) {
+    sim.afterMicros(
+        random.nextLong(50, strikes(100) ? 4_000_000 : strikes(5) ? 30_000 : 500), arrive);
+  }
+
+  private boolean strikes(int oneIn) {
+    return sim.millis() < troubleUntilMs && random.nextInt(oneIn) == 0;
+  }
+
+  private static void fail(CompletableFuture<Tip> answer, LogException.Kind kind) {
+    if (!answer.isDone()) {
+      answer.completeExceptionally(new LogException(kind, "the simulated sink", "Wait."));
+    }
+  }
+
+  /** The ledger has seen the write already, so its head is the one that names the fresh commits. */
+  private void noteWrite(Map<String, byte[]> written) {
+    var record = ledger.record();
+    if (record == null) {
+      return;
+    }
+    long firstIteration = ledger.head().firstIteration();
+    long zero =
+        !record.traits().iterates() ? 0 : firstIteration < 0 ? Long.MAX_VALUE : firstIteration;
+    fresh.forEach(commit -> check.committed(commit, zero));
+    fresh.clear();
+    byte[] stored = written.get(Paths.published(record.id()));
+    if (stored != null) {
+      long through = Published.FORMAT.decode(stored).throughBatch();
+      Violation.unless(
+          through < 0 || through - zero < nextListed(),
+          () ->
+              "batch "
+                  + through
+                  + " of "
+                  + ledger.job().name()
+                  + " counts as published, and is not");
+    }
+  }
+}

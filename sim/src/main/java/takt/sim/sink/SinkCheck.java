@@ -1,0 +1,103 @@
+package takt.sim.sink;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import takt.api.connector.Logs.Entry;
+import takt.api.connector.WholeBatch;
+import takt.sim.check.Ledger;
+import takt.sim.check.Violation;
+
+/** Sees each entry of a sink at the instant it is durable, and holds it against the commits. */
+final class SinkCheck {
+  private final String job;
+  private final List<List<Entry>> logs = new ArrayList<>();
+
+  /** The committed rows that have not shown yet, by their batch as users count them. */
+  private final NavigableMap<Long, Map<String, Integer>> owed = new TreeMap<>();
+
+  private final NavigableMap<Long, WholeBatch> unlisted = new TreeMap<>();
+  private long loadDigest;
+  private long nextListed;
+
+  SinkCheck(String job, int logCount) {
+    this.job = job;
+    for (int log = 0; log < logCount; log++) {
+      logs.add(new ArrayList<>());
+    }
+  }
+
+  /** An iterative job's load counts in its iteration 0. */
+  void committed(Ledger.Commit commit, long zero) {
+    long batch = Math.max(0, commit.manifest().batch() - zero);
+    commit
+        .rows()
+        .forEach(
+            row ->
+                owed.computeIfAbsent(batch, any -> new HashMap<>())
+                    .merge(row.toString(), 1, Integer::sum));
+    loadDigest += commit.manifest().digest();
+    if (commit.manifest().batch() >= zero) {
+      unlisted.put(
+          batch,
+          new WholeBatch(
+              batch,
+              commit.manifest().lastBatch() - zero,
+              commit.manifest().totals().records(),
+              loadDigest));
+      loadDigest = 0;
+    }
+  }
+
+  void saw(int log, int offset, Entry entry) {
+    List<Entry> seen = logs.get(log);
+    String text = new String(entry.value(), UTF_8);
+    if (offset < seen.size()) {
+      check(Arrays.equals(seen.get(offset).value(), entry.value()), text, "took another's offset");
+      return;
+    }
+    seen.add(entry);
+    if (log == logs.size() - 1) {
+      listed(text);
+      return;
+    }
+    Map<String, Integer> rows = owed.getOrDefault(entry.batch(), Map.of());
+    check(rows.containsKey(text), text, "is there twice, or was never committed");
+    check(
+        owed.firstKey() == entry.batch(),
+        text,
+        "shows before the rows of batch " + owed.firstKey());
+    rows.computeIfPresent(text, (row, count) -> count == 1 ? null : count - 1);
+    if (rows.isEmpty()) {
+      owed.remove(entry.batch());
+    }
+  }
+
+  /** The first batch that is not listed as whole. */
+  long nextListed() {
+    return nextListed;
+  }
+
+  int seen(int log) {
+    return logs.get(log).size();
+  }
+
+  private void listed(String text) {
+    var next = unlisted.pollFirstEntry();
+    if (next == null || !next.getValue().toString().equals(text)) {
+      throw new Violation("the sink of " + job + " lists " + text + " in the place of " + next);
+    }
+    nextListed = next.getValue().lastBatch() + 1;
+    check(owed.headMap(nextListed).isEmpty(), text, "is listed before it is whole");
+  }
+
+  private void check(boolean holds, String entry, String otherwise) {
+    Violation.unless(holds, () -> "in the sink of " + job + ", " + entry + " " + otherwise);
+  }
+}

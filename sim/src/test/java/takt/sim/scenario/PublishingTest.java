@@ -1,0 +1,102 @@
+package takt.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import takt.engine.job.JobState;
+import takt.engine.job.Settings;
+import takt.sim.cluster.Node;
+import takt.sim.input.Traffic;
+import takt.sim.scenario.Runs.Run;
+import takt.sim.sink.SimSink;
+import takt.sim.workload.Fraud;
+
+/** What publishing promises beyond the checks that every seed makes. */
+class PublishingTest {
+  private static final Settings SETTINGS = Runs.settings(10, 1_000, Settings.Shuffling.AUTOMATIC);
+
+  private final Trial trial = Runs.cluster(1, 6);
+  private final List<Node> workers = trial.cluster().workers();
+  private Run run;
+  private SimSink sink;
+
+  @Test
+  void aWorkerThatAloneCannotReachTheSinkHoldsItUpOnceAndBriefly() {
+    submit(6, 900);
+    run.until(10);
+    sink.setCutOff(workers.get(2).machine().address(), true);
+    assertThat(longestStallMs(70_000)).isBetween(1_000L, 10_000L);
+    assertThat(run.ledger().record().fence().attempt()).isEqualTo(2);
+
+    sink.setCutOff(workers.get(2).machine().address(), false);
+    trial.await(
+        () -> Runs.insight(trial).jobs().get(0).workers() == 6,
+        15_000,
+        () -> "the worker was not taken back");
+    run.finish();
+  }
+
+  @Test
+  void aFirstPublisherThatNeverReachesTheSinkIsReplaced() {
+    submit(1, 150);
+    sink.setCutOff(workers.get(0).machine().address(), true);
+    assertThat(longestStallMs(14_000)).isBetween(1_000L, 10_000L);
+    run.finish();
+  }
+
+  @Test
+  void aSinkThatNobodyReachesIsNamedAndCostsNoWorker() {
+    submit(1, 100);
+    run.until(10);
+    workers.forEach(worker -> sink.setCutOff(worker.machine().address(), true));
+    trial.sim().runFor(20_000);
+    assertThat(Runs.insight(trial).jobs().get(0).waitingFor()).contains("the simulated sink");
+    assertThat(run.ledger().record().fence().attempt()).isEqualTo(1);
+    assertThat(run.ledger().record().state())
+        .as("not finished before it is published")
+        .isEqualTo(JobState.RUNNING);
+
+    workers.forEach(worker -> sink.setCutOff(worker.machine().address(), false));
+    run.finish();
+    assertThat(sink.nextListed()).isEqualTo(100);
+  }
+
+  @Test
+  void aLostEndIsFilledAgainAtTheSameOffsets() {
+    submit(3, 60);
+    run.until(40);
+    sink.elect(1, 500);
+    sink.elect(6, 30);
+    assertThat(sink.lacksNothing()).isFalse();
+    run.finish();
+    assertThat(sink.lacksNothing()).isTrue();
+  }
+
+  @Test
+  void aDeadLinkBetweenPublishersIsRoutedAround() {
+    submit(6, 80);
+    run.until(10);
+    trial.sim().network().cut(workers.get(0).machine(), workers.get(4).machine());
+    trial.sim().runFor(2_000);
+    assertThat(longestStallMs(4_000)).isLessThan(400);
+    assertThat(sink.nextListed()).isGreaterThan(run.ledger().head().committed() - 3);
+  }
+
+  private void submit(int partitions, int batches) {
+    run = Runs.paced(trial, new Fraud(500), Traffic.steady(6, batches, 10), SETTINGS);
+    sink = Sinks.add(trial, run.owner(), new SimSink.Layout(partitions, true, 1_000, 2, 1 << 20));
+  }
+
+  private long longestStallMs(long durationMs) {
+    long longestMs = 0;
+    long stalledMs = 0;
+    for (long ms = 0; ms < durationMs; ms += 50) {
+      long before = sink.nextListed();
+      trial.sim().runFor(50);
+      stalledMs = sink.nextListed() > before ? 0 : stalledMs + 50;
+      longestMs = Math.max(longestMs, stalledMs);
+    }
+    return longestMs;
+  }
+}
