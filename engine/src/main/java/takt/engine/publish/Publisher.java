@@ -30,6 +30,7 @@ public final class Publisher {
   private static final int MOST_SHARES = 16;
 
   private static final long ASK_AGAIN_MS = 50;
+  private static final long CHECK_EVERY_MS = 500;
   private static final long RESTART_MS = 500;
   private static final String TOPIC = "publishing";
 
@@ -74,6 +75,13 @@ public final class Publisher {
     attempt.close();
     attempt = scope.child();
     reach.askAmong(attempt, next.workers());
+    attempt.every(
+        CHECK_EVERY_MS,
+        () -> {
+          if (shop == null ? place.rank() < MOST_SHARES : place.rank() < seatIn(shop).shares()) {
+            reach.checkMetastore();
+          }
+        });
     if (shop == null || seat == null || !seat.equals(seatIn(shop))) {
       startAfter(0);
     }

@@ -7,6 +7,8 @@ import takt.api.connector.LogSink;
 import takt.base.Post.Route;
 import takt.base.Strand;
 import takt.engine.job.JobRecord;
+import takt.engine.meta.Meta;
+import takt.engine.meta.Paths;
 import takt.engine.meta.Scope;
 import takt.engine.worker.Followers.Host;
 
@@ -17,6 +19,7 @@ import takt.engine.worker.Followers.Host;
  */
 final class Reach {
   private static final String TOPIC = "sink";
+  private static final String METASTORE_TOPIC = "metastore for publishing";
   private static final long ASK_EVERY_MS = 500;
   private static final long PROBE_EVERY_MS = 2_000;
 
@@ -37,6 +40,7 @@ final class Reach {
   private boolean unreachable;
   private boolean alone;
   private boolean probing;
+  private boolean awaitsMetastore;
   private String what = "";
   private String remedy = "";
 
@@ -61,6 +65,27 @@ final class Reach {
             host.post().send(witness, new Question(job.id(), outage, false));
           }
         });
+  }
+
+  /** A publisher that hears of no commits holds up the others, so it too has to make way. */
+  void checkMetastore() {
+    if (awaitsMetastore) {
+      return;
+    }
+    awaitsMetastore = true;
+    host.reasons()
+        .cannotReach(
+            job.id(),
+            METASTORE_TOPIC,
+            "the metastore, to learn what to publish",
+            "Check that this worker reaches it.");
+    new Meta(scope)
+        .recent(
+            Paths.published(job.id()),
+            found -> {
+              awaitsMetastore = false;
+              host.reasons().clear(job.id(), METASTORE_TOPIC);
+            });
   }
 
   void failed(Throwable cause) {
@@ -113,6 +138,10 @@ final class Reach {
    * the sink or the job ends.
    */
   void leave(Runnable done) {
+    if (awaitsMetastore) {
+      scope.after(ASK_EVERY_MS, () -> leave(done));
+      return;
+    }
     if (!alone) {
       recovered();
       done.run();

@@ -24,9 +24,9 @@ import takt.engine.log.Head;
 import takt.engine.meta.Leader;
 import takt.engine.meta.Paths;
 import takt.engine.plan.Machine;
-import takt.engine.worker.Followers;
 import takt.engine.worker.Worker;
 import takt.engine.worker.WorkerConfig;
+import takt.sim.sink.SimPublishers;
 import takt.sim.world.Simulation;
 
 /** The nodes of one cluster, and what its metastore holds at this instant. */
@@ -69,7 +69,11 @@ public final class SimCluster {
 
   public Node addWorker(String host, int lanes, long keptBytes, Machine machine) {
     WorkerConfig config = new WorkerConfig("w" + workers.size(), host, lanes, keptBytes, machine);
-    Node node = add(config.id(), host, world -> new Worker(world, config, loader, Followers.NONE));
+    Node node =
+        add(
+            config.id(),
+            host,
+            world -> new Worker(world, config, loader, new SimPublishers(world, loader::sinkOf)));
     workers.add(node);
     return node;
   }
