@@ -28,6 +28,7 @@ import takt.cli.jobs.ExplainCommand;
 import takt.cli.jobs.ExportCommand;
 import takt.cli.jobs.ReadCommand;
 import takt.cli.jobs.ReplayCommand;
+import takt.cli.jobs.RetainCommand;
 import takt.cli.jobs.RetireCommand;
 import takt.cli.jobs.SetCommand;
 import takt.cli.jobs.StatusCommand;
@@ -64,6 +65,7 @@ public final class Main {
           Steering.Upgrade.class,
           Steering.Delete.class,
           SetCommand.class,
+          RetainCommand.class,
           WeightsCommand.class,
           ExportCommand.class,
           ReplayCommand.class,

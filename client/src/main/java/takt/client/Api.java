@@ -100,6 +100,9 @@ public final class Api {
   public record Upgrade(
       @Nullable String job, @Nullable Map<String, String> options, byte @Nullable [] jar) {}
 
+  /** Changes how long a job's output is kept. */
+  public record Retain(@Nullable Long retainMs) {}
+
   /** Names the refit whose weights a job is to score with. */
   public record Weights(@Nullable String refit) {}
 

@@ -224,6 +224,11 @@ public final class TaktClient implements AutoCloseable {
     return job;
   }
 
+  /** Changes how long a job's output is kept. What is older then goes, whatever the job's state. */
+  public void retain(String name, long retainMs) {
+    act(name, "retain", Json.text(new Api.Retain(retainMs)), job -> false);
+  }
+
   /** Removes a job that is not at work, with all its output. */
   public void delete(String name) {
     long id = catalog.jobOrThrow(name).id();

@@ -14,9 +14,16 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import takt.base.Disk;
+import takt.base.Space;
 
-/** A disk that is a folder. */
+/**
+ * A disk that is a folder. It counts as full while a twentieth of its file system is still free, so
+ * that logs, and a metastore member on the same one, can go on.
+ */
 final class FolderDisk implements Disk {
+  private static final long MOST_SPARE_BYTES = 256 << 20;
+  private static final long MEASURE_EVERY_BYTES = 1 << 20;
+
   private final Path folder;
 
   FolderDisk(Path folder) throws IOException {
@@ -41,8 +48,10 @@ final class FolderDisk implements Disk {
   }
 
   @Override
-  public long freeBytes() {
-    return folder.toFile().getUsableSpace();
+  public Space space() {
+    long totalBytes = folder.toFile().getTotalSpace();
+    long spareBytes = Math.min(MOST_SPARE_BYTES, totalBytes / 20);
+    return new Space(Math.max(0, folder.toFile().getUsableSpace() - spareBytes), totalBytes);
   }
 
   private Path path(String name) {
@@ -59,6 +68,8 @@ final class FolderDisk implements Disk {
     /** Starts false for an old file too: the process that made it may never have synced. */
     private volatile boolean nameDurable;
 
+    private long unmeasuredBytes = MEASURE_EVERY_BYTES;
+
     OpenFile(String name, FileChannel channel) throws IOException {
       this.name = name;
       this.channel = channel.position(channel.size());
@@ -71,6 +82,13 @@ final class FolderDisk implements Disk {
 
     @Override
     public void append(ByteBuf bytes) throws IOException {
+      unmeasuredBytes += bytes.readableBytes();
+      if (unmeasuredBytes >= MEASURE_EVERY_BYTES) {
+        if (space().freeBytes() < bytes.readableBytes()) {
+          throw new IOException("the disk of " + folder + " is nearly full");
+        }
+        unmeasuredBytes = 0;
+      }
       ByteBuffer[] parts = bytes.nioBuffers();
       for (long left = bytes.readableBytes(); left > 0; ) {
         left -= channel.write(parts);

@@ -12,6 +12,7 @@ import takt.base.Loop;
 import takt.base.Post;
 import takt.base.Post.Route;
 import takt.base.Roster;
+import takt.base.Space;
 import takt.base.World;
 import takt.store.Messages.Ask;
 import takt.store.Messages.Block;
@@ -47,7 +48,7 @@ public final class BlockServer {
    * @param blocksShort blocks here that not all of their holders have confirmed. New blocks count
    *     for some seconds, so it reaches zero only when writes stop
    */
-  public record Health(long storedBytes, long freeBytes, long stalledMs, int blocksShort) {}
+  public record Health(long storedBytes, Space space, long stalledMs, int blocksShort) {}
 
   private record Receipt(long ticket, Status status) {}
 
@@ -119,7 +120,7 @@ public final class BlockServer {
   public Health health() {
     return new Health(
         storage.storedBytes(),
-        storage.freeBytes(),
+        storage.space(),
         storage.stalledMs(),
         ledger.blocksShort() + storage.blocksWriting());
   }

@@ -13,6 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.base.DamagedException;
 import takt.base.Disk;
+import takt.base.Space;
 import takt.base.StoredFormat;
 
 /**
@@ -133,8 +134,8 @@ final class SegmentFiles {
     disk.delete(name + INDEX);
   }
 
-  long freeBytes() throws IOException {
-    return disk.freeBytes();
+  Space space() throws IOException {
+    return disk.space();
   }
 
   /** Throws unless the disk takes this many bytes now. A crash leaves an empty segment. */

@@ -41,7 +41,7 @@ final class SegmentWriter {
   /** On return the blocks are fsynced, one record after another. */
   void append(List<Block> blocks) throws IOException {
     long sizeBytes = blocks.stream().mapToLong(block -> block.ref().sizeBytes()).sum();
-    if (sizeBytes > CHECK_ROOM_BYTES && sizeBytes > files.freeBytes()) {
+    if (sizeBytes > CHECK_ROOM_BYTES && sizeBytes > files.space().freeBytes()) {
       throw new IOException("no room for " + sizeBytes + " bytes");
     }
     Disk.File out = file == null ? files.open(name) : file;

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.base.Loop;
+import takt.base.Space;
 import takt.base.Strand;
 import takt.base.World;
 import takt.store.Catalog.Series;
@@ -58,7 +59,7 @@ final class Storage implements Appender.Owner {
   private final Set<Segment> segments = new LinkedHashSet<>();
   private final Map<BlockRef, List<Consumer<Status>>> writing = new HashMap<>();
   private long generation;
-  private long freeBytes;
+  private Space space = Space.NONE;
   private boolean isMeasuring;
 
   Storage(World world, Listener listener) {
@@ -107,8 +108,8 @@ final class Storage implements Appender.Owner {
     return segments.stream().mapToLong(segment -> segment.sizeBytes).sum();
   }
 
-  long freeBytes() {
-    return freeBytes;
+  Space space() {
+    return space;
   }
 
   long stalledMs() {
@@ -325,21 +326,21 @@ final class Storage implements Appender.Owner {
       isMeasuring = true;
       chores.execute(
           () -> {
-            long measured = freeBytesOrZero();
+            Space measured = spaceOrNone();
             loop.execute(
                 () -> {
-                  freeBytes = measured;
+                  space = measured;
                   isMeasuring = false;
                 });
           });
     }
   }
 
-  private long freeBytesOrZero() {
+  private Space spaceOrNone() {
     try {
-      return files.freeBytes();
+      return files.space();
     } catch (IOException e) {
-      return 0;
+      return Space.NONE;
     }
   }
 }

@@ -36,6 +36,7 @@ import takt.store.BlockId;
  */
 public final class Committer {
   private static final long STALL_REPORT_MS = 500;
+  private static final long EXPIRY_MS = 1000;
   private static final int MAX_LEAPS_AHEAD = 4;
 
   /** What the committer needs of its worker. */
@@ -102,8 +103,17 @@ public final class Committer {
     check = new ReplayCheck(start, layout, program);
     log = new LogWriter(scope, clock, job, root, this::written);
     blocks = new RootBlocks(scope, puts, job, routes.seat(routes.self()));
+    boolean paused = start.runsNoBatch() && job.state() == JobState.RUNNING;
     sealer =
-        new Sealer(scope, clock, job, log, blocks, new LogReader(scope, puts.blocks(), job.id()));
+        new Sealer(
+            scope, clock, job, log, blocks, new LogReader(scope, puts.blocks(), job.id()), paused);
+    scope.every(
+        EXPIRY_MS,
+        () -> {
+          if (check.isComplete()) {
+            sealer.expireIfPaused();
+          }
+        });
     order = start.checkpoint();
     policy = new CheckpointPolicy(job, root, order, clock.millis());
     owners = new OwnerNotes(layout, start.committed().batch());
@@ -348,7 +358,7 @@ public final class Committer {
 
   private void announce() {
     Head head = log.head();
-    if (job.state() == JobState.STOPPING
+    if (start.runsNoBatch()
         && check.isComplete()
         && order == null
         && !head.ended()

@@ -13,6 +13,7 @@ import takt.engine.log.LogReader;
 import takt.engine.log.Manifest;
 import takt.engine.log.Page;
 import takt.engine.log.Published;
+import takt.engine.log.Retention;
 import takt.engine.log.Segment;
 import takt.engine.meta.Meta;
 import takt.engine.meta.Paths;
@@ -37,17 +38,23 @@ final class Sealer {
   private final JobRecord job;
   private final LogWriter log;
   private final RootBlocks blocks;
+  private final boolean paused;
   private final List<Manifest> unsealed = new ArrayList<>();
   private long unsealedBytes;
   private boolean busy = true;
 
+  /**
+   * @param paused whether the job waits for room, so that this only frees, and stores nothing
+   */
   Sealer(
       Scope scope,
       ClusterClock clock,
       JobRecord job,
       LogWriter log,
       RootBlocks blocks,
-      LogReader reader) {
+      LogReader reader,
+      boolean paused) {
+    this.paused = paused;
     this.scope = scope;
     this.clock = clock;
     this.job = job;
@@ -78,7 +85,7 @@ final class Sealer {
 
   private void maybeSeal() {
     long[] tail = log.head().tail();
-    if (busy || (tail.length < SEAL_ENTRIES && unsealedBytes < SEAL_BYTES)) {
+    if (busy || paused || (tail.length < SEAL_ENTRIES && unsealedBytes < SEAL_BYTES)) {
       return;
     }
     busy = true;
@@ -101,39 +108,44 @@ final class Sealer {
                   head.withLog(
                       splice(head.pages(), head.pages().size(), 0, page),
                       Arrays.copyOfRange(head.tail(), tail.length, head.tail().length));
-          log.edit(new LogWriter.Edit(change, deletions, this::expire));
+          log.edit(new LogWriter.Edit(change, deletions, () -> expire(true, List.of())));
         });
   }
 
-  /** Lineage is needed from the older checkpoint on, and output until it is published. */
-  private void expire() {
+  /** A paused job needs room more than it needs an older checkpoint. */
+  void expireIfPaused() {
+    if (paused && !busy) {
+      busy = true;
+      expire(false, List.copyOf(unsealed));
+    }
+  }
+
+  private void expire(boolean keepsFallback, List<Manifest> tail) {
     Published.read(
         new Meta(scope),
         job.spec(),
         published -> {
-          Head now = log.head();
           long beforeMs = clock.millis() - job.spec().settings().retainMs();
-          int expired =
-              (int)
-                  now.pages().stream()
-                      .takeWhile(
-                          page ->
-                              page.committedAtMs() < beforeMs
-                                  && page.lastBatch() < now.older().batch()
-                                  && page.lastBatch() <= published)
-                      .count();
-          if (expired == 0) {
+          Retention retention = new Retention(beforeMs, published, keepsFallback);
+          Head now = log.head();
+          Head less = retention.apply(now, tail);
+          if (less.firstKept() == now.firstKept()) {
             fold(0);
-          } else {
-            editPages(pages -> List.copyOf(pages.subList(expired, pages.size())), () -> fold(0));
+            return;
           }
+          unsealed.removeIf(manifest -> manifest.lastBatch() < less.firstKept());
+          log.edit(
+              new LogWriter.Edit(
+                  head -> Retention.keepingFrom(less.firstKept(), head),
+                  Retention.deletions(job.id(), now, less),
+                  () -> fold(0)));
         });
   }
 
   private void fold(int level) {
     List<Page> pages = log.head().pages();
     List<Page> alike = pages.stream().filter(page -> page.level() == level).toList();
-    if (alike.size() < FOLD_AT) {
+    if (paused || alike.size() < FOLD_AT) {
       rest();
       return;
     }

@@ -32,6 +32,9 @@ public interface Admin {
    */
   CompletableFuture<Void> upgrade(String job, String code, byte[] jar, Map<String, String> options);
 
+  /** Changes how long a job's output is kept. What is older then goes, whatever the job's state. */
+  CompletableFuture<Void> retain(String job, long retainMs);
+
   /** Removes a job that is not active, with all its output. */
   CompletableFuture<Void> delete(String job);
 

@@ -1,8 +1,11 @@
 package takt.engine.coordinator;
 
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import takt.base.Post;
+import takt.base.Space;
 import takt.base.Wire;
 import takt.base.World;
 import takt.engine.job.JobLoader;
@@ -45,7 +48,8 @@ public final class Coordinator {
             loader,
             new Sightings(scope),
             new Events(clock),
-            new Reasons(clock::millis));
+            new Reasons(clock::millis),
+            new TreeMap<>());
     lease =
         new Lease(
             scope,
@@ -102,6 +106,12 @@ public final class Coordinator {
   /** Where this process says what it waits for. Users see that while it leads. */
   public Reasons reasons() {
     return office.reasons();
+  }
+
+  /** Hears, on the loop, of the disks of those members of the metastore that answer. */
+  public void metastoreDisksAre(Map<String, Space> byMember) {
+    office.metastoreDisks().clear();
+    office.metastoreDisks().putAll(byMember);
   }
 
   public long messagesSent() {

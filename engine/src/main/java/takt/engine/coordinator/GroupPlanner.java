@@ -21,6 +21,7 @@ final class GroupPlanner {
 
   private final JobRecord job;
   private final ClusterClock clock;
+  private final boolean goesOn;
   private double batchesAMs;
   private long measuredBatch;
   private long measuredAtMs;
@@ -28,7 +29,11 @@ final class GroupPlanner {
   private long groupSize;
   private Control.Plan plan;
 
-  GroupPlanner(long epoch, JobRecord job, long committed, ClusterClock clock) {
+  /**
+   * @param paused whether the attempt is to run no batch, as when the job stops
+   */
+  GroupPlanner(long epoch, JobRecord job, long committed, ClusterClock clock, boolean paused) {
+    goesOn = job.state() == JobState.RUNNING && !paused;
     this.job = job;
     this.clock = clock;
     batchesAMs =
@@ -38,7 +43,7 @@ final class GroupPlanner {
     measuredBatch = committed;
     measuredAtMs = clock.millis();
     plan = new Control.Plan(epoch, job.id(), job.fence(), committed, committed);
-    if (job.state() == JobState.RUNNING) {
+    if (goesOn) {
       extend(committed);
     }
   }
@@ -57,7 +62,7 @@ final class GroupPlanner {
 
   /** Hears how far the job has come, and returns whether there is a new plan. */
   boolean committed(long batch) {
-    if (batch < plan.groupEnd() || job.state() != JobState.RUNNING) {
+    if (batch < plan.groupEnd() || !goesOn) {
       return false;
     }
     if (!job.traits().onSchedule()) {

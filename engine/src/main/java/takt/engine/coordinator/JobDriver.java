@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import takt.base.Fence;
@@ -31,7 +32,7 @@ import takt.store.Floors;
  * request, the answer is the same: write its record under a higher fence, read where its log
  * stands, and start a new attempt from there.
  */
-final class JobDriver implements SourceWatch.Job, Supervision.Driver {
+final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job {
   static final int MAX_RECORD_BYTES = 600_000;
 
   private static final long CHECK_MS = 50;
@@ -48,6 +49,7 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
   private final Crew crew;
   private final Afterlife afterlife;
   private final Fallback fallback;
+  private final Expiry expiry;
   private final Standstill standstill;
   private final List<Edit> edits = new ArrayList<>();
   private final List<Setting> settings = new ArrayList<>();
@@ -78,6 +80,7 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
     scope.every(REVIEW_MS, this::review);
     fallback = new Fallback(term, scope, record.id(), this::restart);
     afterlife = new Afterlife(term, scope, record.id());
+    expiry = new Expiry(term, scope, this);
     fitToState();
     scope.execute(this::takeOn);
   }
@@ -137,6 +140,43 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver {
                 done.completeExceptionally(new IllegalArgumentException(e.getMessage(), e));
               }
             });
+  }
+
+  void retain(long retainMs, CompletableFuture<Void> done) {
+    var unused = done.thenRun(expiry::ask);
+    change(now -> now.withSpec(now.spec().with(now.spec().settings().withRetain(retainMs))), done);
+  }
+
+  @Override
+  public void shortenLog(
+      JobRecord seen, Head head, List<Metastore.Change> changes, Consumer<Boolean> done) {
+    if (writing || !record.equals(seen)) {
+      done.accept(false);
+      return;
+    }
+    writing = true;
+    List<Metastore.Change> all = new ArrayList<>(changes);
+    all.add(
+        new Metastore.Update(
+            Paths.job(record.spec().name()), version, JobRecord.FORMAT.encode(record)));
+    term.write(
+        all,
+        Paths.head(record.id()),
+        Head.FORMAT.encode(head),
+        () -> {
+          version = Metastore.versionAfter(version);
+          writing = false;
+          afterlife.floorsAre(head.floors(record.id(), List.copyOf(spent)));
+          done.accept(true);
+          proceed();
+        });
+  }
+
+  /** A pause is an attempt that runs no batch. */
+  void roomChanged() {
+    if (record.state() == JobState.RUNNING) {
+      restart(Room.wish(term.room().pausesJobs()));
+    }
   }
 
   void delete(CompletableFuture<Void> done) {

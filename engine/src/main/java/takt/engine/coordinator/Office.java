@@ -1,6 +1,8 @@
 package takt.engine.coordinator;
 
+import java.util.Map;
 import takt.base.Post;
+import takt.base.Space;
 import takt.engine.job.JobLoader;
 import takt.engine.meta.Scope;
 import takt.engine.plan.ClusterClock;
@@ -17,4 +19,5 @@ record Office(
     JobLoader loader,
     Sightings sightings,
     Events events,
-    Reasons reasons) {}
+    Reasons reasons,
+    Map<String, Space> metastoreDisks) {}

@@ -27,7 +27,17 @@ final class Requests implements Admin {
 
   @Override
   public CompletableFuture<Void> submit(Submission submission) {
-    return inTerm((term, done) -> new Intake(term).submit(submission, done));
+    return inTerm(
+        (term, done) -> {
+          String name = submission.name();
+          boolean mayBeRepeated =
+              term.reserved().containsValue(name)
+                  || term.jobs().stream().anyMatch(job -> job.record().spec().name().equals(name));
+          if (!mayBeRepeated) {
+            term.room().checkForNewJob();
+          }
+          new Intake(term).submit(submission, done);
+        });
   }
 
   @Override
@@ -75,6 +85,11 @@ final class Requests implements Admin {
       String job, String code, byte[] jar, Map<String, String> options) {
     return inTerm(
         (term, done) -> new Intake(term).upgrade(find(term, job), code, jar, options, done));
+  }
+
+  @Override
+  public CompletableFuture<Void> retain(String job, long retainMs) {
+    return inTerm((term, done) -> find(term, job).retain(retainMs, done));
   }
 
   @Override

@@ -153,6 +153,11 @@ final class Supervision {
     }
     Heartbeat.Job root = requireNonNull(crew.stateOn(layout.seats()[layout.committer()]));
     Heartbeat.Commits latest = requireNonNull(root.committer());
+    if (job.state() == JobState.RUNNING
+        && term.room().pausesJobs() != (root.plannedThrough() <= latest.committed())) {
+      driver.restart(Room.wish(term.room().pausesJobs()));
+      return;
+    }
     checkpointed = latest.checkpointed();
     Running adopted =
         new Running(layout, Map.of(), plannerFrom(latest.committed()), scope.millis());
@@ -279,7 +284,8 @@ final class Supervision {
 
   private GroupPlanner plannerFrom(long committed) {
     startedAfter = committed;
-    return new GroupPlanner(term.epoch(), job, committed, term.office().clock());
+    return new GroupPlanner(
+        term.epoch(), job, committed, term.office().clock(), term.room().pausesJobs());
   }
 
   private void sendPlan(Running now) {

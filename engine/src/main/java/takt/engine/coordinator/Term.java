@@ -42,6 +42,7 @@ final class Term {
 
   private final Set<CompletableFuture<?>> open = new LinkedHashSet<>();
   private @Nullable Membership membership;
+  private @Nullable Room room;
 
   Term(Office office, long epoch, Runnable resign) {
     this.office = office;
@@ -94,6 +95,10 @@ final class Term {
 
   Membership membership() {
     return requireNonNull(membership);
+  }
+
+  Room room() {
+    return requireNonNull(room);
   }
 
   Roster roster() {
@@ -199,6 +204,7 @@ final class Term {
   private void begin(Metastore.@Nullable Found roster, Collection<Metastore.Found> records) {
     membership =
         new Membership(this, roster, () -> jobs.values().forEach(JobDriver::rosterChanged));
+    room = new Room(this, () -> jobs.values().forEach(JobDriver::roomChanged));
     records.forEach(found -> add(JobRecord.FORMAT.decode(found.data()), found.version()));
     membership.begin();
   }

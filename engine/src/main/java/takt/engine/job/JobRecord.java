@@ -76,6 +76,20 @@ public record JobRecord(
         spec, traits, next, state, failure, upgrade, originMs, partitions, parameters, earlierCode);
   }
 
+  public JobRecord withSpec(JobSpec next) {
+    return new JobRecord(
+        next,
+        traits,
+        fence,
+        state,
+        failure,
+        upgrade,
+        originMs,
+        partitions,
+        parameters,
+        earlierCode);
+  }
+
   public JobRecord withState(JobState next, String why) {
     return new JobRecord(
         spec, traits, fence, next, why, upgrade, originMs, partitions, parameters, earlierCode);

@@ -31,6 +31,10 @@ public record JobSpec(
     return new JobSpec(id, name, next, source, sink, settings, descent);
   }
 
+  public JobSpec with(Settings next) {
+    return new JobSpec(id, name, code, source, sink, next, descent);
+  }
+
   /** The id by which an outside sink knows the job. */
   public long firstId() {
     return descent == null ? id : descent.firstId();

@@ -98,6 +98,11 @@ public record Settings(
         intervalMs, group, count, checkpointMs, retainMs, shuffling, partialRecovery, spread);
   }
 
+  public Settings withRetain(long ms) {
+    return new Settings(
+        intervalMs, group, keyGroups, checkpointMs, ms, shuffling, partialRecovery, spread);
+  }
+
   private static void require(boolean holds, String problem) {
     if (!holds) {
       throw new IllegalArgumentException(problem);

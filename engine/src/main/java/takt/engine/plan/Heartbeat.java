@@ -46,7 +46,8 @@ public record Heartbeat(
    * @param stalledMs the age of its oldest write that is not synced
    * @param blocksShort blocks that it has not seen on all their holders
    */
-  public record DiskState(long storedBytes, long freeBytes, long stalledMs, int blocksShort) {}
+  public record DiskState(
+      long storedBytes, long freeBytes, long totalBytes, long stalledMs, int blocksShort) {}
 
   /**
    * A job on a worker.

@@ -86,4 +86,9 @@ public record Start(
   public long firstDone() {
     return rebuild == null ? committed.batch() : rebuild.checkpoint().batch();
   }
+
+  /** Whether the attempt is only to take a checkpoint, because the job stops or pauses. */
+  public boolean runsNoBatch() {
+    return plan.throughBatch() <= committed.batch();
+  }
 }

@@ -15,7 +15,6 @@ import takt.api.connector.ReaderContext;
 import takt.engine.commit.Committer;
 import takt.engine.commit.Progress;
 import takt.engine.commit.Puts;
-import takt.engine.job.JobState;
 import takt.engine.meta.Countdown;
 import takt.engine.meta.Scope;
 import takt.engine.plan.CheckpointOrder;
@@ -281,7 +280,7 @@ final class Attempt implements Committer.Host {
     }
     if (schedule.awaitsNews()
         || (replay != null && replay.awaitsNews())
-        || site.job.state() == JobState.STOPPING) {
+        || site.start.runsNoBatch()) {
       site.tree.expectNews();
     }
   }

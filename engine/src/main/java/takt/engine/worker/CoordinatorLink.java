@@ -190,7 +190,11 @@ final class CoordinatorLink {
     BlockServer.Health health = store.health();
     Heartbeat.DiskState disk =
         new Heartbeat.DiskState(
-            health.storedBytes(), health.freeBytes(), health.stalledMs(), health.blocksShort());
+            health.storedBytes(),
+            health.space().freeBytes(),
+            health.space().totalBytes(),
+            health.stalledMs(),
+            health.blocksShort());
     toldReasons = reasons.lasting();
     toldMissing = missingBlocks();
     return new Heartbeat(

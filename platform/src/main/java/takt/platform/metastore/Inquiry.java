@@ -6,8 +6,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import takt.base.Loop;
 import takt.base.Post;
+import takt.base.Space;
 import takt.platform.Endpoint;
 import takt.platform.RealWorld;
 
@@ -40,12 +42,13 @@ final class Inquiry {
   /** {@code acceptedEpoch} is the highest that the member has promised to any would-be leader. */
   record Report(Phase phase, Progress progress, long acceptedEpoch, long pid, String dir) {}
 
-  record Answer(long number, Report report) {}
+  record Answer(long number, Report report, Space space) {}
 
   private final RealWorld world;
   private final Post post;
   private final List<String> addresses;
   private final Map<Integer, Report> reports = new HashMap<>();
+  private final Map<Integer, Space> spaces = new ConcurrentHashMap<>();
   private final Set<Integer> awaited = new HashSet<>();
   private CompletableFuture<Map<Integer, Report>> result = new CompletableFuture<>();
   private Loop.Timer limit = Loop.Timer.NONE;
@@ -62,6 +65,7 @@ final class Inquiry {
           int member = addresses.indexOf(from.address());
           if (answer.number() == number && awaited.contains(member)) {
             reports.put(member, answer.report());
+            spaces.put(member, answer.space());
             settle(member);
           }
         });
@@ -82,6 +86,11 @@ final class Inquiry {
               return result;
             })
         .join();
+  }
+
+  /** The room on a member's disk, when it last answered. */
+  Space spaceOf(int member) {
+    return spaces.getOrDefault(member, Space.NONE);
   }
 
   private void settle(int member) {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.base.Post;
+import takt.base.Space;
 import takt.base.Strand;
 import takt.platform.Access;
 import takt.platform.Endpoint;
@@ -244,7 +245,8 @@ public final class Member {
             world.loop().schedule(50, () -> answer(post, from, question));
             return;
           }
-          world.loop().execute(() -> post.send(from, new Answer(question.number(), report)));
+          Space space = new Space(dir.toFile().getUsableSpace(), dir.toFile().getTotalSpace());
+          world.loop().execute(() -> post.send(from, new Answer(question.number(), report, space)));
         });
   }
 

@@ -3,12 +3,17 @@ package takt.platform.metastore;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import takt.base.Post;
+import takt.base.Space;
 import takt.platform.Access;
+import takt.platform.Daemons;
 import takt.platform.Endpoint;
 import takt.platform.RealWorld;
 import takt.platform.metastore.Inquiry.Phase;
@@ -17,6 +22,7 @@ import takt.platform.metastore.Inquiry.Report;
 /** Asks the metastore's members whether they are alive, and which one leads. */
 public final class MemberProbe {
   private static final long LIMIT_MS = 1_500;
+  private static final long WATCH_MS = 2_000;
 
   private MemberProbe() {}
 
@@ -26,16 +32,42 @@ public final class MemberProbe {
       return List.of();
     }
     List<Endpoint> members = access.settings().members();
-    Set<Integer> all = IntStream.range(0, members.size()).boxed().collect(Collectors.toSet());
-    try (RealWorld world =
-        RealWorld.client(
-            access, e -> LoggerFactory.getLogger(MemberProbe.class).error("A probe failed", e))) {
-      Map<Integer, Report> reports =
-          world.call(() -> new Inquiry(world, new Post(world), members)).ask(all, LIMIT_MS);
+    try (RealWorld world = open(access)) {
+      Map<Integer, Report> reports = inquiry(world, members).ask(all(members), LIMIT_MS);
       return IntStream.range(0, members.size())
           .mapToObj(i -> status(MemberStatus.id(i), members.get(i).toString(), reports.get(i)))
           .toList();
     }
+  }
+
+  /** Tells every few seconds, from a thread of its own, of the disks of the members that answer. */
+  public static void watchDisks(Access access, Consumer<Map<String, Space>> listener) {
+    if (access.settings().ownZooKeeper()) {
+      return;
+    }
+    List<Endpoint> members = access.settings().members();
+    Inquiry inquiry = inquiry(open(access), members);
+    Runnable look =
+        () ->
+            listener.accept(
+                inquiry.ask(all(members), LIMIT_MS).keySet().stream()
+                    .collect(Collectors.toMap(MemberStatus::id, inquiry::spaceOf)));
+    var unused =
+        Executors.newSingleThreadScheduledExecutor(Daemons.named("metastore-disks"))
+            .scheduleWithFixedDelay(look, 0, WATCH_MS, TimeUnit.MILLISECONDS);
+  }
+
+  private static RealWorld open(Access access) {
+    return RealWorld.client(
+        access, e -> LoggerFactory.getLogger(MemberProbe.class).error("A probe failed", e));
+  }
+
+  private static Inquiry inquiry(RealWorld world, List<Endpoint> members) {
+    return world.call(() -> new Inquiry(world, new Post(world), members));
+  }
+
+  private static Set<Integer> all(List<Endpoint> members) {
+    return IntStream.range(0, members.size()).boxed().collect(Collectors.toSet());
   }
 
   private static MemberStatus status(String id, String address, @Nullable Report report) {

@@ -41,6 +41,7 @@ final class JobRoutes {
     routes.add("POST", "/v1/jobs/{name}/stop", request -> act(request, admin::stop));
     routes.add("POST", "/v1/jobs/{name}/resume", request -> act(request, admin::resume));
     routes.add("POST", "/v1/jobs/{name}/upgrade", withJar(this::upgrade));
+    routes.add("POST", "/v1/jobs/{name}/retain", this::retain);
     routes.add("DELETE", "/v1/jobs/{name}", request -> act(request, admin::delete));
     routes.add("PUT", "/v1/jobs/{name}/parameters/{parameter}", this::setParameter);
     routes.add("POST", "/v1/jobs/{name}/weights", this::weights);
@@ -72,6 +73,12 @@ final class JobRoutes {
     byte[] jar = requireNonNullElse(body.jar(), new byte[0]);
     Submission.checkJarSize(jar.length);
     act(request, name -> admin.upgrade(name, code, jar, Api.checked(body.options())));
+  }
+
+  private void retain(Request request) throws IOException {
+    Api.Retain body = request.json(Api.Retain.class, MAX_JSON_BYTES);
+    long retainMs = Api.required(body.retainMs(), "retain_ms");
+    act(request, name -> admin.retain(name, retainMs));
   }
 
   private void setParameter(Request request) throws IOException {

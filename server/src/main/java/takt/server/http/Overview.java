@@ -27,7 +27,7 @@ record Overview(
     long messagesSent,
     long messagesReceived) {
   private static final int HOT_GROUPS = 8;
-  private static final Heartbeat.DiskState NO_DISK = new Heartbeat.DiskState(0, 0, 0, 0);
+  private static final Heartbeat.DiskState NO_DISK = new Heartbeat.DiskState(0, 0, 0, 0, 0);
 
   /**
    * One worker.

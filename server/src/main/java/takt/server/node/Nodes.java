@@ -15,6 +15,7 @@ import takt.platform.Access;
 import takt.platform.Cores;
 import takt.platform.Endpoint;
 import takt.platform.RealWorld;
+import takt.platform.metastore.MemberProbe;
 import takt.server.http.HealthPort;
 import takt.server.http.HttpApi;
 import takt.server.job.Loader;
@@ -89,6 +90,8 @@ public final class Nodes {
     CoordinatorConfig config = new CoordinatorConfig(place.id, http.url(), place.access.replicas());
     Loader loader = place.loader();
     Coordinator coordinator = world.call(() -> new Coordinator(world, config, loader));
+    MemberProbe.watchDisks(
+        place.access, disks -> world.loop().execute(() -> coordinator.metastoreDisksAre(disks)));
     http.start(coordinator.admin());
     LOG.info("{} listens on {} and {}", place.id, world.network().address(), http.url());
     return new HealthPort.Check(world.loop(), () -> "");

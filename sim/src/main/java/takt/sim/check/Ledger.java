@@ -197,7 +197,7 @@ public final class Ledger {
       Manifest gone = Objects.requireNonNull(kept.pollFirstEntry()).getValue().manifest();
       long ageMs = cluster.sim().unixMs() - gone.committedAtMs();
       Violation.unless(
-          ageMs + clockErrorMs >= job.settings().retainMs(),
+          ageMs + clockErrorMs >= Objects.requireNonNull(record).spec().settings().retainMs(),
           () -> "batch " + gone.batch() + " was trimmed after only " + ageMs + " ms");
       Violation.unless(
           gone.batch() <= next.checkpoint().batch(),

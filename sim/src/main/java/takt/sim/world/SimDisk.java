@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import takt.base.Disk;
+import takt.base.Space;
 
 /** A machine's disk, and its faults. */
 public final class SimDisk {
@@ -192,9 +193,9 @@ public final class SimDisk {
     }
 
     @Override
-    public long freeBytes() {
+    public Space space() {
       take(5_000);
-      return Math.max(0, capacityBytes - usedBytes());
+      return new Space(Math.max(0, capacityBytes - usedBytes()), capacityBytes);
     }
 
     private void beforeWrite(long durationNanos) {

@@ -110,7 +110,7 @@ class DiskTest {
     cluster.sim.runFor(10_000);
     assertThat(put.isDurable()).isFalse();
     assertThat(worker.server.health().stalledMs()).isGreaterThan(9900);
-    assertThat(worker.server.health().freeBytes()).isLessThanOrEqualTo(500);
+    assertThat(worker.server.health().space().freeBytes()).isLessThanOrEqualTo(500);
     cluster.requireReadable(cluster.durable());
     worker.machine.disk().setCapacity(1 << 30);
     cluster.awaitCopied(3000);

@@ -9,6 +9,7 @@ import takt.base.Disk;
 import takt.base.Loop;
 import takt.base.Metastore;
 import takt.base.Network;
+import takt.base.Space;
 import takt.base.Strand;
 import takt.base.World;
 
@@ -69,8 +70,8 @@ final class WatchedWorld implements World, Disk {
   }
 
   @Override
-  public long freeBytes() throws IOException {
-    return world.disk().freeBytes();
+  public Space space() throws IOException {
+    return world.disk().space();
   }
 
   @Override
