@@ -68,7 +68,7 @@ public record JobStatus(
         job.failure(),
         waitingFor,
         job.spec().code().name(),
-        job.spec().code().revision(),
+        (job.state().isActive() ? job.spec().code() : job.latestCode()).revision(),
         job.spec().source().label(),
         job.spec().sink().label(),
         job.traits().outputs().stream().map(OutputSchema::name).toList(),

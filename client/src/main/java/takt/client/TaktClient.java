@@ -196,30 +196,43 @@ public final class TaktClient implements AutoCloseable {
 
   /** Goes on with a stopped, failed or cancelled job. */
   public void resume(String name) {
-    act(
-        name,
-        "resume",
-        "",
-        job -> job.state() == JobState.RUNNING || job.state() == JobState.FINISHED);
+    act(name, "resume", "", TaktClient::hasResumed);
   }
 
   /**
-   * Gives a job other code, and returns once that has replaced the old.
+   * Goes on with a job whose replay differs from what was committed. All committed output stays,
+   * and the state is what the replay gives.
+   */
+  public void resumeAcceptingReplay(String name) {
+    act(name, "accept-replay", "", TaktClient::hasResumed);
+  }
+
+  private static boolean hasResumed(JobRecord job) {
+    return job.state().isActive() || job.state() == JobState.FINISHED;
+  }
+
+  /**
+   * Gives a job other code, and returns once that has replaced the old. A failed or cancelled job
+   * changes over as it is resumed.
    *
    * @param jar empty for a built-in job
    */
   public JobStatus upgrade(String name, String code, byte[] jar, Map<String, String> options) {
-    int revision = catalog.jobOrThrow(name).spec().code().revision();
+    JobRecord before = catalog.jobOrThrow(name);
+    int revision = before.latestCode().revision();
     act(
         name,
         "upgrade",
         Json.text(new Api.Upgrade(code, options, jar)),
-        job -> job.upgrade() != null || job.spec().code().revision() > revision);
+        job -> job.latestCode().revision() > revision);
+    if (!before.state().isActive()) {
+      return job(name);
+    }
     JobStatus job =
         await(name, now -> now.upgrade() == null || LogFollower.hasEnded(now), now -> {});
-    if (job.revision() == revision) {
+    if (job.state() == JobState.CANCELLED || job.revision() == revision) {
       throw new TaktException(
-          "job '" + name + "' is " + job.stateName() + ", and was not upgraded");
+          "job '" + name + "' is " + job.stateName() + ", and does not run the new code");
     }
     return job;
   }
@@ -239,7 +252,7 @@ public final class TaktClient implements AutoCloseable {
         () -> catalog.latestJob(name).filter(job -> job.id() == id).isEmpty());
   }
 
-  /** Sets a running job's parameter, and gives the first batch that has the value. */
+  /** Sets a job's parameter, and gives the first batch that has the value. */
   public long setParameter(String name, String parameter, String json) {
     List<Parameter> before = job(name).parameters();
     String answer =

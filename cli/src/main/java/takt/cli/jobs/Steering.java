@@ -3,6 +3,7 @@ package takt.cli.jobs;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import takt.client.JobStatus;
 import takt.client.TaktClient;
 
@@ -37,9 +38,19 @@ public final class Steering {
       name = "resume",
       description = "Goes on with a stopped, failed or cancelled job, from its next batch.")
   public static final class Resume extends JobCommand {
+    @Option(
+        names = "--accept-replay",
+        description =
+            "Goes on even if the replay of committed batches differs. Their output stays as it is.")
+    boolean acceptReplay;
+
     @Override
     void run(TaktClient client) {
-      client.resume(name);
+      if (acceptReplay) {
+        client.resumeAcceptingReplay(name);
+      } else {
+        client.resume(name);
+      }
       tell(name + ": resumed");
     }
   }
@@ -49,7 +60,7 @@ public final class Steering {
       name = "upgrade",
       description = {
         "Gives a job other code at a batch boundary, keeping its state.",
-        "A change that the state does not allow is refused, and the job runs on. The old options do not carry over."
+        "A change that the state does not allow, or code that fails on recent input, is refused, and the job runs on. The old options do not carry over."
       })
   @SuppressWarnings("NullAway.Init")
   public static final class Upgrade extends JobCommand {

@@ -68,6 +68,7 @@ public final class Committer {
   private final Program program;
   private final Host host;
   private final ReplayCheck check;
+  private final ErrorLedger errors;
   private final LogWriter log;
   private final RootBlocks blocks;
   private final Sealer sealer;
@@ -101,6 +102,7 @@ public final class Committer {
     job = start.job();
     Start.Root root = requireNonNull(start.root());
     check = new ReplayCheck(start, layout, program);
+    errors = new ErrorLedger(job, root.head());
     log = new LogWriter(scope, clock, job, root, this::written);
     blocks = new RootBlocks(scope, puts, job, routes.seat(routes.self()));
     boolean paused = start.runsNoBatch() && job.state() == JobState.RUNNING;
@@ -270,7 +272,7 @@ public final class Committer {
             next,
             closedAtMs,
             0,
-            receipt.totals(),
+            errors.admit(next, receipt, iteration),
             receipt.digest() + advance.outputDigest(),
             receipt.blocks(),
             rows,

@@ -19,6 +19,9 @@ import takt.runtime.Routing;
 
 /** Compares each replayed batch with what was committed. */
 final class ReplayCheck {
+  private static final String WAY_FORWARD =
+      ". `takt resume --accept-replay` keeps all committed output, and goes on with the state that the replay gives";
+
   private final Layout layout;
   private final JobRecord job;
   private final Program program;
@@ -70,6 +73,9 @@ final class ReplayCheck {
   }
 
   private void compare(long batch, byte[] carry, Digests expected, Digests replayed) {
+    if (job.acceptsReplay()) {
+      return;
+    }
     if (expected.input() != replayed.input()) {
       int keyGroups = layout.laneOfGroup().length;
       int[] reread =
@@ -87,7 +93,8 @@ final class ReplayCheck {
               + which
               + " of "
               + job.spec().source().label()
-              + "; restore that input, then resume the job");
+              + "; restore that input, then resume the job"
+              + WAY_FORWARD);
     }
     int stage =
         Arrays.mismatch(expected.work(), Arrays.copyOf(replayed.work(), expected.work().length));
@@ -99,7 +106,8 @@ final class ReplayCheck {
               + program.stages(carry).get(stage)
               + ") is not deterministic: batch "
               + batch
-              + " gave another result when it was replayed; user code must not read the clock, random numbers or anything else outside its input and state");
+              + " gave another result when it was replayed; user code must not read the clock, random numbers or anything else outside its input and state"
+              + WAY_FORWARD);
     }
   }
 }

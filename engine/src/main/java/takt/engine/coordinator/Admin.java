@@ -22,11 +22,19 @@ public interface Admin {
   CompletableFuture<Void> stop(String job);
 
   /** Goes on with a stopped, failed or cancelled job. */
-  CompletableFuture<Void> resume(String job);
+  default CompletableFuture<Void> resume(String job) {
+    return resume(job, false);
+  }
 
   /**
-   * Has a job go on with other code from a batch boundary. A change that its state does not allow
-   * is refused, and the job runs on.
+   * @param acceptReplay whether to go on with whatever state the replay of the committed batches
+   *     gives
+   */
+  CompletableFuture<Void> resume(String job, boolean acceptReplay);
+
+  /**
+   * Has a job go on with other code from a batch boundary. A change that its state does not allow,
+   * and code that fails on its recent input, are refused, and the job runs on.
    *
    * @param jar empty for a built-in job
    */
@@ -38,7 +46,7 @@ public interface Admin {
   /** Removes a job that is not active, with all its output. */
   CompletableFuture<Void> delete(String job);
 
-  /** Sets a running job's parameter, and gives the first batch that has the value. */
+  /** Sets a job's parameter, and gives the first batch that has the value. */
   CompletableFuture<Long> setParameter(String job, String name, String json);
 
   /**

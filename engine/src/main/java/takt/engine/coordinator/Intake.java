@@ -8,13 +8,13 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Source;
 import takt.base.Fence;
 import takt.base.Metastore;
 import takt.base.Roster;
-import takt.base.Strand;
 import takt.engine.job.Code;
 import takt.engine.job.Descent;
 import takt.engine.job.JarBlocks;
@@ -28,6 +28,7 @@ import takt.engine.job.Settings;
 import takt.engine.job.Submission;
 import takt.engine.log.Head;
 import takt.engine.meta.Paths;
+import takt.runtime.Activity;
 import takt.runtime.Program;
 import takt.store.BlockId;
 import takt.store.Shelves;
@@ -76,6 +77,7 @@ record Intake(Term term) {
         };
     prepare(
         trial,
+        () -> null,
         submission.jar(),
         tried -> create(tried, heir, done),
         failure -> {
@@ -91,8 +93,20 @@ record Intake(Term term) {
       Map<String, String> options,
       CompletableFuture<Void> done) {
     JobRecord old = job.record();
+    requireUpgradable(old);
+    JobSpec next = old.spec().with(Code.untried(name, options, old.latestCode().revision() + 1));
+    RecentInput.find(
+        term, old, input -> upgrade(job, old, next, jar, new UpgradeTrial(term, old, input), done));
+  }
+
+  private void upgrade(
+      JobDriver job,
+      JobRecord old,
+      JobSpec next,
+      byte[] jar,
+      UpgradeTrial onInput,
+      CompletableFuture<Void> done) {
     Code from = old.spec().code();
-    JobSpec next = old.spec().with(Code.untried(name, options, from.revision() + 1));
     Callable<Tried> trial =
         () ->
             tryOut(
@@ -111,26 +125,42 @@ record Intake(Term term) {
                   }
                   Parameter.valuesAt(old.parameters(), Long.MAX_VALUE)
                       .forEach(program::checkParameter);
+                  onInput.check(loaded);
                 });
     prepare(
         trial,
+        onInput::activity,
         jar,
         tried ->
             job.change(
                 record -> {
-                  Requests.requireState(
-                      record, JobState.RUNNING, JobState.STOPPED, JobState.FAILED);
-                  if (record.spec().code().revision() != from.revision()) {
+                  requireUpgradable(record);
+                  if (!record.latestCode().equals(old.latestCode())) {
                     throw new IllegalArgumentException("the job was upgraded meanwhile; try again");
                   }
                   Code code = tried.spec().code();
                   JobRecord wider = record.withOutputs(tried.traits().outputs());
-                  return record.state() == JobState.RUNNING
-                      ? wider.withCode(from, code).withState(JobState.STOPPING, "")
-                      : wider.withCode(code, null);
+                  if (record.state() == JobState.RUNNING) {
+                    return wider
+                        .withCode(record.spec().code(), code)
+                        .withState(JobState.STOPPING, "");
+                  }
+                  // Otherwise the old code has batches to replay, which it does when the job is
+                  // resumed.
+                  boolean settled =
+                      record.state() == JobState.STOPPED
+                          || record.originMs() == JobRecord.NO_ORIGIN;
+                  return settled
+                      ? wider.withCode(code, null)
+                      : wider.withCode(record.spec().code(), code);
                 },
                 done),
         done::completeExceptionally);
+  }
+
+  private static void requireUpgradable(JobRecord record) {
+    Requests.requireState(
+        record, JobState.RUNNING, JobState.STOPPED, JobState.FAILED, JobState.CANCELLED);
   }
 
   private static void answerForTakenName(
@@ -186,22 +216,11 @@ record Intake(Term term) {
 
   private void prepare(
       Callable<Tried> trial,
+      Supplier<@Nullable Activity> activity,
       byte[] jar,
       Consumer<Tried> ready,
       Consumer<IllegalArgumentException> refused) {
-    Strand strand = term.scope().world().strand("intake");
-    strand.execute(
-        () -> {
-          try {
-            Tried tried = trial.call();
-            term.scope().execute(() -> storeJar(tried, jar, ready));
-          } catch (Exception | LinkageError | VirtualMachineError | AssertionError e) {
-            String message =
-                e instanceof Exception && e.getMessage() != null ? e.getMessage() : e.toString();
-            term.scope().execute(() -> refused.accept(new IllegalArgumentException(message, e)));
-          }
-        });
-    strand.close();
+    Errand.run(term, trial, activity, tried -> storeJar(tried, jar, ready), refused);
   }
 
   private void storeJar(Tried tried, byte[] jar, Consumer<Tried> ready) {

@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import takt.base.Loop;
+import takt.engine.job.Code;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
 import takt.engine.job.Submission;
@@ -76,8 +77,34 @@ final class Requests implements Admin {
   }
 
   @Override
-  public CompletableFuture<Void> resume(String job) {
-    return move(job, JobState.RUNNING, JobState.STOPPED, JobState.FAILED, JobState.CANCELLED);
+  public CompletableFuture<Void> resume(String job, boolean acceptReplay) {
+    return inTerm(
+        (term, done) -> find(term, job).change(record -> resumed(record, acceptReplay), done));
+  }
+
+  /**
+   * An upgrade that waits goes on as it does for a running job: with a checkpoint by the old code.
+   */
+  private static JobRecord resumed(JobRecord record, boolean acceptReplay) {
+    boolean underWay =
+        record.state() == JobState.RUNNING
+            || (record.state() == JobState.STOPPING && record.upgrade() != null);
+    if (underWay) {
+      return record;
+    }
+    requireState(record, JobState.STOPPED, JobState.FAILED, JobState.CANCELLED);
+    JobRecord next = record;
+    if (acceptReplay) {
+      // The newest code gives the best state, and the old may be unable to run at all. But a replay
+      // has the stages that were recorded.
+      Code old = record.spec().code();
+      Code latest = record.latestCode();
+      next =
+          record.withCode(
+              latest.stages().size() == old.stages().size() ? latest : old,
+              latest.afterAnyReplay());
+    }
+    return next.withState(next.upgrade() == null ? JobState.RUNNING : JobState.STOPPING, "");
   }
 
   @Override
@@ -108,7 +135,18 @@ final class Requests implements Admin {
                     + " characters; the limit is "
                     + MAX_PARAMETER_BYTES);
           }
-          find(term, job).setParameter(name, json, done);
+          JobDriver driver = find(term, job);
+          requireState(
+              driver.record(),
+              JobState.RUNNING,
+              JobState.STOPPED,
+              JobState.FAILED,
+              JobState.CANCELLED);
+          if (driver.record().state() == JobState.RUNNING) {
+            driver.setParameter(name, json, done);
+          } else {
+            new IdleSetting(term, driver, name, json, done).apply();
+          }
         });
   }
 
@@ -166,7 +204,7 @@ final class Requests implements Admin {
                         return record;
                       }
                       requireState(record, from);
-                      return record.withState(to, "").withCode(record.spec().code(), null);
+                      return record.withState(to, "");
                     },
                     done));
   }

@@ -140,7 +140,9 @@ final class Term {
   }
 
   void add(JobRecord record, int version) {
-    jobs.put(record.id(), new JobDriver(this, record, version));
+    JobDriver job = new JobDriver(this, record, version);
+    jobs.put(record.id(), job);
+    new Modernizer(this, job).review();
   }
 
   void remove(JobDriver job) {

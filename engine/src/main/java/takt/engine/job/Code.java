@@ -17,6 +17,7 @@ import takt.store.BlockRef;
  * @param shape see {@link takt.runtime.Program#shape}
  * @param stages the names of the first batch's stages, for display
  * @param restOfJar its blocks after the first
+ * @param acceptsReplay whether it takes over the state of a replay that is not checked
  */
 public record Code(
     String name,
@@ -26,13 +27,15 @@ public record Code(
     String shape,
     List<String> stages,
     @Since(2) Semantics semantics,
-    @Since(2) List<Piece> restOfJar) {
+    @Since(2) List<Piece> restOfJar,
+    @Since(2) boolean acceptsReplay) {
   /** A block whose name follows from the first one's; see {@link JarBlocks}. */
   public record Piece(int sizeBytes, int checksum) {}
 
   /** Code that has not been loaded or stored yet. */
   public static Code untried(String name, Map<String, String> options, int revision) {
-    return new Code(name, null, options, revision, "", List.of(), Semantics.LATEST, List.of());
+    return new Code(
+        name, null, options, revision, "", List.of(), Semantics.LATEST, List.of(), false);
   }
 
   /** In order, and none for a built-in job. */
@@ -53,10 +56,17 @@ public record Code(
             .skip(1)
             .map(block -> new Piece(block.sizeBytes(), block.checksum()))
             .toList();
-    return new Code(name, blocks.get(0), options, revision, shape, stages, semantics, rest);
+    return new Code(
+        name, blocks.get(0), options, revision, shape, stages, semantics, rest, acceptsReplay);
   }
 
   public Code withShape(String itsShape, List<String> itsStages) {
-    return new Code(name, jar, options, revision, itsShape, itsStages, semantics, restOfJar);
+    return new Code(
+        name, jar, options, revision, itsShape, itsStages, semantics, restOfJar, acceptsReplay);
+  }
+
+  /** The same code as the next revision, to take over from a replay that may differ. */
+  public Code afterAnyReplay() {
+    return new Code(name, jar, options, revision + 1, shape, stages, semantics, restOfJar, true);
   }
 }

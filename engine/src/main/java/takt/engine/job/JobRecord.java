@@ -14,7 +14,7 @@ import takt.runtime.OutputSchema;
  * conditional on its version, so any write to it fences the running attempt.
  *
  * @param failure why the job failed; empty otherwise
- * @param upgrade the code to go on with once the job has stopped
+ * @param upgrade the code to go on with once the old code has taken a checkpoint
  * @param originMs the Unix time at which batch 0 opens, or {@link #NO_ORIGIN}
  * @param parameters oldest first
  * @param earlierCode the revisions that upgrades replaced, oldest first, for replays
@@ -59,6 +59,16 @@ public record JobRecord(
 
   public long id() {
     return spec.id();
+  }
+
+  /** The code that the job's next batch will run. */
+  public Code latestCode() {
+    return upgrade == null ? spec.code() : upgrade;
+  }
+
+  /** Whether a replay may give other results than were committed. */
+  public boolean acceptsReplay() {
+    return upgrade != null && upgrade.acceptsReplay();
   }
 
   /** When a paced batch's interval ends. */

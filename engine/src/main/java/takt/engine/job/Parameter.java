@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** A value that a running job's parameter has from one batch on. Part of the lineage. */
 public record Parameter(String name, String json, long fromBatch) {
@@ -18,6 +19,14 @@ public record Parameter(String name, String json, long fromBatch) {
                             later.name.equals(p.name)
                                 && later.fromBatch > p.fromBatch
                                 && later.fromBatch <= batch))
+        .toList();
+  }
+
+  /** The history with this value, in place of any that an export has brought for later batches. */
+  public List<Parameter> addedTo(List<Parameter> history) {
+    return Stream.concat(
+            history.stream().filter(p -> !p.name.equals(name) || p.fromBatch <= fromBatch),
+            Stream.of(this))
         .toList();
   }
 

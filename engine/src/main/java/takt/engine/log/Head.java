@@ -28,7 +28,7 @@ public record Head(
     Checkpoint older,
     List<Page> pages,
     long[] tail) {
-  public static final StoredFormat<Head> FORMAT = new StoredFormat<>("log head", 1, Head.class);
+  public static final StoredFormat<Head> FORMAT = new StoredFormat<>("log head", 2, Head.class);
   public static final Head EMPTY =
       new Head(
           Fence.NONE,

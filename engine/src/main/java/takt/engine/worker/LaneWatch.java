@@ -14,7 +14,7 @@ import takt.runtime.JobFailedException;
 final class LaneWatch {
   private static final String TOPIC = "a call of the job's code";
 
-  /** How long a call may hold up the next attempt of a job that is to go on. */
+  /** How long a call may hold up the next attempt, or the replay that a stop needs. */
   private static final int LIMIT_LOOKS = 30;
 
   private static final String OUTAGE_TOPIC = "the I/O of the job's code";
@@ -68,8 +68,11 @@ final class LaneWatch {
         continue;
       }
       stuck = watchdog.stuckIn();
-      if (lanes.runsAbandonedTask(index)) {
+      boolean abandoned = lanes.runsAbandonedTask(index);
+      if (abandoned || stopping) {
         heldUp = stuck;
+      }
+      if (abandoned) {
         if (stopping) {
           watchdog.force();
         } else {
@@ -91,7 +94,7 @@ final class LaneWatch {
       onFailure.accept(
           new JobFailedException(
               heldUp
-                  + ", has not returned, and has held up a recovery for "
+                  + ", has not returned, and has held up a recovery or a stop for  "
                   + LIMIT_LOOKS
                   + " s; upgrade the job to code that returns, and resume it"));
     }

@@ -40,6 +40,10 @@ final class JobRoutes {
     routes.add("POST", "/v1/jobs/{name}/cancel", request -> act(request, admin::cancel));
     routes.add("POST", "/v1/jobs/{name}/stop", request -> act(request, admin::stop));
     routes.add("POST", "/v1/jobs/{name}/resume", request -> act(request, admin::resume));
+    routes.add(
+        "POST",
+        "/v1/jobs/{name}/accept-replay",
+        request -> act(request, name -> admin.resume(name, true)));
     routes.add("POST", "/v1/jobs/{name}/upgrade", withJar(this::upgrade));
     routes.add("POST", "/v1/jobs/{name}/retain", this::retain);
     routes.add("DELETE", "/v1/jobs/{name}", request -> act(request, admin::delete));

@@ -1,0 +1,50 @@
+package takt.engine.commit;
+
+import takt.engine.job.JobRecord;
+import takt.engine.log.Head;
+import takt.engine.log.Totals;
+import takt.runtime.ErrorBudget;
+import takt.runtime.JobFailedException;
+
+/**
+ * Holds each batch against the {@link ErrorBudget} before it is committed. The debt is part of the
+ * log, so neither faults nor placement change which batch stops a job.
+ */
+final class ErrorLedger {
+  private long debt;
+
+  /** New code starts without the old code's debt. */
+  private boolean forgiven;
+
+  /**
+   * @param head the log as the attempt found it
+   */
+  ErrorLedger(JobRecord job, Head head) {
+    debt = head.totals().errorDebt();
+    forgiven =
+        head.checkpoint().batch() == head.committed()
+            && head.checkpoint().revision() != job.spec().code().revision();
+  }
+
+  /**
+   * Returns the totals to commit, or throws {@link JobFailedException}.
+   *
+   * @param iteration whether the batch meets the same records as others, and so counts alone
+   */
+  Totals admit(long batch, Receipt receipt, boolean iteration) {
+    long before = debt;
+    long after =
+        ErrorBudget.debtAfter(
+            forgiven || iteration ? 0 : before, receipt.totals().records(), receipt.errors());
+    if (ErrorBudget.isExceeded(after)) {
+      throw new JobFailedException(
+          (iteration ? "an iteration" : "batch " + batch)
+              + " is not committed, since "
+              + ErrorBudget.complaint(receipt.errors())
+              + ". Mend the cause, with `takt upgrade` or `takt set` if need be, and `takt resume` the job. Code that means to reject a record throws RejectedException");
+    }
+    forgiven = false;
+    debt = iteration ? 0 : after;
+    return receipt.totals().withErrorDebt(debt - before);
+  }
+}

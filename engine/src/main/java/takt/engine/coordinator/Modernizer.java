@@ -1,0 +1,54 @@
+package takt.engine.coordinator;
+
+import java.util.concurrent.CompletableFuture;
+import takt.api.connector.Semantics;
+import takt.engine.job.Code;
+import takt.engine.job.JarBlocks;
+import takt.engine.job.JobState;
+import takt.engine.meta.Scope;
+
+/** Upgrades a job of an earlier release to its own code, so that it gets the latest semantics. */
+record Modernizer(Term term, JobDriver job) {
+  private static final long CHECK_MS = 500;
+  private static final long AFTER_REFUSAL_MS = 60_000;
+
+  /** Goes on until the job has them, or is deleted. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  void review() {
+    Code code = job.record().spec().code();
+    Scope scope = term.scope();
+    if (code.semantics() == Semantics.LATEST || !term.jobs().contains(job)) {
+      return;
+    }
+    if (job.record().state() != JobState.RUNNING) {
+      scope.after(CHECK_MS, this::review);
+      return;
+    }
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    done.whenComplete(
+        (nothing, refusal) -> {
+          if (refusal != null) {
+            term.office()
+                .events()
+                .add(
+                    Insight.Kind.JOB,
+                    job.record().spec().name(),
+                    "still computes as in the release that it was submitted to: "
+                        + refusal.getMessage());
+          }
+          scope.after(refusal == null ? CHECK_MS : AFTER_REFUSAL_MS, this::review);
+        });
+    new JarBlocks(term.scope(), term.office().blocks())
+        .fetch(
+            code,
+            jar -> {
+              // A user's request may have come while the jar was fetched.
+              if (job.record().state() == JobState.RUNNING
+                  && job.record().latestCode().equals(code)) {
+                new Intake(term).upgrade(job, code.name(), jar, code.options(), done);
+              } else {
+                done.complete(null);
+              }
+            });
+  }
+}
