@@ -58,20 +58,21 @@ class LostCopiesTest {
 
   @Test
   void aNewLeaderFallsBackForAnAttemptThatItTookOver() {
-    run.until(100);
+    int first = 1 - run.until(100).ledger().head().checkpoint().side();
     workers.forEach(worker -> worker.machine().kill());
     // The indexes have five copies, so the attempt starts and then waits for chunks.
-    workers.subList(0, 3).forEach(worker -> worker.machine().disk().wipe());
+    workers.subList(first, first + 3).forEach(worker -> worker.machine().disk().wipe());
     workers.forEach(Node::start);
     trial.await(
         () -> events().stream().anyMatch(text -> text.contains("rebuilding 256")),
         20_000,
         () -> "no attempt began");
-    trial.sim().runFor(100);
+    // Until the standby has had a heartbeat of each worker.
+    trial.sim().runFor(600);
     requireNonNull(trial.cluster().leader()).machine().kill();
     run.finish();
     assertThat(events())
-        .anyMatch(text -> text.contains("as it runs"))
+        .anyMatch(text -> text.contains("an earlier leader's attempt waits"))
         .anyMatch(text -> text.contains("no worker in reach has key group"));
   }
 
