@@ -274,11 +274,7 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
 
   @Override
   public void fail(String why) {
-    change(
-        now ->
-            now.state().isActive()
-                ? now.withState(JobState.FAILED, why).withCode(now.spec().code(), null)
-                : now);
+    change(now -> now.state().isActive() ? now.withState(JobState.FAILED, why) : now);
   }
 
   @Override
@@ -432,20 +428,15 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
     List<Setting> taken = List.copyOf(settings);
     settings.clear();
     long from = head.committed() + 1;
-    List<Parameter> history =
-        new ArrayList<>(Parameter.neededFrom(record.parameters(), head.firstKept()));
-    // An export may have brought values for later batches, which a new setting overrides.
-    taken.forEach(
-        setting -> history.removeIf(p -> p.name().equals(setting.name()) && p.fromBatch() > from));
-    taken.forEach(setting -> history.add(new Parameter(setting.name(), setting.json(), from)));
+    List<Parameter> history = Parameter.neededFrom(record.parameters(), head.firstKept());
+    for (Setting setting : taken) {
+      history = new Parameter(setting.name(), setting.json(), from).addedTo(history);
+    }
     JobRecord next = record.withParameters(history);
     if (taken.isEmpty()) {
       done.run();
     } else if (head.ended() || JobRecord.FORMAT.encode(next).length > MAX_RECORD_BYTES) {
-      String why =
-          head.ended()
-              ? "the job has ended"
-              : "the history of the job's parameters is full until retention removes older batches";
+      String why = head.ended() ? "the job has ended" : IdleSetting.HISTORY_FULL;
       taken.forEach(
           setting -> setting.done().completeExceptionally(new IllegalArgumentException(why)));
       done.run();
