@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  * and no call waits for the network. A future fails with a {@link LogException}.
  *
  * <p>Several workers may append to one log at once, and a request may arrive late. They all have
- * the same entry for an index, so {@link #wants} and {@link #logOf} must give the same answers on
- * every machine, for as long as the job lives.
+ * the same entry for an index, so {@link #spreadOf} and {@link #logOf} must give the same answers
+ * on every machine, for as long as the job lives.
  */
 public interface Logs extends AutoCloseable {
   /**
@@ -50,12 +50,12 @@ public interface Logs extends AutoCloseable {
   int width();
 
   /**
-   * Whether a piece of a batch is to be published.
+   * How the rows of a piece of a batch are spread; null if the sink had them before its opening.
    *
    * @param piece the index of a block in its manifest; 0 for the rows in the manifest itself
    */
-  default boolean wants(long batch, int piece) {
-    return true;
+  default @Nullable Spread spreadOf(long batch, int piece, Spread usual) {
+    return usual;
   }
 
   /** The log of the cursor's row. */

@@ -152,9 +152,9 @@ final class Standstill {
       sinkMovedAtMs = nowMs();
     } else if (nowMs() >= askSinkAtMs) {
       askSinkAtMs = Long.MAX_VALUE;
-      Published.read(
+      Published.readSettled(
           new Meta(scope),
-          record.spec(),
+          record,
           through -> {
             askSinkAtMs = nowMs() + ASK_SINK_MS;
             if (through > published) {

@@ -387,9 +387,9 @@ final class Supervision {
   }
 
   private void whenPublished(long batch, Runnable done) {
-    Published.read(
+    Published.readSettled(
         new Meta(scope),
-        job.spec(),
+        job,
         through -> {
           if (through >= batch) {
             done.run();

@@ -2,6 +2,7 @@ package takt.engine.log;
 
 import java.util.function.LongConsumer;
 import takt.base.StoredFormat;
+import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
 import takt.engine.meta.Meta;
 import takt.engine.meta.Paths;
@@ -21,6 +22,27 @@ public record Published(long throughBatch) {
       return new Published(shownBatch - 1);
     }
     return new Published(head.firstIteration() < 0 ? -1 : head.firstIteration() + shownBatch - 1);
+  }
+
+  /**
+   * Like {@link #read}, but nothing is due while an iterative job loads: the load's rows show with
+   * iteration 0.
+   */
+  public static void readSettled(Meta meta, JobRecord job, LongConsumer throughBatch) {
+    if (!job.traits().iterates()) {
+      read(meta, job.spec(), throughBatch);
+      return;
+    }
+    meta.latest(
+        Paths.head(job.id()),
+        found -> {
+          Head head = found == null ? Head.EMPTY : Head.FORMAT.decode(found.data());
+          if (head.shownCommitted(true) < 0) {
+            throughBatch.accept(head.committed());
+          } else {
+            read(meta, job.spec(), throughBatch);
+          }
+        });
   }
 
   /** Reads the progress of a job, which is boundless if its sink is not an outside one. */

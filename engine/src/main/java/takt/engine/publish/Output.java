@@ -12,7 +12,7 @@ record Output(WholeBatch whole, List<Piece> pieces) {
   /**
    * Rows of any outputs: those of a block, or without one, these bytes.
    *
-   * @param index see {@link takt.api.connector.Logs#wants}
+   * @param index see {@link takt.api.connector.Logs#spreadOf}
    */
   record Piece(int index, @Nullable BlockRef block, byte[] rows) {
     long sizeBytes() {

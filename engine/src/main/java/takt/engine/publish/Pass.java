@@ -46,9 +46,7 @@ final class Pass {
     this.isOwn = isOwn;
     this.done = done;
     Workshop shop = site.shop();
-    output.pieces().stream()
-        .filter(piece -> shop.logs.wants(output.whole().batch(), piece.index()))
-        .forEach(waiting::add);
+    waiting.addAll(output.pieces());
     benches =
         shop.benches(Math.max(1, Math.min(waiting.size(), output.sizeBytes() / BYTES_A_BENCH)));
     benches.forEach(
@@ -95,7 +93,7 @@ final class Pass {
     Pile pile = piles.get(turn);
     bench.run(
         site.scope(),
-        () -> bench.sift(output, rows, isOwn, pile),
+        () -> bench.sift(output, piece.index(), rows, isOwn, pile),
         sifted -> {
           open--;
           openBytes -= piece.sizeBytes();

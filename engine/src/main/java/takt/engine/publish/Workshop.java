@@ -37,9 +37,9 @@ final class Workshop {
     }
 
     /** Counts all rows of a piece, and piles up those of some logs. Only for this bench's tasks. */
-    Pile sift(Output batch, byte[] piece, IntPredicate isOwn, Pile pile) {
-      Logs.Spread spread = spread(batch);
-      for (int output = 0; output < cursors.size(); output++) {
+    Pile sift(Output batch, int index, byte[] piece, IntPredicate isOwn, Pile pile) {
+      Logs.Spread spread = logs.spreadOf(batch.whole().batch(), index, spread(batch));
+      for (int output = 0; spread != null && output < cursors.size(); output++) {
         SinkContext.Output shape = shapes.get(output);
         boolean hasOrigin = shape.hasOrigin();
         RowCursor row = cursors.get(output).open(piece);

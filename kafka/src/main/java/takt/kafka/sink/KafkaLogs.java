@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
+import org.jspecify.annotations.Nullable;
 import takt.api.connector.Logs;
 import takt.api.connector.Rows;
 import takt.api.connector.SinkContext;
@@ -51,10 +52,17 @@ final class KafkaLogs implements Logs {
     return topics.stream().mapToInt(topic -> topic.plan.partitions()).max().orElseThrow();
   }
 
-  /** A shard of version 1 took every n-th block of each batch. */
+  /**
+   * A shard of version 1 took every n-th block of each batch. While another shard is ahead of it,
+   * its rows keep to its own partition, since the others already hold later batches.
+   */
   @Override
-  public boolean wants(long batch, int piece) {
-    return oldShards.isEmpty() || batch >= oldShards.get(piece % oldShards.size());
+  public @Nullable Spread spreadOf(long batch, int piece, Spread usual) {
+    if (oldShards.stream().allMatch(next -> next <= batch)) {
+      return usual;
+    }
+    int shard = piece % oldShards.size();
+    return batch < oldShards.get(shard) ? null : new Spread(shard, 1);
   }
 
   @Override

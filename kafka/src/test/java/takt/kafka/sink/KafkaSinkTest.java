@@ -257,8 +257,13 @@ class KafkaSinkTest {
       assertThat(begin(sink).firstBatch()).isEqualTo(5);
       assertThatThrownBy(odd::commitTransaction).isInstanceOf(KafkaException.class);
     }
-    assertThat(List.of(logs.wants(5, 1), logs.wants(6, 1), logs.wants(6, 2), logs.wants(7, 2)))
-        .containsExactly(false, true, false, true);
+    Logs.Spread wide = new Logs.Spread(8, 8);
+    assertThat(logs.spreadOf(5, 1, wide)).isNull();
+    assertThat(logs.spreadOf(6, 2, wide)).isNull();
+    assertThat(logs.spreadOf(6, 3, wide))
+        .as("partition 0 may hold later rows")
+        .isEqualTo(new Logs.Spread(1, 1));
+    assertThat(logs.spreadOf(7, 2, wide)).isEqualTo(wide);
     append(0, logs.find(0, starts.get(0)).get(), "appended");
     assertThat(values(topic)).containsExactly("committed", "committed too", "appended");
     assertThat(sink.filled()).isEqualTo(new ShardProgress(7, 5));
