@@ -6,44 +6,51 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import kafka.server.KafkaConfig;
-import kafka.server.KafkaRaftServer;
-import org.apache.kafka.common.utils.Time;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import org.apache.kafka.common.utils.internals.Exit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One running broker. */
+/**
+ * One broker. It catches up and runs Kafka, and does both again when Kafka's files turn out to be
+ * damaged or its disk has been full.
+ */
 public final class Broker implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Broker.class);
+  private static final Duration LONGEST_STOP = Duration.ofMinutes(1);
 
-  /** How long a broker that is told to end may take to hand over its partitions. */
-  private static final long HANDOVER_MS = 4_000;
-
+  private final BrokerOptions options;
+  private final Map<String, String> overrides;
   private final FileChannel lock;
-  private final CatchUpServer catchUp;
-  private final Patrol patrol;
-  private final Seals seals;
-  private final Leaders leaders;
-  private final KafkaRaftServer kafka;
+  private final LogFolder folder;
+  private final CatchUpServer server;
 
-  private Broker(
-      FileChannel lock,
-      CatchUpServer catchUp,
-      Patrol patrol,
-      Seals seals,
-      Leaders leaders,
-      KafkaRaftServer kafka) {
-    this.lock = lock;
-    this.catchUp = catchUp;
-    this.patrol = patrol;
-    this.seals = seals;
-    this.leaders = leaders;
-    this.kafka = kafka;
+  /** Why Kafka must start again. One reason is enough, so further ones are dropped. */
+  private final BlockingQueue<String> restart = new ArrayBlockingQueue<>(1);
+
+  private volatile @Nullable RunningKafka kafka;
+
+  private Broker(BrokerOptions options, Map<String, String> overrides) throws IOException {
+    requireTlsOffLoopback(options);
+    Patches.apply();
+    this.options = options;
+    this.overrides = overrides;
+    lock = lock(options.dir());
+    folder = new LogFolder(options.dir());
+    try {
+      new Identity(options, folder).establish();
+      folder.takeOver();
+      server = new CatchUpServer(options, folder);
+    } catch (IOException | RuntimeException e) {
+      lock.close();
+      throw e;
+    }
   }
 
   /**
@@ -72,52 +79,35 @@ public final class Broker implements Closeable {
 
   private static void run(BrokerOptions options, Map<String, String> overrides)
       throws IOException, InterruptedException {
-    try (Broker broker = start(options, overrides)) {
-      Runtime.getRuntime().addShutdownHook(new Thread(broker::handOver));
-      broker.kafka.awaitShutdown();
+    Broker broker = new Broker(options, overrides);
+    Exit.setHaltProcedure(broker::halt);
+    Runtime.getRuntime()
+        .addShutdownHook(new Thread(() -> broker.stopWithin(RunningKafka.HANDOVER)));
+    broker.serve();
+    while (true) {
+      LOG.warn("Kafka stops, and starts again once it has caught up: {}", broker.restart.take());
+      if (!broker.stopWithin(LONGEST_STOP)) {
+        throw new IOException("Kafka did not stop. Start this broker again");
+      }
+      broker.folder.takeOver();
+      broker.serve();
     }
   }
 
   /**
-   * Returns once the broker serves clients, which needs the other members to be started too.
+   * Returns once the broker serves clients, which needs the other members to be started too. Unlike
+   * {@link #run}, it never starts Kafka a second time.
    *
    * @param overrides Kafka settings that replace Takt's
    */
   public static Broker start(BrokerOptions options, Map<String, String> overrides)
       throws IOException, InterruptedException {
-    requireTlsOffLoopback(options);
-    Patches.apply();
-    FileChannel lock = lock(options.dir());
-    LogFolder folder = new LogFolder(options.dir());
-    Seals seals;
+    Broker broker = new Broker(options, overrides);
     try {
-      seals = new Seals(folder);
-      new Survey(options, folder, seals).run();
-    } catch (IOException | RuntimeException e) {
-      lock.close();
-      throw e;
-    }
-    CatchUpServer catchUp = new CatchUpServer(options, folder);
-    try {
-      List<Mender.Donor> donors = new ArrayList<>(Peer.of(options));
-      donors.add(folder); // It may still hold what is damaged in a log that is taken in its place.
-      Path scratch = options.dir().resolve("patch");
-      Mender mender = new Mender(donors, scratch);
-      new CatchUp(options, folder, mender, new Refill(donors, scratch), seals).await();
-      var settings = BrokerSettings.of(options, folder.root());
-      settings.putAll(overrides);
-      KafkaRaftServer kafka = startKafka(KafkaConfig.fromProps(settings, false), options.dir());
-      catchUp.announceServing();
-      LOG.info("Broker {} serves clients on {}", options.index(), options.self().clientAddress());
-      Patrol patrol = new Patrol(folder, mender);
-      patrol.start();
-      seals.start();
-      Leaders leaders = new Leaders(options);
-      leaders.start();
-      return new Broker(lock, catchUp, patrol, seals, leaders, kafka);
+      broker.serve();
+      return broker;
     } catch (IOException | RuntimeException | InterruptedException e) {
-      catchUp.close();
-      lock.close();
+      broker.close();
       throw e;
     }
   }
@@ -125,40 +115,62 @@ public final class Broker implements Closeable {
   @Override
   public void close() throws IOException {
     try (lock;
-        catchUp;
-        patrol;
-        seals;
-        leaders) {
-      kafka.shutdown();
-      kafka.awaitShutdown();
+        server) {
+      stop();
     }
   }
 
-  private static KafkaRaftServer startKafka(KafkaConfig config, Path dir) throws IOException {
-    try {
-      var kafka = new KafkaRaftServer(config, Time.SYSTEM);
-      kafka.startup();
-      return kafka;
-    } catch (RuntimeException e) {
-      LOG.error("Kafka did not start", e);
-      throw new IOException(
-          ("Kafka did not start on %s: %s. If that folder is damaged and other brokers have its"
-                  + " data, move it away and start the broker again")
-              .formatted(dir, e.getMessage()),
-          e);
+  private void serve() throws IOException, InterruptedException {
+    awaitRoom();
+    new CatchUp(options, folder).await();
+    restart.clear();
+    kafka = new RunningKafka(options, overrides, folder, this::askForRestart);
+    server.announce(true);
+    LOG.info("Broker {} serves clients on {}", options.index(), options.self().clientAddress());
+  }
+
+  private void awaitRoom() throws InterruptedException {
+    for (int seconds = 0; Room.of(folder.root()) == Room.NONE; seconds++) {
+      if (seconds % 10 == 0) {
+        LOG.warn("Not serving yet: the disk of {} is full. Add room", folder);
+      }
+      Thread.sleep(1_000);
     }
   }
 
-  /** Kafka waits minutes for a quorum that has stopped too, though all it holds is on disk. */
-  private void handOver() {
-    Thread shutdown = new Thread(kafka::shutdown);
-    shutdown.start();
+  private void askForRestart(String reason) {
+    var unused = restart.offer(reason);
+  }
+
+  /** Kafka ends the process when a write fails. If the disk is just full, only Kafka need stop. */
+  private void halt(int status, @Nullable String message) {
+    if (Room.of(folder.root()) != Room.NONE) {
+      Runtime.getRuntime().halt(status);
+    }
+    askForRestart("its disk is full");
+    throw new IllegalStateException("the disk is full");
+  }
+
+  private void stop() {
+    server.announce(false);
+    RunningKafka running = kafka;
+    if (running != null) {
+      running.close();
+      kafka = null;
+    }
+  }
+
+  /** All that Kafka holds is on disk, so nothing is lost if the process ends before it stops. */
+  private boolean stopWithin(Duration limit) {
+    Thread stopping = new Thread(this::stop, "stop");
+    stopping.setDaemon(true);
+    stopping.start();
     try {
-      shutdown.join(HANDOVER_MS);
-      seals.round();
+      stopping.join(limit.toMillis());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+    return kafka == null;
   }
 
   private static void requireTlsOffLoopback(BrokerOptions options) throws IOException {

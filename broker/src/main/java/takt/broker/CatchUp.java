@@ -1,60 +1,53 @@
 package takt.broker;
 
-import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.concurrent.ExecutionException;
+import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.common.Node;
-import org.apache.kafka.common.TopicPartitionInfo;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import takt.broker.LogFolder.Copy;
+import takt.broker.Choice.Claim;
+import takt.broker.Partitions.Partition;
+import takt.broker.Rebuild.Source;
 
 /**
- * What a broker does before Kafka starts on it, because its disk may be old or empty.
+ * What a broker does before Kafka starts on it, because its disk may be old, empty or damaged.
  *
  * <p>Kafka trusts such a disk in two places. The broker votes on metadata that it has forgotten.
  * And when all of a partition's replicas have crashed, the last leader leads again, and the others
- * cut their logs down to match it. So a broker first takes every log that another broker holds more
- * of. Where the others serve all its partitions without it, Kafka's own replication is safe, and
- * only the metadata is taken.
+ * cut their logs down to match it. So a broker takes the newest metadata, and makes each of its
+ * partitions equal to the {@link Choice best copy}. Any election is then safe. A sound copy that
+ * cannot be elected, because others serve the partition, is left to Kafka's own replication.
  */
 final class CatchUp {
   private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
-  private static final long RETRY_MS = 100;
-  private static final Duration HANDOVER = Duration.ofSeconds(6);
+  private static final Pattern TOPIC_ID = Pattern.compile("version: 0\ntopic_id: [\\w-]{22}");
+  private static final long RETRY_MS = 200;
   private static final Duration REPORT_EVERY = Duration.ofSeconds(10);
 
-  /** What a peer holds. */
-  private record Holding(Peer peer, Map<String, Copy> copies) {}
+  /** How long the others are given to notice that this broker has gone. */
+  private static final Duration HANDOVER = Duration.ofSeconds(6);
 
   private final BrokerOptions options;
   private final LogFolder folder;
-  private final Mender mender;
-  private final Refill refill;
-  private final Seals seals;
   private final List<Peer> peers;
   private final long startNanos = System.nanoTime();
   private long reportedNanos = startNanos;
 
-  CatchUp(BrokerOptions options, LogFolder folder, Mender mender, Refill refill, Seals seals)
-      throws IOException {
+  CatchUp(BrokerOptions options, LogFolder folder) throws IOException {
     this.options = options;
     this.folder = folder;
-    this.mender = mender;
-    this.refill = refill;
-    this.seals = seals;
     peers = Peer.of(options);
   }
 
@@ -62,195 +55,179 @@ final class CatchUp {
   void await() throws InterruptedException {
     while (true) {
       try {
-        if (tryOnce()) {
-          refillAll();
-          seals.dropUnsealed(this::mendClosed);
-          Checkpoints.rewrite(folder);
-          return;
+        new Attempt().run();
+        return;
+      } catch (IOException | UncheckedIOException e) {
+        if (System.nanoTime() - reportedNanos > REPORT_EVERY.toNanos()) {
+          reportedNanos = System.nanoTime();
+          LOG.warn(
+              "Not serving yet: {}",
+              e.getClass() == IOException.class ? e.getMessage() : e.toString());
         }
-      } catch (IOException e) {
-        report("Catching up failed, and is tried again: " + e);
       }
       Thread.sleep(RETRY_MS);
     }
   }
 
-  private boolean tryOnce() throws IOException, InterruptedException {
-    List<Peer> answering = new ArrayList<>();
-    List<Peer> servingVoters = new ArrayList<>();
-    for (Peer peer : peers) {
-      Peer.State state = peer.state();
-      if (state != Peer.State.SILENT) {
-        answering.add(peer);
-      }
-      if (state == Peer.State.SERVING && options.ensemble().votes(peer.index())) {
-        servingVoters.add(peer);
-      }
-    }
-    if (2 * servingVoters.size() > options.ensemble().copies()) {
-      if (servedWithoutUs(servingVoters)) {
-        takeWhatIsAhead(servingVoters, false);
-        return true;
-      }
-      if (System.nanoTime() - startNanos < HANDOVER.toNanos()) {
-        return false;
-      }
-    }
-    if (answering.size() < peers.size() && !options.withoutMissing()) {
-      report(
-          "Waiting for "
-              + peers.stream().filter(peer -> !answering.contains(peer)).toList()
-              + ", which may hold newer data. Start it, or, if it is gone for good, start this"
-              + " broker with --without-missing");
-      return false;
-    }
-    takeWhatIsAhead(answering, true);
-    skipPastElections(answering);
-    return true;
-  }
+  /** One try, with what the other brokers say at that time. */
+  private final class Attempt {
+    private final int self = options.index();
+    private final Map<Integer, Peer> answering = new HashMap<>();
+    private final Set<Integer> serving = new HashSet<>();
+    private final List<Integer> voters =
+        IntStream.range(0, options.ensemble().copies()).boxed().toList();
+    private final Metadata own = folder.metadata();
+    private final List<Partitions> views = new ArrayList<>();
+    private final boolean quorumServes;
+    private final Metadata newest;
 
-  /** A broker that has forgotten an election could vote in it twice, or be told that it won. */
-  private void skipPastElections(List<Peer> answering) throws IOException {
-    int last = folder.electionEpoch();
-    for (Peer peer : answering) {
-      last = Math.max(last, peer.electionEpoch());
-    }
-    folder.enterElection(
-        last + 1, IntStream.range(0, options.ensemble().copies()).boxed().collect(toSet()));
-  }
-
-  /** Whether every partition of ours has a leader, and none could be handed to us as we are. */
-  private boolean servedWithoutUs(List<Peer> serving) throws InterruptedException {
-    String bootstrap =
-        serving.stream()
-            .map(peer -> options.ensemble().members().get(peer.index()).clientAddress())
-            .collect(joining(","));
-    Admin admin = Admin.create(BrokerSettings.client(bootstrap, options.tls()));
-    try {
-      return Leaders.partitions(admin).stream()
-          .filter(partition -> includesUs(partition.replicas().stream()))
-          .allMatch(this::isLedWithoutUs);
-    } catch (ExecutionException e) {
-      LOG.debug("Could not list the partitions", e);
-      return false;
-    } finally {
-      admin.close(Duration.ZERO);
-    }
-  }
-
-  private boolean isLedWithoutUs(TopicPartitionInfo partition) {
-    return partition.leader() != null
-        && !includesUs(Stream.concat(partition.isr().stream(), partition.elr().stream()));
-  }
-
-  private boolean includesUs(Stream<Node> nodes) {
-    return nodes.anyMatch(node -> node.id() == options.index());
-  }
-
-  private void takeWhatIsAhead(List<Peer> from, boolean all) throws IOException {
-    List<Holding> holdings = new ArrayList<>();
-    for (Peer peer : from) {
-      holdings.add(new Holding(peer, peer.copies(all)));
-    }
-    Map<String, Copy> ours = folder.copies(all);
-    // Of two topics with one name, the broker with the newer metadata holds the present one.
-    holdings.sort(
-        Comparator.comparingLong((Holding held) -> metadataOffset(held.copies())).reversed());
-    Map<String, List<Holding>> holders = new TreeMap<>();
-    for (Holding held : holdings) {
-      for (String log : held.copies().keySet()) {
-        holders.computeIfAbsent(log, unused -> new ArrayList<>()).add(held);
-      }
-    }
-    // The metadata goes last, so that a crash here does not make an old disk look new.
-    List<Holding> metadataHolders = holders.remove(LogFolder.METADATA_LOG);
-    Map<String, List<Holding>> elsewhere = new TreeMap<>();
-    for (var entry : holders.entrySet()) {
-      boolean mayBeOurs = entry.getValue().size() < options.ensemble().copies();
-      if (mayBeOurs || ours.containsKey(entry.getKey())) {
-        takeIfAhead(entry.getKey(), entry.getValue(), ours);
-      } else {
-        elsewhere.put(entry.getKey(), entry.getValue());
-      }
-    }
-    if (metadataHolders != null) {
-      takeIfAhead(LogFolder.METADATA_LOG, metadataHolders, ours);
-    }
-    // A broker that was never given one of our logs may have taken it already, as above.
-    if (!elsewhere.isEmpty()) {
-      KnownTopics topics = new KnownTopics(folder);
-      for (var entry : elsewhere.entrySet()) {
-        if (topics.wasGivenTo(entry.getKey(), options.index())) {
-          takeIfAhead(entry.getKey(), entry.getValue(), ours);
+    Attempt() throws IOException {
+      for (Peer peer : peers) {
+        Peer.State state = peer.state();
+        if (state != Peer.State.SILENT) {
+          answering.put(peer.index(), peer);
+        }
+        if (state == Peer.State.SERVING) {
+          serving.add(peer.index());
         }
       }
-    }
-  }
-
-  private void takeIfAhead(String log, List<Holding> newestFirst, Map<String, Copy> ours)
-      throws IOException {
-    Copy best = ours.getOrDefault(log, new Copy("", LogEnd.NONE));
-    long bestMetadata = metadataOffset(ours);
-    Peer source = null;
-    for (Holding held : newestFirst) {
-      Copy copy = held.copies().getOrDefault(log, best);
-      boolean sameTopic =
-          copy.topic().equals(best.topic()) || copy.topic().isEmpty() || best.topic().isEmpty();
-      long metadata = metadataOffset(held.copies());
-      if (sameTopic ? copy.end().isAheadOf(best.end()) : metadata > bestMetadata) {
-        best = copy;
-        bestMetadata = metadata;
-        source = held.peer();
-      }
-    }
-    if (source != null && best.end().offset() > 0) {
-      LOG.info("Taking {} up to offset {} from {}", log, best.end().offset(), source);
-      Path staged = source.fetch(log, folder);
-      // Ours may be the last copy of a segment that theirs lacks.
-      refill.fill(log, staged, folder.losses(log, staged));
-      mender.mendLog(log, staged, best.end().offset());
-      folder.replace(log);
-    }
-  }
-
-  /** A reader that asks for what lies before a log's start gets an error, so that may be left. */
-  private void refillAll() throws IOException {
-    for (String log : folder.logs()) {
-      Path path = folder.root().resolve(log);
-      for (Gaps.Gap gap : refill.fill(log, path, folder.losses(log, path))) {
-        String loss = log + " lacks " + gap + ", and no broker that answers has them all";
-        if (!gap.leading() && !options.withoutMissing()) {
-          throw new IOException(
-              loss
-                  + ". Put the segment back, or start this broker on an empty folder if others"
-                  + " serve the topic, or with --without-missing to do without those records");
+      quorumServes = 2 * voters.stream().filter(serving::contains).count() > voters.size();
+      List<Metadata> copies = new ArrayList<>(List.of(own));
+      for (int broker : reach(voters, quorumServes)) {
+        if (broker != self) {
+          Metadata theirs = donor(broker).metadata();
+          copies.add(theirs);
+          views.add(theirs.partitions());
         }
-        LOG.warn(loss);
       }
+      newest =
+          copies.stream()
+              .max(Comparator.comparing(Metadata::last, Metadata.BY_PROGRESS))
+              .orElseThrow();
     }
-  }
 
-  private void mendClosed(String log, Path segment, long endOffset) throws IOException {
-    try {
-      mender.mend(log, segment, endOffset, true, unused -> {});
-    } catch (IOException e) {
-      if (!options.withoutMissing()) {
+    void run() throws IOException {
+      boolean beyond = Metadata.BY_PROGRESS.compare(own.furthest(), newest.last()) > 0;
+      if ((beyond || (newest.last().to() == 0 && !folder.partitions().isEmpty()))
+          && !options.withoutMissing()) {
         throw new IOException(
-            e.getMessage() + ". With --without-missing, the rest of that segment is dropped", e);
+            folder.path(Metadata.LOG)
+                + " is damaged, and no other broker has it whole. Put its files back, or start"
+                + " this broker with --without-missing to do without what they held");
       }
-      LOG.warn(e.getMessage());
+      Partitions partitions = newest.partitions();
+      Map<String, Partition> ours = new HashMap<>(partitions.byLog());
+      ours.values().removeIf(partition -> !partition.isOn(self));
+      if (quorumServes
+          && System.nanoTime() - startNanos < HANDOVER.toNanos()
+          && !ours.keySet().stream().allMatch(this::isServedWithoutUs)) {
+        throw new IOException("the other brokers have not taken over yet");
+      }
+      for (var each : ours.entrySet()) {
+        catchUp(each.getKey(), each.getValue(), partitions.mayBeThinned(each.getValue()));
+      }
+      // The metadata goes last, so that a crash before it does not make an old disk look new.
+      storeMetadata();
+      folder.handOver(partitions.registration(self));
     }
-  }
 
-  private static long metadataOffset(Map<String, Copy> copies) {
-    Copy metadata = copies.get(LogFolder.METADATA_LOG);
-    return metadata == null ? -1 : metadata.end().offset();
-  }
+    private void catchUp(String log, Partition partition, boolean thinned) throws IOException {
+      Survey survey = folder.survey(log, thinned);
+      Copy ours = ofTopic(survey.copy(), partition);
+      String topic = Partitions.idFile(partition.topicId());
+      boolean served = isServedWithoutUs(log);
+      int rank = ours.rank();
+      if (!served || !survey.isWhole() || !ours.equals(survey.copy())) {
+        List<Claim> claims = new ArrayList<>();
+        List<Source> sources = new ArrayList<>();
+        for (int broker :
+            reach(IntStream.of(partition.state().replicas).boxed().toList(), served)) {
+          Copy copy = ofTopic(donor(broker).copy(log, thinned), partition);
+          claims.add(new Claim(copy, partition.hasInSync(broker)));
+          sources.add(new Source(donor(broker), copy));
+        }
 
-  private void report(String problem) {
-    if (System.nanoTime() - reportedNanos > REPORT_EVERY.toNanos()) {
-      reportedNanos = System.nanoTime();
-      LOG.warn(problem);
+        Copy best = Choice.best(claims);
+        int won = Choice.rankOfWinner(best, claims);
+        for (Source source : sources) {
+          if (source.copy().equals(best) && won > best.rank()) {
+            source.donor().raiseRank(log, won);
+          }
+        }
+        rank = ours.equals(best) ? won : rank;
+        Rebuild rebuild = new Rebuild(folder, log, survey, sources, best);
+        if (rebuild.isNeeded()) {
+          rebuild.run(topic, thinned, rank, options.withoutMissing());
+          return;
+        }
+      }
+      if (folder.partitions().contains(log)) {
+        survey.prepare(topic, survey.copy().start(), rank);
+      }
+    }
+
+    /** All the other voters must say so, since one alone may hold what is never committed. */
+    private boolean isServedWithoutUs(String log) {
+      return !views.isEmpty()
+          && views.stream()
+              .map(view -> view.byLog().get(log))
+              .allMatch(
+                  each ->
+                      each != null
+                          && serving.contains(each.state().leader)
+                          && !each.hasInSync(self));
+    }
+
+    /** A copy that plainly names an earlier topic of the same name counts as none. */
+    private Copy ofTopic(Copy copy, Partition partition) {
+      boolean other =
+          TOPIC_ID.matcher(copy.topic()).matches()
+              && !Identity.nearlyEqual(copy.topic(), Partitions.idFile(partition.topicId()));
+      return other ? Copy.NONE : copy;
+    }
+
+    /**
+     * A broker that does not vote starts with no election, and follows whoever leads. Nobody would
+     * ever follow it into a later one.
+     */
+    private void storeMetadata() throws IOException {
+      Path old = folder.path(Metadata.LOG);
+      Path staged = folder.stage();
+      newest.store(staged, new Identity(options, folder));
+      if (options.ensemble().votes(self)) {
+        List<Vote> others = new ArrayList<>();
+        for (Peer peer : answering.values()) {
+          if (voters.contains(peer.index())) {
+            others.add(peer.vote());
+          }
+        }
+        Vote.read(old).after(others, self).write(staged, voters.stream().collect(toSet()));
+      }
+      boolean broken = own.furthest().to() > own.last().to();
+      folder.replace(Metadata.LOG, broken ? Set.copyOf(Disk.list(old, ".*")) : Set.of());
+    }
+
+    /** This broker, and then those of a group that answer. All must, unless others serve. */
+    private List<Integer> reach(List<Integer> group, boolean served) throws IOException {
+      List<Peer> silent =
+          peers.stream()
+              .filter(peer -> group.contains(peer.index()) && !answering.containsKey(peer.index()))
+              .toList();
+      if (!silent.isEmpty() && !served && !options.withoutMissing()) {
+        throw new IOException(
+            "waiting for "
+                + silent
+                + ", which may hold newer data. Start it, or, if it is gone for good, start this"
+                + " broker with --without-missing");
+      }
+      List<Integer> reached = new ArrayList<>(List.of(self));
+      group.stream().filter(answering::containsKey).forEach(reached::add);
+      return reached;
+    }
+
+    private Donor donor(int broker) {
+      Peer peer = answering.get(broker);
+      return peer == null ? folder : peer;
     }
   }
 }

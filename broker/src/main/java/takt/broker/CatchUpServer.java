@@ -6,13 +6,10 @@ import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -23,16 +20,17 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Lets other brokers read this one's logs, before Kafka starts here and while it runs. It takes one
- * request a connection and changes nothing. {@link Peer} is the other end.
+ * request a connection and changes nothing but a log's {@link Rank}. {@link Peer} is the other end.
  */
 final class CatchUpServer implements Closeable {
-  static final int VERSION = 1;
+  static final int VERSION = 2;
   static final int STATE = 0;
-  static final int COPIES = 1;
-  static final int PARTS = 2;
-  static final int BYTES = 3;
-  static final int ELECTION = 4;
-  static final int BATCHES = 5;
+  static final int METADATA = 1;
+  static final int COPY = 2;
+  static final int READ = 3;
+  static final int VOTE = 4;
+  static final int ROOM = 5;
+  static final int RANK = 6;
 
   private static final Logger LOG = LoggerFactory.getLogger(CatchUpServer.class);
   private static final int MAX_CONNECTIONS = 64;
@@ -59,9 +57,9 @@ final class CatchUpServer implements Closeable {
     threads.execute(this::accept);
   }
 
-  /** From now on, tells those who ask that Kafka serves clients here. */
-  void announceServing() {
-    serving = true;
+  /** Sets what those who ask are told: whether Kafka serves clients here. */
+  void announce(boolean serving) {
+    this.serving = serving;
   }
 
   @Override
@@ -95,12 +93,19 @@ final class CatchUpServer implements Closeable {
       }
       switch (in.readByte()) {
         case STATE -> out.writeBoolean(serving);
-        case COPIES -> sendCopies(folder.copies(in.readBoolean()), out);
-        case PARTS -> sendParts(folder.parts(in.readUTF()), out);
-        case BYTES -> sendBytes(in, out);
-        case ELECTION -> out.writeInt(folder.electionEpoch());
-        case BATCHES ->
-            folder.batches(in.readUTF(), in.readUTF(), in.readLong(), in.readLong(), out);
+        case METADATA -> folder.metadata().write(out);
+        case COPY -> folder.copy(in.readUTF(), in.readBoolean()).write(out);
+        case READ -> sendBatches(in, out);
+        case VOTE -> {
+          Vote vote = folder.vote();
+          out.writeInt(vote.epoch());
+          out.writeInt(vote.leader());
+        }
+        case RANK -> {
+          folder.raiseRank(in.readUTF(), in.readInt());
+          out.writeByte(0);
+        }
+        case ROOM -> out.writeByte(serving ? Room.of(folder.root()).ordinal() : 0);
         default -> throw new IOException("unknown request");
       }
       out.flush();
@@ -109,35 +114,23 @@ final class CatchUpServer implements Closeable {
     }
   }
 
-  private static void sendCopies(Map<String, LogFolder.Copy> copies, DataOutputStream out)
-      throws IOException {
-    out.writeInt(copies.size());
-    for (var entry : copies.entrySet()) {
-      out.writeUTF(entry.getKey());
-      out.writeUTF(entry.getValue().topic());
-      out.writeInt(entry.getValue().end().epoch());
-      out.writeLong(entry.getValue().end().offset());
-    }
-  }
+  /** Sends pieces with their lengths, a zero, and then the offset that was reached. */
+  private void sendBatches(DataInputStream in, DataOutputStream out) throws IOException {
+    OutputStream pieces =
+        new OutputStream() {
+          @Override
+          public void write(int one) throws IOException {
+            write(new byte[] {(byte) one}, 0, 1);
+          }
 
-  private static void sendParts(List<String> parts, DataOutputStream out) throws IOException {
-    out.writeInt(parts.size());
-    for (String part : parts) {
-      out.writeUTF(part);
-    }
-  }
-
-  /** Sends a file, less the start that the other side already has. */
-  private void sendBytes(DataInputStream in, DataOutputStream out) throws IOException {
-    try (FileChannel file = FileChannel.open(folder.part(in.readUTF(), in.readUTF()))) {
-      long held = in.readLong();
-      int checksum = in.readInt();
-      long size = file.size();
-      boolean agrees = held > 0 && held <= size && LogFolder.tailChecksum(file, held) == checksum;
-      long from = agrees ? held : 0;
-      out.writeLong(from);
-      out.writeLong(size);
-      Channels.newInputStream(file.position(from)).transferTo(out);
-    }
+          @Override
+          public void write(byte[] bytes, int from, int length) throws IOException {
+            out.writeInt(length);
+            out.write(bytes, from, length);
+          }
+        };
+    long reached = folder.read(in.readUTF(), in.readLong(), in.readLong(), pieces);
+    out.writeInt(0);
+    out.writeLong(reached);
   }
 }

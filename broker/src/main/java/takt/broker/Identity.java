@@ -1,6 +1,5 @@
 package takt.broker;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.metadata.storage.Formatter;
 
 /** The files with which Kafka formats a folder. They follow from the broker's options. */
@@ -29,7 +29,7 @@ final class Identity {
   /** Writes whose folder this is, unless it is plainly another broker's. */
   void establish() throws IOException {
     Path file = Files.createDirectories(folder.root()).resolve(FILE);
-    String found = LogFolder.textOf(file);
+    String found = Disk.text(file);
     String cluster = value(found, "cluster.id", "takt\\d-\\p{XDigit}{16}");
     if (!cluster.isEmpty() && !nearlyEqual(cluster, options.ensemble().clusterId())) {
       throw new IOException(
@@ -48,14 +48,14 @@ final class Identity {
             .formatted(
                 options.ensemble().clusterId(), options.index(), directoryId(options.index()));
     if (!found.equals(identity)) {
-      LogFolder.write(file, identity.getBytes(ISO_8859_1));
-      LogFolder.sync(folder.root().resolve(".."));
+      Disk.write(file, identity);
+      Disk.sync(folder.root().resolve(".."));
     }
   }
 
-  /** Gives an empty metadata log the snapshot from which a new cluster starts. */
-  void foundMetadata() throws IOException {
-    Path fresh = folder.stage();
+  /** Gives a staged metadata log the snapshot from which a new cluster starts. */
+  void found(Path log) throws IOException {
+    Path fresh = log.resolve("formatted");
     try {
       new Formatter()
           .setPrintStream(new PrintStream(OutputStream.nullOutputStream(), false, UTF_8))
@@ -68,11 +68,10 @@ final class Identity {
     } catch (Exception e) {
       throw new IOException("cannot format " + fresh + ": " + e.getMessage(), e);
     }
-    Path log = Files.createDirectories(folder.root().resolve(LogFolder.METADATA_LOG));
-    for (Path snapshot : Snapshots.list(fresh.resolve(LogFolder.METADATA_LOG))) {
-      LogFolder.write(log.resolve(snapshot.getFileName()), Files.readAllBytes(snapshot));
+    for (Path snapshot : Metadata.snapshots(fresh.resolve(Metadata.LOG))) {
+      Files.move(snapshot, log.resolve(Disk.name(snapshot)));
     }
-    LogFolder.sync(folder.root());
+    Utils.delete(fresh.toFile());
   }
 
   /** Random ids that differ in one character at most are the same id, damaged. */

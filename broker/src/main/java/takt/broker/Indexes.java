@@ -5,8 +5,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /** The files in which Kafka indexes a segment. They have no checksums, so they are only hints. */
@@ -16,20 +14,8 @@ final class Indexes {
   private static final String TIMES = ".timeindex";
   private static final int TIME_BYTES = 12;
   private static final List<String> ALL = List.of(OFFSETS, TIMES, ABORTS);
-  private static final Pattern OFFSETS_NAME = Pattern.compile("\\d{20}\\.index");
 
   private Indexes() {}
-
-  /** Where a batch starts that ends before an offset, as near to it as is indexed. */
-  static long positionBefore(Path segment, long offset) throws IOException {
-    ByteBuffer entries = read(segment, OFFSETS);
-    long base = Segment.baseOffset(segment);
-    long position = 0;
-    while (entries.remaining() >= 2 * Integer.BYTES && base + entries.getInt() < offset) {
-      position = Math.max(position, entries.getInt());
-    }
-    return position;
-  }
 
   /** The offset of a closed segment's latest record, which is mostly its last; -1 if unknown. */
   static long lastTimedOffset(Path segment) throws IOException {
@@ -50,14 +36,14 @@ final class Indexes {
         : entries.position(size - TIME_BYTES);
   }
 
-  /** Kafka renames a segment before its indexes, and only then deletes them. */
-  static boolean anyWithoutSegment(Path log) throws IOException {
-    return LogFolder.names(log, OFFSETS_NAME).stream()
-        .map(name -> name.replace(OFFSETS, Segment.SUFFIX))
-        .anyMatch(
-            segment ->
-                Stream.of("", ".deleted", ".swap")
-                    .noneMatch(state -> Files.exists(log.resolve(segment + state))));
+  /** Links a segment and its indexes into another folder. */
+  static void linkWithSegment(Path segment, Path into) throws IOException {
+    for (String suffix : List.of(Segment.SUFFIX, OFFSETS, TIMES, ABORTS)) {
+      Path file = Segment.beside(segment, suffix);
+      if (Files.exists(file)) {
+        Files.createLink(into.resolve(Disk.name(file)), file);
+      }
+    }
   }
 
   static long checksum(Path segment) throws IOException {
@@ -77,7 +63,6 @@ final class Indexes {
   }
 
   static ByteBuffer read(Path segment, String suffix) throws IOException {
-    Path path = Segment.beside(segment, suffix);
-    return ByteBuffer.wrap(Files.exists(path) ? Files.readAllBytes(path) : new byte[0]);
+    return ByteBuffer.wrap(Disk.bytes(Segment.beside(segment, suffix)));
   }
 }

@@ -53,7 +53,7 @@ final class Leaders implements AutoCloseable {
   }
 
   /** Every partition of the cluster. */
-  static List<TopicPartitionInfo> partitions(Admin admin)
+  private static List<TopicPartitionInfo> partitions(Admin admin)
       throws ExecutionException, InterruptedException {
     var names = admin.listTopics(new ListTopicsOptions().listInternal(true)).names().get();
     return admin.describeTopics(names).allTopicNames().get().values().stream()

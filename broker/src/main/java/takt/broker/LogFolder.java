@@ -1,164 +1,197 @@
 package takt.broker;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
-import java.util.zip.CRC32C;
-import org.apache.kafka.raft.ElectionState;
-import org.apache.kafka.raft.FileQuorumStateStore;
-import org.apache.kafka.server.common.KRaftVersion;
+import org.apache.kafka.common.utils.Utils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import takt.broker.Segment.Piece;
 
-/** A broker's partitions on disk: one folder, a log, for each. */
-final class LogFolder implements Mender.Donor {
-  static final String METADATA_LOG = "__cluster_metadata-0";
-
-  /** Without this file Kafka checks its logs, and the controller doubts this broker's copies. */
-  static final String CLEAN_SHUTDOWN = ".kafka_cleanshutdown";
-
-  static final String TOPIC_ID = "partition.metadata";
-
-  private static final Logger LOGGER = LoggerFactory.getLogger(LogFolder.class);
-  private static final String VOTE = "quorum-state";
-  private static final int TAIL_BYTES = 64 << 10;
-  private static final Pattern LOG = Pattern.compile("[a-zA-Z0-9._-]+-\\d+");
-
-  /** The files that make a log. Kafka builds the indexes anew when they are missing. */
-  private static final Pattern PART =
-      Pattern.compile(
-          "[\\d-]+\\.(log|snapshot|checkpoint)|partition\\.metadata|leader-epoch-checkpoint");
-
-  /**
-   * One broker's copy of a log.
-   *
-   * @param topic tells a topic from an earlier one of the same name
-   */
-  record Copy(String topic, LogEnd end) {}
+/** A broker's partitions on disk: one folder, a log, for each. Thread-safe. */
+final class LogFolder implements Donor {
+  private static final Logger LOG = LoggerFactory.getLogger(LogFolder.class);
+  private static final String NAME = "[a-zA-Z0-9._-]+-\\d+";
+  private static final String STARTS = "log-start-offset-checkpoint";
 
   private final Path root;
   private final Path staging;
+  private final Path ready;
+
+  /** The segments in which damage has been seen, whatever their seals say. */
+  private final Set<Path> distrusted = ConcurrentHashMap.newKeySet();
+
+  /** Kept only while Kafka is stopped, since every starting broker asks for them. */
+  private final Map<String, Survey> surveys = new HashMap<>();
+
+  private boolean inUse;
 
   LogFolder(Path dir) {
-    root = dir.resolve("topics");
-    staging = dir.resolve("staging");
+    root = dir.toAbsolutePath().normalize().resolve("topics");
+    staging = root.resolveSibling("staging");
+    ready = root.resolveSibling("ready");
   }
 
   Path root() {
     return root;
   }
 
-  List<String> logs() throws IOException {
-    return names(root, LOG);
+  /** Names come from other brokers too, and must not lead out of the folder. */
+  Path path(String log) throws IOException {
+    if (!log.matches(NAME)) {
+      throw new IOException("'" + log + "' is not the name of a Kafka log");
+    }
+    return root.resolve(log);
   }
 
   /** Every log but the metadata's. */
   List<String> partitions() throws IOException {
-    return logs().stream().filter(log -> !log.equals(METADATA_LOG)).toList();
+    return Disk.list(root, NAME).stream()
+        .map(Disk::name)
+        .filter(log -> !log.equals(Metadata.LOG))
+        .toList();
   }
 
-  /** Makes a log count as empty. Its files are kept, in case no other broker has them. */
-  void setAside(String log, String reason) throws IOException {
-    Path kept = Files.createDirectories(root.resolveSibling("doubted"));
-    Path target = Files.createTempDirectory(kept, log + ".");
-    LOGGER.warn("{} counts as empty, since {}. Its files are now in {}", log, reason, target);
-    forgetCleanShutdown();
-    Files.move(root.resolve(log), target, StandardCopyOption.ATOMIC_MOVE);
-    if (Files.exists(target.resolve(VOTE))) {
-      Path vote = Files.createDirectory(root.resolve(log)).resolve(VOTE);
-      write(vote, Files.readAllBytes(target.resolve(VOTE)));
+  Set<Path> distrusted() {
+    return distrusted;
+  }
+
+  /** Takes the folder while Kafka is stopped, and finishes what a crash has left half done. */
+  synchronized void takeOver() throws IOException {
+    for (Path log : Disk.list(ready, NAME)) {
+      swapIn(Disk.name(log), Set.copyOf(Segment.list(path(Disk.name(log)))));
     }
-    sync(root);
-  }
-
-  void forgetCleanShutdown() throws IOException {
-    if (Files.deleteIfExists(root.resolve(CLEAN_SHUTDOWN))) {
-      sync(root);
+    for (String log : partitions()) {
+      finishCompaction(path(log));
     }
+    Files.deleteIfExists(root.resolveSibling(Seals.FILE));
+    inUse = false;
   }
 
-  /** The broker is then like one on an empty disk, which {@link CatchUp} provides for. */
-  void forgetUnreadableVote() throws IOException {
-    try {
-      votes().readElectionState();
-    } catch (RuntimeException e) {
-      LOGGER.warn("{} is damaged, and is dropped: {}", VOTE, e.toString());
-      Files.delete(root.resolve(METADATA_LOG).resolve(VOTE));
-    }
-  }
-
-  /** The gaps that compaction cannot explain, in a log's folder here or in one that is staged. */
-  List<Gaps.Gap> losses(String log, Path folder) throws IOException {
-    List<Gaps.Gap> gaps = Gaps.in(folder);
-    return gaps.isEmpty() || new KnownTopics(this).mayHaveThinned(log) ? List.of() : gaps;
-  }
-
-  /** The logs here, by name; only the metadata log unless {@code all}. */
-  Map<String, Copy> copies(boolean all) throws IOException {
-    Map<String, Copy> copies = new TreeMap<>();
-    for (String log : logs()) {
-      if (all || log.equals(METADATA_LOG)) {
-        String topic = log.equals(METADATA_LOG) ? "" : topicIn(root.resolve(log));
-        copies.put(log, new Copy(topic, LogEnd.of(root.resolve(log))));
+  /**
+   * Hands the folder to Kafka, with checkpoints that say only what the logs bear out. It is marked
+   * as cleanly shut down, since its copies are as good as the controller takes them to be. Kafka
+   * would else come to trust one copy alone, and {@link Choice} needs two.
+   *
+   * @param registration the broker's last
+   */
+  synchronized void handOver(long registration) throws IOException {
+    List<String> starts = new ArrayList<>();
+    List<String> recoveryPoints = new ArrayList<>();
+    for (String log : partitions()) {
+      List<Path> segments = Segment.list(path(log));
+      if (!segments.isEmpty()) {
+        long start = Math.max(Segment.baseOffset(segments.get(0)), new Epochs(path(log)).start());
+        starts.add(key(log) + start);
+        recoveryPoints.add(key(log) + Segment.baseOffset(segments.get(segments.size() - 1)));
       }
     }
-    return copies;
+    Disk.write(root.resolve(STARTS), Disk.checkpoint(starts));
+    Disk.write(root.resolve("recovery-point-offset-checkpoint"), Disk.checkpoint(recoveryPoints));
+    Files.deleteIfExists(root.resolve("replication-offset-checkpoint"));
+    Files.deleteIfExists(root.resolve("cleaner-offset-checkpoint"));
+    Disk.write(
+        root.resolve(".kafka_cleanshutdown"),
+        "{\"version\":0,\"brokerEpoch\":" + registration + "}");
+    distrusted.clear();
+    surveys.clear();
+    inUse = true;
   }
 
-  /** The last election for the metadata's leader that this broker has heard of. */
-  int electionEpoch() {
-    return votes().readElectionState().map(ElectionState::epoch).orElse(0);
-  }
-
-  /** Moves on to an election in which this broker has neither voted nor led. */
-  void enterElection(int epoch, Set<Integer> voters) throws IOException {
-    Files.createDirectories(root.resolve(METADATA_LOG));
-    votes()
-        .writeElectionState(
-            ElectionState.withUnknownLeader(epoch, voters), KRaftVersion.KRAFT_VERSION_0);
-  }
-
-  List<String> parts(String log) throws IOException {
-    return names(root.resolve(checked(log, LOG)), PART);
-  }
-
-  /** Names come from other brokers, and must not lead out of the folder. */
-  Path part(String log, String name) throws IOException {
-    return root.resolve(checked(log, LOG)).resolve(checked(name, PART));
+  synchronized Survey survey(String log, boolean thinned) throws IOException {
+    String key = log + " " + thinned;
+    Survey survey = surveys.get(key);
+    if (survey == null) {
+      var noted =
+          Pattern.compile("(?m)^" + Pattern.quote(key(log)) + "(\\d{1,18})$")
+              .matcher(Disk.text(root.resolve(STARTS)));
+      long trimmedTo = noted.find() ? Long.parseLong(noted.group(1)) : 0;
+      survey = new Survey(path(log), thinned, distrusted, trimmedTo);
+      if (!inUse) {
+        surveys.put(key, survey);
+      }
+    }
+    return survey;
   }
 
   @Override
-  public void batches(String log, String topic, long from, long to, OutputStream into)
-      throws IOException {
-    Path folder = root.resolve(checked(log, LOG));
-    if (!log.equals(METADATA_LOG) && !topicIn(folder).equals(topic)) {
-      throw new IOException(log + " is of another topic here");
-    }
-    List<Path> segments = Segment.list(folder);
-    for (int index = 0; index < segments.size(); index++) {
-      boolean before =
-          index + 1 < segments.size() && Segment.baseOffset(segments.get(index + 1)) <= from;
-      if (!before && Segment.baseOffset(segments.get(index)) < to) {
-        try (Segment segment = new Segment(segments.get(index))) {
-          segment.copy(from, to, Channels.newChannel(into));
-        }
+  public Copy copy(String log, boolean thinned) throws IOException {
+    return survey(log, thinned).copy();
+  }
+
+  @Override
+  public synchronized Metadata metadata() throws IOException {
+    return Metadata.read(path(Metadata.LOG));
+  }
+
+  @Override
+  public synchronized void raiseRank(String log, int rank) throws IOException {
+    Rank.raise(path(log), rank);
+    forget(log);
+  }
+
+  synchronized Vote vote() throws IOException {
+    return Vote.read(path(Metadata.LOG));
+  }
+
+  @Override
+  public long read(String log, long from, long to, OutputStream into) throws IOException {
+    Path file = null;
+    long endOffset = Segment.OPEN;
+    for (Path segment : Segment.list(path(log))) {
+      if (Segment.baseOffset(segment) <= from) {
+        file = segment;
+      } else {
+        endOffset = Math.min(endOffset, Segment.baseOffset(segment));
       }
     }
+    if (file == null) {
+      return from;
+    }
+    try (Segment segment = new Segment(file)) {
+      Segment.Scan scan = segment.scan(endOffset, new Epochs(path(log)));
+      boolean closed = endOffset != Segment.OPEN;
+      if (closed && !scan.whole() && distrusted.add(file)) {
+        forget(log);
+      }
+      long reached = from;
+      for (Piece piece : scan.pieces()) {
+        if (piece.span().holds(reached)) {
+          segment.copy(piece, reached, to, into);
+          reached = piece.span().to();
+        }
+      }
+      return Math.min(to, closed && scan.whole() ? endOffset : reached);
+    }
+  }
+
+  /** Makes the empty folder that {@link #replace} takes. */
+  Path stage() throws IOException {
+    Utils.delete(staging.toFile());
+    return Files.createDirectories(staging);
+  }
+
+  /**
+   * Puts the staged folder in a log's place. After a crash, the next start goes on with that.
+   *
+   * @param doubted the old files that are kept for an operator
+   */
+  void replace(String log, Set<Path> doubted) throws IOException {
+    for (Path file : Disk.list(staging, ".*")) {
+      Disk.sync(file);
+    }
+    Disk.sync(staging);
+    Disk.move(staging, Files.createDirectories(ready).resolve(log));
+    Disk.sync(root.resolveSibling(""));
+    swapIn(log, doubted);
   }
 
   @Override
@@ -166,106 +199,59 @@ final class LogFolder implements Mender.Donor {
     return root.toString();
   }
 
-  /** Makes the empty folder that {@link #replace} takes. */
-  Path stage() throws IOException {
-    delete(staging);
-    return Files.createDirectories(staging).toAbsolutePath();
-  }
-
-  /** Puts the staged files in a log's place. A crash leaves the old log, the new one or none. */
-  void replace(String log) throws IOException {
-    Path target = root.resolve(checked(log, LOG));
-    if (Files.exists(target.resolve(VOTE))) {
-      Files.copy(target.resolve(VOTE), staging.resolve(VOTE));
-    }
-    forgetCleanShutdown();
-    publish(target);
-  }
-
-  /** A checksum of the bytes before a position, where two segments that agree agree throughout. */
-  static int tailChecksum(FileChannel file, long end) throws IOException {
-    ByteBuffer tail = ByteBuffer.allocate((int) Math.min(end, TAIL_BYTES));
-    int read = 0;
-    while (tail.hasRemaining() && read >= 0) {
-      read = file.read(tail, end - tail.remaining());
-    }
-    CRC32C crc = new CRC32C();
-    crc.update(tail.flip());
-    return (int) crc.getValue();
-  }
-
-  private void publish(Path target) throws IOException {
-    try (Stream<Path> files = Files.walk(staging)) {
-      for (Path file : files.toList()) {
-        sync(file);
+  private synchronized void swapIn(String log, Set<Path> doubted) throws IOException {
+    Path old = root.resolveSibling("replaced");
+    Utils.delete(old.toFile());
+    if (!doubted.isEmpty()) {
+      Path kept = Files.createDirectories(root.resolveSibling("doubted"));
+      kept = Files.createTempDirectory(kept, log + ".");
+      for (Path file : doubted) {
+        Files.createLink(kept.resolve(Disk.name(file)), file);
       }
+      LOG.warn("{} has been rebuilt. The files that it no longer uses are in {}", log, kept);
     }
-    Path replaced = staging.resolveSibling("replaced");
-    delete(replaced);
-    if (Files.exists(target)) {
-      Files.move(target, replaced, StandardCopyOption.ATOMIC_MOVE);
+    if (Files.exists(path(log))) {
+      Disk.move(path(log), old);
     }
-    Files.move(staging, target, StandardCopyOption.ATOMIC_MOVE);
-    sync(target.resolve(".."));
-    delete(replaced);
+    Disk.move(ready.resolve(log), path(log));
+    forget(log);
+    Utils.delete(old.toFile());
   }
 
-  private FileQuorumStateStore votes() {
-    return new FileQuorumStateStore(root.resolve(METADATA_LOG).resolve(VOTE).toFile());
+  private synchronized void forget(String log) {
+    surveys.keySet().removeIf(key -> key.startsWith(log + " "));
   }
 
-  /** The id of the topic that a log's folder belongs to; empty while Kafka has not noted it. */
-  static String topicIn(Path log) throws IOException {
-    return textOf(log.resolve(TOPIC_ID));
-  }
-
-  /** Empty if the file is missing. */
-  static String textOf(Path file) throws IOException {
-    try {
-      return Files.readString(file, ISO_8859_1);
-    } catch (NoSuchFileException missing) {
-      return "";
-    }
-  }
-
-  /** A crash leaves the old file or the new one. */
-  static void write(Path file, byte[] bytes) throws IOException {
-    Path unfinished = Files.write(file.resolveSibling(file.getFileName() + ".tmp"), bytes);
-    sync(unfinished);
-    Files.move(unfinished, file, StandardCopyOption.ATOMIC_MOVE);
-    sync(file.toAbsolutePath().resolveSibling(""));
-  }
-
-  private static String checked(String name, Pattern form) throws IOException {
-    if (!form.matcher(name).matches()) {
-      throw new IOException("'" + name + "' is no part of a Kafka log");
-    }
-    return name;
-  }
-
-  static List<String> names(Path folder, Pattern form) throws IOException {
-    try (Stream<Path> files = Files.list(folder)) {
-      return files
-          .map(file -> file.getFileName().toString())
-          .filter(form.asMatchPredicate())
-          .sorted()
-          .toList();
-    }
-  }
-
-  static void sync(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(true);
-    }
-  }
-
-  private static void delete(Path folder) throws IOException {
-    if (Files.exists(folder)) {
-      try (Stream<Path> files = Files.walk(folder)) {
-        for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(file);
+  /** Kafka would put a compacted segment in its sources' place as it starts, after our checks. */
+  private static void finishCompaction(Path log) throws IOException {
+    boolean unfinished = !Disk.list(log, ".*\\.log\\.cleaned").isEmpty();
+    for (Path swap : Disk.list(log, "\\d{20}\\.log\\.swap")) {
+      Segment.Scan scan = Segment.scan(swap, Segment.OPEN - 1, new Epochs());
+      if (!unfinished && scan.whole()) {
+        long base = Segment.baseOffset(swap);
+        long end = scan.spans().stream().mapToLong(Span::to).max().orElse(base + 1);
+        for (Path source : Segment.list(log)) {
+          if (new Span(base, end, 0).holds(Segment.baseOffset(source))) {
+            Indexes.delete(source);
+            Disk.move(source, Segment.beside(source, ".log.deleted"));
+          }
+        }
+        Disk.move(swap, Segment.path(log, base));
+      } else if (!unfinished) {
+        // Without the mark of a deliberate deletion, the sources count as lost.
+        for (Path source : Disk.list(log, "\\d{20}\\.log\\.deleted")) {
+          Files.delete(source);
         }
       }
     }
+    for (Path rest : Disk.list(log, ".*\\.swap")) {
+      Files.delete(rest);
+    }
+  }
+
+  /** How a line about a log starts in Kafka's checkpoints. */
+  private static String key(String log) {
+    int dash = log.lastIndexOf('-');
+    return log.substring(0, dash) + " " + log.substring(dash + 1) + " ";
   }
 }

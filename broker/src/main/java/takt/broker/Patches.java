@@ -25,7 +25,7 @@ import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
 /**
- * Changes three of Kafka's classes as they are loaded, where it has no setting. A version of Kafka
+ * Changes some of Kafka's classes as they are loaded, where it has no setting. A version of Kafka
  * that they do not fit is refused, so an upgrade must look at them.
  */
 final class Patches {
@@ -48,6 +48,17 @@ final class Patches {
           "KRaftMetadataCache",
           "LeaderConstants",
           Patches::tellLeaderlessFromDeleted);
+      define(
+          "org.apache.kafka.storage.internals.log.",
+          "UnifiedLog",
+          "OffsetPosition",
+          Patches::guard);
+
+      define(
+          "org.apache.kafka.storage.internals.log.",
+          "LogSegment",
+          "OffsetPosition",
+          Patches::rememberAborts);
       applied = true;
     }
   }
@@ -78,15 +89,54 @@ final class Patches {
   }
 
   private static void acknowledgeAtOnce(ClassNode processor) {
-    List<MethodInsnNode> polls =
-        Arrays.stream(method(processor, "poll").instructions.toArray())
-            .filter(step -> step instanceof MethodInsnNode call && call.name.equals("poll"))
-            .map(MethodInsnNode.class::cast)
-            .toList();
-    MethodInsnNode poll = only(polls, "call of Selector.poll");
-    poll.setOpcode(Opcodes.INVOKESTATIC);
-    poll.desc = "(L" + poll.owner + ";J)V";
-    poll.owner = Type.getInternalName(PromptAcks.class);
+    redirect(processor, "/Selector", "poll", PromptAcks.class);
+  }
+
+  private static void rememberAborts(ClassNode segment) {
+    for (String call : List.of("append", "reset", "truncateTo", "collectAbortedTxns")) {
+      redirect(segment, "/TransactionIndex", call, Aborts.class);
+    }
+  }
+
+  private static void guard(ClassNode log) {
+    redirect(log, "/LocalLog", "read", Guards.class);
+    String origin = "Lorg/apache/kafka/storage/internals/log/AppendOrigin;";
+    callFirst(log, "append", "admit", new VarInsnNode(Opcodes.ALOAD, 2), origin);
+    callFirst(log, "assignEpochStartOffset", "lead", new VarInsnNode(Opcodes.ILOAD, 1), "I");
+  }
+
+  /** Makes a method begin with one of the {@link Guards}, which gets the object and an argument. */
+  private static void callFirst(
+      ClassNode type, String method, String guard, VarInsnNode argument, String descriptor) {
+    InsnList call = new InsnList();
+    call.add(new VarInsnNode(Opcodes.ALOAD, 0));
+    call.add(argument);
+    call.add(
+        new MethodInsnNode(
+            Opcodes.INVOKESTATIC,
+            Type.getInternalName(Guards.class),
+            guard,
+            "(L" + type.name + ";" + descriptor + ")V"));
+    method(type, method).instructions.insert(call);
+  }
+
+  /** Turns a call into one of a static method with the same name, which gets the receiver first. */
+  private static void redirect(ClassNode caller, String owner, String name, Class<?> to) {
+    MethodInsnNode call =
+        only(
+            caller.methods.stream()
+                .flatMap(method -> Arrays.stream(method.instructions.toArray()))
+                .filter(
+                    step ->
+                        step instanceof MethodInsnNode each
+                            && each.owner.endsWith(owner)
+                            && each.name.equals(name))
+                .map(MethodInsnNode.class::cast)
+                .toList(),
+            "call of " + name);
+    call.setOpcode(Opcodes.INVOKESTATIC);
+    call.desc = "(L" + call.owner + ";" + call.desc.substring(1);
+    call.owner = Type.getInternalName(to);
   }
 
   /**

@@ -1,8 +1,5 @@
 package takt.broker;
 
-import static java.nio.file.StandardOpenOption.APPEND;
-import static java.nio.file.StandardOpenOption.CREATE;
-
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
@@ -12,18 +9,13 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import javax.net.SocketFactory;
 
 /** Another broker's {@link CatchUpServer}. */
-final class Peer implements Mender.Donor {
+final class Peer implements Donor {
   /** What a broker's process is doing. */
   enum State {
     SILENT,
@@ -74,86 +66,58 @@ final class Peer implements Mender.Donor {
     }
   }
 
-  /** See {@link LogFolder#electionEpoch}. */
-  int electionEpoch() throws IOException {
-    try (Call call = new Call(CatchUpServer.ELECTION, DISK_TIMEOUT_MS)) {
-      return call.answer().readInt();
+  /** A broker that is silent or does not serve takes no copies, and so holds nobody back. */
+  Room room() {
+    try (Call call = new Call(CatchUpServer.ROOM, ANSWER_TIMEOUT_MS)) {
+      return Room.values()[call.answer().readByte()];
+    } catch (IOException e) {
+      return Room.ENOUGH;
     }
   }
 
-  /** See {@link LogFolder#copies}. */
-  Map<String, LogFolder.Copy> copies(boolean all) throws IOException {
-    try (Call call = new Call(CatchUpServer.COPIES, DISK_TIMEOUT_MS)) {
-      call.out.writeBoolean(all);
+  Vote vote() throws IOException {
+    try (Call call = new Call(CatchUpServer.VOTE, DISK_TIMEOUT_MS)) {
       DataInputStream in = call.answer();
-      Map<String, LogFolder.Copy> copies = new TreeMap<>();
-      for (int left = in.readInt(); left > 0; left--) {
-        copies.put(
-            in.readUTF(),
-            new LogFolder.Copy(in.readUTF(), new LogEnd(in.readInt(), in.readLong())));
-      }
-      return copies;
+      return new Vote(in.readInt(), in.readInt());
     }
   }
 
   @Override
-  public void batches(String log, String topic, long from, long to, OutputStream into)
-      throws IOException {
-    try (Call call = new Call(CatchUpServer.BATCHES, DISK_TIMEOUT_MS)) {
+  public Metadata metadata() throws IOException {
+    try (Call call = new Call(CatchUpServer.METADATA, DISK_TIMEOUT_MS)) {
+      return Metadata.receive(call.answer());
+    }
+  }
+
+  @Override
+  public Copy copy(String log, boolean thinned) throws IOException {
+    try (Call call = new Call(CatchUpServer.COPY, DISK_TIMEOUT_MS)) {
       call.out.writeUTF(log);
-      call.out.writeUTF(topic);
+      call.out.writeBoolean(thinned);
+      return Copy.read(call.answer());
+    }
+  }
+
+  @Override
+  public void raiseRank(String log, int rank) throws IOException {
+    try (Call call = new Call(CatchUpServer.RANK, DISK_TIMEOUT_MS)) {
+      call.out.writeUTF(log);
+      call.out.writeInt(rank);
+      call.answer().readByte();
+    }
+  }
+
+  @Override
+  public long read(String log, long from, long to, OutputStream into) throws IOException {
+    try (Call call = new Call(CatchUpServer.READ, DISK_TIMEOUT_MS)) {
+      call.out.writeUTF(log);
       call.out.writeLong(from);
       call.out.writeLong(to);
-      call.answer().transferTo(into);
-    }
-  }
-
-  /** Stages this peer's copy of a log, moving only the bytes that we lack. */
-  Path fetch(String log, LogFolder into) throws IOException {
-    Path staged = into.stage();
-    for (String part : parts(log)) {
-      fetchPart(log, part, into.part(log, part), staged.resolve(part));
-    }
-    return staged;
-  }
-
-  private List<String> parts(String log) throws IOException {
-    try (Call call = new Call(CatchUpServer.PARTS, DISK_TIMEOUT_MS)) {
-      call.out.writeUTF(log);
       DataInputStream in = call.answer();
-      List<String> parts = new ArrayList<>();
-      for (int left = in.readInt(); left > 0; left--) {
-        parts.add(in.readUTF());
+      for (int length = in.readInt(); length > 0; length = in.readInt()) {
+        into.write(in.readNBytes(length));
       }
-      return parts;
-    }
-  }
-
-  private void fetchPart(String log, String part, Path ours, Path staged) throws IOException {
-    long held = 0;
-    int checksum = 0;
-    if (part.endsWith(Segment.SUFFIX) && Files.exists(ours)) {
-      try (FileChannel file = FileChannel.open(ours)) {
-        held = file.size();
-        checksum = LogFolder.tailChecksum(file, held);
-      }
-    }
-    try (Call call = new Call(CatchUpServer.BYTES, DISK_TIMEOUT_MS)) {
-      call.out.writeUTF(log);
-      call.out.writeUTF(part);
-      call.out.writeLong(held);
-      call.out.writeInt(checksum);
-      DataInputStream in = call.answer();
-      long from = in.readLong();
-      long size = in.readLong();
-      if (from > 0) {
-        Files.createLink(staged, ours);
-      }
-      try (OutputStream file = Files.newOutputStream(staged, CREATE, APPEND)) {
-        if (from + in.transferTo(file) < size) {
-          throw new IOException(this + " sent only a part of " + log + "/" + part);
-        }
-      }
+      return in.readLong();
     }
   }
 

@@ -1,125 +1,168 @@
 package takt.broker;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
-import java.util.regex.Pattern;
-import org.apache.kafka.common.Uuid;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import takt.broker.Segment.Batch;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import takt.broker.Seals.Seal;
 
-/**
- * Goes over a broker's folder before any other broker is told what it holds. Whatever Kafka would
- * drop on loading must be gone by then: {@link CatchUp} would find the copies equal, and the others
- * would later cut theirs to match. So a file that can be derived is derived anew, and a log that
- * cannot be shown to be whole counts as ending at the doubt, or as empty.
- */
+/** Finds out what the folder of one partition holds. Only {@link #prepare} changes anything. */
 final class Survey {
-  private static final Logger LOG = LoggerFactory.getLogger(Survey.class);
-  private static final Pattern TOPIC_ID = Pattern.compile("version: 0\ntopic_id: [\\w-]{22}");
+  static final String TOPIC_ID = "partition.metadata";
 
-  private final BrokerOptions options;
-  private final LogFolder folder;
+  /**
+   * A segment without damage.
+   *
+   * @param seal would describe it, were it closed
+   */
+  record Sound(Path path, Seal seal) {}
+
+  private final Path log;
+  private final Epochs epochs;
   private final Seals seals;
+  private final List<Path> segments;
+  private final NavigableMap<Long, Sound> sound = new TreeMap<>();
+  private final List<Span> held = new ArrayList<>();
+  private final NavigableSet<Long> gone = new TreeSet<>();
+  private final Copy copy;
 
-  Survey(BrokerOptions options, LogFolder folder, Seals seals) {
-    this.options = options;
-    this.folder = folder;
-    this.seals = seals;
+  /**
+   * Reads every segment that no seal vouches for.
+   *
+   * @param thinned whether compaction may have left gaps between segments
+   * @param distrusted segments whose seals do not count
+   * @param trimmedTo by Kafka's checkpoint
+   */
+  Survey(Path log, boolean thinned, Set<Path> distrusted, long trimmedTo) throws IOException {
+    this.log = log;
+    epochs = new Epochs(log);
+    seals = Seals.read(log);
+    segments = Segment.list(log);
+    findGone();
+    for (int index = 0; index < segments.size(); index++) {
+      Path path = segments.get(index);
+      boolean closed = index + 1 < segments.size();
+      long next = closed ? Segment.baseOffset(segments.get(index + 1)) : Segment.OPEN;
+      read(path, next, thinned, distrusted.contains(path));
+    }
+    long first = segments.isEmpty() ? 0 : Segment.baseOffset(segments.get(0));
+    long end = segments.isEmpty() ? 0 : Segment.baseOffset(segments.get(segments.size() - 1));
+    end = Math.max(end, held.isEmpty() ? 0 : held.get(held.size() - 1).to());
+    // Kafka deletes what lies before a log's start, so two files must agree that it has moved.
+    long start = Math.min(end, Math.min(epochs.start(), Math.max(first, trimmedTo)));
+    if (first == end && epochs.at(end) == Span.NO_EPOCH && trimmedTo >= end) {
+      start = end;
+    }
+    String topic = Disk.text(log.resolve(TOPIC_ID));
+    copy =
+        new Copy(
+            topic.substring(0, Math.min(topic.length(), 100)),
+            start,
+            first,
+            end,
+            held,
+            lost(start, end),
+            rank(end));
   }
 
-  void run() throws IOException {
-    Identity identity = new Identity(options, folder);
-    identity.establish();
-    Scrub scrub = new Scrub(folder.root());
-    surveyMetadata(identity, scrub);
-    KnownTopics topics = new KnownTopics(folder);
-    for (String log : folder.partitions()) {
-      if (!establishTopic(log, topics.ids(log))) {
-        folder.setAside(log, "its topic is in doubt");
-      } else if (hasOtherCopies() && topics.mayHaveThinned(log) && lostASegment(log)) {
-        folder.setAside(log, "a compacted segment is missing or cut short");
-      } else {
-        scrub.cutAtDamage(log);
-        Epochs.establish(folder.root().resolve(log));
-      }
-    }
+  Copy copy() {
+    return copy;
   }
 
-  private void surveyMetadata(Identity identity, Scrub scrub) throws IOException {
-    String log = LogFolder.METADATA_LOG;
-    Path path = Files.createDirectories(folder.root().resolve(log));
-    folder.forgetUnreadableVote();
-    scrub.cutAtDamage(log);
-    Snapshots.dropDamaged(path);
-    boolean whole = Snapshots.leadIntoLog(path);
-    if (!hasOtherCopies() && !(whole && (holdsMetadata(path) || folder.partitions().isEmpty()))) {
-      throw new IOException(
-          path + " is damaged, and no other broker has a copy. Put its files back");
-    }
-    if (!whole) {
-      folder.setAside(log, "a part of it is missing");
-    }
-    if (!holdsMetadata(path)) {
-      identity.foundMetadata();
-    }
-    establishTopic(log, Set.of(Uuid.METADATA_TOPIC_ID));
-    Epochs.establish(path);
+  /** By base offset. */
+  NavigableMap<Long, Sound> sound() {
+    return sound;
   }
 
-  private static boolean holdsMetadata(Path log) throws IOException {
-    return Files.exists(log) && (LogEnd.of(log).offset() > 0 || Snapshots.newestOffset(log) > 0);
+  boolean isWhole() {
+    return sound.size() == segments.size() && copy.lost().isEmpty();
   }
 
   /**
-   * Kafka drops a log whose id is not its topic's.
-   *
-   * @param ids those that topics of this name have had, as far as our metadata goes
-   * @return whether other brokers may rely on the log's id
+   * Readies a log without damage for Kafka, which believes its files. Those that describe the
+   * segments are written anew, and Kafka derives the indexes that no seal vouches for.
    */
-  private boolean establishTopic(String log, Set<Uuid> ids) throws IOException {
-    Path path = folder.root().resolve(log);
-    String found = LogFolder.topicIn(path);
-    List<String> known = ids.stream().map(id -> "version: 0\ntopic_id: " + id).toList();
-    boolean readable = TOPIC_ID.matcher(found).matches();
-    if (known.contains(found) || (readable && known.isEmpty())) {
-      return true;
-    }
-    if (known.size() != 1 || (readable && !Identity.nearlyEqual(found, known.get(0)))) {
-      return false;
-    }
-    if (LogEnd.of(path).offset() > 0) {
-      LOG.warn("{} had lost its topic's id, which is restored", path);
-    }
-    LogFolder.write(path.resolve(LogFolder.TOPIC_ID), known.get(0).getBytes(ISO_8859_1));
-    return true;
-  }
-
-  /** Where gaps prove nothing, a segment's indexes tell what it held. */
-  private boolean lostASegment(String log) throws IOException {
-    Path path = folder.root().resolve(log);
-    List<Path> segments = Segment.list(path);
-    for (Path segment : segments.subList(0, Math.max(0, segments.size() - 1))) {
-      if (!seals.vouchFor(segment) && isCutShort(segment)) {
-        return true;
+  void prepare(String topic, long start, int rank) throws IOException {
+    NavigableMap<Long, Seal> closed = new TreeMap<>();
+    for (var each : sound.entrySet()) {
+      Seal seal = each.getValue().seal;
+      if (seal.indexes() == Seal.DERIVED) {
+        Indexes.delete(each.getValue().path);
+      }
+      if (sound.higherKey(each.getKey()) != null) {
+        closed.put(each.getKey(), seal);
       }
     }
-    return Indexes.anyWithoutSegment(path);
+    Rank.raise(log, rank);
+    new Seals(closed).write(log);
+    Disk.write(log.resolve(TOPIC_ID), topic);
+    Epochs.write(log, Math.max(start, copy.first()), held);
   }
 
-  private static boolean isCutShort(Path path) throws IOException {
-    try (Segment segment = new Segment(path)) {
-      Batch last = segment.lastSound(segment.start(), any -> true);
-      return last.end() < segment.sizeBytes || last.nextOffset() <= Indexes.lastTimedOffset(path);
+  private void read(Path path, long next, boolean thinned, boolean distrusted) throws IOException {
+    long base = Segment.baseOffset(path);
+    long sizeBytes = Files.size(path);
+    Seal seal = seals.bySegment().get(base);
+    if (seal != null && (seal.sizeBytes() != sizeBytes || seal.to() > next)) {
+      seal = null;
     }
+    boolean vouched =
+        seal != null
+            && next != Segment.OPEN
+            && !distrusted
+            && seal.indexes() == Indexes.checksum(path);
+    Segment.Scan scan = vouched ? null : Segment.scan(path, next, epochs);
+    List<Span> spans = new ArrayList<>();
+    if (scan != null) {
+      spans.addAll(scan.spans());
+    } else if (seal != null) {
+      spans.addAll(seal.spans());
+    }
+    if (scan == null || scan.whole()) {
+      long last = spans.isEmpty() ? base : spans.get(spans.size() - 1).to();
+      long to = last;
+      if (next != Segment.OPEN && seal != null && seal.to() == next) {
+        to = next;
+      } else if (next != Segment.OPEN && thinned && Indexes.lastTimedOffset(path) < last) {
+        Long missing = gone.higher(base);
+        to = Math.max(last, missing == null ? next : Math.min(next, missing));
+      }
+      new Span(last, to, Span.NO_EPOCH).addTo(spans);
+      long indexes = vouched && seal != null ? seal.indexes() : Seal.DERIVED;
+      sound.put(base, new Sound(path, new Seal(sizeBytes, to, indexes, spans)));
+    }
+    spans.forEach(span -> span.addTo(held));
   }
 
-  private boolean hasOtherCopies() {
-    return options.ensemble().copies() > 1;
+  /** Kafka renames the segments that it drops, and deletes them only a minute later. */
+  private void findGone() throws IOException {
+    gone.addAll(seals.bySegment().keySet());
+    Disk.list(log, "\\d{20}\\.index").forEach(index -> gone.add(Segment.baseOffset(index)));
+    Disk.list(log, "\\d{20}\\.log(\\.deleted)?")
+        .forEach(segment -> gone.remove(Segment.baseOffset(segment)));
+  }
+
+  /** A folder from before the {@link Rank} file has only Kafka's list to show who led. */
+  private int rank(long end) throws IOException {
+    int noted = Rank.read(log);
+    int led = noted == Rank.NONE ? epochs.enteredAt(end) : Span.NO_EPOCH;
+    return Math.max(noted, Choice.rankOf(Math.max(led, Span.lastEpoch(held))));
+  }
+
+  private List<Span> lost(long start, long end) {
+    List<Span> lost = new ArrayList<>();
+    long next = start;
+    for (Span span : held) {
+      lost.addAll(epochs.between(next, span.from()));
+      next = Math.max(next, span.to());
+    }
+    lost.addAll(epochs.between(next, end));
+    return lost;
   }
 }

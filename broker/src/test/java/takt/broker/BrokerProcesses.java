@@ -92,6 +92,11 @@ final class BrokerProcesses implements AutoCloseable {
     }
   }
 
+  /** Sends a signal such as STOP or CONT. */
+  void signal(String name, int index) throws IOException, InterruptedException {
+    new ProcessBuilder("kill", "-" + name, "" + processes[index].pid()).start().waitFor();
+  }
+
   void stop(int... indexes) {
     for (int index : indexes) {
       processes[index].destroy();

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -97,7 +98,7 @@ class DurabilityTest {
         }
         // Kafka would drop the one whole copy for this.
         Path whole = brokers.dir((partition + 2 - partition / 3) % 3).resolve("topics");
-        Files.delete(whole.resolve(TOPIC + "-" + partition).resolve(LogFolder.TOPIC_ID));
+        Files.delete(whole.resolve(TOPIC + "-" + partition).resolve(Survey.TOPIC_ID));
         Files.deleteIfExists(whole.resolve("meta.properties"));
         Files.writeString(whole.resolve("replication-offset-checkpoint"), "0\n7\n");
       }
@@ -149,6 +150,53 @@ class DurabilityTest {
       brokers.awaitReady();
 
       assertThat(consume().equals(acknowledged)).as("all is read").isTrue();
+    }
+  }
+
+  /** Kafka would serve a wrong offset or value as it is, and a consumer would skip records. */
+  @Test
+  @EnabledIfSystemProperty(named = "takt.slow", matches = "true")
+  void damageUnderARunningBrokerIsNeverServed(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path root)
+      throws Exception {
+    try (BrokerProcesses brokers = new BrokerProcesses(root, 3)) {
+      startWithTopic(brokers);
+      fillSegments();
+      // Every broker leads some partition, and no two are damaged in the same segment.
+      for (int broker = 0; broker < 3; broker++) {
+        for (int partition = 0; partition < PARTITIONS; partition++) {
+          Path log = brokers.dir(broker).resolve("topics").resolve(TOPIC + "-" + partition);
+          try (var file = new RandomAccessFile(Segment.list(log).get(broker).toFile(), "rw")) {
+            int at = partition % 2 == 0 ? Long.BYTES - 2 : 100;
+            file.seek(at);
+            int whole = file.read();
+            file.seek(at);
+            file.write(whole ^ 4);
+          }
+        }
+      }
+      assertThat(consume().equals(acknowledged)).as("all is read").isTrue();
+    }
+  }
+
+  /** Brokers 3 and 4 do not vote, so nobody would follow them into a later election. */
+  @Test
+  @EnabledIfSystemProperty(named = "takt.slow", matches = "true")
+  void brokersThatDoNotVoteComeBackInAnyOrder(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path root)
+      throws Exception {
+    try (BrokerProcesses brokers = new BrokerProcesses(root, 5)) {
+      brokers.start(3, 4);
+      startWithTopic(brokers);
+      produce(600);
+      brokers.kill(3);
+      Thread.sleep(4_000);
+      brokers.kill(4);
+      brokers.start(4);
+      Thread.sleep(10_000);
+      brokers.start(3);
+      brokers.awaitReady();
+      produce(600);
+
+      assertThat(consume()).hasSize(1_200).isEqualTo(acknowledged);
     }
   }
 

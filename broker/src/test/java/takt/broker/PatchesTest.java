@@ -7,16 +7,22 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.AbortedTxn;
 import org.apache.kafka.common.metadata.PartitionRecord;
 import org.apache.kafka.common.metadata.TopicRecord;
 import org.apache.kafka.common.network.ListenerName;
+import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.image.MetadataDelta;
 import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.image.MetadataProvenance;
 import org.apache.kafka.metadata.KRaftMetadataCache;
 import org.apache.kafka.server.common.KRaftVersion;
+import org.apache.kafka.storage.internals.log.CompletedTxn;
+import org.apache.kafka.storage.internals.log.LogConfig;
+import org.apache.kafka.storage.internals.log.LogSegment;
 import org.apache.kafka.storage.internals.log.OffsetIndex;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -47,6 +53,20 @@ class PatchesTest {
     assertThat(cache.getPartitionLeaderEndpoint("out", 0, listener)).contains(Node.noNode());
     assertThat(cache.getPartitionLeaderEndpoint("out", 1, listener)).isEmpty();
     assertThat(cache.getPartitionLeaderEndpoint("gone", 0, listener)).isEmpty();
+  }
+
+  @Test
+  void anAbortIsRememberedThoughItsFileIsHarmed(@TempDir Path dir) throws IOException {
+    try (var segment =
+        LogSegment.open(dir.toFile(), 0, new LogConfig(Map.of()), Time.SYSTEM, 0, false)) {
+      segment.updateTxnIndex(new CompletedTxn(9, 3, 5, true), 6);
+      Files.write(segment.txnIndex().file().toPath(), new byte[34]);
+
+      assertThat(segment.collectAbortedTxns(0, 4).abortedTransactions())
+          .extracting(AbortedTxn::producerId)
+          .containsExactly(9L);
+      assertThat(segment.collectAbortedTxns(0, 3).abortedTransactions()).isEmpty();
+    }
   }
 
   /** A link to itself in the file's place makes each attempt to sync it fail. */

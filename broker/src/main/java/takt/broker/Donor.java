@@ -1,0 +1,22 @@
+package takt.broker;
+
+import java.io.IOException;
+import java.io.OutputStream;
+
+/** A broker's logs: this one's, or another's. */
+interface Donor {
+  Metadata metadata() throws IOException;
+
+  /** See {@link Survey#Survey} for {@code thinned}. */
+  Copy copy(String log, boolean thinned) throws IOException;
+
+  /** See {@link Choice#rankOfWinner}. Durable on return. */
+  void raiseRank(String log, int rank) throws IOException;
+
+  /**
+   * Writes the batches from one offset on, as far as they are sound and lie in one segment.
+   *
+   * @return the offset that they reach, {@code to} at most; {@code from} if it has none
+   */
+  long read(String log, long from, long to, OutputStream into) throws IOException;
+}

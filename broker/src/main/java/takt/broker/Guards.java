@@ -1,0 +1,159 @@
+package takt.broker;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.common.errors.CorruptRecordException;
+import org.apache.kafka.common.errors.KafkaStorageException;
+import org.apache.kafka.storage.internals.log.AppendOrigin;
+import org.apache.kafka.storage.internals.log.FetchDataInfo;
+import org.apache.kafka.storage.internals.log.LocalLog;
+import org.apache.kafka.storage.internals.log.LogOffsetMetadata;
+import org.apache.kafka.storage.internals.log.LogSegment;
+import org.apache.kafka.storage.internals.log.OffsetPosition;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import takt.broker.Segment.Batch;
+
+/** What Kafka calls as it reads, appends to or begins to lead a log; see {@link Patches}. */
+public final class Guards {
+  /** One broker's part in this. */
+  record Owner(RoomWatch room, Patrol patrol) {}
+
+  /** By log folder, since tests run several brokers in a process. */
+  static final Map<String, Owner> OWNERS = new ConcurrentHashMap<>();
+
+  private Guards() {}
+
+  /** Throws, before anything is stored, if a client's records find no room. */
+  public static void admit(UnifiedLog log, AppendOrigin origin) {
+    Owner owner = origin == AppendOrigin.CLIENT ? OWNERS.get(log.parentDir()) : null;
+    if (owner != null) {
+      owner.room.admit(log.config().retentionMs >= 0 || log.config().compact);
+    }
+  }
+
+  /** Notes that this broker leads an epoch, before it acknowledges anything in it. */
+  public static void lead(UnifiedLog log, int epoch) {
+    try {
+      if (!log.topicPartition().toString().equals(Metadata.LOG)) {
+        Rank.raise(log.dir().toPath(), Choice.rankOf(epoch));
+      }
+    } catch (IOException e) {
+      throw new KafkaStorageException("cannot write to " + log.dir(), e);
+    }
+  }
+
+  /**
+   * Stands in for {@link LocalLog#read}. Kafka sends a file's bytes unread, and readers believe a
+   * batch's offset, which no checksum covers. Damage gets an error after which clients try again.
+   */
+  public static FetchDataInfo read(
+      LocalLog log,
+      long offset,
+      int maxBytes,
+      boolean atLeastOne,
+      LogOffsetMetadata limit,
+      boolean withAborts)
+      throws IOException {
+    Owner owner = OWNERS.get(log.parentDir());
+    if (owner == null || log.topicPartition().toString().equals(Metadata.LOG)) {
+      return log.read(offset, maxBytes, atLeastOne, limit, withAborts);
+    }
+    long served = offset;
+    try {
+      FetchDataInfo read = log.read(offset, maxBytes, atLeastOne, limit, withAborts);
+      served = read.fetchOffsetMetadata.segmentBaseOffset;
+      if (read.records.sizeInBytes() == 0 || isSound(log, offset, read, owner.patrol)) {
+        return read;
+      }
+    } catch (CorruptRecordException e) {
+      // Kafka met the damage first, as it looked for the offset.
+    } catch (IOException e) {
+      throw new KafkaStorageException("cannot read " + log.dir(), e);
+    }
+    for (long each : new long[] {offset, served}) {
+      log.segments().floorSegment(each).ifPresent(segment -> owner.patrol.suspect(pathOf(segment)));
+    }
+    throw new KafkaStorageException(log.dir() + " is damaged near offset " + offset);
+  }
+
+  private static boolean isSound(LocalLog log, long offset, FetchDataInfo read, Patrol patrol)
+      throws IOException {
+    LogSegment found = log.segments().get(read.fetchOffsetMetadata.segmentBaseOffset).orElse(null);
+    if (found == null) {
+      throw new IOException("a segment was dropped while it was read");
+    }
+    long position = read.fetchOffsetMetadata.relativePositionInSegment;
+    long end = position + read.records.sizeInBytes();
+    long sizeBytes = found.size();
+    long endOffset = endOffset(log, found, log.logEndOffset());
+    // Kafka has just checked what it appended, so readers at the end need only the heads checked.
+    boolean fresh =
+        found.baseOffset() == log.segments().activeSegment().baseOffset()
+            && patrol.isFresh(log.dir().toPath(), found.baseOffset(), position);
+    Segment segment = open(found, sizeBytes);
+    Batch batch = segment.at(position);
+    if (batch == null || (batch.offset() > offset && skips(log, offset, batch.offset()))) {
+      return false;
+    }
+    while (batch.end() <= end) {
+      if (batch.nextOffset() > endOffset || !(fresh || segment.matchesChecksum(batch))) {
+        return false;
+      }
+      if (batch.end() == sizeBytes) {
+        return true;
+      }
+      // A wrong offset overlaps a neighbour, so the batch after the last is looked at too.
+      Batch next = segment.at(batch.end());
+      if (next == null || next.offset() < batch.nextOffset()) {
+        return false;
+      }
+      batch = next;
+    }
+    return true;
+  }
+
+  /**
+   * Whether a reader would miss records, by a wrong index or offset. Compaction leaves gaps too.
+   */
+  private static boolean skips(LocalLog log, long from, long to) throws IOException {
+    LogSegment holder = log.segments().floorSegment(from).orElse(null);
+    if (holder == null) {
+      return false;
+    }
+    Segment segment = open(holder, holder.size());
+    OffsetPosition indexed = holder.offsetIndex().lookup(from);
+    Batch batch = segment.at(indexed.position());
+    if (indexed.position() > 0
+        && (batch == null
+            || batch.offset() > indexed.offset()
+            || batch.nextOffset() <= indexed.offset())) {
+      return true;
+    }
+    for (long least = holder.baseOffset();
+        batch != null && batch.offset() < to;
+        batch = segment.at(batch.end())) {
+      if (batch.offset() < least || batch.nextOffset() > from) {
+        return true;
+      }
+      least = batch.nextOffset();
+    }
+    return false;
+  }
+
+  private static long endOffset(LocalLog log, LogSegment segment, long logEnd) {
+    return log.segments()
+        .higherSegment(segment.baseOffset())
+        .map(LogSegment::baseOffset)
+        .orElse(logEnd);
+  }
+
+  private static Segment open(LogSegment segment, long sizeBytes) {
+    return new Segment(segment.log().channel(), segment.baseOffset(), sizeBytes);
+  }
+
+  private static Path pathOf(LogSegment segment) {
+    return segment.log().file().toPath();
+  }
+}

@@ -1,0 +1,240 @@
+package takt.broker;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.util.Comparator.comparingLong;
+
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import takt.broker.Survey.Sound;
+
+/**
+ * Makes a partition's folder equal to the best copy, while Kafka is stopped. A new folder is built
+ * beside the old one, from its sound segments and from any copy that has the rest. It is checked,
+ * and only then takes the old one's place.
+ */
+final class Rebuild {
+  private static final Logger LOG = LoggerFactory.getLogger(Rebuild.class);
+
+  /** A copy, and who has it. */
+  record Source(Donor donor, Copy copy) {}
+
+  /** What a donor has of the best copy's records. */
+  private record Offer(Donor donor, Span span) {}
+
+  private final LogFolder folder;
+  private final String log;
+  private final Copy ours;
+  private final Copy best;
+  private final boolean whole;
+  private final long agreed;
+  private final List<Offer> offers;
+  private final NavigableMap<Long, Sound> kept = new TreeMap<>();
+  private final Path old;
+
+  /** Where our segments start, as far as they are on the best copy's branch. */
+  private final NavigableSet<Long> boundaries = new TreeSet<>();
+
+  private final long start;
+  private long lastBase = -1;
+
+  /** The first source is this broker's own copy. */
+  Rebuild(LogFolder folder, String log, Survey survey, List<Source> sources, Copy best)
+      throws IOException {
+    this.folder = folder;
+    this.log = log;
+    this.best = best;
+    ours = sources.get(0).copy;
+    whole = survey.isWhole() && ours.equals(survey.copy());
+    agreed = ours.agreement(best);
+    offers = sources.stream().flatMap(this::offers).toList();
+    start = start(sources.stream().mapToLong(source -> source.copy.start()).max().orElse(0));
+    survey.sound().forEach(this::keepIfAgreed);
+    old = folder.path(log);
+    Segment.list(old).stream()
+        .map(Segment::baseOffset)
+        .filter(base -> base < agreed)
+        .forEach(boundaries::add);
+  }
+
+  boolean isNeeded() {
+    return !whole || ours.end() != best.end() || agreed < ours.end() || start < ours.first();
+  }
+
+  /**
+   * Throws, and changes nothing, if no donor has a part of the log.
+   *
+   * @param withoutMissing whether to leave such a part out instead
+   */
+  void run(String topic, boolean thinned, int rank, boolean withoutMissing) throws IOException {
+    boolean gaps = requireOffers(withoutMissing);
+    long first = offered(start);
+    LOG.info("Rebuilding {} up to offset {}; it ended at {}", log, best.end(), ours.end());
+    Path staged = folder.stage();
+    for (long next = first; next < best.end(); ) {
+      var segment = kept.floorEntry(next);
+      if (segment != null && segment.getValue().seal().to() > next) {
+        Indexes.linkWithSegment(segment.getValue().path(), staged);
+        next = segment.getValue().seal().to();
+      } else {
+        next = offered(next) == next ? fetch(next, staged) : offered(next);
+      }
+    }
+    Files.createFile(Segment.path(staged, best.end()));
+    // Producers are remembered here after their records have been trimmed.
+    for (Path producers : Disk.list(old, "\\d{20}\\.snapshot")) {
+      if (Segment.baseOffset(producers) <= agreed) {
+        Files.createLink(staged.resolve(Disk.name(producers)), producers);
+      }
+    }
+    NavigableMap<Long, Seals.Seal> seals = new TreeMap<>();
+    kept.forEach((base, segment) -> seals.put(base, segment.seal()));
+    new Seals(seals).write(staged);
+    Epochs.write(staged, first, best.spans().stream().sorted(comparingLong(Span::from)).toList());
+    Survey made = new Survey(staged, thinned || gaps, Set.of(), first);
+    requireBest(made);
+    made.prepare(topic, first, rank);
+    folder.replace(log, doubted());
+  }
+
+  private Stream<Offer> offers(Source source) {
+    long limit = source.copy.agreement(best);
+    return source.copy.held().stream()
+        .filter(span -> span.from() < limit)
+        .map(span -> new Span(span.from(), Math.min(span.to(), limit), span.epoch()))
+        .map(span -> new Offer(source.donor, span));
+  }
+
+  /**
+   * What lies before the best copy's first segment is taken if it is there, since a crash while
+   * trimming looks like its loss. A reader that needs it gets an error, and skips nothing.
+   */
+  private long start(long trimmedTo) {
+    long from = Math.max(trimmedTo, best.first());
+    while (from > trimmedTo) {
+      long before = from - 1;
+      var offer = offers.stream().filter(each -> each.span.holds(before)).findFirst();
+      if (offer.isEmpty()) {
+        break;
+      }
+      from = Math.max(trimmedTo, offer.get().span.from());
+    }
+    return Math.min(from, best.end());
+  }
+
+  private void keepIfAgreed(long base, Sound segment) {
+    long to = segment.seal().to();
+    if (base < to && start < to && to <= agreed) {
+      kept.put(base, segment);
+    }
+  }
+
+  /** Returns whether anything is left out. */
+  private boolean requireOffers(boolean withoutMissing) throws IOException {
+    boolean gaps = false;
+    for (long next = start; next < best.end(); ) {
+      long from = next;
+      next =
+          offers.stream()
+              .filter(each -> each.span.holds(from))
+              .mapToLong(each -> each.span.to())
+              .max()
+              .orElse(from);
+      if (next == from) {
+        next = offered(from);
+        String loss = log + " lacks " + new Span(from, next, 0) + ", and no broker has them whole";
+        if (!withoutMissing) {
+          throw new IOException(
+              loss + ". Put them back, or start this broker with --without-missing to drop them");
+        }
+        LOG.warn(loss);
+        gaps = true;
+      }
+    }
+    return gaps;
+  }
+
+  /** The first offset from one on that a donor has. */
+  private long offered(long from) {
+    return offers.stream()
+        .filter(offer -> offer.span.to() > from)
+        .mapToLong(offer -> Math.max(from, offer.span.from()))
+        .min()
+        .orElse(best.end());
+  }
+
+  /** Takes what one donor has in one segment, and returns where that ends. */
+  private long fetch(long from, Path staged) throws IOException {
+    Offer offer = offers.stream().filter(each -> each.span.holds(from)).findFirst().orElseThrow();
+    long to = offer.span.to();
+    for (Offer more : offers) {
+      to = (more.donor.equals(offer.donor) && more.span.holds(to)) ? more.span.to() : to;
+    }
+    Long boundary = boundaries.higher(from);
+    Path file = fileFor(from, staged);
+    long reached;
+    try (OutputStream out = Files.newOutputStream(file, CREATE, APPEND)) {
+      var buffered = new BufferedOutputStream(out, 1 << 16);
+      reached =
+          offer.donor.read(log, from, boundary == null ? to : Math.min(to, boundary), buffered);
+      buffered.flush();
+    }
+    if (reached <= from) {
+      throw new IOException(offer.donor + " no longer has offset " + from + " of " + log);
+    }
+    try (Segment segment = new Segment(file)) {
+      // Trimming may have moved the log's start into the middle of a batch.
+      Segment.Batch first = segment.at(0);
+      if (first != null && first.offset() < Segment.baseOffset(file)) {
+        Files.move(file, Segment.path(staged, first.offset()));
+      }
+    }
+    return reached;
+  }
+
+  /** A damaged segment is put together as it was, though its pieces come from several donors. */
+  private Path fileFor(long from, Path staged) {
+    Long base = boundaries.floor(from);
+    if (base != null && !kept.containsKey(base)) {
+      long madeBytes = Segment.path(staged, base).toFile().length();
+      if (madeBytes > 0
+          && madeBytes < Segment.path(old, base).toFile().length()
+          && base == lastBase) {
+        return Segment.path(staged, base);
+      }
+    }
+    lastBase = from;
+    return Segment.path(staged, from);
+  }
+
+  /** A donor that runs may have cut its log back since it told what it holds. */
+  private void requireBest(Survey made) throws IOException {
+    Copy copy = made.copy();
+    boolean same =
+        Span.lastEpoch(copy.held()) == Span.NO_EPOCH
+            || copy.agreement(best) >= Span.agreement(best.held(), best.held());
+    if (!same || !made.isWhole() || copy.end() != best.end()) {
+      throw new IOException("what was copied of " + log + " did not pass its check");
+    }
+  }
+
+  /** The old segments that hold damage, or records that the new folder has not. */
+  private Set<Path> doubted() throws IOException {
+    Set<Path> doubted = new HashSet<>(Segment.list(old));
+    kept.values().forEach(segment -> doubted.remove(segment.path()));
+    return whole && agreed >= ours.end() ? Set.of() : doubted;
+  }
+}

@@ -1,0 +1,85 @@
+package takt.broker;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.apache.kafka.common.errors.KafkaStorageException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Watches the disks of all brokers that serve, since each takes copies of what the others take. */
+final class RoomWatch implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(RoomWatch.class);
+  private static final Duration OWN_EVERY = Duration.ofMillis(20);
+  private static final Duration OTHERS_EVERY = Duration.ofMillis(500);
+
+  /** Only the brokers that lack room. */
+  private final ConcurrentSkipListMap<Integer, Room> lacking = new ConcurrentSkipListMap<>();
+
+  private final List<Thread> threads = new ArrayList<>();
+
+  /** Calls {@code full} while this broker's own disk has no room at all. */
+  void start(int self, LogFolder folder, List<Peer> peers, Runnable full) {
+    Supplier<Room> own =
+        () -> {
+          Room room = Room.of(folder.root());
+          if (room == Room.NONE) {
+            full.run();
+          }
+          return room;
+        };
+    watch(self, own, OWN_EVERY);
+    peers.forEach(peer -> watch(peer.index(), peer::room, OTHERS_EVERY));
+  }
+
+  /**
+   * Refuses a client's records while a disk lacks room. Clients try again after this error.
+   *
+   * @param expires whether the topic sheds records by itself, as a sink's does and input does not
+   */
+  void admit(boolean expires) {
+    for (var each : lacking.entrySet()) {
+      if (each.getValue() != Room.SHORT || !expires) {
+        throw new KafkaStorageException(refusal(each.getKey()));
+      }
+    }
+  }
+
+  void note(int broker, Room room) {
+    if (room == Room.ENOUGH) {
+      if (lacking.remove(broker) != null) {
+        LOG.info("Broker {} no longer holds input back for lack of room", broker);
+      }
+    } else if (lacking.put(broker, room) == null) {
+      LOG.warn("Input is refused: {}", refusal(broker));
+    }
+  }
+
+  @Override
+  public void close() {
+    threads.forEach(Thread::interrupt);
+  }
+
+  private static String refusal(int broker) {
+    return "no room: the disk of broker %d is nearly full. Add room, or delete topics or records"
+        .formatted(broker);
+  }
+
+  private void watch(int broker, Supplier<Room> room, Duration every) {
+    Thread thread =
+        new Thread(
+            () -> {
+              while (!Thread.currentThread().isInterrupted()) {
+                note(broker, room.get());
+                LockSupport.parkNanos(every.toNanos());
+              }
+            },
+            "room-" + broker);
+    thread.setDaemon(true);
+    threads.add(thread);
+    thread.start();
+  }
+}

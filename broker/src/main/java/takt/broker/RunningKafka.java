@@ -1,0 +1,122 @@
+package takt.broker;
+
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import kafka.server.BrokerServer;
+import kafka.server.KafkaConfig;
+import kafka.server.KafkaRaftServer;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.storage.internals.log.LogSegment;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Kafka on a folder that has caught up, with what watches over it, from a start to a stop. */
+final class RunningKafka implements AutoCloseable {
+  /** How long a broker that stops may take to hand over its partitions. */
+  static final Duration HANDOVER = Duration.ofSeconds(4);
+
+  private static final Logger LOG = LoggerFactory.getLogger(RunningKafka.class);
+
+  private final KafkaRaftServer kafka;
+  private final BrokerServer broker;
+  private final RoomWatch room = new RoomWatch();
+  private final Patrol patrol;
+  private final Leaders leaders;
+
+  /**
+   * Returns once Kafka serves clients.
+   *
+   * @param restart is told, by any thread, why Kafka must stop and catch up
+   */
+  RunningKafka(
+      BrokerOptions options,
+      Map<String, String> overrides,
+      LogFolder folder,
+      Consumer<String> restart)
+      throws IOException {
+    var settings = BrokerSettings.of(options, folder.root());
+    settings.putAll(overrides);
+    List<Peer> peers = Peer.of(options);
+    patrol = new Patrol(folder, peers, this::segments, restart);
+    leaders = new Leaders(options);
+    Guards.OWNERS.put(folder.root().toString(), new Guards.Owner(room, patrol));
+    room.start(options.index(), folder, peers, () -> restart.accept("its disk is full"));
+    try {
+      kafka = new KafkaRaftServer(KafkaConfig.fromProps(settings, false), Time.SYSTEM);
+      broker = brokerOf(kafka);
+      kafka.startup();
+      readIndexes();
+    } catch (RuntimeException e) {
+      room.close();
+      LOG.error("Kafka did not start", e);
+      throw new IOException(
+          ("Kafka did not start on %s: %s. If that folder is damaged and other brokers have its"
+                  + " data, move it away and start the broker again")
+              .formatted(folder, e.getMessage()),
+          e);
+    }
+    patrol.start();
+    leaders.start();
+  }
+
+  /** Left to itself, Kafka waits minutes for a quorum that has stopped too. */
+  @Override
+  public void close() {
+    patrol.close();
+    leaders.close();
+    broker.shutdown(HANDOVER);
+    kafka.shutdown();
+    kafka.awaitShutdown();
+    room.close();
+  }
+
+  /** Brings into memory, while it is known to be sound, what decides if records show or expire. */
+  private void readIndexes() {
+    for (UnifiedLog log : broker.logManager().allLogs()) {
+      for (LogSegment segment : log.logSegments()) {
+        try {
+          Aborts.of(segment.txnIndex());
+          segment.largestTimestamp();
+        } catch (IOException | KafkaException e) {
+          LOG.debug("Kafka has dropped {} meanwhile", segment, e);
+        }
+      }
+    }
+  }
+
+  private Map<Path, NavigableMap<Long, Patrol.Known>> segments() {
+    Map<Path, NavigableMap<Long, Patrol.Known>> logs = new HashMap<>();
+    for (UnifiedLog log : broker.logManager().allLogs()) {
+      NavigableMap<Long, Patrol.Known> known = new TreeMap<>();
+      List<LogSegment> segments = log.logSegments();
+      for (int index = 0; index < segments.size(); index++) {
+        long to = index + 1 < segments.size() ? segments.get(index + 1).baseOffset() : Segment.OPEN;
+        known.put(
+            segments.get(index).baseOffset(),
+            new Patrol.Known(segments.get(index).size(), to, log.config().compact));
+      }
+      logs.put(log.dir().toPath(), known);
+    }
+    return logs;
+  }
+
+  private static BrokerServer brokerOf(KafkaRaftServer kafka) {
+    try {
+      Field field = KafkaRaftServer.class.getDeclaredField("broker");
+      field.setAccessible(true);
+      return (BrokerServer) ((scala.Option<?>) field.get(kafka)).get();
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this version of Kafka keeps its broker elsewhere", e);
+    }
+  }
+}

@@ -1,0 +1,266 @@
+package takt.broker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static takt.broker.Folders.LOG;
+import static takt.broker.Folders.bytes;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.EndTransactionMarker;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import takt.broker.Choice.Claim;
+import takt.broker.Rebuild.Source;
+import takt.broker.Seals.Seal;
+
+/**
+ * Damages copies of one log. {@code -Dfuzz.rounds=N} runs longer, {@code -Dfuzz.seed=N} otherwise.
+ */
+class RebuildTest {
+  private static final int ROUNDS = Integer.getInteger("fuzz.rounds", 100);
+  private static final String EPOCHS = "555555555555";
+  private static final int BATCH_BYTES = Folders.batch(0, 0).sizeInBytes();
+
+  private final SplittableRandom random = new SplittableRandom(Long.getLong("fuzz.seed", 1));
+  private boolean thinned;
+  @TempDir Path root;
+
+  @Test
+  void anyDamageIsMendedFromACopyThatIsCutIntoOtherFiles() throws IOException {
+    byte[] whole = bytes(log("b", 3, EPOCHS));
+    for (int round = 0; round < ROUNDS; round++) {
+      Path log = log("a", 5, EPOCHS);
+      List<Path> files = Disk.list(log, ".*\\.log|leader.*");
+      harm(files.get(random.nextInt(files.size())));
+      rebuild(false, "a", "b");
+
+      assertThat(bytes(log)).as("round %d", round).isEqualTo(whole);
+      assertThat(folder("a").survey(LOG, false).isWhole()).isTrue();
+    }
+  }
+
+  @Test
+  void copiesThatAreAllDamagedMakeAWholeOne() throws IOException {
+    byte[] whole = bytes(log("a", 5, "111122223333"));
+    flip(log("a", 5, "111122223333"), 0, BATCH_BYTES + 70);
+    Files.delete(Segment.list(log("b", 3, "111122223333")).get(2));
+    flip(log("c", 4, "111122223"), 0, 3 * BATCH_BYTES + 70);
+    Files.delete(Segment.list(folder("a").path(LOG)).get(2));
+    rebuild(false, "b", "a", "c");
+    rebuild(false, "a", "b", "c");
+
+    assertThat(bytes(folder("a").path(LOG))).isEqualTo(whole);
+  }
+
+  @Test
+  void nothingIsDeletedWhileNoDonorHasWhatIsDamaged() throws IOException {
+    Path log = log("a", 3, "111133333333");
+    flip(log, 1, 2 * BATCH_BYTES + 70);
+    byte[] damaged = bytes(log);
+    log("b", 3, "11112222");
+
+    assertThatThrownBy(() -> rebuild(false, "a", "b"))
+        .hasMessageContaining("input-0 lacks the offsets 10 to 11");
+    assertThat(bytes(log)).isEqualTo(damaged);
+
+    rebuild(true, "a", "b");
+    assertThat(bytes(log)).hasSize(11 * BATCH_BYTES);
+    assertThat(folder("a").survey(LOG, false).isWhole()).isTrue();
+    assertThat(root.resolve("a/doubted")).isDirectoryRecursivelyContaining("glob:**06.log");
+  }
+
+  @Test
+  void aDeadBranchGoesWithItsProducers() throws IOException {
+    Path log = log("a", 2, "111122");
+    Path early = Files.createFile(log.resolve("%020d.snapshot".formatted(8)));
+    Path dead = Files.createFile(log.resolve("%020d.snapshot".formatted(10)));
+    Rank.raise(log("b", 5, "11111"), Choice.rankOf(3));
+    rebuild(false, "a", "b");
+
+    assertThat(bytes(log)).isEqualTo(bytes(folder("b").path(LOG)));
+    assertThat(early).exists();
+    assertThat(dead).doesNotExist();
+  }
+
+  @Test
+  void whatOthersHaveTrimmedIsNotBroughtBack() throws IOException {
+    Path trimmed = log("b", 3, EPOCHS);
+    Files.delete(Segment.list(trimmed).get(0));
+    Epochs.write(trimmed, 9, List.of(new Span(0, 24, 5)));
+    Files.writeString(trimmed.resolveSibling("log-start-offset-checkpoint"), "0\n1\ninput 0 9\n");
+    Path log = log("a", 3, "55");
+    rebuild(false, "a", "b");
+
+    assertThat(Segment.baseOffset(Segment.list(log).get(0))).isEqualTo(8);
+    assertThat(new Epochs(log).start()).isEqualTo(9);
+  }
+
+  @Test
+  void aCompactedLogMayHaveGapsButItsSealsMissASegment() throws IOException {
+    thinned = true;
+    byte[] whole = bytes(log("b", 3, EPOCHS));
+    Path log = log("a", 3, EPOCHS);
+    folder("a").survey(LOG, true).prepare(Partitions.idFile(Folders.TOPIC), 0, 5);
+    Path middle = Segment.list(log).get(1);
+    Path dropped = Files.move(middle, Segment.beside(middle, ".log.deleted"));
+    assertThat(folder("a").survey(LOG, true).isWhole()).isTrue();
+
+    Files.delete(dropped);
+    rebuild(false, "a", "b");
+    assertThat(bytes(log)).isEqualTo(whole);
+  }
+
+  @Test
+  void aCompactionThatACrashCutShortIsFinishedFirst() throws IOException {
+    Path log = log("a", 3, EPOCHS);
+    Path first = Segment.list(log).get(0);
+    Folders.append(Segment.beside(first, ".log.swap"), Folders.batch(8, 5));
+    Files.move(first, Segment.beside(first, ".log.deleted"));
+    folder("a").takeOver();
+
+    assertThat(bytes(log)).hasSize(7 * BATCH_BYTES);
+    assertThat(folder("a").survey(LOG, true).isWhole()).isTrue();
+  }
+
+  @Test
+  void aSwapThatACrashCutShortIsFinished() throws IOException {
+    Path log = log("a", 3, EPOCHS);
+    byte[] whole = bytes(log);
+    Files.move(log, Files.createDirectory(root.resolve("a/ready")).resolve(LOG));
+    folder("a").takeOver();
+
+    assertThat(bytes(log)).isEqualTo(whole);
+  }
+
+  @Test
+  void indexesAreKeptOnlyIfTheirSealFits() throws IOException {
+    Path log = log("a", 4, EPOCHS);
+    List<Path> segments = Segment.list(log);
+    var seals = new TreeMap<Long, Seal>();
+    for (int index = 0; index < 2; index++) {
+      long indexes = Indexes.checksum(segments.get(index));
+      var span = new Span(8L * index, 8L * index + 8, 5);
+      seals.put(span.from(), new Seal(4L * BATCH_BYTES, span.to(), indexes, List.of(span)));
+    }
+    new Seals(seals).write(log);
+    Files.write(Segment.beside(segments.get(1), Indexes.OFFSETS), new byte[8]);
+    folder("a").survey(LOG, false).prepare("", 0, 5);
+
+    assertThat(Disk.list(log, ".*index"))
+        .containsExactly(Segment.beside(segments.get(0), Indexes.OFFSETS));
+  }
+
+  @Test
+  void sealsAndRanksKeepTheirFormAndDoNotSurviveDamage() throws IOException {
+    var seals = new Seals(new TreeMap<>(Map.of(1L, new Seal(2, 3, 4, List.of(new Span(1, 3, 5))))));
+    seals.write(root);
+    Rank.raise(root, 12);
+    Rank.raise(root, 11);
+    Path file = root.resolve(Seals.FILE);
+    assertThat(HexFormat.of().formatHex(Files.readAllBytes(file)))
+        .isEqualTo(
+            "02"
+                + "00000001"
+                + "0000000000000001"
+                + "0000000000000002"
+                + "0000000000000003"
+                + "0000000000000004"
+                + "00000001"
+                + "0000000000000001"
+                + "0000000000000003"
+                + "00000005"
+                + "dae2bc9e");
+    assertThat(Seals.read(root)).isEqualTo(seals);
+    assertThat(root.resolve("rank")).hasContent("version 1\n12 12\n");
+
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[20] ^= 1;
+    Files.write(file, bytes);
+    Files.writeString(root.resolve("rank"), "version 1\n92 12\n");
+    assertThat(Seals.read(root).bySegment()).isEmpty();
+    assertThat(Rank.read(root)).isEqualTo(Rank.NONE);
+  }
+
+  @Test
+  void indexesPassOnlyWithTheirAborts() throws IOException {
+    Path segment = Segment.path(root, 30);
+    var record = new SimpleRecord(0, new byte[10]);
+    var abort = new EndTransactionMarker(ControlRecordType.ABORT, 0);
+    Folders.append(
+        segment,
+        MemoryRecords.withTransactionalRecords(30, Compression.NONE, 9, (short) 0, 0, 7, record));
+    Folders.append(segment, MemoryRecords.withEndTransactionMarker(31, 0, 7, 9, (short) 0, abort));
+    assertThat(IndexCheck.passes(segment)).isFalse();
+
+    var entry = ByteBuffer.allocate(34).putShort((short) 0).putLong(9).putLong(30).putLong(31);
+    Files.write(Segment.beside(segment, Indexes.ABORTS), entry.putLong(32).array());
+    assertThat(IndexCheck.passes(segment)).isTrue();
+
+    Files.write(Segment.beside(segment, Indexes.ABORTS), entry.putLong(10, 31).array());
+    assertThat(IndexCheck.passes(segment)).isFalse();
+  }
+
+  /** Makes the first broker's copy equal to the best. */
+  private void rebuild(boolean withoutMissing, String... brokers) throws IOException {
+    List<Source> sources = new ArrayList<>();
+    for (String broker : brokers) {
+      LogFolder folder = folder(broker);
+      sources.add(new Source(folder, folder.copy(LOG, thinned)));
+    }
+    Copy best = Choice.best(sources.stream().map(each -> new Claim(each.copy(), true)).toList());
+    LogFolder ours = folder(brokers[0]);
+    var rebuild = new Rebuild(ours, LOG, ours.survey(LOG, thinned), sources, best);
+    if (rebuild.isNeeded()) {
+      rebuild.run(Partitions.idFile(Folders.TOPIC), thinned, 0, withoutMissing);
+    }
+  }
+
+  /** Removes a file, cuts it, zeroes a stretch, or flips a bit, most often in a batch's head. */
+  private void harm(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    int at = random.nextInt(bytes.length);
+    switch (random.nextInt(8)) {
+      case 0 -> Files.delete(file);
+      case 1 -> Files.write(file, Arrays.copyOf(bytes, at));
+      case 2 -> Files.write(file, Arrays.copyOf(bytes, at - at % BATCH_BYTES));
+      case 3 -> {
+        Arrays.fill(bytes, at, Math.min(bytes.length, at + random.nextInt(200)), (byte) 0);
+        Files.write(file, bytes);
+      }
+      default -> {
+        int inHead = Math.min(bytes.length - 1, at - at % BATCH_BYTES + random.nextInt(27));
+        bytes[random.nextInt(4) == 0 ? at : inHead] ^= (byte) (1 << random.nextInt(8));
+        Files.write(file, bytes);
+      }
+    }
+  }
+
+  private static void flip(Path log, int segment, int at) throws IOException {
+    Path file = Segment.list(log).get(segment);
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[at] ^= 1;
+    Files.write(file, bytes);
+  }
+
+  private Path log(String broker, int batchesAFile, String epochs) throws IOException {
+    return Folders.log(folder(broker), batchesAFile, epochs);
+  }
+
+  private LogFolder folder(String broker) {
+    return new LogFolder(root.resolve(broker));
+  }
+}
