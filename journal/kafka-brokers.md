@@ -35,6 +35,8 @@ It cannot know otherwise that its own disk is current.
 Copying the logs was not enough. A wiped broker that had led the metadata quorum was told by the others that it still
 did, and Kafka halted. So it now enters an election epoch above any that the others have seen.
 
+The next three sections describe the design of 0dc1a56, which [one mechanism](#one-mechanism-for-all-damage) has replaced.
+
 ## Damage in old segments
 
 Kafka checks a log only from its recovery point on, and so did we. But a log that is taken from another broker loses its
@@ -99,8 +101,69 @@ Its first form harmed everything at once, which proved little: a missing recover
 All five sweeps of dd3dc6b passed, in one run each with a seed of its own. Before that commit, the two that harm the files
 beside the segments failed: one read the wrong records, and in the other the broker was not ready after 90 s.
 
-Still open: a flipped offset in a sealed segment is served until the patrol gets there. A `quorum-state` that names the
-wrong leader should halt a broker that restarts alone; we did not try it.
+## Which copy is the best
+
+0dc1a56 took the copy whose last record had the highest epoch. That is Raft's rule, and it needs Raft's leader, who commits nothing
+before a record of its own. Kafka's does. So A gets X to C and dies, B leads and appends Y and dies, C leads, A returns, and X is read.
+After a restart of all, X had become Y. `DeadBranchTest` does this on real brokers.
+
+We wrote a seeded model of Kafka's replication. After each step it tries each disk as empty, cut short and at every earlier state. It
+refuted four rules in turn that we had argued to be right. The model was tuned after the first of them, so that row's rate is lower than it
+would be now.
+
+| rule | runs with a loss | why |
+| --- | --- | --- |
+| The highest last epoch | 367 of 20,000 | As above. |
+| A record at each epoch's start, as in Raft | not built | It takes an offset, and the sink counts on offsets being row numbers. |
+| Date each disk by its own copy of the metadata | 2 of 40,000 | A broker stores news before it acts on it, and helps the old leader to acknowledge meanwhile. |
+| Leaders note their epochs; who is in sync decides first; catching up gives a rank | 4 of 20,000 | Kafka stops trusting a broker that has crashed, so one trusted copy was left, and the rank was on the bad disk. |
+| The same, with every start passed off as clean; copies ranked whole | 1 of 30,000 | A copy that loses at a late fork is still a witness at an earlier one. |
+| Decided fork by fork | 4 of 100,000 | Only the bad disk showed that its leader had acknowledged anything. Ranking up the winner of each comparison left 3. |
+| **Followers note their epochs too** | none of MODELRUNS | Every acknowledgement is then dated on two disks. |
+
+The notes cost two fsyncs for each partition at a change of leader, on each replica. Their effect on the time of a failover was not measured.
+Marking a crash as clean, which the first table turned down, is safe once the copies have been compared. A folder of 0dc1a56 has no notes
+at its first start. It gets the right answer with good disks, and with an empty one.
+
+The rule still assumes one bad disk. With two, the cases cannot be told apart.
+
+A broker that does not vote hung after it had skipped past the elections as a voter must: nobody follows it into a later epoch. It now starts
+with no election at all.
+
+## One mechanism for all damage
+
+0dc1a56 had a class for each kind of harm: one cut a log at damage and deleted the later segments before any donor was known, one wrote
+over damage under a running Kafka, one refilled gaps, one replaced whole logs. Damage was still served until the patrol found it.
+
+| option | why not, or why |
+| --- | --- |
+| Set a log aside at any doubt, and copy the best one whole | The smallest. But the tests have two copies without an old segment and the third behind, and no copy is whole then. It also moves a week of input for one bit. Not built. |
+| Read everything at each start, and keep no seals | Hours after a power cut. Not built. |
+| **Describe each copy as spans of offsets and epochs, and build a new folder from whoever has each span** | Behind, diverged, damaged and missing are one case. Nothing is changed before the result is checked, or while Kafka runs. |
+
+Damage that is found while Kafka runs costs a restart of Kafka within the process, of about 2 s with small logs. That waits until the others have
+shown the missing batches, or a broker could take itself down for good.
+
+This is not less code: the module grew from 3,300 lines to MAINLINES, with the checks of fetches and the handling of full disks. It has fewer ways to
+write to Kafka's folder, which was the danger.
+
+Fetches are checked by a patch, since users' consumers believe a batch's offset, and librdkafka skips checksums by default. We first spared
+fresh data by the file's time of change, and a test's own damage made the file look fresh. It is now by the size that Kafka knew two steps of the patrol
+ago. The marker patch stays although the sink has no transactions any more, since users' transactional producers write input here.
+
+## Full disks
+
+Brokers hold the same records, so they fill together, and Kafka ends the process at the first failed write.
+
+| option | why not, or why |
+| --- | --- |
+| A quota set by the coordinator | It only slows producers, cannot tell topics apart, and needs a coordinator. Not built. |
+| Each leader looks at its own disk | A follower with a smaller disk dies. Not built. |
+| A full follower stops fetching | It stays a voter and a leader on a full disk, and needs two more patches. Not built. |
+| **Any serving broker that is short of room refuses input for all; one with none stops Kafka and waits** | One patch, and trimming and deleting still work. The price is that one crowded disk holds all input back until it is given room or fills up. |
+
+On three disks of 600 MB, a producer at full speed was stopped with 60 MB free on each. It finished by itself when the disks grew, and all 700,000
+records were there once. Then another program filled the disks to the last byte for 25 s under load. The same three processes served again within 7 s of its files' removal.
 
 ## Moving leaders back
 

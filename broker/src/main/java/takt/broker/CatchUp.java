@@ -136,7 +136,7 @@ final class CatchUp {
       Copy ours = ofTopic(survey.copy(), partition);
       String topic = Partitions.idFile(partition.topicId());
       boolean served = isServedWithoutUs(log);
-      int rank = ours.rank();
+
       if (!served || !survey.isWhole() || !ours.equals(survey.copy())) {
         List<Claim> claims = new ArrayList<>();
         List<Source> sources = new ArrayList<>();
@@ -147,22 +147,14 @@ final class CatchUp {
           sources.add(new Source(donor(broker), copy));
         }
 
-        Copy best = Choice.best(claims);
-        int won = Choice.rankOfWinner(best, claims);
-        for (Source source : sources) {
-          if (source.copy().equals(best) && won > best.rank()) {
-            source.donor().raiseRank(log, won);
-          }
-        }
-        rank = ours.equals(best) ? won : rank;
-        Rebuild rebuild = new Rebuild(folder, log, survey, sources, best);
+        Rebuild rebuild = new Rebuild(folder, log, survey, sources, Choice.best(claims));
         if (rebuild.isNeeded()) {
-          rebuild.run(topic, thinned, rank, options.withoutMissing());
+          rebuild.run(topic, thinned, options.withoutMissing());
           return;
         }
       }
       if (folder.partitions().contains(log)) {
-        survey.prepare(topic, survey.copy().start(), rank);
+        survey.prepare(topic, survey.copy().start(), ours.roles());
       }
     }
 

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Lets other brokers read this one's logs, before Kafka starts here and while it runs. It takes one
- * request a connection and changes nothing but a log's {@link Rank}. {@link Peer} is the other end.
+ * request a connection and changes nothing. {@link Peer} is the other end.
  */
 final class CatchUpServer implements Closeable {
   static final int VERSION = 2;
@@ -30,7 +30,6 @@ final class CatchUpServer implements Closeable {
   static final int READ = 3;
   static final int VOTE = 4;
   static final int ROOM = 5;
-  static final int RANK = 6;
 
   private static final Logger LOG = LoggerFactory.getLogger(CatchUpServer.class);
   private static final int MAX_CONNECTIONS = 64;
@@ -100,10 +99,6 @@ final class CatchUpServer implements Closeable {
           Vote vote = folder.vote();
           out.writeInt(vote.epoch());
           out.writeInt(vote.leader());
-        }
-        case RANK -> {
-          folder.raiseRank(in.readUTF(), in.readInt());
-          out.writeByte(0);
         }
         case ROOM -> out.writeByte(serving ? Room.of(folder.root()).ordinal() : 0);
         default -> throw new IOException("unknown request");

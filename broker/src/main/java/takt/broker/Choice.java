@@ -16,18 +16,23 @@ import java.util.List;
  *
  * <p>The rule: follow the copies from the start to the furthest end. Where they part, take the side
  * that has a trusted copy, and if both have, the side with the highest rank. A copy is trusted if
- * the newest metadata has its broker in sync or eligible to lead. Its rank is the last epoch that
- * its broker has led or has had a record of, or just above that of a copy that it has once beaten.
+ * the newest metadata has its broker in sync or eligible to lead. It ranks 2E + 1 if its broker has
+ * led epoch E or has had a record of it, and 2E if it is trusted and its broker has followed E.
  *
  * <p>The argument: Kafka trusts at least two copies, so one of them is on a good disk, and holds
- * all that was acknowledged. Say that it has an acknowledged X where the other side has Y. That
- * side can win only with a trusted copy, which must then be the old disk. Its broker has since got
- * X from another, which led with X or had won with X, after Y's side last did either. That other
- * disk is good, and outranks Y. {@code ChoiceTest} holds the rule against a model of Kafka.
+ * all that was acknowledged. Say that it has X, acknowledged in epoch E, where the other side has
+ * Y. It ranks 2E or more. No leader from E on has had Y, so Y's side ranks lower, unless it has a
+ * trusted copy that followed some epoch F from E on. That copy lacks X, so it is the old disk, and
+ * its broker has since got X from the leader of F or a later one. That disk is good, and ranks
+ * above 2F. {@code ChoiceTest} holds the rule against a model of Kafka.
  */
 final class Choice {
   /** One broker's copy, and whether it is trusted. */
-  record Claim(Copy copy, boolean trusted) {}
+  record Claim(Copy copy, boolean trusted) {
+    int rank() {
+      return Math.max(2 * copy.roles().led() + 1, trusted ? 2 * copy.roles().followed() : -1);
+    }
+  }
 
   /** The copies that go the same way from a fork. */
   private record Side(Copy copy, boolean trusted, int rank) {}
@@ -61,22 +66,6 @@ final class Choice {
     }
   }
 
-  /** The rank of a copy whose broker has led an epoch. The one above it is for a winner. */
-  static int rankOf(int epoch) {
-    return 2 * epoch;
-  }
-
-  /**
-   * The rank that the best copy's broker must store before anyone copies from it, so that the
-   * choice is on two disks: just above that of each copy that it has beaten.
-   */
-  static int rankOfWinner(Copy best, List<Claim> claims) {
-    return claims.stream()
-        .filter(claim -> claim.copy.fork(best) < Long.MAX_VALUE)
-        .mapToInt(claim -> claim.copy.rank() | 1)
-        .reduce(best.rank(), Math::max);
-  }
-
   private static long firstFork(Copy copy, List<Claim> others) {
     return others.stream().mapToLong(other -> copy.fork(other.copy)).min().orElseThrow();
   }
@@ -86,6 +75,6 @@ final class Choice {
     return new Side(
         copy,
         with.stream().anyMatch(Claim::trusted),
-        with.stream().mapToInt(each -> each.copy.rank()).reduce(copy.rank(), Math::max));
+        with.stream().mapToInt(Claim::rank).max().orElse(-1));
   }
 }

@@ -14,11 +14,11 @@ import java.util.stream.Stream;
  * @param first where its oldest segment starts
  * @param held what passed the checks
  * @param lost what did not, as far as its epochs are known
- * @param rank see {@link Choice}
+ * @param roles with the epoch of its last record counted as led
  */
 record Copy(
-    String topic, long start, long first, long end, List<Span> held, List<Span> lost, int rank) {
-  static final Copy NONE = new Copy("", 0, 0, 0, List.of(), List.of(), Rank.NONE);
+    String topic, long start, long first, long end, List<Span> held, List<Span> lost, Roles roles) {
+  static final Copy NONE = new Copy("", 0, 0, 0, List.of(), List.of(), Roles.NONE);
 
   /** Up to where this copy is known to have the other's records. */
   long agreement(Copy other) {
@@ -48,7 +48,8 @@ record Copy(
     out.writeLong(end);
     Span.write(held, out);
     Span.write(lost, out);
-    out.writeInt(rank);
+    out.writeInt(roles.led());
+    out.writeInt(roles.followed());
   }
 
   static Copy read(DataInputStream in) throws IOException {
@@ -59,6 +60,6 @@ record Copy(
         in.readLong(),
         Span.read(in),
         Span.read(in),
-        in.readInt());
+        new Roles(in.readInt(), in.readInt()));
   }
 }

@@ -10,9 +10,6 @@ interface Donor {
   /** See {@link Survey#Survey} for {@code thinned}. */
   Copy copy(String log, boolean thinned) throws IOException;
 
-  /** See {@link Choice#rankOfWinner}. Durable on return. */
-  void raiseRank(String log, int rank) throws IOException;
-
   /**
    * Writes the batches from one offset on, as far as they are sound and lie in one segment.
    *

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import kafka.server.ReplicaManager;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.errors.KafkaStorageException;
 import org.apache.kafka.storage.internals.log.AppendOrigin;
@@ -15,7 +16,7 @@ import org.apache.kafka.storage.internals.log.OffsetPosition;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import takt.broker.Segment.Batch;
 
-/** What Kafka calls as it reads, appends to or begins to lead a log; see {@link Patches}. */
+/** What Kafka calls as it reads, appends to, leads or follows a log; see {@link Patches}. */
 public final class Guards {
   /** One broker's part in this. */
   record Owner(RoomWatch room, Patrol patrol) {}
@@ -35,12 +36,16 @@ public final class Guards {
 
   /** Notes that this broker leads an epoch, before it acknowledges anything in it. */
   public static void lead(UnifiedLog log, int epoch) {
-    try {
-      if (!log.topicPartition().toString().equals(Metadata.LOG)) {
-        Rank.raise(log.dir().toPath(), Choice.rankOf(epoch));
-      }
-    } catch (IOException e) {
-      throw new KafkaStorageException("cannot write to " + log.dir(), e);
+    if (!log.topicPartition().toString().equals(Metadata.LOG)) {
+      note(log, new Roles(epoch, Span.NO_EPOCH));
+    }
+  }
+
+  /** Notes that this broker follows an epoch. It has stopped following the one before. */
+  public static void follow(ReplicaManager replicas, UnifiedLog log) {
+    var partition = replicas.onlinePartition(log.topicPartition());
+    if (partition.isDefined()) {
+      note(log, new Roles(Span.NO_EPOCH, partition.get().getLeaderEpoch()));
     }
   }
 
@@ -76,6 +81,16 @@ public final class Guards {
       log.segments().floorSegment(each).ifPresent(segment -> owner.patrol.suspect(pathOf(segment)));
     }
     throw new KafkaStorageException(log.dir() + " is damaged near offset " + offset);
+  }
+
+  /** A broker that cannot write must stop, as it would if Kafka's own write had failed. */
+  private static void note(UnifiedLog log, Roles roles) {
+    try {
+      roles.note(log.dir().toPath());
+    } catch (IOException e) {
+      log.logDirFailureChannel().maybeAddOfflineLogDir(log.parentDir(), "cannot write", e);
+      throw new KafkaStorageException("cannot write to " + log.dir(), e);
+    }
   }
 
   private static boolean isSound(LocalLog log, long offset, FetchDataInfo read, Patrol patrol)

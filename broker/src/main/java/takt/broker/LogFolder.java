@@ -132,12 +132,6 @@ final class LogFolder implements Donor {
     return Metadata.read(path(Metadata.LOG));
   }
 
-  @Override
-  public synchronized void raiseRank(String log, int rank) throws IOException {
-    Rank.raise(path(log), rank);
-    forget(log);
-  }
-
   synchronized Vote vote() throws IOException {
     return Vote.read(path(Metadata.LOG));
   }

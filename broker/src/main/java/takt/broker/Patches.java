@@ -59,6 +59,7 @@ final class Patches {
           "LogSegment",
           "OffsetPosition",
           Patches::rememberAborts);
+      define("kafka.server.", "ReplicaManager", "Server", Patches::noteFollowing);
       applied = true;
     }
   }
@@ -96,6 +97,11 @@ final class Patches {
     for (String call : List.of("append", "reset", "truncateTo", "collectAbortedTxns")) {
       redirect(segment, "/TransactionIndex", call, Aborts.class);
     }
+  }
+
+  private static void noteFollowing(ClassNode replicas) {
+    String log = "Lorg/apache/kafka/storage/internals/log/UnifiedLog;";
+    callFirst(replicas, "initialFetchOffset", "follow", new VarInsnNode(Opcodes.ALOAD, 1), log);
   }
 
   private static void guard(ClassNode log) {

@@ -99,15 +99,6 @@ final class Peer implements Donor {
   }
 
   @Override
-  public void raiseRank(String log, int rank) throws IOException {
-    try (Call call = new Call(CatchUpServer.RANK, DISK_TIMEOUT_MS)) {
-      call.out.writeUTF(log);
-      call.out.writeInt(rank);
-      call.answer().readByte();
-    }
-  }
-
-  @Override
   public long read(String log, long from, long to, OutputStream into) throws IOException {
     try (Call call = new Call(CatchUpServer.READ, DISK_TIMEOUT_MS)) {
       call.out.writeUTF(log);

@@ -79,7 +79,7 @@ final class Rebuild {
    *
    * @param withoutMissing whether to leave such a part out instead
    */
-  void run(String topic, boolean thinned, int rank, boolean withoutMissing) throws IOException {
+  void run(String topic, boolean thinned, boolean withoutMissing) throws IOException {
     boolean gaps = requireOffers(withoutMissing);
     long first = offered(start);
     LOG.info("Rebuilding {} up to offset {}; it ended at {}", log, best.end(), ours.end());
@@ -106,7 +106,7 @@ final class Rebuild {
     Epochs.write(staged, first, best.spans().stream().sorted(comparingLong(Span::from)).toList());
     Survey made = new Survey(staged, thinned || gaps, Set.of(), first);
     requireBest(made);
-    made.prepare(topic, first, rank);
+    made.prepare(topic, first, ours.roles());
     folder.replace(log, doubted());
   }
 

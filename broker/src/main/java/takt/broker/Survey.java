@@ -68,7 +68,7 @@ final class Survey {
             end,
             held,
             lost(start, end),
-            rank(end));
+            roles(end));
   }
 
   Copy copy() {
@@ -88,7 +88,7 @@ final class Survey {
    * Readies a log without damage for Kafka, which believes its files. Those that describe the
    * segments are written anew, and Kafka derives the indexes that no seal vouches for.
    */
-  void prepare(String topic, long start, int rank) throws IOException {
+  void prepare(String topic, long start, Roles roles) throws IOException {
     NavigableMap<Long, Seal> closed = new TreeMap<>();
     for (var each : sound.entrySet()) {
       Seal seal = each.getValue().seal;
@@ -99,7 +99,7 @@ final class Survey {
         closed.put(each.getKey(), seal);
       }
     }
-    Rank.raise(log, rank);
+    roles.note(log);
     new Seals(closed).write(log);
     Disk.write(log.resolve(TOPIC_ID), topic);
     Epochs.write(log, Math.max(start, copy.first()), held);
@@ -148,11 +148,11 @@ final class Survey {
         .forEach(segment -> gone.remove(Segment.baseOffset(segment)));
   }
 
-  /** A folder from before the {@link Rank} file has only Kafka's list to show who led. */
-  private int rank(long end) throws IOException {
-    int noted = Rank.read(log);
-    int led = noted == Rank.NONE ? epochs.enteredAt(end) : Span.NO_EPOCH;
-    return Math.max(noted, Choice.rankOf(Math.max(led, Span.lastEpoch(held))));
+  /** A folder from before the {@link Roles} were noted has only Kafka's list to show who led. */
+  private Roles roles(long end) throws IOException {
+    Roles noted = Roles.read(log);
+    int led = noted.equals(Roles.NONE) ? epochs.enteredAt(end) : Span.NO_EPOCH;
+    return noted.and(new Roles(Math.max(led, Span.lastEpoch(held)), Span.NO_EPOCH));
   }
 
   private List<Span> lost(long start, long end) {

@@ -28,15 +28,15 @@ final class PartitionModel {
   }
 
   /** What a broker has stored. */
-  private record Stored(List<Integer> log, int rank) {
-    static final Stored EMPTY = new Stored(List.of(), Rank.NONE);
+  private record Stored(List<Integer> log, Roles roles) {
+    static final Stored EMPTY = new Stored(List.of(), Roles.NONE);
 
     Stored with(List<Integer> records) {
-      return new Stored(List.copyOf(records), rank);
+      return new Stored(List.copyOf(records), roles);
     }
 
-    Stored ranked(int atLeast) {
-      return new Stored(log, Math.max(rank, atLeast));
+    Stored noting(int led, int followed) {
+      return new Stored(log, roles.and(new Roles(led, followed)));
     }
   }
 
@@ -85,7 +85,8 @@ final class PartitionModel {
   PartitionModel(long seed, Rule rule) {
     random = new SplittableRandom(seed);
     this.rule = rule;
-    nodes.get(0).disk = Stored.EMPTY.ranked(Choice.rankOf(0));
+    nodes.forEach(node -> node.disk = Stored.EMPTY.noting(-1, 0));
+    nodes.get(0).disk = Stored.EMPTY.noting(0, -1);
     for (Step step : Step.values()) {
       mix.addAll(Collections.nCopies(step.least + random.nextInt(4), step));
     }
@@ -171,9 +172,11 @@ final class PartitionModel {
         (node.applied < 0 || random.nextInt(4) > 0) ? versions.size() - 1 : node.applied + 1;
     Version next = versions.get(Math.min(version, versions.size() - 1));
     if (next.leader == broker && (!leads(broker) || belief(broker).epoch < next.epoch)) {
-      node.disk = node.disk.ranked(Choice.rankOf(next.epoch));
+      node.disk = node.disk.noting(next.epoch, -1);
       node.epochStart = node.disk.log.size();
       node.matched.clear();
+    } else if (next.leader != broker) {
+      node.disk = node.disk.noting(-1, next.epoch);
     }
     node.applied = Math.min(version, versions.size() - 1);
   }
@@ -268,16 +271,9 @@ final class PartitionModel {
   private void catchUp(int broker) {
     Node node = nodes.get(broker);
     Version now = newest();
-    node.disk = node.disk.ranked(copyOf(node.disk).rank());
+    node.disk = node.disk.noting(copyOf(node.disk).roles().led(), -1);
     if (now.trusts(broker) || nodes.get(now.leader).life != Life.SERVING) {
-      List<Claim> claims = claims(disks());
-      Copy best = rule.apply(claims);
-      for (Node each : nodes) {
-        if (copyOf(each.disk).equals(best)) {
-          each.disk = each.disk.ranked(Choice.rankOfWinner(best, claims));
-        }
-      }
-      node.disk = node.disk.with(records(best));
+      node.disk = node.disk.with(records(rule.apply(claims(disks()))));
     }
     node.life = Life.CAUGHT_UP;
     node.applied = -1;
@@ -328,8 +324,8 @@ final class PartitionModel {
     for (int offset = 0; offset < disk.log.size(); offset++) {
       new Span(offset, offset + 1, disk.log.get(offset)).addTo(spans);
     }
-    int rank = Math.max(disk.rank, Choice.rankOf(Span.lastEpoch(spans)));
-    return new Copy("", 0, 0, disk.log.size(), spans, List.of(), rank);
+    Roles roles = disk.noting(Span.lastEpoch(spans), -1).roles;
+    return new Copy("", 0, 0, disk.log.size(), spans, List.of(), roles);
   }
 
   private List<Stored> disks() {

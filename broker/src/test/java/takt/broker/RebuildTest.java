@@ -88,7 +88,7 @@ class RebuildTest {
     Path log = log("a", 2, "111122");
     Path early = Files.createFile(log.resolve("%020d.snapshot".formatted(8)));
     Path dead = Files.createFile(log.resolve("%020d.snapshot".formatted(10)));
-    Rank.raise(log("b", 5, "11111"), Choice.rankOf(3));
+    new Roles(3, -1).note(log("b", 5, "11111"));
     rebuild(false, "a", "b");
 
     assertThat(bytes(log)).isEqualTo(bytes(folder("b").path(LOG)));
@@ -114,7 +114,7 @@ class RebuildTest {
     thinned = true;
     byte[] whole = bytes(log("b", 3, EPOCHS));
     Path log = log("a", 3, EPOCHS);
-    folder("a").survey(LOG, true).prepare(Partitions.idFile(Folders.TOPIC), 0, 5);
+    folder("a").survey(LOG, true).prepare(Partitions.idFile(Folders.TOPIC), 0, Roles.NONE);
     Path middle = Segment.list(log).get(1);
     Path dropped = Files.move(middle, Segment.beside(middle, ".log.deleted"));
     assertThat(folder("a").survey(LOG, true).isWhole()).isTrue();
@@ -158,18 +158,18 @@ class RebuildTest {
     }
     new Seals(seals).write(log);
     Files.write(Segment.beside(segments.get(1), Indexes.OFFSETS), new byte[8]);
-    folder("a").survey(LOG, false).prepare("", 0, 5);
+    folder("a").survey(LOG, false).prepare("", 0, Roles.NONE);
 
     assertThat(Disk.list(log, ".*index"))
         .containsExactly(Segment.beside(segments.get(0), Indexes.OFFSETS));
   }
 
   @Test
-  void sealsAndRanksKeepTheirFormAndDoNotSurviveDamage() throws IOException {
+  void sealsAndRolesKeepTheirFormAndDoNotSurviveDamage() throws IOException {
     var seals = new Seals(new TreeMap<>(Map.of(1L, new Seal(2, 3, 4, List.of(new Span(1, 3, 5))))));
     seals.write(root);
-    Rank.raise(root, 12);
-    Rank.raise(root, 11);
+    new Roles(12, -1).note(root);
+    new Roles(11, 4).note(root);
     Path file = root.resolve(Seals.FILE);
     assertThat(HexFormat.of().formatHex(Files.readAllBytes(file)))
         .isEqualTo(
@@ -185,14 +185,15 @@ class RebuildTest {
                 + "00000005"
                 + "dae2bc9e");
     assertThat(Seals.read(root)).isEqualTo(seals);
-    assertThat(root.resolve("rank")).hasContent("version 1\n12 12\n");
+    assertThat(root.resolve("roles"))
+        .hasContent("version 1\nled 12 followed 4\nled 12 followed 4\n");
 
     byte[] bytes = Files.readAllBytes(file);
     bytes[20] ^= 1;
     Files.write(file, bytes);
-    Files.writeString(root.resolve("rank"), "version 1\n92 12\n");
+    Files.writeString(root.resolve("roles"), "version 1\nled 92 followed 4\nled 12 followed 4\n");
     assertThat(Seals.read(root).bySegment()).isEmpty();
-    assertThat(Rank.read(root)).isEqualTo(Rank.NONE);
+    assertThat(Roles.read(root)).isEqualTo(Roles.NONE);
   }
 
   @Test
@@ -225,7 +226,7 @@ class RebuildTest {
     LogFolder ours = folder(brokers[0]);
     var rebuild = new Rebuild(ours, LOG, ours.survey(LOG, thinned), sources, best);
     if (rebuild.isNeeded()) {
-      rebuild.run(Partitions.idFile(Folders.TOPIC), thinned, 0, withoutMissing);
+      rebuild.run(Partitions.idFile(Folders.TOPIC), thinned, withoutMissing);
     }
   }
 
