@@ -118,8 +118,8 @@ would be now.
 | Date each disk by its own copy of the metadata | 2 of 40,000 | A broker stores news before it acts on it, and helps the old leader to acknowledge meanwhile. |
 | Leaders note their epochs; who is in sync decides first; catching up gives a rank | 4 of 20,000 | Kafka stops trusting a broker that has crashed, so one trusted copy was left, and the rank was on the bad disk. |
 | The same, with every start passed off as clean; copies ranked whole | 1 of 30,000 | A copy that loses at a late fork is still a witness at an earlier one. |
-| Decided fork by fork | 4 of 100,000 | Only the bad disk showed that its leader had acknowledged anything. Ranking up the winner of each comparison left 3. |
-| **Followers note their epochs too** | none of MODELRUNS | Every acknowledgement is then dated on two disks. |
+| Decided fork by fork | 4 of 100,000 | Only the bad disk showed that its leader had acknowledged anything. Ranking up the winner of each comparison left 3; it is in "Rebuild brokers' logs by one mechanism, and refuse input before disks fill". |
+| **Followers note their epochs too** | none of 5,000 | Every acknowledgement is then dated on two disks. |
 
 The notes cost two fsyncs for each partition at a change of leader, on each replica. Their effect on the time of a failover was not measured.
 Marking a crash as clean, which the first table turned down, is safe once the copies have been compared. A folder of 0dc1a56 has no notes
@@ -144,7 +144,7 @@ over damage under a running Kafka, one refilled gaps, one replaced whole logs. D
 Damage that is found while Kafka runs costs a restart of Kafka within the process, of about 2 s with small logs. That waits until the others have
 shown the missing batches, or a broker could take itself down for good.
 
-This is not less code: the module grew from 3,300 lines to MAINLINES, with the checks of fetches and the handling of full disks. It has fewer ways to
+This is not less code: the module grew from 3,300 lines to 4,100, with the checks of fetches and the handling of full disks. It has fewer ways to
 write to Kafka's folder, which was the danger.
 
 Fetches are checked by a patch, since users' consumers believe a batch's offset, and librdkafka skips checksums by default. We first spared

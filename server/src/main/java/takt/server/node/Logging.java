@@ -56,6 +56,8 @@ public final class Logging extends ContextAwareBase implements Configurator {
     levels(context, Level.INFO);
     if (role == Role.KAFKA) {
       context.getLogger("org.apache.kafka").setLevel(Level.WARN);
+      // It reports as an error each index that the broker has left for it to make anew.
+      context.getLogger("org.apache.kafka.storage.internals.log.LogLoader").setLevel(Level.OFF);
     } else if (role == Role.METASTORE) {
       context.getLogger("org.apache.zookeeper").setLevel(Level.ERROR);
       context.getLogger("org.apache.zookeeper.server.persistence").setLevel(Level.WARN);
