@@ -212,8 +212,8 @@ final class Prefetcher {
     notice(
         "waiting for block "
             + block
-            + ", of which no worker in reach has a copy; "
-            + (remaking.isEmpty() ? "start the workers that are down" : remaking));
+            + ", of which no worker in reach has a copy"
+            + (remaking.isEmpty() ? "; start the workers that are down" : ". " + remaking));
   }
 
   private void notice(String text) {

@@ -47,10 +47,12 @@ final class Downloads {
   /** Addresses that let a fetch wait and have not delivered since. They are tried last. */
   private final Set<String> silent = new HashSet<>();
 
+  /** The gets that search, in the order in which they began to. */
+  private final Set<Download> searching = new LinkedHashSet<>();
+
   private Placement placement;
   private long nextTicket;
   private long windowBytes;
-  private int searching;
 
   Downloads(World world, Post post, Routes routes, Placement placement) {
     this.loop = world.loop();
@@ -126,6 +128,7 @@ final class Downloads {
     private long costBytes;
     private int rounds;
     private long nextRoundMs = Long.MIN_VALUE;
+    private long soonestRoundMs;
     private boolean askedEveryone;
     private boolean isMissing;
     private String remaking = "";
@@ -140,8 +143,24 @@ final class Downloads {
       if (byTicket.remove(ticket) != null) {
         timer.cancel();
         queue.remove(this);
-        searching -= rounds > 0 ? 1 : 0;
+        boolean wasFirst = searchesFirst();
+        searching.remove(this);
+        if (wasFirst && !searching.isEmpty()) {
+          searching.iterator().next().hurry();
+        }
         leaveWindow();
+      }
+    }
+
+    private boolean searchesFirst() {
+      return !searching.isEmpty() && searching.iterator().next() == this;
+    }
+
+    /** Brings the next round forward, once the last has had time for its answers. */
+    private void hurry() {
+      nextRoundMs = Math.min(nextRoundMs, soonestRoundMs);
+      if (awaited == null) {
+        advanceIn(Math.max(0, nextRoundMs - loop.millis()));
       }
     }
 
@@ -239,7 +258,8 @@ final class Downloads {
       if (remaker >= 0 && ref.id().kind() == BlockId.Kind.OUTPUT) {
         post.send(routes.to(remaker, rounds), new Remaking.Lost(ticket, ref.id()));
       }
-      searching += rounds++ == 0 ? 1 : 0;
+      rounds++;
+      searching.add(this);
       int[] holders = placement.holders(ref.id().shelf());
       int[] others = rounds == 1 ? placement.nearHome(ref.id().shelf()) : placement.answering();
       int[] asked =
@@ -250,9 +270,12 @@ final class Downloads {
         post.send(routes.to(asked[i], tries), new Seek(ticket, ref));
       }
       askedEveryone = asked.length == placement.answering().length && asked.length > 0;
-      // All searches together send about one message a millisecond at most.
-      long waitMs = Math.max(Routes.backoffMs(50, rounds, 2000), (long) searching * asked.length);
-      nextRoundMs = loop.millis() + waitMs;
+      // The first search sends about one message a millisecond at most, and so do all others
+      // together. So a loss is known soon, however many blocks it has taken.
+      long backoffMs = Routes.backoffMs(50, rounds, 2000);
+      soonestRoundMs = loop.millis() + Math.max(backoffMs, asked.length);
+      long sharedMs = searchesFirst() ? 0 : (long) searching.size() * asked.length;
+      nextRoundMs = Math.max(soonestRoundMs, loop.millis() + sharedMs);
     }
 
     private void leaveWindow() {

@@ -262,12 +262,13 @@ public final class Publisher {
 
     @Override
     public void lacks(BlockRef block) {
+      String remaking = host.blocks().remaking(block.id());
       host.reasons()
           .waitsFor(
               job.id(),
               TOPIC,
               "block " + block.id() + " to publish it, of which no worker in reach has a copy",
-              "Start the workers that are down.");
+              remaking.isEmpty() ? "Start the workers that are down." : remaking);
       startAfter(0);
     }
 

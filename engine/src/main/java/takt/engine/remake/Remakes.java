@@ -84,7 +84,7 @@ public final class Remakes {
       wanted.computeIfAbsent(job, unused -> new TreeMap<>()).put(batch, scope.millis());
       reviewSoon();
     }
-    return bench.workerId() + " makes it again from the input";
+    return "It is being made again from the input, on " + bench.workerId() + ".";
   }
 
   /** The pause also lets a reader's other requests arrive, so that the lowest is known. */
@@ -152,9 +152,9 @@ public final class Remakes {
 
   private void refuse(Remake run, Remake.Failure failure) {
     JobRecord job = run.job();
-    String sentence = "it cannot be made again, as " + failure.why() + ". " + failure.remedy();
+    String sentence = "It cannot be made again, as " + failure.why() + ". " + failure.remedy();
     LOG.warn(
-        "Batch {} of job {} has lost output, and {}",
+        "Batch {} of job {} has lost output. {}",
         failure.firstBatch(),
         job.spec().name(),
         sentence);
