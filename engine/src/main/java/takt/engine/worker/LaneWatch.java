@@ -94,7 +94,7 @@ final class LaneWatch {
       onFailure.accept(
           new JobFailedException(
               heldUp
-                  + ", has not returned, and has held up a recovery or a stop for  "
+                  + ", has not returned, and has held up a recovery or a stop for "
                   + LIMIT_LOOKS
                   + " s; upgrade the job to code that returns, and resume it"));
     }
