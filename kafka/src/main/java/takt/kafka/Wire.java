@@ -101,7 +101,11 @@ public final class Wire implements Closeable {
 
   /** Whether the brokers have answered, and know no such topic. */
   public boolean missesTopic() {
-    return metadata.lastSuccessfulUpdate() > 0 && !knowsTopic() && refusal == null;
+    // A client that has lost all brokers starts over, and then knows only the addresses it was given.
+    return metadata.lastSuccessfulUpdate() > 0
+        && !metadata.fetch().isBootstrapConfigured()
+        && !knowsTopic()
+        && refusal == null;
   }
 
   /** Zero if the topic is not known, or the brokers give their topics no ids. */
