@@ -101,7 +101,8 @@ public final class Wire implements Closeable {
 
   /** Whether the brokers have answered, and know no such topic. */
   public boolean missesTopic() {
-    // A client that has lost all brokers starts over, and then knows only the addresses it was given.
+    // A client that has lost all brokers starts over, and then knows only the addresses it was
+    // given.
     return metadata.lastSuccessfulUpdate() > 0
         && !metadata.fetch().isBootstrapConfigured()
         && !knowsTopic()
