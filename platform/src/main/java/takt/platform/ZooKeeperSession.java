@@ -62,16 +62,34 @@ final class ZooKeeperSession implements Dialer.Session {
     zk.getData(
         full(path),
         false,
-        (code, name, context, data, stat) ->
-            reply(
-                code,
-                answer,
-                switch (Code.get(code)) {
-                  case OK ->
-                      new Found(Objects.requireNonNullElse(data, new byte[0]), stat.getVersion());
-                  case NONODE -> new Missing();
-                  default -> null;
-                }),
+        (code, name, context, stored, stat) -> {
+          byte[] data = Objects.requireNonNullElse(stored, new byte[0]);
+          switch (Code.get(code)) {
+            case OK -> {
+              if (stat.getVersion() == ANY_VERSION) {
+                ifOk(code, () -> stepPastAnyVersion(path, data, answer));
+              } else {
+                reply(code, answer, new Found(data, stat.getVersion()));
+              }
+            }
+            case NONODE -> reply(code, answer, new Missing());
+            default -> reply(code, answer, null);
+          }
+        },
+        null);
+  }
+
+  /**
+   * The first release could leave an entry at the version that cannot be guarded. It is written
+   * again as it is, unless another node has done so first, and then read.
+   */
+  private void stepPastAnyVersion(String path, byte[] data, Consumer<Read> answer) {
+    zk.multi(
+        List.of(Op.setData(full(path), data, ANY_VERSION), Op.check(full(path), ANY_VERSION + 1)),
+        (code, name, context, results) -> {
+          boolean settled = List.of(Code.OK, Code.BADVERSION, Code.NONODE).contains(Code.get(code));
+          ifOk(settled ? Code.OK.intValue() : code, () -> read(path, false, answer));
+        },
         null);
   }
 

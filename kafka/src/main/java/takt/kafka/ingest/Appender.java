@@ -20,6 +20,7 @@ public final class Appender implements Closeable {
   private final Connection connection;
   private final String topic;
   private final String topicId;
+  private final PieceSender sender;
   private final Object opening = new Object();
   private volatile int maxBatchBytes;
   private volatile @Nullable PlainAppends plain;
@@ -32,6 +33,7 @@ public final class Appender implements Closeable {
     this.connection = connection;
     this.topic = topic;
     this.topicId = topicId;
+    sender = new PieceSender(connection, topic);
   }
 
   /** The largest record that the topic takes. */
@@ -61,9 +63,7 @@ public final class Appender implements Closeable {
     if (calls > 0) {
       return;
     }
-    if (plain != null) {
-      plain.close();
-    }
+    sender.close();
     if (keyed != null) {
       keyed.close();
     }
@@ -100,10 +100,10 @@ public final class Appender implements Closeable {
   }
 
   private PlainAppends plain() throws IOException {
-    int limitBytes = maxBatchBytes();
+    int limitBytes = maxRecordBytes();
     synchronized (opening) {
       if (plain == null) {
-        plain = new PlainAppends(connection, topic, limitBytes);
+        plain = new PlainAppends(sender, limitBytes);
       }
       return plain;
     }
@@ -116,9 +116,7 @@ public final class Appender implements Closeable {
     }
     synchronized (opening) {
       if (keyed == null) {
-        keyed =
-            new KeyedAppends(
-                new ClaimLog(connection, topicId), new PieceSender(connection, topic), limitBytes);
+        keyed = new KeyedAppends(new ClaimLog(connection, topicId), sender, limitBytes);
       }
       return keyed;
     }

@@ -5,28 +5,18 @@ import java.nio.ByteBuffer;
 import java.util.UUID;
 
 /**
- * Says how one piece of a request is to be appended: as one Kafka record batch with this producer
- * id and sequence. The partition stores such a batch once, whoever sends it and however often.
+ * Says how one piece of a request is to be appended, whoever sends it and however often.
  *
  * @param name of the piece
  * @param digest of all the request's records
- * @param records how many the piece has
  * @param timeMs when the claim was made
  * @param offset of the piece's first record once it is known to be stored, and -1 until then
  */
-record Claim(
-    UUID name,
-    long digest,
-    int partition,
-    int records,
-    long producerId,
-    int sequence,
-    long timeMs,
-    long offset) {
+record Claim(UUID name, long digest, Piece piece, long timeMs, long offset) {
   static final long UNSETTLED = -1;
 
   private static final byte VERSION = 1;
-  private static final int SIZE_BYTES = 61;
+  private static final int SIZE_BYTES = 69;
 
   static Claim decode(byte[] bytes) throws IOException {
     if (bytes.length != SIZE_BYTES || bytes[0] != VERSION) {
@@ -36,10 +26,7 @@ record Claim(
     return new Claim(
         new UUID(in.getLong(), in.getLong()),
         in.getLong(),
-        in.getInt(),
-        in.getInt(),
-        in.getLong(),
-        in.getInt(),
+        new Piece(in.getInt(), in.getInt(), in.getLong(), in.getInt(), in.getLong()),
         in.getLong(),
         in.getLong());
   }
@@ -50,10 +37,11 @@ record Claim(
         .putLong(name.getMostSignificantBits())
         .putLong(name.getLeastSignificantBits())
         .putLong(digest)
-        .putInt(partition)
-        .putInt(records)
-        .putLong(producerId)
-        .putInt(sequence)
+        .putInt(piece.partition())
+        .putInt(piece.records())
+        .putLong(piece.producerId())
+        .putInt(piece.sequence())
+        .putLong(piece.floor())
         .putLong(timeMs)
         .putLong(offset)
         .array();
@@ -64,16 +52,16 @@ record Claim(
   }
 
   Claim settledAt(long firstOffset) {
-    return new Claim(name, digest, partition, records, producerId, sequence, timeMs, firstOffset);
+    return new Claim(name, digest, piece, timeMs, firstOffset);
   }
 
   /** Whether the two are one claim, settled or not. */
   boolean isSameAs(Claim other) {
-    return producerId == other.producerId && sequence == other.sequence;
+    return piece.equals(other.piece);
   }
 
   /** The name of the request's next piece. No other claim has this producer id and sequence. */
   UUID nextName() {
-    return new UUID(producerId, sequence);
+    return new UUID(piece.producerId(), piece.sequence());
   }
 }

@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What a {@link ClaimLog} amounts to: the first claim for each name, until it is forgotten. */
 final class Claims {
-  /** Half the time for which a broker remembers a producer by default. */
   static final Duration KEPT = Duration.ofHours(12);
 
   /** A claim is forgotten sooner once the log has this many later entries. A piece takes two. */

@@ -1,33 +1,77 @@
 package takt.kafka.ingest;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.Function;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
-import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.ProduceResponse;
+import org.jspecify.annotations.Nullable;
 import takt.kafka.Connection;
+import takt.kafka.KafkaFailure;
 import takt.kafka.Wire;
 
-/** Sends pieces in requests of its own, since Kafka's producer chooses its ids itself. */
-final class PieceSender implements KeyedAppends.Sender {
+/**
+ * Sends pieces, and looks for them, in requests of its own, since Kafka's producer chooses its ids
+ * itself and keeps the brokers' reasons to itself. Thread-safe.
+ */
+class PieceSender implements Closeable {
   private static final Compression COMPRESSION = Compression.zstd().level(1).build();
   private static final short ALL_REPLICAS = -1;
   private static final long RETRY_MS = 50;
+  private static final int FETCH_BYTES = 4 << 20;
+  private static final int MAX_SEARCHES = 1_000;
+
+  /** How Takt's brokers begin to explain that they have stored nothing, for lack of disk space. */
+  private static final String NO_ROOM = "no room:";
 
   /** Later versions name a topic by an id, which some brokers do not give. */
   private static final short LAST_VERSION = 12;
+
+  private record Answer<T>(Errors error, @Nullable String detail, T value) {
+    Answer(short code, @Nullable String detail, T value) {
+      this(Errors.forCode(code), detail, value);
+    }
+
+    boolean lacksRoom() {
+      return detail != null && detail.startsWith(NO_ROOM);
+    }
+
+    /** Most errors can also follow an append that then becomes durable. */
+    boolean camePriorToAppend() {
+      return error == Errors.NOT_ENOUGH_REPLICAS || lacksRoom();
+    }
+  }
 
   private final Connection connection;
   private final String topic;
@@ -35,23 +79,69 @@ final class PieceSender implements KeyedAppends.Sender {
   /** There are no more than there were once calls at the same time. */
   private final Deque<Wire> idle = new ConcurrentLinkedDeque<>();
 
+  /** How far the searches came that ran out of time, so that the next ones go on from there. */
+  private final Map<Piece, Long> searchedTo = new ConcurrentHashMap<>();
+
   PieceSender(Connection connection, String topic) {
     this.connection = connection;
     this.topic = topic;
   }
 
-  @Override
-  public OptionalLong send(Claim claim, List<byte[]> records, Deadline deadline)
-      throws IOException {
-    Wire wire = idle.poll();
-    if (wire == null) {
-      wire = new Wire(connection, topic);
+  /** The partition's high watermark. */
+  long end(int partition, Deadline deadline) throws IOException {
+    return offset(partition, ListOffsetsRequest.LATEST_TIMESTAMP, deadline);
+  }
+
+  /**
+   * Gives the piece's first offset once it is durable, or is empty if the sequence is refused.
+   * Nothing is sent after the deadline.
+   *
+   * @throws NotStoredException if this call has certainly stored nothing
+   */
+  OptionalLong send(Piece piece, List<byte[]> records, Deadline deadline) throws IOException {
+    MemoryRecords batch = batchOf(piece, records);
+    Answer<Long> answer =
+        ask(
+            piece.partition(),
+            wire -> produce(piece.partition(), batch, wire.timeoutMs()),
+            ProduceResponse.class,
+            response -> {
+              var found = response.data().responses().iterator().next().partitionResponses().get(0);
+              return new Answer<>(found.errorCode(), found.errorMessage(), found.baseOffset());
+            },
+            deadline);
+    return answer.error == Errors.NONE ? OptionalLong.of(answer.value) : OptionalLong.empty();
+  }
+
+  /**
+   * Reads the log for a piece that may have been sent before. A broker refuses a repeat only while
+   * it remembers the producer, and for how long is its owner's choice.
+   */
+  OptionalLong find(Piece piece, Deadline deadline) throws IOException {
+    int partition = piece.partition();
+    long end = end(partition, deadline);
+    long start = offset(partition, ListOffsetsRequest.EARLIEST_TIMESTAMP, deadline);
+    long next = Math.max(start, searchedTo.getOrDefault(piece, piece.floor()));
+    if (searchedTo.size() > MAX_SEARCHES) {
+      searchedTo.clear();
     }
     try {
-      return send(wire, claim, records, deadline);
-    } finally {
-      idle.push(wire);
+      while (next < end) {
+        searchedTo.put(piece, next);
+        for (RecordBatch batch : fetch(partition, next, deadline).batches()) {
+          if (batch.producerId() == piece.producerId()
+              && batch.baseSequence() == piece.sequence()) {
+            searchedTo.remove(piece);
+            return OptionalLong.of(batch.baseOffset());
+          }
+          next = Math.max(next, batch.nextOffset());
+        }
+      }
+    } catch (KafkaException e) {
+      throw connection.failure("read topic '" + topic + "'", e);
     }
+    searchedTo.remove(piece);
+    return OptionalLong.empty();
   }
 
   @Override
@@ -61,52 +151,101 @@ final class PieceSender implements KeyedAppends.Sender {
     }
   }
 
-  private OptionalLong send(Wire wire, Claim claim, List<byte[]> records, Deadline deadline)
+  private long offset(int partition, long which, Deadline deadline) throws IOException {
+    var wanted = new ListOffsetsPartition().setPartitionIndex(partition).setTimestamp(which);
+    var request =
+        ListOffsetsRequest.Builder.forConsumer(false, IsolationLevel.READ_UNCOMMITTED)
+            .setTargetTimes(
+                List.of(new ListOffsetsTopic().setName(topic).setPartitions(List.of(wanted))));
+    return ask(
+            partition,
+            wire -> request,
+            ListOffsetsResponse.class,
+            response -> {
+              var found = response.topics().get(0).partitions().get(0);
+              return new Answer<>(found.errorCode(), null, found.offset());
+            },
+            deadline)
+        .value;
+  }
+
+  private Records fetch(int partition, long offset, Deadline deadline) throws IOException {
+    var wanted =
+        new FetchRequest.PartitionData(Uuid.ZERO_UUID, offset, -1, FETCH_BYTES, Optional.empty());
+    var request =
+        FetchRequest.Builder.forConsumer(
+            LAST_VERSION, (int) RETRY_MS, 1, Map.of(new TopicPartition(topic, partition), wanted));
+    return ask(
+            partition,
+            wire -> request,
+            FetchResponse.class,
+            response -> {
+              if (response.error() != Errors.NONE) {
+                return new Answer<Records>(response.error(), null, MemoryRecords.EMPTY);
+              }
+              var found = response.data().responses().get(0).partitions().get(0);
+              return new Answer<>(found.errorCode(), null, FetchResponse.recordsOrFail(found));
+            },
+            deadline)
+        .value;
+  }
+
+  /** Asks the partition's leader until it succeeds, or refuses a sequence. */
+  private <R extends AbstractResponse, T> Answer<T> ask(
+      int partition,
+      Function<Wire, AbstractRequest.Builder<?>> request,
+      Class<R> type,
+      Function<R, Answer<T>> reading,
+      Deadline deadline)
       throws IOException {
-    ProduceRequest.Builder request = request(claim, records, wire.timeoutMs());
-    while (true) {
-      ProduceResponse response =
-          wire.ask(claim.partition(), () -> request, ProduceResponse.class, deadline.left());
-      Errors error = Errors.NETWORK_EXCEPTION;
-      String detail = null;
-      if (response != null) {
-        PartitionProduceResponse answer =
-            response.data().responses().iterator().next().partitionResponses().get(0);
-        error = Errors.forCode(answer.errorCode());
-        detail = answer.errorMessage();
-        if (error == Errors.NONE) {
-          return OptionalLong.of(answer.baseOffset());
+    Wire polled = idle.poll();
+    Wire wire = polled != null ? polled : new Wire(connection, topic);
+    boolean mayHaveStored = false;
+    KafkaException trouble = new TimeoutException("it took too long");
+    try {
+      while (!deadline.hasPassed()) {
+        R response = wire.ask(partition, () -> request.apply(wire), type, deadline.left());
+        Answer<T> answer = response == null ? null : reading.apply(response);
+        Errors error = answer == null ? Errors.NETWORK_EXCEPTION : answer.error;
+        if (answer != null
+            && (error == Errors.NONE || error == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER)) {
+          return answer;
+        }
+        mayHaveStored |=
+            type == ProduceResponse.class && (answer == null || !answer.camePriorToAppend());
+        trouble = error.exception(answer == null ? null : answer.detail);
+        if (!(trouble instanceof RetriableException)
+            || (answer != null && answer.lacksRoom() && !mayHaveStored)) {
+          break;
+        }
+        wire.refresh();
+        for (long waitedMs = 0; waitedMs < RETRY_MS; waitedMs += RETRY_MS / 5) {
+          wire.poll(RETRY_MS / 5);
         }
       }
-      if (error == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER) {
-        return OptionalLong.empty();
-      }
-      if (!(error.exception() instanceof RetriableException) || deadline.hasPassed()) {
-        throw connection.failure("append to topic '" + topic + "'", error.exception(detail));
-      }
-      wire.refresh();
-      for (long waitedMs = 0; waitedMs < RETRY_MS; waitedMs += RETRY_MS / 5) {
-        wire.poll(RETRY_MS / 5);
-      }
+      throw connection.failure("append to topic '" + topic + "'", trouble);
+    } catch (KafkaFailure e) {
+      throw mayHaveStored ? e : new NotStoredException(String.valueOf(e.getMessage()));
+    } finally {
+      idle.push(wire);
     }
   }
 
-  private ProduceRequest.Builder request(Claim claim, List<byte[]> records, int timeoutMs) {
+  private static MemoryRecords batchOf(Piece piece, List<byte[]> records) {
     long nowMs = System.currentTimeMillis();
-    MemoryRecords batch =
-        MemoryRecords.withIdempotentRecords(
-            COMPRESSION,
-            claim.producerId(),
-            (short) 0,
-            claim.sequence(),
-            records.stream()
-                .map(value -> new SimpleRecord(nowMs, value))
-                .toArray(SimpleRecord[]::new));
-    var partition = new PartitionProduceData().setIndex(claim.partition()).setRecords(batch);
+    return MemoryRecords.withIdempotentRecords(
+        COMPRESSION,
+        piece.producerId(),
+        (short) 0,
+        piece.sequence(),
+        records.stream().map(value -> new SimpleRecord(nowMs, value)).toArray(SimpleRecord[]::new));
+  }
+
+  private ProduceRequest.Builder produce(int partition, MemoryRecords batch, int timeoutMs) {
+    var write = new PartitionProduceData().setIndex(partition).setRecords(batch);
     ProduceRequestData data =
         new ProduceRequestData().setAcks(ALL_REPLICAS).setTimeoutMs(timeoutMs);
-    data.topicData()
-        .add(new TopicProduceData().setName(topic).setPartitionData(List.of(partition)));
+    data.topicData().add(new TopicProduceData().setName(topic).setPartitionData(List.of(write)));
     return new ProduceRequest.Builder(ApiKeys.PRODUCE.oldestVersion(), LAST_VERSION, data);
   }
 }

@@ -17,6 +17,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.NetworkException;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,10 +30,11 @@ class AppenderTest {
   private static final int MAX_BATCH_BYTES = 600;
 
   private interface Step {
-    OptionalLong send(PieceSender sender, Claim claim, List<byte[]> records, Deadline deadline)
+    OptionalLong send(PieceSender sender, Piece piece, List<byte[]> records, Deadline deadline)
         throws IOException;
   }
 
+  private final List<PieceSender> senders = new ArrayList<>();
   private String topic;
   private String topicId;
 
@@ -61,15 +64,15 @@ class AppenderTest {
 
   @ParameterizedTest
   @CsvSource({"0, false", "0, true", "7, false", "7, true"})
-  void aRequestThatBrokeOffIsFinishedByItsRepeat(int piece, boolean arrived) throws IOException {
+  void aRequestThatBrokeOffIsFinishedByItsRepeat(int broken, boolean arrived) throws IOException {
     AtomicInteger sent = new AtomicInteger();
     Step dying =
-        (sender, claim, records, deadline) -> {
-          if (sent.getAndIncrement() != piece) {
-            return sender.send(claim, records, deadline);
+        (sender, piece, records, deadline) -> {
+          if (sent.getAndIncrement() != broken) {
+            return sender.send(piece, records, deadline);
           }
           if (arrived) {
-            sender.send(claim, records, deadline);
+            sender.send(piece, records, deadline);
           }
           throw new IOException("no answer");
         };
@@ -85,14 +88,61 @@ class AppenderTest {
         .containsSubsequence(texts("b", 100));
   }
 
+  @AfterEach
+  void closeSenders() {
+    senders.forEach(PieceSender::close);
+  }
+
+  /** A broker that has forgotten the producer would take the piece again. */
+  @Test
+  void aPieceWhoseAnswerWasLostIsFoundInTheLogAndNotSentAgain() throws IOException {
+    Step unanswered =
+        (sender, piece, records, deadline) -> {
+          sender.send(piece, records, deadline);
+          try (Appender other = appender()) {
+            other.append(records("later" + piece.producerId(), 50), 0);
+          }
+          throw TOPICS.connection().failure("append", new NetworkException("no answer"));
+        };
+    try (KeyedAppends old = appends(unanswered);
+        KeyedAppends next = appends(unanswered)) {
+      assertThatThrownBy(() -> old.append("a", records("a", 3), 0)).hasMessageContaining("answer");
+      assertThat(next.append("a", records("a", 3), 0)).isEqualTo(new Appended(0, 0, 2));
+    }
+    PlainAppends plain = new PlainAppends(sender(unanswered), 200);
+    assertThat(plain.append(records("b", 3), 0)).isEqualTo(new Appended(0, 53, 55));
+    assertThat(SharedBroker.values(topic)).hasSize(106).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "1"})
+  void aRefusalEndsARequestWithoutAKeyOnlyWhileNothingIsStored(int refused) throws IOException {
+    AtomicInteger sent = new AtomicInteger();
+    Step full =
+        (sender, piece, records, deadline) -> {
+          if (sent.getAndIncrement() == refused) {
+            throw new NotStoredException("no room: the disk is nearly full");
+          }
+          return sender.send(piece, records, deadline);
+        };
+    PlainAppends plain = new PlainAppends(sender(full), 200);
+    if (refused == 0) {
+      assertThatThrownBy(() -> plain.append(records("a", 30), 0))
+          .isInstanceOf(NotStoredException.class)
+          .hasMessageContaining("no room");
+    }
+    assertThat(plain.append(records("a", 30), 0)).isEqualTo(new Appended(0, 0, 29));
+    assertThat(SharedBroker.values(topic)).containsExactly(texts("a", 30));
+  }
+
   @Test
   void aPieceThatArrivesLongAfterItsRepeatIsNotStoredAgain() throws IOException {
     try (Appender next = appender()) {
       Step frozen =
-          (sender, claim, records, deadline) -> {
+          (sender, piece, records, deadline) -> {
             next.append("a", records("a", 3), 1);
             next.append("b", records("b", 100), 0);
-            return sender.send(claim, records, deadline);
+            return sender.send(piece, records, deadline);
           };
       try (KeyedAppends old = appends(frozen)) {
         assertThat(old.append("a", records("a", 3), 0)).isEqualTo(new Appended(0, 0, 2));
@@ -133,22 +183,22 @@ class AppenderTest {
   }
 
   private KeyedAppends appends(Step step) throws IOException {
-    PieceSender real = new PieceSender(TOPICS.connection(), topic);
-    KeyedAppends.Sender sender =
-        new KeyedAppends.Sender() {
-          @Override
-          public OptionalLong send(Claim claim, List<byte[]> records, Deadline deadline)
-              throws IOException {
-            return step.send(real, claim, records, deadline);
-          }
+    ClaimLog.createIfMissing(TOPICS.connection(), topicId);
+    return new KeyedAppends(new ClaimLog(TOPICS.connection(), topicId), sender(step), 200);
+  }
 
+  private PieceSender sender(Step step) {
+    PieceSender real = new PieceSender(TOPICS.connection(), topic);
+    PieceSender stepping =
+        new PieceSender(TOPICS.connection(), topic) {
           @Override
-          public void close() {
-            real.close();
+          OptionalLong send(Piece piece, List<byte[]> records, Deadline deadline)
+              throws IOException {
+            return step.send(real, piece, records, deadline);
           }
         };
-    ClaimLog.createIfMissing(TOPICS.connection(), topicId);
-    return new KeyedAppends(new ClaimLog(TOPICS.connection(), topicId), sender, 200);
+    senders.addAll(List.of(real, stepping));
+    return stepping;
   }
 
   private static String[] texts(String request, int count) {

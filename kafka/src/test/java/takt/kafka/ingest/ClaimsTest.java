@@ -14,7 +14,8 @@ class ClaimsTest {
   private final Claims claims = new Claims();
 
   private static Claim claim(int name, long producerId, long timeMs) {
-    return new Claim(new UUID(0, name), 0, 0, 1, producerId, 0, timeMs, Claim.UNSETTLED);
+    return new Claim(
+        new UUID(0, name), 0, new Piece(0, 1, producerId, 0, 0), timeMs, Claim.UNSETTLED);
   }
 
   @Test
@@ -45,12 +46,12 @@ class ClaimsTest {
 
   @Test
   void versionOneKeepsItsBytes() throws IOException {
-    Claim claim = new Claim(new UUID(1, 2), 3, 4, 5, 6, 7, 8, Claim.UNSETTLED);
+    Claim claim = new Claim(new UUID(1, 2), 3, new Piece(4, 5, 6, 7, 9), 8, Claim.UNSETTLED);
     byte[] golden =
         HexFormat.of()
             .parseHex(
                 "01000000000000000100000000000000020000000000000003000000040000000500000000000000"
-                    + "06000000070000000000000008ffffffffffffffff");
+                    + "060000000700000000000000090000000000000008ffffffffffffffff");
     assertThat(claim.encode()).isEqualTo(golden);
     assertThat(Claim.decode(golden)).isEqualTo(claim);
     golden[0] = 2;

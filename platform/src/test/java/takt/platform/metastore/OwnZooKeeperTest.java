@@ -67,6 +67,14 @@ class OwnZooKeeperTest {
           assertThat(found.data()).containsExactly(i);
         }
       }
+      // Where the first release left an entry for good.
+      DataTree tree = zooKeeper.getZKDatabase().getDataTree();
+      tree.setData("/shop/head", new byte[] {7}, -1, zooKeeper.getZxid(), 0);
+      Found stuck = (Found) client.latest("/head");
+      assertThat(stuck.data()).containsExactly(7);
+      Update update = new Update("/head", stuck.version(), new byte[0]);
+      assertThat(client.write(update)).isEqualTo(Outcome.DONE);
+      assertThat(client.write(update)).isEqualTo(Outcome.REFUSED);
     } finally {
       server.shutdown();
     }

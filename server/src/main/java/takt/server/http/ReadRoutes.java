@@ -125,11 +125,12 @@ final class ReadRoutes {
   private void rows(Request request) throws IOException {
     boolean json = wantsJson(request);
     Reading reading = range(request);
-    try (Turns.Turn unused = readers.take();
+    try (Turns.Turn turn = readers.take();
         JobReader reader = open(request, reading)) {
       OutputSchema output = reader.output(request.path("output"));
       // The header is held back, so that a failure before the first rows can still be told.
-      OutputStream out = new BufferedOutputStream(request.stream(json ? JSON_LINES : CSV));
+      OutputStream out =
+          new BufferedOutputStream(turn.watch(request.stream(json ? JSON_LINES : CSV)));
       if (!json) {
         ByteArrayOutputStream header = new ByteArrayOutputStream();
         new CsvRows(output, header).header().flush();

@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import takt.client.UnavailableException;
 import takt.engine.coordinator.Admin;
 import takt.kafka.ingest.Appended;
 import takt.kafka.ingest.Appender;
@@ -61,7 +62,7 @@ public final class Ingest implements AutoCloseable {
         throw new HttpError(415, "a compressed body is not taken; send it as it is");
       }
       Optional<String> key = idempotencyKey(request);
-      Backlog backlog = backpressure.of(request.path("name"));
+      Backlog backlog = backlogOf(request.path("name"));
       try {
         if (backlog.requests.incrementAndGet() > MAX_REQUESTS_A_JOB) {
           throw notNow("more than " + MAX_REQUESTS_A_JOB + " requests for the job are under way");
@@ -72,6 +73,17 @@ public final class Ingest implements AutoCloseable {
       }
     } finally {
       requests.release();
+    }
+  }
+
+  /** To a sender of input, a status from 500 up would mean that it may be stored. */
+  private Backlog backlogOf(String job) {
+    try {
+      return backpressure.of(job);
+    } catch (HttpError e) {
+      throw e.status() >= 500 ? notNow(String.valueOf(e.getMessage())) : e;
+    } catch (IOException | UnavailableException e) {
+      throw notNow(String.valueOf(e.getMessage()));
     }
   }
 
