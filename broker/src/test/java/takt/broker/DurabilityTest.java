@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,12 +23,14 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.DescribeProducersOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
@@ -72,9 +75,11 @@ class DurabilityTest {
           .isFalse();
       brokers.start(0);
       brokers.awaitReady();
+      requireProducersOnEveryBroker(3);
       produce(600);
 
       assertThat(consume()).hasSize(2_400).isEqualTo(acknowledged);
+      requireTwoTrustedThroughout(brokers.dir(0));
     }
   }
 
@@ -207,6 +212,38 @@ class DurabilityTest {
     brokers.kill(2);
     produce(600);
     brokers.kill(0, 1);
+  }
+
+  /** A sink's appends are conditional only while the broker remembers its last sequence. */
+  private void requireProducersOnEveryBroker(int count) throws Exception {
+    var partition = new TopicPartition(TOPIC, 0);
+    try (Admin admin = Admin.create(client)) {
+      for (int broker = 0; broker < 3; broker++) {
+        var options = new DescribeProducersOptions().brokerId(broker);
+        assertThat(
+                admin
+                    .describeProducers(List.of(partition), options)
+                    .partitionResult(partition)
+                    .get()
+                    .activeProducers())
+            .hasSize(count)
+            .allMatch(producer -> producer.lastSequence() == 600 / PARTITIONS - 1);
+      }
+    }
+  }
+
+  /** {@link Choice} counts on this. Kafka by itself stops trusting a broker that has crashed. */
+  private static void requireTwoTrustedThroughout(Path dir) throws IOException {
+    byte[] log = Folders.bytes(new LogFolder(dir).path(Metadata.LOG));
+    Partitions partitions = new Partitions();
+    int position = 0;
+    for (var batch : MemoryRecords.readableRecords(ByteBuffer.wrap(log)).batches()) {
+      partitions.replay(Arrays.copyOfRange(log, position, position + batch.sizeInBytes()));
+      position += batch.sizeInBytes();
+      assertThat(partitions.byLog().values())
+          .allMatch(each -> IntStream.range(0, 3).filter(each::hasInSync).count() >= 2);
+    }
+    assertThat(partitions.byLog()).hasSize(PARTITIONS);
   }
 
   private void fillSegments() throws Exception {
