@@ -77,6 +77,22 @@ rows again, and every old block had three copies or more. The mean was 5.9 befor
 compacted, and workers that start late also get stand-ins. The first try at this proved nothing, since `cluster up` puts
 all workers on one host.
 
+## Two sides, and shelves that spell their holders
+
+A fallback needs a whole older checkpoint, since a replay is checked by sums over all rebuilt groups. My first plan gave each
+key group another triple for each full layer. That does nothing: with 16,384 groups on 1,800 triples, every checkpoint has groups
+on every triple, so the loss that damages one damages all. The two checkpoints must use disjoint *families* of triples. The second
+side has the patterns' mirror images. Where no pattern spans three hosts, as on one machine, the sides split all sets of three
+by the parity of their seats. Plain seat numbers failed there: in a grid of width 6 a column's seats are all even. Chessboard
+colours work. `PlacementTest` finds no shared triple for 4 to 1,000 workers. Where only some patterns fit, as with 6 workers
+on 6 hosts, a hashed set of one side can be a pattern of the other.
+
+Triples followed from the grid, so the 626th worker, which widens it, gave nearly all retained output new holders. Triples that
+ignore the grid would put every batch's copies on links that nothing else uses, and a sticky width only makes the move rarer.
+Instead an output block's shelf now holds its three seats. New blocks follow the new grid, and old ones stay until they expire. It
+costs a byte a block in the manifest. Checkpoints still move, but are replaced within minutes, and so does output on fewer than
+three hosts.
+
 ## Receipts name a question, not a worker
 
 A receipt must count only for the incarnation that gave it. The server could state its incarnation,

@@ -200,6 +200,25 @@ time again 50 ms later. It now waits only while the job is behind.
 Checkpoints of the hot lanes alone were not built. A replay is checked by sums over all rebuilt groups, so they must start
 from one batch. And where most keys are touched once between checkpoints, deltas write the same bytes a second at any gap.
 
+## A checkpoint has a deadline
+
+Outlasting attempts was not enough. Each loss made the rebuilt groups write their part anew at the full, slow pace, and only after the
+replay; a job that was behind slowed that to 40 s. So losses every 5 s never let a checkpoint end, and each replay was longer than the last.
+In overload a slice got 12 ms of a lane for each wait behind its batches.
+
+Now giving way ends 8 s after the planned end, or at the second loss. An overdue slice runs for as long as it waited, and a replay
+writes as soon as it has passed the checkpoint's batch. The fraud job on 5 workers and 4 cores, for 75 s, one run each, on a machine whose
+load average reached 90. The table has the longest time without a new checkpoint:
+
+| | a kill every 5 s, at 250,000 events a second | overload, at 12 million |
+| --- | --- | --- |
+| 0dc1a56 | 72 s, until the run ended | 36 s |
+| the deadline alone | 50 s | 16 s |
+| also the second loss, and writing in a replay | 31 s | not run again |
+
+I expected the deadline alone to do. But by then a rebuild took 3.5 of the 5 s, and the rebuilt half of the state could not be written in the rest.
+That cluster is still at its limit: three workers compute while two JVMs start on the same cores.
+
 ## Failure detection
 
 Nothing sends heartbeats between workers. A worker that waits for a frame asks for it, and silence on every path is the
