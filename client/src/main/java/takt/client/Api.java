@@ -34,6 +34,7 @@ public final class Api {
       Settings.@Nullable Shuffling shuffle,
       @Nullable Boolean fullRecovery,
       @Nullable String spread,
+      Settings.@Nullable Twin twin,
       @Nullable String token,
       byte @Nullable [] jar,
       byte @Nullable [] from) {
@@ -54,6 +55,7 @@ public final class Api {
           settings.shuffling(),
           !settings.partialRecovery(),
           settings.spreadText(),
+          settings.twin(),
           token,
           submission.jar(),
           submission.from() == null ? null : Export.FORMAT.encode(submission.from()));
@@ -76,7 +78,8 @@ public final class Api {
               requireNonNullElse(retainMs, usual.retainMs()),
               requireNonNullElse(shuffle, usual.shuffling()),
               !requireNonNullElse(fullRecovery, false),
-              Settings.parseSpread(requireNonNullElse(spread, "auto"))),
+              Settings.parseSpread(requireNonNullElse(spread, "auto")),
+              requireNonNullElse(twin, usual.twin())),
           requireNonNullElse(token, ""),
           from == null ? null : export(from));
     }

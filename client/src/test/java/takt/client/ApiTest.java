@@ -15,7 +15,8 @@ class ApiTest {
   void aSubmissionWithTheLargestJarSurvivesJson(@TempDir File folder) throws IOException {
     byte[] jar = new byte[Submission.MAX_JAR_BYTES];
     jar[jar.length - 1] = 7;
-    Settings settings = new Settings(5, 6, 8, 9, 10, Settings.Shuffling.GRID, false, 3);
+    Settings settings =
+        new Settings(5, 6, 8, 9, 10, Settings.Shuffling.GRID, false, 3, Settings.Twin.ON);
     Submission sent =
         new Submission(
             "a", "a.jar", jar, Map.of("k", "v"), "files:/in", "discard", settings, "t", null);

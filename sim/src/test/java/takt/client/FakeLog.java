@@ -66,7 +66,7 @@ final class FakeLog implements Blocks {
     JobSpec spec =
         new JobSpec(ID, "j", code, Endpoint.STORE, Endpoint.STORE, Settings.DEFAULT, null);
     JobRecord.Traits traits =
-        new JobRecord.Traits(List.of(), iterates, !iterates, true, 0, "", Map.of());
+        new JobRecord.Traits(List.of(), iterates, !iterates, true, 0, "", Map.of(), false);
     job =
         new JobRecord(
             spec,
@@ -78,7 +78,8 @@ final class FakeLog implements Blocks {
             JobRecord.NO_ORIGIN,
             1,
             List.of(),
-            List.of());
+            List.of(),
+            null);
     put(Paths.JOBS, new byte[0]);
     put(Paths.LOGS, new byte[0]);
     update(job);

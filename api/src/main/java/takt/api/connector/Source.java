@@ -34,6 +34,14 @@ public interface Source extends Closeable {
   /** Whether batch b waits until {@code origin + (b + 1) * interval}. Does not block. */
   boolean paced();
 
+  /**
+   * Whether any two readers cut every batch alike, whenever and wherever they run. Only then can a
+   * job run as twins. Does not block.
+   */
+  default boolean cutsRepeatably() {
+    return false;
+  }
+
   /** Whether every partition ends. Does not block. */
   boolean bounded();
 

@@ -66,6 +66,13 @@ public final class SettingsOptions {
       description = "How many workers compute the job. Default: as many as make it quickest.")
   String spread = "auto";
 
+  @Option(
+      names = "--twin",
+      paramLabel = "auto|on|off",
+      description =
+          "Runs the job twice, on two halves of the workers, so that a failure makes no batch late. Default: where there is room.")
+  Settings.Twin twin = Settings.DEFAULT.twin();
+
   @Spec(Spec.Target.MIXEE)
   CommandSpec spec;
 
@@ -83,7 +90,8 @@ public final class SettingsOptions {
         retainMs,
         shuffling,
         !fullRecovery,
-        Settings.parseSpread(spread));
+        Settings.parseSpread(spread),
+        twin);
   }
 
   private long orAutomatic(String option, @Nullable Number given) {

@@ -43,6 +43,11 @@ public final class SyntheticSource implements Source {
   }
 
   @Override
+  public boolean cutsRepeatably() {
+    return true;
+  }
+
+  @Override
   public boolean bounded() {
     return true;
   }

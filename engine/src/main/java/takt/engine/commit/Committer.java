@@ -62,6 +62,7 @@ public final class Committer {
    */
   private record Ending(Advance advance, long leapEnd) {}
 
+  private final Scope scope;
   private final ClusterClock clock;
   private final Start start;
   private final JobRecord job;
@@ -71,13 +72,19 @@ public final class Committer {
   private final ErrorLedger errors;
   private final LogWriter log;
   private final RootBlocks blocks;
-  private final Sealer sealer;
+  private final LogReader reader;
+  private final Hedge hedge;
   private final CheckpointPolicy policy;
   private final OwnerNotes owners;
   private final Punctuality punctuality;
   private final NavigableMap<Long, Finished> finished = new TreeMap<>();
   private final Map<Long, Ending> advances = new HashMap<>();
   private final List<Progress.Leap> leapsAhead = new ArrayList<>();
+
+  /** Null in a second twin, which neither seals the log nor takes checkpoints. */
+  private @Nullable Sealer sealer;
+
+  private long checkpointed;
   private long next;
   private long limit;
   private long sequence;
@@ -95,6 +102,7 @@ public final class Committer {
       Routes routes,
       Program program,
       Host host) {
+    this.scope = scope;
     this.clock = clock;
     this.start = start;
     this.program = program;
@@ -103,22 +111,24 @@ public final class Committer {
     Start.Root root = requireNonNull(start.root());
     check = new ReplayCheck(start, layout, program);
     errors = new ErrorLedger(job, root.head());
-    log = new LogWriter(scope, clock, job, root, this::written);
+    owners = new OwnerNotes(layout, start.committed().batch());
+    reader = new LogReader(scope, puts.blocks(), job.id());
+    hedge = new Hedge(job);
+    checkpointed = start.firstDone();
+    log =
+        new LogWriter(
+            scope, clock, job, root, reader, new TwinCheck(program::stages), owners, this::written);
     blocks = new RootBlocks(scope, puts, job, routes.seat(routes.self()));
-    boolean paused = start.runsNoBatch() && job.state() == JobState.RUNNING;
-    sealer =
-        new Sealer(
-            scope, clock, job, log, blocks, new LogReader(scope, puts.blocks(), job.id()), paused);
+    maybeStartSealing();
     scope.every(
         EXPIRY_MS,
         () -> {
-          if (check.isComplete()) {
+          if (sealer != null && check.isComplete()) {
             sealer.expireIfPaused();
           }
         });
     order = start.checkpoint();
     policy = new CheckpointPolicy(job, root, order, clock.millis());
-    owners = new OwnerNotes(layout, start.committed().batch());
     punctuality = new Punctuality(job, clock.millis());
     next = start.committed().batch() + 1;
     limit = start.committed().batch() + Progress.MIN_WINDOW;
@@ -132,14 +142,18 @@ public final class Committer {
         });
   }
 
+  public void close() {
+    log.close();
+  }
+
   public Heartbeat.Commits state() {
     Head head = log.head();
     return new Heartbeat.Commits(
-        head.committed(),
+        log.confirmed(),
         !check.isComplete(),
-        head.ended(),
+        hasEnded(),
         head.checkpoint().batch(),
-        punctuality.timing(head.committed(), clock.millis()),
+        punctuality.timing(log.confirmed(), clock.millis()),
         log.stalledMs());
   }
 
@@ -282,13 +296,20 @@ public final class Committer {
             receipt.holdup(),
             job.spec().code().revision(),
             receipt.inputEnded(),
-            owners.take(next));
-    log.append(new LogWriter.Entry(manifest, iteration, advance.last(), clock.millis()));
+            new byte[0]);
+    log.append(
+        new LogWriter.Entry(
+            owners.maybeNote(manifest, log.role()),
+            iteration,
+            advance.last(),
+            false,
+            clock.millis()));
     policy.ran(receipt);
     sawLast = advance.last();
     if (ending.leapEnd() > next) {
       log.append(
-          new LogWriter.Entry(manifest.emptyUntil(ending.leapEnd()), false, false, clock.millis()));
+          new LogWriter.Entry(
+              manifest.emptyUntil(ending.leapEnd()), false, false, true, clock.millis()));
       finished.headMap(ending.leapEnd(), true).clear();
     }
     next = ending.leapEnd() + 1;
@@ -310,33 +331,54 @@ public final class Committer {
     return last > batch + tooFew && last < Long.MAX_VALUE - 1 ? last : batch;
   }
 
-  private void written(List<Manifest> manifests, int sizeBytes) {
-    sealer.written(manifests, sizeBytes);
-    Head head = log.head();
-    manifests.forEach(manifest -> punctuality.committed(manifest, clock.millis()));
-    if (!manifests.isEmpty()) {
-      Manifest last = manifests.get(manifests.size() - 1);
-      leapsAhead.removeIf(leap -> leap.through() <= head.committed());
-      leapCarry = last.isRun() ? last.carry() : null;
-      if (order == null
-          && !head.ended()
-          && policy.isDue(head.committed(), head.checkpoint(), clock.millis())) {
-        orderCheckpoint(Math.max(limit, head.committed()), false);
-      }
-      limit =
-          Math.max(
-              limit,
-              head.committed()
-                  + Math.max(
-                      leastWindow(),
-                      Math.min(Progress.MAX_WINDOW, writesAhead() * manifests.size())));
+  private void maybeStartSealing() {
+    if (log.role() != Role.SECOND_TWIN) {
+      boolean paused = start.runsNoBatch() && job.state() == JobState.RUNNING;
+      sealer = new Sealer(scope, clock, job, log, blocks, reader, paused);
+    }
+  }
+
+  private void written(List<Manifest> logged, int sizeBytes, List<LogWriter.Entry> confirmed) {
+    if (sealer == null) {
+      maybeStartSealing();
+    } else {
+      sealer.written(logged, sizeBytes);
+    }
+    if (log.role() != Role.ALONE) {
+      logged.forEach(manifest -> hedge.seen(manifest, clock.millis()));
+    }
+    long done = log.confirmed();
+    if (!confirmed.isEmpty()) {
+      confirmed.forEach(entry -> punctuality.committed(entry.manifest(), clock.millis()));
+      LogWriter.Entry last = confirmed.get(confirmed.size() - 1);
+      leapsAhead.removeIf(leap -> leap.through() <= done);
+      leapCarry = last.leap() ? last.manifest().carry() : null;
+      maybeOrderCheckpoint();
+      int window = Math.min(Progress.MAX_WINDOW, writesAhead() * confirmed.size());
+      limit = Math.max(limit, done + Math.max(leastWindow(), window));
     }
     announce();
-    if (head.ended()
-        || (head.committed() >= host.groupEnd() && reportedThrough < host.groupEnd())
-        || head.committed() >= host.plannedThrough()) {
+    if (hasEnded()
+        || (done >= host.groupEnd() && reportedThrough < host.groupEnd())
+        || done >= host.plannedThrough()) {
       reportedThrough = host.groupEnd();
       host.report();
+    }
+  }
+
+  private boolean hasEnded() {
+    return log.head().ended() && log.confirmed() == log.head().committed();
+  }
+
+  private void maybeOrderCheckpoint() {
+    Head head = log.head();
+    if (order == null
+        && sealer != null
+        && !head.ended()
+        && head.checkpoint().batch() < log.confirmed()
+        && policy.isDue(log.confirmed(), head.checkpoint(), clock.millis())) {
+      orderCheckpoint(
+          OwnerNotes.checkpointBatch(Math.max(limit, head.committed()), log.role()), false);
     }
   }
 
@@ -367,17 +409,21 @@ public final class Committer {
         && head.checkpoint().batch() < head.committed()) {
       orderCheckpoint(head.committed(), true);
     }
-    long done = check.isComplete() ? head.committed() : check.confirmed();
+    long done = check.isComplete() ? log.confirmed() : check.confirmed();
+    if (check.isComplete() && head.checkpoint().batch() <= done) {
+      checkpointed = head.checkpoint().batch();
+    }
     host.announce(
         new Progress(
             ++sequence,
             done,
             limit,
-            head.ended(),
+            hasEnded(),
             leapCarry,
             List.copyOf(leapsAhead),
             order,
-            check.isComplete() ? head.checkpoint().batch() : start.firstDone(),
-            head.floors(job.id(), start.spent())));
+            checkpointed,
+            head.floors(job.id(), start.spent()),
+            new Progress.Twin(head.committed(), log.leads() ? 0 : hedge.waitMs(), sealer != null)));
   }
 }

@@ -16,6 +16,7 @@ import takt.engine.job.JobRecord;
 import takt.engine.job.Settings;
 import takt.engine.log.Head;
 import takt.engine.log.Holdup;
+import takt.engine.log.LogReader;
 import takt.engine.log.Manifest;
 import takt.engine.log.Segment;
 import takt.engine.log.Totals;
@@ -28,8 +29,11 @@ import takt.runtime.JobFailedException;
 
 /**
  * Writes a job's commit log, one conditional write at a time. Whatever queues up during one write
- * goes into the next. Each write checks the job's record, so none gets through once the fence has
- * been raised.
+ * goes into the next. Each write checks the job's record, so none gets through once that no longer
+ * names the attempt.
+ *
+ * <p>A twin writes the same log. This attempt reads what the other has committed, and confirms its
+ * own batches against that instead of writing them.
  */
 final class LogWriter {
   private static final Logger LOG = LoggerFactory.getLogger(LogWriter.class);
@@ -47,40 +51,81 @@ final class LogWriter {
    * A batch that is ready to be committed.
    *
    * @param iteration whether it is one of an iterative job's iterations
+   * @param leap whether it stands for empty batches that were not run
    * @param readyAtMs by the cluster's clock
    */
-  record Entry(Manifest manifest, boolean iteration, boolean last, long readyAtMs) {}
+  record Entry(Manifest manifest, boolean iteration, boolean last, boolean leap, long readyAtMs) {
+    /** What is left of a leap after this batch. */
+    Entry after(long batch) {
+      return new Entry(
+          manifest.empty(batch + 1, manifest.lastBatch()), false, false, true, readyAtMs);
+    }
+  }
 
   /** A change to the head that is no commit, with the deletions that go with it. */
   record Edit(UnaryOperator<Head> change, List<Change> also, Runnable done) {}
 
-  /** Hears of each write, with the manifests that it committed. */
+  /** Hears of each change to the log, or to this attempt's place in it. */
   interface Listener {
-    void written(List<Manifest> manifests, int sizeBytes);
+    /**
+     * @param logged the manifests that are new in the log, whoever wrote them
+     * @param confirmed this attempt's batches that are now known to be committed
+     */
+    void written(List<Manifest> logged, int sizeBytes, List<Entry> confirmed);
   }
 
   private final Scope scope;
   private final ClusterClock clock;
   private final JobRecord job;
-  private final int recordVersion;
+  private final LogReader reader;
+  private final TwinCheck check;
+  private final OwnerNotes owners;
   private final long pauseMs;
   private final Listener listener;
   private final Deque<Entry> entries = new ArrayDeque<>();
   private final List<Edit> edits = new ArrayList<>();
+  private final List<Metastore.Watch> watches = new ArrayList<>();
+  private JobRecord record;
+  private int recordVersion;
+  private Role role;
+  private long confirmed;
+  private boolean recordIsStale;
+  private boolean headIsStale;
+
+  /** Whether no manifest has named this attempt's owners since another attempt's did. */
+  private boolean owesOwners = true;
+
   private Head head;
   private int headVersion;
   private boolean writing;
   private long writingSinceMs;
 
-  LogWriter(Scope scope, ClusterClock clock, JobRecord job, Start.Root root, Listener listener) {
+  LogWriter(
+      Scope scope,
+      ClusterClock clock,
+      JobRecord job,
+      Start.Root root,
+      LogReader reader,
+      TwinCheck check,
+      OwnerNotes owners,
+      Listener listener) {
     this.scope = scope;
     this.clock = clock;
     this.job = job;
     this.listener = listener;
+    this.reader = reader;
+    this.check = check;
+    this.owners = owners;
+    record = job;
+    role = job.twin() == null ? Role.ALONE : Role.SECOND_TWIN;
+    confirmed = root.head().committed();
     recordVersion = root.recordVersion();
     head = root.head();
     headVersion = root.headVersion();
     pauseMs = pauseMs(job);
+    fitWatches();
+    recordIsStale = role != Role.ALONE;
+    scope.execute(this::flush);
   }
 
   /**
@@ -96,6 +141,29 @@ final class LogWriter {
 
   Head head() {
     return head;
+  }
+
+  Role role() {
+    return role;
+  }
+
+  /** The last batch that this attempt has run and that is committed. */
+  long confirmed() {
+    return confirmed;
+  }
+
+  /** Whether the next commit is expected of this attempt, because it made the last. */
+  boolean leads() {
+    return switch (role) {
+      case ALONE -> true;
+      case FIRST_TWIN -> !head.writtenBy().equals(record.twin());
+      case SECOND_TWIN -> head.writtenBy().equals(job.fence());
+    };
+  }
+
+  void close() {
+    watches.forEach(Metastore.Watch::cancel);
+    watches.clear();
   }
 
   long stalledMs() {
@@ -123,7 +191,18 @@ final class LogWriter {
   }
 
   void flush() {
+    List<Entry> matched = check.confirm(entries);
+    if (!matched.isEmpty()) {
+      tell(List.of(), 0, matched);
+    }
     if (writing) {
+      return;
+    }
+    // A batch that is ready does not wait for news which may be only that of the last write.
+    if (recordIsStale || (headIsStale && entries.isEmpty())) {
+      writing = true;
+      writingSinceMs = scope.millis();
+      catchUp(null);
       return;
     }
     List<Entry> taken = takeEntries();
@@ -135,6 +214,101 @@ final class LogWriter {
     writing = true;
     writingSinceMs = scope.millis();
     new Write(taken, applied).send();
+  }
+
+  private void tell(List<Manifest> logged, int sizeBytes, List<Entry> own) {
+    if (!own.isEmpty()) {
+      confirmed = own.get(own.size() - 1).manifest().lastBatch();
+    }
+    listener.written(logged, sizeBytes, own);
+  }
+
+  private void fitWatches() {
+    if (role == Role.ALONE) {
+      close();
+    } else if (watches.isEmpty()) {
+      Metastore store = scope.world().metastore();
+      watch(store, Paths.job(job.spec().name()), () -> recordIsStale = true);
+      watch(store, Paths.head(job.id()), () -> headIsStale = true);
+    }
+  }
+
+  private void watch(Metastore store, String path, Runnable changed) {
+    watches.add(
+        store.watch(
+            path,
+            scope.guard(
+                () -> {
+                  changed.run();
+                  flush();
+                })));
+  }
+
+  /**
+   * Reads what others have written. The head is read after the record, so an attempt that has
+   * become the first sees all that its predecessor did.
+   *
+   * @param refused a write of which an earlier try may still have been applied
+   */
+  private void catchUp(@Nullable Write refused) {
+    Meta meta = new Meta(scope);
+    headIsStale = false;
+    if (refused == null && !recordIsStale) {
+      meta.recent(Paths.head(job.id()), found -> readUpTo(found, role, null));
+      return;
+    }
+    recordIsStale = false;
+    meta.latest(
+        Paths.job(job.spec().name()),
+        stored -> {
+          JobRecord now = stored == null ? job : JobRecord.FORMAT.decode(stored.data());
+          Role next = stored == null || now.id() != job.id() ? null : Role.of(job.fence(), now);
+          if (stored == null || next == null) {
+            LOG.info(
+                "Attempt {} of job {} is fenced, and commits no more",
+                job.fence(),
+                job.spec().name());
+            close();
+            return;
+          }
+          record = now;
+          recordVersion = stored.version();
+          meta.recent(Paths.head(job.id()), found -> readUpTo(found, next, refused));
+        });
+  }
+
+  private void readUpTo(Metastore.@Nullable Found found, Role nextRole, @Nullable Write refused) {
+    if (found == null) {
+      return; // The job is deleted.
+    }
+    if (found.version() == headVersion && nextRole == role && refused == null) {
+      resume();
+      return;
+    }
+    Head next = Head.FORMAT.decode(found.data());
+    reader.readAll(
+        next,
+        head.committed() + 1,
+        next.committed(),
+        manifests -> {
+          owesOwners |= !manifests.isEmpty();
+          head = next;
+          headVersion = found.version();
+          role = nextRole;
+          fitWatches();
+          if (refused != null) {
+            refused.settle();
+          }
+          check.committed(manifests);
+          int sizeBytes = (int) manifests.stream().mapToLong(LogWriter::upperSizeBytes).sum() / 2;
+          tell(manifests, sizeBytes, check.confirm(entries));
+          resume();
+        });
+  }
+
+  private void resume() {
+    writing = false;
+    flush();
   }
 
   private List<Entry> takeEntries() {
@@ -167,7 +341,6 @@ final class LogWriter {
     private Head next = head;
     private List<Manifest> manifests = List.of();
     private int sizeBytes;
-    private int tries;
 
     Write(List<Entry> taken, List<Edit> applied) {
       this.taken = taken;
@@ -178,40 +351,32 @@ final class LogWriter {
       new Meta(scope)
           .write(
               this::changes,
-              Paths.head(job.id()),
-              this::shows,
               done -> {
-                if (!done) {
-                  LOG.info(
-                      "Attempt {} of job {} is fenced, and commits no more",
-                      job.fence(),
-                      job.spec().name());
-                } else if (tries > 1 && !taken.isEmpty()) {
-                  readBack();
-                } else {
+                if (done) {
                   finish();
+                } else {
+                  catchUp(this);
                 }
               });
     }
 
     /**
-     * Each try has its own time stamp, and any of them may be the one that was stored. An answer
-     * has shown the write, so no read can be from before it.
+     * Puts a refused write back, once the head is read. Its batches are then confirmed like a
+     * twin's if they were stored after all. Only this attempt edits, so the head shows whether it
+     * has.
      */
-    private void readBack() {
-      new Meta(scope)
-          .recent(
-              Paths.tail(job.id(), taken.get(0).manifest().batch()),
-              found -> {
-                if (found != null) {
-                  manifests = Segment.FORMAT.decode(found.data()).manifests();
-                  finish();
-                }
-              });
+    void settle() {
+      for (int i = taken.size() - 1; i >= 0; i--) {
+        entries.addFirst(taken.get(i));
+      }
+      if (head.hasUpkeepOf(next)) {
+        applied.forEach(edit -> edit.done().run());
+      } else {
+        edits.addAll(0, applied);
+      }
     }
 
     private List<Change> changes() {
-      tries++;
       List<Change> changes = new ArrayList<>();
       changes.add(new Metastore.Check(Paths.job(job.spec().name()), recordVersion));
       next = head;
@@ -224,16 +389,14 @@ final class LogWriter {
           new Metastore.Update(Paths.head(job.id()), headVersion, Head.FORMAT.encode(next)));
       if (!taken.isEmpty()) {
         long nowMs = clock.millis();
-        manifests =
-            taken.stream()
-                .map(
-                    e ->
-                        e.manifest()
-                            .committedAt(
-                                nowMs,
-                                new Holdup(
-                                    Holdup.Kind.METASTORE, nowMs - e.readyAtMs(), -1, -1, 0)))
-                .toList();
+        manifests = new ArrayList<>();
+        boolean owes = owesOwners;
+        for (Entry entry : taken) {
+          Holdup wait = new Holdup(Holdup.Kind.METASTORE, nowMs - entry.readyAtMs(), -1, -1, 0);
+          Manifest manifest = entry.manifest().committedAt(nowMs, wait);
+          manifests.add(owes && !manifest.isRun() ? owners.note(manifest) : manifest);
+          owes &= manifest.isRun();
+        }
         byte[] bytes = Segment.FORMAT.encode(new Segment(manifests, List.of()));
         sizeBytes = bytes.length;
         changes.add(new Metastore.Create(Paths.tail(job.id(), manifests.get(0).batch()), bytes));
@@ -262,7 +425,9 @@ final class LogWriter {
         tail[tail.length - 1] = from.committed() + 1;
       }
       return new Head(
-          job.fence(),
+          taken.isEmpty() && (role != Role.ALONE || confirmed < committed)
+              ? from.writtenBy()
+              : job.fence(),
           committed,
           ended,
           firstIteration,
@@ -273,27 +438,17 @@ final class LogWriter {
           tail);
     }
 
-    private boolean shows(Metastore.@Nullable Found found) {
-      return found != null
-          && found.version() == Metastore.versionAfter(headVersion)
-          && Head.FORMAT.decode(found.data()).writtenBy().equals(job.fence());
-    }
-
     private void finish() {
       head = next;
       headVersion = Metastore.versionAfter(headVersion);
+      owesOwners &= manifests.stream().allMatch(Manifest::isRun);
       applied.forEach(edit -> edit.done().run());
-      listener.written(manifests, sizeBytes);
+      tell(manifests, sizeBytes, taken);
       if (pauseMs == 0) {
         resume();
       } else {
-        scope.after(Math.max(0, pauseMs - stalledMs()), this::resume);
+        scope.after(Math.max(0, pauseMs - stalledMs()), LogWriter.this::resume);
       }
-    }
-
-    private void resume() {
-      writing = false;
-      flush();
     }
   }
 }

@@ -4,18 +4,27 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import takt.base.Wire;
+import takt.engine.log.Manifest;
 import takt.engine.log.Owners;
 import takt.engine.plan.Layout;
 
 /**
- * Says which manifests name the {@link Owners}: an attempt's first, and the first after each
- * checkpoint. So a replay meets them before any batch, wherever it starts.
+ * Says which manifests name the {@link Owners}: an attempt's first after another's, and the first
+ * after each checkpoint. So a replay meets them before any batch, wherever it starts.
+ *
+ * <p>A second twin does not know of the first one's checkpoints before they count. So those end on
+ * a multiple of {@link #STEP}, and it names the owners at each multiple.
  */
 final class OwnerNotes {
-  private static final byte[] NONE = {};
+  private static final int STEP = 16;
 
   private final byte[] packed;
   private final NavigableSet<Long> dueAfter = new TreeSet<>();
+
+  /** A checkpoint that was ordered before there was a twin ends no later than this, anywhere. */
+  private final long unalignedThrough;
+
+  private long last;
 
   OwnerNotes(Layout layout, long committed) {
     packed =
@@ -24,19 +33,32 @@ final class OwnerNotes {
                 IntStream.range(0, layout.laneOfGroup().length)
                     .map(layout::seatOfGroup)
                     .toArray()));
-    dueAfter.add(committed);
+    last = committed;
+    unalignedThrough = committed + Progress.MAX_WINDOW;
+  }
+
+  /** The batch at which a checkpoint that may end at this one or later should. */
+  static long checkpointBatch(long earliest, Role role) {
+    return role == Role.ALONE ? earliest : earliest | (STEP - 1);
   }
 
   void checkpointOrdered(long batch) {
     dueAfter.add(batch);
   }
 
-  /** The note for the next batch that has been run. */
-  byte[] take(long batch) {
-    if (dueAfter.lower(batch) == null) {
-      return NONE;
-    }
+  /** Adds the note to the next batch that has been run, if a checkpoint may end just before it. */
+  Manifest maybeNote(Manifest manifest, Role role) {
+    long batch = manifest.batch();
+    boolean due =
+        dueAfter.lower(batch) != null
+            || (role == Role.SECOND_TWIN
+                && (last <= unalignedThrough || Math.floorDiv(last, STEP) < batch / STEP));
     dueAfter.headSet(batch).clear();
-    return packed;
+    last = batch;
+    return due ? note(manifest) : manifest;
+  }
+
+  Manifest note(Manifest manifest) {
+    return manifest.withOwners(packed);
   }
 }

@@ -25,11 +25,21 @@ public record Progress(
     List<Leap> leaps,
     @Nullable CheckpointOrder order,
     long checkpointed,
-    Floors floors) {
+    Floors floors,
+    Twin twin) {
   /** The fewest batches that may be under way. */
   public static final int MIN_WINDOW = 12;
 
   public static final int MAX_WINDOW = 256;
+
+  /**
+   * Where an attempt stands beside its twin, if it has one.
+   *
+   * @param committed the last batch that either has committed
+   * @param storeAfterMs how long after a batch's close its rows are stored; 0 for at once
+   * @param isFirst whether this attempt's workers do the work that only one twin should
+   */
+  public record Twin(long committed, long storeAfterMs, boolean isFirst) {}
 
   /** Empty batches that need not be run. Every worker has begun the batch before them. */
   public record Leap(long after, long through) {}

@@ -85,6 +85,7 @@ final class Balancer {
   private long starvedSinceMs;
   private int waiting;
   private long reviewedAtMs;
+  private long measureAtMs = Long.MIN_VALUE;
 
   Balancer(Term term, Crew crew, JobRecord job) {
     this.term = term;
@@ -113,7 +114,6 @@ final class Balancer {
       return null;
     }
     reviewedAtMs = moment.nowMs();
-    maybeReviewSpread(layout, moment);
     BitSet sidelined = sidelined(layout);
     int[] comers = comers(layout, sidelined);
     IntPredicate leavers =
@@ -145,6 +145,11 @@ final class Balancer {
     return weights;
   }
 
+  /** Starts from what a twin has measured. */
+  void learnFrom(Balancer other) {
+    weights = other.weights;
+  }
+
   /** Says that an attempt goes on after this batch. */
   void begins(Wish wish, long committed) {
     if (!wish.moves().isEmpty()) {
@@ -172,15 +177,25 @@ final class Balancer {
     }
   }
 
-  private void maybeReviewSpread(Layout layout, Moment moment) {
+  /** Tells those who choose the job's workers how it fares, once its load is measured. */
+  void measure(Layout layout, Moment moment) {
     long measuredMs =
         moment.calmMs() - MEASURED_MS - Heartbeat.intervalMs(term.roster().members().size());
-    if (measuredMs >= 0) {
+    if (measuredMs >= 0 && moment.nowMs() >= measureAtMs) {
+      measureAtMs = moment.nowMs() + MEASURED_MS / 2;
       long micros =
           Arrays.stream(layout.seats())
               .mapToLong(seat -> Arrays.stream(crew.loadOn(seat).microsPerSecond()).sum())
               .sum();
-      crew.spread().review(layout.holders(), micros / 1e6, measuredMs);
+      BitSet holders = layout.holders();
+      int lanes = holders.stream().map(seat -> term.roster().member(seat).lanes()).sum();
+      crew.spread().review(holders, micros / 1e6, measuredMs);
+      crew.halves()
+          .review(
+              holders,
+              micros / 1e6 / lanes,
+              crew.spread().heapShare(holders),
+              moment.timing().lateForMs());
     }
   }
 

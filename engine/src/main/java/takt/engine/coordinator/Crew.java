@@ -16,13 +16,15 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import takt.base.Fence;
 import takt.base.Roster;
+import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
 import takt.engine.plan.Heartbeat;
 import takt.engine.plan.Reason;
 import takt.store.BlockId;
 
 /** Which workers have a job loaded, and so can take part in its next attempt. */
-record Crew(Term term, Supplier<JobSpec> spec, Exclusions exclusions, Spread spread) {
+record Crew(
+    Term term, Supplier<JobSpec> spec, Exclusions exclusions, Spread spread, Halves halves) {
   /** How long a job that runs nowhere waits for as many workers again as it has. */
   private static final long GATHER_MS = 3000;
 
@@ -30,6 +32,12 @@ record Crew(Term term, Supplier<JobSpec> spec, Exclusions exclusions, Spread spr
   private static final long LOAD_MS_A_WORKER = 12;
 
   private static final long LONGEST_WAIT_MS = 20_000;
+
+  static Crew of(Term term, Supplier<JobRecord> job) {
+    Spread spread = new Spread(term, job);
+    return new Crew(
+        term, () -> job.get().spec(), new Exclusions(), spread, new Halves(term, job, spread));
+  }
 
   /** What a worker last said of this revision of the job. */
   Heartbeat.@Nullable Job stateOn(int seat) {
@@ -69,14 +77,41 @@ record Crew(Term term, Supplier<JobSpec> spec, Exclusions exclusions, Spread spr
    * @param holders those that have some of its key groups
    */
   BitSet sidelined(BitSet holders) {
-    BitSet out = Sidelines.of(term.roster(), term.office().sightings(), holders);
+    BitSet out = starved(holders);
+    BitSet candidates = candidates(out);
+    out.or(candidates);
+    out.andNot(
+        halves.isWanted(candidates, holders)
+            ? halves.own(candidates, holders)
+            : spread.choose(candidates, holders));
+    return out;
+  }
+
+  boolean wantsTwins(BitSet holders) {
+    return halves.isWanted(candidates(starved(holders)), holders);
+  }
+
+  /**
+   * Where a second twin could run beside an attempt; empty if none is wanted, or there is no room
+   * yet.
+   */
+  BitSet otherHalf(BitSet holders, BitSet seats) {
+    BitSet candidates = candidates(starved(holders));
+    BitSet team =
+        halves.isWanted(candidates, holders) ? halves.other(candidates, holders) : new BitSet();
+    return halves.areApart(seats, team) ? team : new BitSet();
+  }
+
+  private BitSet candidates(BitSet starved) {
     BitSet candidates = new BitSet();
     Arrays.stream(term.roster().seats(standing -> standing == Roster.Standing.UP))
-        .filter(seat -> !out.get(seat) && sessionOn(seat) != 0)
+        .filter(seat -> !starved.get(seat) && sessionOn(seat) != 0)
         .forEach(candidates::set);
-    out.or(candidates);
-    out.andNot(spread.choose(candidates, holders));
-    return out;
+    return candidates;
+  }
+
+  private BitSet starved(BitSet holders) {
+    return Sidelines.of(term.roster(), term.office().sightings(), holders);
   }
 
   /** Whether the job can do without the others for a while. */

@@ -38,6 +38,13 @@ final class Exclusions {
     return exclusion != null && exclusion.out;
   }
 
+  void add(int seat, long nowMs) {
+    Exclusion exclusion = bySeat.computeIfAbsent(seat, unused -> new Exclusion());
+    exclusion.leastMs = Math.min(LONGEST_OUT_MS, Math.max(FIRST_OUT_MS, 2 * exclusion.leastMs));
+    exclusion.untilMs = nowMs + exclusion.leastMs;
+    exclusion.out = true;
+  }
+
   boolean isEmpty() {
     return bySeat.isEmpty();
   }
@@ -73,11 +80,7 @@ final class Exclusions {
     complaints.forEach(
         (seat, reason) -> {
           if (!has(seat) && nowMs - reason.sinceMs() >= patienceMs) {
-            Exclusion exclusion = bySeat.computeIfAbsent(seat, unused -> new Exclusion());
-            exclusion.leastMs =
-                Math.min(LONGEST_OUT_MS, Math.max(FIRST_OUT_MS, 2 * exclusion.leastMs));
-            exclusion.untilMs = nowMs + exclusion.leastMs;
-            exclusion.out = true;
+            add(seat, nowMs);
             excluded.add(seat);
           }
         });

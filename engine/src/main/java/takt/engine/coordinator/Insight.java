@@ -29,6 +29,8 @@ public record Insight(
    * @param waitingFor why it makes no progress, if the coordinator knows a reason; else empty
    * @param committer the id of the worker that commits; empty between attempts
    * @param groupStart the first batch of the group that runs now
+   * @param twinWorkers those of the second twin, beside {@code workers}; 0 without one
+   * @param twinInStep whether that twin could go on alone with no batch late
    */
   public record Job(
       JobRecord record,
@@ -37,7 +39,9 @@ public record Insight(
       int workers,
       long groupStart,
       long groupSize,
-      long plannedThrough) {}
+      long plannedThrough,
+      int twinWorkers,
+      boolean twinInStep) {}
 
   /**
    * Something that happened.

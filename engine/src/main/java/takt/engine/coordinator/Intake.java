@@ -53,6 +53,14 @@ record Intake(Term term) {
         return;
       }
     }
+    int up = term.roster().seats(standing -> standing == Roster.Standing.UP).length;
+    if (submission.settings().twin() == Settings.Twin.ON
+        && (up < 2 || submission.settings().spread() == 1)) {
+      done.completeExceptionally(
+          new IllegalArgumentException(
+              "--twin on needs 2 workers or more; add some, or use --twin auto"));
+      return;
+    }
     long id = JobSpec.newId(term.epoch(), term.scope().world().random());
     Heir heir = submission.from() == null ? null : new Heir(submission.from());
     Descent descent = heir == null ? null : heir.from().descent();
@@ -200,6 +208,11 @@ record Intake(Term term) {
                 + spec.source().label()
                 + " never ends; give it a bounded source");
       }
+      if (spec.settings().twin() == Settings.Twin.ON
+          && (program.iterates() || !source.paced() || !source.cutsRepeatably())) {
+        throw new IllegalArgumentException(
+            "--twin on needs a job that runs by the clock, on a source that always cuts its batches alike; use --twin auto");
+      }
       Code code = spec.code();
       return new Tried(
           spec.with(code.withShape(program.shape(), program.stages(program.firstCarry()))),
@@ -210,7 +223,8 @@ record Intake(Term term) {
               source.bounded(),
               term.office().clock().millis(),
               token,
-              source.identity()));
+              source.identity(),
+              source.cutsRepeatably()));
     }
   }
 
@@ -259,7 +273,8 @@ record Intake(Term term) {
             JobRecord.NO_ORIGIN,
             0,
             heir == null ? List.of() : heir.from().parameters(),
-            List.of());
+            List.of(),
+            null);
     byte[] bytes = JobRecord.FORMAT.encode(record);
     int sizeBytes = bytes.length + (heir == null ? 0 : heir.lineage(0).length);
     if (sizeBytes > JobDriver.MAX_RECORD_BYTES / 2) {

@@ -6,10 +6,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import takt.base.Fence;
 import takt.base.Metastore;
@@ -47,6 +50,7 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
   private final Term term;
   private final Scope scope;
   private final Crew crew;
+  private final Twins twins;
   private final Afterlife afterlife;
   private final Fallback fallback;
   private final Expiry expiry;
@@ -56,6 +60,10 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
   private final Deque<Floors.Spent> spent = new ArrayDeque<>();
   private JobRecord record;
   private int version;
+
+  /** The highest count that a fence has had. */
+  private long attempts;
+
   private boolean writing;
   private boolean checking;
   private @Nullable SourceWatch source;
@@ -74,8 +82,10 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
     this.record = record;
     this.version = version;
     scope = term.scope().child();
-    crew =
-        new Crew(term, () -> this.record.spec(), new Exclusions(), new Spread(term, this::record));
+    crew = Crew.of(term, this::record);
+    twins = new Twins(term, scope, crew, this);
+    attempts =
+        Math.max(record.fence().attempt(), record.twin() == null ? 0 : record.twin().attempt());
     standstill = new Standstill(term, scope, crew, this::record, this::cause);
     scope.every(REVIEW_MS, this::review);
     fallback = new Fallback(term, scope, record.id(), this::restart);
@@ -96,15 +106,19 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
 
   Insight.Job insight() {
     String waitingFor = waitingFor();
+    Supervision second = twins.second();
     return attempt != null
-        ? attempt.insight(waitingFor)
-        : new Insight.Job(record, waitingFor, "", 0, 0, 0, -1);
+        ? attempt.insight(
+            waitingFor, second == null ? 0 : second.seats().cardinality(), twins.isInStep())
+        : new Insight.Job(record, waitingFor, "", 0, 0, 0, -1, 0, false);
   }
 
   /** Whether a worker may still have state that only it has. */
   boolean mayNeed(int seat) {
     return record.state().isActive()
-        && (attempt == null ? previous != null : attempt.mayNeed(seat));
+        && (attempt == null
+            ? previous != null
+            : running().stream().anyMatch(one -> one.mayNeed(seat)));
   }
 
   /**
@@ -223,26 +237,20 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
     }
     if (attempt != null) {
       cold &= !attempt.isOnTime();
-      attempt.heard(seat);
     }
+    forEachAttempt(one -> one.heard(seat));
   }
 
   void rosterChanged() {
-    if (attempt != null) {
-      attempt.rosterChanged();
-    }
+    forEachAttempt(Supervision::rosterChanged);
   }
 
   void layoutIs(Control.LayoutIs answer) {
-    if (attempt != null) {
-      attempt.layoutIs(answer);
-    }
+    forEachAttempt(one -> one.layoutIs(answer));
   }
 
   void stopped(Control.Stopped answer) {
-    if (attempt != null) {
-      attempt.stopped(answer);
-    }
+    forEachAttempt(one -> one.stopped(answer));
   }
 
   void close() {
@@ -289,11 +297,52 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
     proceed();
   }
 
+  @Override
+  public void replace(Supervision which, Wish why) {
+    if (which == twins.second()) {
+      twins.drop(why);
+    } else if (twins.isInStep()) {
+      attempt = twins.promote(which, why);
+    } else {
+      restart(why);
+    }
+    proceed();
+  }
+
+  @Override
+  public boolean mayRearrange() {
+    return attempt != null && !writing && twins.mayRearrange(attempt);
+  }
+
+  @Override
+  public boolean hasTwin() {
+    return twins.second() != null;
+  }
+
+  /**
+   * The second twin comes first, so that it is not made the first just before its own loss shows.
+   */
+  private List<Supervision> running() {
+    return Stream.of(twins.second(), attempt).filter(Objects::nonNull).toList();
+  }
+
+  private void forEachAttempt(Consumer<Supervision> action) {
+    for (Supervision one : running()) {
+      if (one == attempt || one == twins.second()) {
+        action.accept(one);
+      }
+    }
+  }
+
   private void review() {
     if (record.state().isActive() && crew.maybeExclude()) {
       rosterChanged();
     }
-    standstill.review();
+    if (attempt != null) {
+      twins.review(attempt);
+      proceed();
+    }
+    standstill.review(twins.second() != null);
   }
 
   private Cause cause() {
@@ -316,6 +365,7 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
     Wish anew = new Wish("epoch " + term.epoch() + " takes the job on");
     if (record.state().isActive() && !writing && attempt == null) {
       attempt = new Supervision(term, scope.child(), this, crew, record, null);
+      twins.adopt(record);
       attempt.adopt(anew);
     }
   }
@@ -349,6 +399,8 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
     stored.run();
     if (wish != null && mayStart()) {
       raiseFence(next, () -> {});
+    } else if (attempt != null) {
+      maybeRenameTwins(attempt);
     } else if (wish != null && record.state().isActive() && !checking) {
       checking = true;
       scope.after(
@@ -369,7 +421,7 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
     writing = true;
     JobRecord before = record;
     store(
-        next.withFence(new Fence(term.epoch(), before.fence().attempt() + 1)),
+        next.withAttempts(newFence(), null),
         () -> {
           if (record.state() != before.state()) {
             String why = record.failure().isEmpty() ? "" : ": " + record.failure();
@@ -379,26 +431,72 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
           }
           fitToState();
           stored.run();
-          new Meta(scope)
-              .latest(
-                  Paths.head(record.id()),
-                  found -> {
-                    // A missing head was deleted by a later leader, and this term is about to end.
-                    if (found != null) {
-                      fenced(before.fence(), found);
-                    }
-                  });
+          readHead(before, this::fenced);
         });
   }
 
-  private void fenced(Fence over, Metastore.Found found) {
-    Head head = Head.FORMAT.decode(found.data());
-    standstill.committed(head.committed());
+  /**
+   * Has the record name the twins that run, or one that is to start. The other goes on meanwhile.
+   */
+  private void maybeRenameTwins(Supervision first) {
+    Supervision second = twins.second();
+    JobRecord before = record;
+    JobRecord named = record.withAttempts(first.fence(), second == null ? null : second.fence());
+    boolean starts = named.equals(record) && !twins.team(record, first).isEmpty();
+    if (named.equals(record) && !starts) {
+      return;
+    }
+    writing = true;
+    store(
+        starts ? record.withAttempts(first.fence(), newFence()) : named,
+        () ->
+            readHead(
+                before,
+                (head, headVersion) -> {
+                  writing = false;
+                  if (!starts) {
+                    first.outlives(newFence(), head.committed());
+                  } else if (first == attempt) {
+                    twins.start(record, version, head, headVersion, List.copyOf(spent), first);
+                  }
+                  proceed();
+                }));
+  }
+
+  private Fence newFence() {
+    return new Fence(term.epoch(), ++attempts);
+  }
+
+  /**
+   * Reads how far the attempts have come that the record named before its last write and no longer
+   * does.
+   */
+  private void readHead(JobRecord before, ObjIntConsumer<Head> withVersion) {
+    new Meta(scope)
+        .latest(
+            Paths.head(record.id()),
+            found -> {
+              // A missing head was deleted by a later leader, and this term is about to end.
+              if (found != null) {
+                Head head = Head.FORMAT.decode(found.data());
+                Stream.of(before.fence(), before.twin())
+                    .filter(fence -> fence != null && !record.names(fence))
+                    .forEach(over -> spend(over, head));
+                standstill.committed(head.committed());
+                withVersion.accept(head, found.version());
+              }
+            });
+  }
+
+  private void spend(Fence over, Head head) {
     // A later attempt may finish the checkpoint of any batch that is committed.
     spent.add(new Floors.Spent(over, head.committed(), head.committed()));
     if (spent.size() > SPENT_KEPT) {
       spent.remove();
     }
+  }
+
+  private void fenced(Head head, int headVersion) {
     afterlife.floorsAre(head.floors(record.id(), List.copyOf(spent)));
     storeSettings(
         head,
@@ -413,7 +511,7 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
                     record,
                     version,
                     head,
-                    found.version(),
+                    headVersion,
                     List.copyOf(spent),
                     fallback.choose(record, head),
                     fallback),
@@ -489,6 +587,7 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
   }
 
   private void endAttempt() {
+    twins.drop(new Wish("the job starts anew"));
     if (attempt != null) {
       attempt.close();
       previous = attempt.hasRun() ? attempt : previous;

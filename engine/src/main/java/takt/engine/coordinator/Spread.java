@@ -65,14 +65,39 @@ final class Spread {
    * @param holders the seats that have key groups, which stay if they can
    */
   BitSet choose(BitSet candidates, BitSet holders) {
+    return choose(candidates, holders, 1, 1);
+  }
+
+  /**
+   * The same for one of two twins.
+   *
+   * @param sharesHost whether the other twin needs half of the same host's cores
+   */
+  BitSet chooseHalf(BitSet candidates, BitSet holders, boolean sharesHost) {
+    return choose(candidates, holders, 2, sharesHost ? 2 : 1);
+  }
+
+  boolean hasFewJobs() {
+    return fairShare() == ALL;
+  }
+
+  /** The largest share of a heap that state takes on these workers. */
+  double heapShare(BitSet seats) {
+    return seats.stream().mapToDouble(seat -> heapShare(seat, 1)).max().orElse(0);
+  }
+
+  private BitSet choose(BitSet candidates, BitSet holders, int twins, int twinsAHost) {
     int wanted = job.get().spec().settings().spread();
     if (wanted == Settings.ALL_WORKERS || (wanted == Settings.AUTOMATIC && needsMemory)) {
       return candidates;
     }
     if (wanted == Settings.AUTOMATIC) {
-      return first(automaticCount(holders), withOwnCores(inOrder(candidates, holders, 0), holders));
+      return first(
+          automaticCount(holders),
+          withOwnCores(inOrder(candidates, holders, 0), holders, twinsAHost));
     }
-    return first(wanted, inOrder(candidates, holders, wanted));
+    int count = Math.max(1, wanted / twins);
+    return first(count, inOrder(candidates, holders, count));
   }
 
   /** Whether the job has more workers than their cores call for, because its state needs them. */
@@ -167,7 +192,7 @@ final class Spread {
   }
 
   /** Drops the workers whose machine has no core left. Holders claim theirs first. */
-  private int[] withOwnCores(int[] seats, BitSet holders) {
+  private int[] withOwnCores(int[] seats, BitSet holders, int sharers) {
     Roster roster = term.roster();
     Map<String, BitSet> cores = new HashMap<>();
     for (int seat : seats) {
@@ -181,7 +206,7 @@ final class Spread {
       Roster.Member member = roster.member(seat);
       int lanesBefore = taken.merge(member.host(), member.lanes(), Integer::sum) - member.lanes();
       int all = cores.getOrDefault(member.host(), new BitSet()).cardinality();
-      kept.set(seat, all == 0 || lanesBefore < all);
+      kept.set(seat, all == 0 || lanesBefore * sharers < all);
     }
     return inOrder(kept, holders, automaticCount(holders));
   }

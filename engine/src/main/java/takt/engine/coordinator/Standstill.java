@@ -79,8 +79,12 @@ final class Standstill {
     }
   }
 
-  /** Looks again, and logs what has changed. */
-  void review() {
+  /**
+   * Looks again, and logs what has changed.
+   *
+   * @param hasTwin whether the job may move although some of its workers wait
+   */
+  void review(boolean hasTwin) {
     JobRecord record = job.get();
     Finding before = finding;
     if (!record.state().isActive()) {
@@ -90,7 +94,7 @@ final class Standstill {
       return;
     }
     maybeAskSink(record);
-    finding = find(record);
+    finding = find(record, hasTwin);
     if (finding != null && (before == null || !before.what().equals(finding.what()))) {
       term.office().events().add(Insight.Kind.JOB, record.spec().name(), sentence());
     } else if (finding == null && before != null) {
@@ -98,11 +102,13 @@ final class Standstill {
     }
   }
 
-  private @Nullable Finding find(JobRecord record) {
+  private @Nullable Finding find(JobRecord record, boolean hasTwin) {
     Finding given = given();
-    if (given != null) {
-      return given;
-    }
+    Finding seen = watch(record);
+    return given != null && (seen != null || !hasTwin) ? given : seen;
+  }
+
+  private @Nullable Finding watch(JobRecord record) {
     long stillSinceMs = Math.max(movedAtMs, dueAtMs(record));
     // The committer's word may be as old as its last heartbeat.
     if (nowMs() - stillSinceMs

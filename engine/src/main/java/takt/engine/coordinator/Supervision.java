@@ -3,6 +3,7 @@ package takt.engine.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -32,11 +33,25 @@ final class Supervision {
 
   private static final long METASTORE_STALL_MS = 2000;
   private static final long RETRY_SOURCE_MS = 1000;
+
+  /** A twin that has been late for longer may not be about to catch up. */
+  private static final long IN_STEP_MS = 1000;
+
   private static final long ADOPT_MS = 1000;
 
   /** What an attempt asks of its job. */
   interface Driver {
+    /** Ends all of the job's attempts, and starts a new one. */
     void restart(Wish why);
+
+    /** Ends one attempt. If its twin can, that goes on; if not, a new attempt starts. */
+    void replace(Supervision attempt, Wish why);
+
+    /** Whether an attempt may ask to be replaced only for a better placement. */
+    boolean mayRearrange();
+
+    /** Whether a twin would go on meanwhile, so that no batch would be late by it. */
+    boolean hasTwin();
 
     void change(UnaryOperator<JobRecord> change);
 
@@ -74,6 +89,13 @@ final class Supervision {
   private long rebuiltAtMs = Long.MIN_VALUE;
   private long plannedAtMs;
   private long resendAtMs;
+  private final long begunAtMs;
+  private boolean second;
+
+  /** Attempts below this fence are over, and have committed no batch after that one. */
+  private Fence othersBelow;
+
+  private long othersThrough = Long.MAX_VALUE;
   private boolean ending;
 
   Supervision(
@@ -83,15 +105,45 @@ final class Supervision {
       Crew crew,
       JobRecord job,
       @Nullable Supervision previous) {
+    this(term, scope, driver, crew, job, crew.sessions(), previous);
+  }
+
+  private Supervision(
+      Term term,
+      Scope scope,
+      Driver driver,
+      Crew crew,
+      JobRecord job,
+      Map<Integer, Long> sessions,
+      @Nullable Supervision previous) {
     this.term = term;
     this.scope = scope;
     this.driver = driver;
     this.crew = crew;
     this.job = job;
-    sessions = crew.sessions();
+    this.sessions = sessions;
+    begunAtMs = scope.millis();
+    othersBelow = job.fence();
     earlier = previous == null ? null : previous.earlier;
     balancer = previous == null ? new Balancer(term, crew, job) : previous.balancer;
     scope.every(REVIEW_MS, this::review);
+  }
+
+  /** For the second twin that a record names, on some of the workers. */
+  static Supervision second(
+      Term term,
+      Scope scope,
+      Driver driver,
+      Crew crew,
+      JobRecord record,
+      Map<Integer, Long> sessions,
+      @Nullable Supervision first) {
+    Supervision made = new Supervision(term, scope, driver, crew, record.asTwin(), sessions, null);
+    made.second = true;
+    if (first != null) {
+      made.balancer.learnFrom(first.balancer);
+    }
+    return made;
   }
 
   /** Starts a new attempt. */
@@ -108,7 +160,7 @@ final class Supervision {
             footing,
             wish,
             balancer.weights(),
-            crew::sidelined,
+            second ? holders -> new BitSet() : crew::sidelined,
             sessions,
             earlier,
             planner.plan(),
@@ -129,13 +181,13 @@ final class Supervision {
             ADOPT_MS,
             () -> {
               if (running == null) {
-                driver.restart(otherwise);
+                driver.replace(this, otherwise);
               }
             });
         return;
       }
     }
-    driver.restart(otherwise);
+    driver.replace(this, otherwise);
   }
 
   void layoutIs(Control.LayoutIs answer) {
@@ -193,9 +245,9 @@ final class Supervision {
             "If batches are not meant to take so long, check the workers' load, disks and logs.");
   }
 
-  Insight.Job insight(String waitingFor) {
+  Insight.Job insight(String waitingFor, int twinWorkers, boolean twinInStep) {
     if (running == null) {
-      return new Insight.Job(job, waitingFor, "", sessions.size(), 0, 0, -1);
+      return new Insight.Job(job, waitingFor, "", sessions.size(), 0, 0, -1, 0, false);
     }
     GroupPlanner planner = running.planner();
     return new Insight.Job(
@@ -205,7 +257,9 @@ final class Supervision {
         running.layout().seats().length,
         planner.groupStart(),
         planner.groupSize(),
-        planner.plan().throughBatch());
+        planner.plan().throughBatch(),
+        twinWorkers,
+        twinInStep);
   }
 
   /** Whether this attempt or an earlier one got under way. */
@@ -222,8 +276,58 @@ final class Supervision {
         && commits.timing().lateForMs() == 0;
   }
 
+  Fence fence() {
+    return job.fence();
+  }
+
+  /** Whether it has run batches of its own, and is on time or nearly so. */
+  boolean isInStep() {
+    return commits != null
+        && commits.committed() > startedAfter
+        && !ending
+        && lateForMs() < IN_STEP_MS;
+  }
+
+  /** By its committer's last word. One that has none yet has been late since it began. */
+  long lateForMs() {
+    return commits == null ? scope.millis() - begunAtMs : commits.timing().lateForMs();
+  }
+
+  BitSet holders() {
+    return running == null ? new BitSet() : running.layout().holders();
+  }
+
+  BitSet seats() {
+    BitSet seats = new BitSet();
+    if (running != null) {
+      Arrays.stream(running.layout().seats()).forEach(seats::set);
+    }
+    return seats;
+  }
+
+  void becomeFirst() {
+    second = false;
+    othersThrough = Long.MAX_VALUE;
+  }
+
+  /**
+   * Hears that its twin is fenced, with a new fence above that twin's, and where the log stood
+   * then.
+   */
+  void outlives(Fence above, long committed) {
+    othersBelow = above;
+    othersThrough = committed;
+  }
+
+  /** Whether it has committed since all others were fenced, so that their state is of no use. */
+  boolean hasOutlivedOthers() {
+    return !second && commits != null && commits.committed() > othersThrough;
+  }
+
   boolean mayNeed(int seat) {
-    return running == null || Arrays.binarySearch(running.layout().seats(), seat) >= 0;
+    return running == null
+        ? !second || sessions.containsKey(seat)
+        : Arrays.binarySearch(running.layout().seats(), seat) >= 0;
   }
 
   void close() {
@@ -262,7 +366,9 @@ final class Supervision {
           term.membership().doubt(seat);
         }
       }
-    } else if (!mayNeed(seat) && !state.started().equals(Fence.NONE)) {
+    } else if (!mayNeed(seat)
+        && !state.started().equals(Fence.NONE)
+        && state.started().isBelow(othersBelow)) {
       dismiss(seat);
     }
   }
@@ -272,8 +378,8 @@ final class Supervision {
    * and would go on asking its peers. Its state is of no use once this attempt has committed.
    */
   private void dismiss(int seat) {
-    if (commits != null && commits.committed() > startedAfter) {
-      term.send(seat, new Control.Stop(job.id(), job.fence(), commits.committed(), job.fence()));
+    if (commits != null && hasOutlivedOthers()) {
+      term.send(seat, new Control.Stop(job.id(), othersBelow, commits.committed(), job.fence()));
     }
   }
 
@@ -284,6 +390,7 @@ final class Supervision {
 
   private GroupPlanner plannerFrom(long committed) {
     startedAfter = committed;
+    othersThrough = committed;
     return new GroupPlanner(
         term.epoch(), job, committed, term.office().clock(), term.room().pausesJobs());
   }
@@ -298,7 +405,7 @@ final class Supervision {
   }
 
   private void restartWithout(int seat) {
-    driver.restart(new Wish(term.roster().member(seat).id() + " is lost"));
+    driver.replace(this, new Wish(term.roster().member(seat).id() + " is lost"));
   }
 
   private void start(Running started) {
@@ -310,14 +417,16 @@ final class Supervision {
   }
 
   private void troubled(Heartbeat.Trouble trouble) {
-    if (trouble.fatal()) {
+    if (second && trouble.inputLost()) {
+      driver.replace(this, new Wish("the twin's input is gone: " + trouble.message()));
+    } else if (trouble.fatal()) {
       if (fallback == null || !fallback.excuses(trouble.message())) {
         driver.fail(trouble.message());
       }
     } else {
       scope.after(
           RETRY_SOURCE_MS,
-          () -> driver.restart(new Wish("the source failed: " + trouble.message())));
+          () -> driver.replace(this, new Wish("the source failed: " + trouble.message())));
     }
   }
 
@@ -338,18 +447,27 @@ final class Supervision {
     if (latest.checkpointed() > checkpointed) {
       checkpointed = latest.checkpointed();
       balancer.checkpointed(checkpointed);
-      event(Insight.Kind.CHECKPOINT, "the checkpoint after batch " + checkpointed + " counts");
+      if (!second) {
+        event(Insight.Kind.CHECKPOINT, "the checkpoint after batch " + checkpointed + " counts");
+      }
     }
     if (latest.metastoreStalledMs() >= METASTORE_STALL_MS) {
-      driver.restart(
+      if (now.layout().seats().length == 1) {
+        // No other worker of the attempt could commit instead.
+        crew.exclusions().add(now.committerSeat(), term.office().clock().millis());
+      }
+      driver.replace(
+          this,
           new Wish("the committer cannot reach the metastore", Map.of(), now.committerSeat()));
+    } else if (second && latest.ended()) {
+      return false;
     } else if (latest.ended()
         || (job.state() == JobState.STOPPING && latest.checkpointed() == latest.committed())) {
       end(latest);
     } else if (now.planner().committed(latest.committed())) {
       plannedAtMs = scope.millis();
       sendPlan(now);
-      if (now.planner().groupSize() > 1) {
+      if (!second && now.planner().groupSize() > 1) {
         event(
             Insight.Kind.GROUP,
             "a group of "
@@ -383,7 +501,7 @@ final class Supervision {
 
   /** Unless something else has happened to the job meanwhile. */
   private void endAs(UnaryOperator<JobRecord> change) {
-    driver.change(now -> now.equals(job) ? change.apply(now) : now);
+    driver.change(now -> now.names(job.fence()) ? change.apply(now) : now);
   }
 
   private void whenPublished(long batch, Runnable done) {
@@ -417,12 +535,22 @@ final class Supervision {
         || calmMs < CALM_MS) {
       return;
     }
+    Heartbeat.Timing timing = latest.timing();
+    if (!second && !isStuck(latest)) {
+      balancer.measure(now.layout(), new Balancer.Moment(nowMs, calmMs, timing));
+    }
+    if (!driver.mayRearrange()) {
+      return;
+    }
+    if (driver.hasTwin()) {
+      timing = new Heartbeat.Timing(timing.resumedAtMs(), Long.MAX_VALUE, timing.lateForMs());
+    }
     Wish wish =
         isStuck(latest)
             ? balancer.admit(now.layout())
-            : balancer.review(now.layout(), new Balancer.Moment(nowMs, calmMs, latest.timing()));
+            : balancer.review(now.layout(), new Balancer.Moment(nowMs, calmMs, timing));
     if (wish != null) {
-      driver.restart(wish);
+      driver.replace(this, wish);
     }
   }
 

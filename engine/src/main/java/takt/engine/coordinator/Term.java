@@ -186,7 +186,7 @@ final class Term {
     withJob(
         report.job(),
         job -> {
-          if (job.record().fence().equals(report.fence())) {
+          if (job.record().names(report.fence())) {
             membership().reported(report);
           }
         });

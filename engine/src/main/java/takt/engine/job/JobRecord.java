@@ -3,21 +3,24 @@ package takt.engine.job;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import takt.base.Fence;
+import takt.base.Since;
 import takt.base.StoredFormat;
 import takt.base.Wire;
 import takt.runtime.OutputSchema;
 
 /**
  * A job's entry in the metastore. Only the leading coordinator writes it. Every commit is
- * conditional on its version, so any write to it fences the running attempt.
+ * conditional on its version, and an attempt that it no longer names is fenced.
  *
  * @param failure why the job failed; empty otherwise
  * @param upgrade the code to go on with once the old code has taken a checkpoint
  * @param originMs the Unix time at which batch 0 opens, or {@link #NO_ORIGIN}
  * @param parameters oldest first
  * @param earlierCode the revisions that upgrades replaced, oldest first, for replays
+ * @param twin a second attempt that runs the same batches beside that of {@code fence}
  */
 public record JobRecord(
     JobSpec spec,
@@ -29,7 +32,8 @@ public record JobRecord(
     long originMs,
     int partitions,
     List<Parameter> parameters,
-    List<Code> earlierCode) {
+    List<Code> earlierCode,
+    @Since(2) @Nullable Fence twin) {
   public static final StoredFormat<JobRecord> FORMAT =
       new StoredFormat<>("job record", 2, JobRecord.class);
   public static final long NO_ORIGIN = Long.MIN_VALUE;
@@ -42,6 +46,7 @@ public record JobRecord(
    *
    * @param token the {@link Submission}'s
    * @param input see {@link takt.api.connector.Source#identity}
+   * @param repeatable see {@link takt.api.connector.Source#cutsRepeatably}
    */
   public record Traits(
       List<OutputSchema> outputs,
@@ -50,10 +55,15 @@ public record JobRecord(
       boolean bounded,
       long submittedAtMs,
       String token,
-      Map<String, String> input) {
+      Map<String, String> input,
+      @Since(2) boolean repeatable) {
     /** Whether every batch is due at a time that the clock sets. */
     public boolean onSchedule() {
       return paced && !iterates;
+    }
+
+    public boolean allowsTwins() {
+      return onSchedule() && repeatable;
     }
   }
 
@@ -81,9 +91,29 @@ public record JobRecord(
     return traits.onSchedule() && closesAtMs(committed + 1) < timeMs;
   }
 
-  public JobRecord withFence(Fence next) {
+  /** Whether an attempt may commit. */
+  public boolean names(Fence attempt) {
+    return attempt.equals(fence) || attempt.equals(twin);
+  }
+
+  public JobRecord withAttempts(Fence first, @Nullable Fence second) {
     return new JobRecord(
-        spec, traits, next, state, failure, upgrade, originMs, partitions, parameters, earlierCode);
+        spec,
+        traits,
+        first,
+        state,
+        failure,
+        upgrade,
+        originMs,
+        partitions,
+        parameters,
+        earlierCode,
+        second);
+  }
+
+  /** The record as the second twin's parts take it, with that twin's fence as the job's. */
+  public JobRecord asTwin() {
+    return withAttempts(Objects.requireNonNull(twin), twin);
   }
 
   public JobRecord withSpec(JobSpec next) {
@@ -97,12 +127,23 @@ public record JobRecord(
         originMs,
         partitions,
         parameters,
-        earlierCode);
+        earlierCode,
+        twin);
   }
 
   public JobRecord withState(JobState next, String why) {
     return new JobRecord(
-        spec, traits, fence, next, why, upgrade, originMs, partitions, parameters, earlierCode);
+        spec,
+        traits,
+        fence,
+        next,
+        why,
+        upgrade,
+        originMs,
+        partitions,
+        parameters,
+        earlierCode,
+        twin);
   }
 
   public JobRecord withCode(Code current, @Nullable Code next) {
@@ -125,7 +166,8 @@ public record JobRecord(
         originMs,
         partitions,
         parameters,
-        List.copyOf(earlier));
+        List.copyOf(earlier),
+        twin);
   }
 
   public JobRecord withOutputs(List<OutputSchema> outputs) {
@@ -137,18 +179,39 @@ public record JobRecord(
             traits.bounded,
             traits.submittedAtMs,
             traits.token,
-            traits.input);
+            traits.input,
+            traits.repeatable);
     return new JobRecord(
-        spec, next, fence, state, failure, upgrade, originMs, partitions, parameters, earlierCode);
+        spec,
+        next,
+        fence,
+        state,
+        failure,
+        upgrade,
+        originMs,
+        partitions,
+        parameters,
+        earlierCode,
+        twin);
   }
 
   public JobRecord withInput(long origin, int count) {
     return new JobRecord(
-        spec, traits, fence, state, failure, upgrade, origin, count, parameters, earlierCode);
+        spec, traits, fence, state, failure, upgrade, origin, count, parameters, earlierCode, twin);
   }
 
   public JobRecord withParameters(List<Parameter> next) {
     return new JobRecord(
-        spec, traits, fence, state, failure, upgrade, originMs, partitions, next, earlierCode);
+        spec,
+        traits,
+        fence,
+        state,
+        failure,
+        upgrade,
+        originMs,
+        partitions,
+        next,
+        earlierCode,
+        twin);
   }
 }

@@ -13,6 +13,8 @@ import takt.base.Since;
  * @param partialRecovery whether workers keep the parcels they sent, so that a loss does not
  *     rebuild everything
  * @param spread how many workers compute it, {@link #AUTOMATIC} or {@link #ALL_WORKERS}
+ * @param twin whether it runs twice, on two halves of the workers, so that a failure makes no batch
+ *     late
  */
 public record Settings(
     long intervalMs,
@@ -22,7 +24,8 @@ public record Settings(
     long retainMs,
     Shuffling shuffling,
     boolean partialRecovery,
-    @Since(2) int spread) {
+    @Since(2) int spread,
+    @Since(2) Twin twin) {
   public static final int AUTOMATIC = 0;
   public static final int ALL_WORKERS = -1;
   public static final int MAX_KEY_GROUPS = 1 << 16;
@@ -35,6 +38,13 @@ public record Settings(
     AUTOMATIC,
     DIRECT,
     GRID
+  }
+
+  /** Whether a job runs as twins. */
+  public enum Twin {
+    AUTO,
+    ON,
+    OFF
   }
 
   public Settings {
@@ -53,7 +63,7 @@ public record Settings(
     require(spread >= ALL_WORKERS, "the spread is " + spread + "; give auto, all, or 1 or more");
   }
 
-  /** With the automatic spread. */
+  /** With the automatic spread and twins. */
   public Settings(
       long intervalMs,
       int group,
@@ -70,7 +80,8 @@ public record Settings(
         retainMs,
         shuffling,
         partialRecovery,
-        AUTOMATIC);
+        AUTOMATIC,
+        Twin.AUTO);
   }
 
   /** Reads {@code auto}, {@code all} or a number of workers. */
@@ -90,17 +101,38 @@ public record Settings(
 
   public Settings withSpread(int workers) {
     return new Settings(
-        intervalMs, group, keyGroups, checkpointMs, retainMs, shuffling, partialRecovery, workers);
+        intervalMs,
+        group,
+        keyGroups,
+        checkpointMs,
+        retainMs,
+        shuffling,
+        partialRecovery,
+        workers,
+        twin);
+  }
+
+  public Settings withTwin(Twin next) {
+    return new Settings(
+        intervalMs,
+        group,
+        keyGroups,
+        checkpointMs,
+        retainMs,
+        shuffling,
+        partialRecovery,
+        spread,
+        next);
   }
 
   public Settings withKeyGroups(int count) {
     return new Settings(
-        intervalMs, group, count, checkpointMs, retainMs, shuffling, partialRecovery, spread);
+        intervalMs, group, count, checkpointMs, retainMs, shuffling, partialRecovery, spread, twin);
   }
 
   public Settings withRetain(long ms) {
     return new Settings(
-        intervalMs, group, keyGroups, checkpointMs, ms, shuffling, partialRecovery, spread);
+        intervalMs, group, keyGroups, checkpointMs, ms, shuffling, partialRecovery, spread, twin);
   }
 
   private static void require(boolean holds, String problem) {

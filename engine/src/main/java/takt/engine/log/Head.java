@@ -59,6 +59,16 @@ public record Head(
     return firstIteration < 0 ? -1 : committed - firstIteration;
   }
 
+  /**
+   * Whether both have the same checkpoints, pages and oldest batch, whatever they have committed.
+   */
+  public boolean hasUpkeepOf(Head other) {
+    return checkpoint.equals(other.checkpoint)
+        && older.equals(other.older)
+        && pages.equals(other.pages)
+        && firstKept() == other.firstKept();
+  }
+
   public Floors floors(long job, List<Floors.Spent> spent) {
     return new Floors(job, firstKept(), older.baseBatch(), firstKept(), spent, false);
   }

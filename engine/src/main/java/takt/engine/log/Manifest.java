@@ -18,8 +18,8 @@ import takt.store.BlockRef;
  * @param carry what the next batch gets
  * @param revision of the code that ran it
  * @param inputEnded whether the source had no record after it
- * @param owners packed {@link Owners} of this batch and those after it; empty unless it is an
- *     attempt's first, or the first after a checkpoint
+ * @param owners packed {@link Owners} of this batch and those after it; may be empty unless it is
+ *     the first after another attempt's commit, or after a checkpoint
  */
 public record Manifest(
     long batch,
@@ -61,6 +61,25 @@ public record Manifest(
         owners);
   }
 
+  public Manifest withOwners(byte[] packed) {
+    return new Manifest(
+        batch,
+        lastBatch,
+        closedAtMs,
+        committedAtMs,
+        totals,
+        digest,
+        blocks,
+        rows,
+        cuts,
+        carry,
+        replay,
+        holdup,
+        revision,
+        inputEnded,
+        packed);
+  }
+
   /** The part that a replay needs. */
   public Manifest lineage() {
     return new Manifest(
@@ -83,8 +102,13 @@ public record Manifest(
 
   /** The run of empty batches from the one after this to {@code last}. */
   public Manifest emptyUntil(long last) {
+    return empty(lastBatch + 1, last);
+  }
+
+  /** Empty batches with this one's cuts and carry. */
+  public Manifest empty(long first, long last) {
     return new Manifest(
-        lastBatch + 1,
+        first,
         last,
         closedAtMs,
         0,
@@ -94,7 +118,7 @@ public record Manifest(
         new byte[0],
         cuts,
         carry,
-        Digests.NONE,
+        new Digests(0, new long[replay.work().length]),
         Holdup.NONE,
         revision,
         inputEnded,

@@ -54,25 +54,34 @@ public final class Meta {
       String witness,
       Predicate<@Nullable Found> shows,
       Consumer<Boolean> applied) {
-    // A write's outcome is mostly unknown because its session has moved to a quicker member.
-    write(changes, witness, shows, applied, 0);
+    write(
+        changes,
+        done -> {
+          if (done) {
+            applied.accept(true);
+          } else {
+            latest(witness, found -> applied.accept(shows.test(found)));
+          }
+        });
   }
 
-  private void write(
-      Supplier<List<Change>> changes,
-      String witness,
-      Predicate<@Nullable Found> shows,
-      Consumer<Boolean> applied,
-      long retryMs) {
+  /**
+   * Tries until a try is applied or refused. After a refusal, an earlier try may have been applied.
+   */
+  public void write(Supplier<List<Change>> changes, Consumer<Boolean> done) {
+    // A write's outcome is mostly unknown because its session has moved to a quicker member.
+    write(changes, done, 0);
+  }
+
+  private void write(Supplier<List<Change>> changes, Consumer<Boolean> done, long retryMs) {
     store.write(
         changes.get(),
         scope.guarded(
             outcome -> {
               switch (outcome) {
-                case DONE -> applied.accept(true);
-                case REFUSED -> latest(witness, found -> applied.accept(shows.test(found)));
-                case UNKNOWN ->
-                    scope.after(retryMs, () -> write(changes, witness, shows, applied, RETRY_MS));
+                case DONE -> done.accept(true);
+                case REFUSED -> done.accept(false);
+                case UNKNOWN -> scope.after(retryMs, () -> write(changes, done, RETRY_MS));
               }
             }));
   }

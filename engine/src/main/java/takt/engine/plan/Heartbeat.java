@@ -105,8 +105,13 @@ public record Heartbeat(
    * @param fence the attempt that met it, or none if it holds for any: a failure to load, or a lack
    *     of memory
    * @param fatal whether the job must stop, rather than try again
+   * @param inputLost whether that is only because input is no longer there
    */
-  public record Trouble(Fence fence, String message, boolean fatal) {}
+  public record Trouble(Fence fence, String message, boolean fatal, boolean inputLost) {
+    public Trouble(Fence fence, String message, boolean fatal) {
+      this(fence, message, fatal, false);
+    }
+  }
 
   /**
    * The recent cost of a worker's key groups, in arrays of equal length.

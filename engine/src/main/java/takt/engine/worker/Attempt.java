@@ -46,6 +46,7 @@ final class Attempt implements Committer.Host {
   private final @Nullable Committer committer;
   private final Schedule schedule;
   private final Map<String, Integer> seatOfPeer = new HashMap<>();
+  private final Consumer<Exception> onFailure;
   private final long startedMs;
   private final ReadWatch reads;
   private long groupEnd;
@@ -57,6 +58,7 @@ final class Attempt implements Committer.Host {
   private @Nullable CheckpointTaker checkpoint;
   private @Nullable Progress newsBeforeReady;
   private boolean writesCheckpoint;
+  private boolean follows;
   private boolean ready;
 
   Attempt(
@@ -67,6 +69,7 @@ final class Attempt implements Committer.Host {
       Start start,
       Layout layout,
       Consumer<Exception> onFailure) {
+    this.onFailure = onFailure;
     Scope failing = scope.catching(onFailure::accept);
     site = new Site(node, failing, holdings, puts, start, layout, this::suspect);
     Routes routes = site.mail.routes();
@@ -89,12 +92,11 @@ final class Attempt implements Committer.Host {
         HOLDERS_MS,
         () -> Arrays.stream(node.blocks().silentHolders()).forEach(seat -> suspect(seat, true)));
     site.tree.onNews(Progress.class, this::announce);
-    List<String> workers =
-        IntStream.range(0, routes.size())
-            .mapToObj(rank -> node.coordinators().roster().member(routes.seat(rank)).address())
-            .toList();
-    node.followers()
-        .follow(site.job, holdings.code(), new Followers.Place(routes.self(), workers, onFailure));
+    if (site.job.twin() == null) {
+      follow();
+    } else {
+      node.followers().unfollow(holdings.code(), () -> {});
+    }
     if (start.checkpoint() == null) {
       holdings.abandonCheckpoint();
     } else {
@@ -145,6 +147,9 @@ final class Attempt implements Committer.Host {
 
   void close() {
     halt();
+    if (committer != null) {
+      committer.close();
+    }
     schedule.close();
     if (replay != null) {
       replay.close();
@@ -184,6 +189,20 @@ final class Attempt implements Committer.Host {
         newsBeforeReady = news;
       }
     }
+  }
+
+  /** Only one twin's workers publish the job's output. */
+  private void follow() {
+    follows = true;
+    Routes routes = site.mail.routes();
+    List<String> workers =
+        IntStream.range(0, routes.size())
+            .mapToObj(rank -> site.node.coordinators().roster().member(routes.seat(rank)).address())
+            .toList();
+    site.node
+        .followers()
+        .follow(
+            site.job, site.holdings.code(), new Followers.Place(routes.self(), workers, onFailure));
   }
 
   private void prepare() {
@@ -251,6 +270,10 @@ final class Attempt implements Committer.Host {
 
   private void actOn(Progress news) {
     long base = site.start.committed().batch();
+    site.gate.heard(news.twin());
+    if (news.twin().isFirst() && !follows) {
+      follow();
+    }
     if (news.done() > done) {
       done = news.done();
       site.mail.forgetThrough(Keys.receipt(done));

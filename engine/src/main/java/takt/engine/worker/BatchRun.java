@@ -189,8 +189,15 @@ final class BatchRun {
   private void finish() {
     site.keep(phase.kept(), step, new Kept.Batch(sums.parcels, sums.digests()));
     listener.computed(this, sums.partials(inputEnded()));
-    boolean stores = !site.job.spec().sink().equals(Endpoint.DISCARD);
-    ByteBuf rows = stores ? sums.takeRows(scope.world().allocator()) : null;
+    if (site.job.spec().sink().equals(Endpoint.DISCARD)) {
+      store(false);
+    } else {
+      site.gate.ask(step.batch(), scope.guarded(this::store));
+    }
+  }
+
+  private void store(boolean needed) {
+    ByteBuf rows = needed ? sums.takeRows(scope.world().allocator()) : null;
     if (rows == null) {
       sums.releaseRows();
       report(List.of());

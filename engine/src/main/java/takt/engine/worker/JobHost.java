@@ -299,7 +299,7 @@ final class JobHost {
     boolean foreseen = cause instanceof IOException || cause instanceof JobFailedException;
     String message = foreseen ? String.valueOf(cause.getMessage()) : cause.toString();
     LOG.warn("Job {} cannot go on: {}", spec.name(), message, foreseen ? cause.getCause() : cause);
-    trouble = new Heartbeat.Trouble(fence, message, fatal);
+    trouble = new Heartbeat.Trouble(fence, message, fatal, cause instanceof InputLostException);
     if (attempt != null) {
       if (cause instanceof UserIoException) {
         requireNonNull(watch).metOutage(message);

@@ -37,6 +37,7 @@ final class Site {
   final int seat;
   final Mail mail;
   final Tree tree;
+  final OutputGate gate;
 
   /** This worker's key groups, by lane. */
   final BitSet[] groups;
@@ -73,6 +74,7 @@ final class Site {
             new Routes(layout, seat),
             doubts);
     tree = new Tree(mail);
+    gate = new OutputGate(scope, node.clock(), job);
     int keyGroups = layout.laneOfGroup().length;
     groups = new BitSet[lanes.count()];
     Arrays.setAll(groups, lane -> new BitSet());

@@ -61,6 +61,11 @@ final class KafkaSource implements Source {
   }
 
   @Override
+  public boolean cutsRepeatably() {
+    return cuts != null;
+  }
+
+  @Override
   public boolean bounded() {
     return false;
   }

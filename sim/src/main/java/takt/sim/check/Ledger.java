@@ -39,6 +39,10 @@ public final class Ledger {
   private final NavigableMap<Long, Commit> kept = new TreeMap<>();
   private final List<Consumer<Commit>> listeners = new ArrayList<>();
   private @Nullable JobRecord record;
+
+  /** Then a write that commits nothing leaves the head's writer as it was. */
+  private boolean hadTwin;
+
   private Head head = Head.EMPTY;
   private long clockErrorMs = 50;
 
@@ -138,12 +142,15 @@ public final class Ledger {
               .equals(Parameter.valuesAt(before.parameters(), head.committed())),
           () -> "a parameter of " + job.name() + " changed for a committed batch");
     }
+    hadTwin |= next.twin() != null;
     record = next;
   }
 
   private void committed(JobRecord now, Head next, List<Manifest> manifests, boolean withRecord) {
     Violation.unless(
-        (withRecord && manifests.isEmpty()) || next.writtenBy().equals(now.fence()),
+        (manifests.isEmpty()
+                && (withRecord || (hadTwin && next.writtenBy().equals(head.writtenBy()))))
+            || now.names(next.writtenBy()),
         () -> "a commit under the stale fence " + next.writtenBy() + "; it is " + now.fence());
     Violation.unless(
         manifests.isEmpty() || (now.state().isActive() && !head.ended()),

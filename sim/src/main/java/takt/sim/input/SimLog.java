@@ -39,6 +39,7 @@ public final class SimLog {
   private final long seed;
   private final List<SimMachine> cutOff = new ArrayList<>();
   private final Set<Runnable> waiting = new LinkedHashSet<>();
+  private final List<SimMachine> misled = new ArrayList<>();
   private int partitions;
   private long costNanos = 2_000;
   private long overloadNanos;
@@ -79,7 +80,13 @@ public final class SimLog {
   }
 
   public long record(int partition, long offset) {
-    return new SplittableRandom(seed + changes + ((long) partition << 40) + offset).nextLong();
+    return new SplittableRandom(
+            seed
+                + changes
+                + (misled.contains(sim.currentMachine()) && Simulation.strandNanos() > 0 ? 1 : 0)
+                + ((long) partition << 40)
+                + offset)
+        .nextLong();
   }
 
   /** Has a paced log open this many batches before its job is submitted. */
@@ -131,6 +138,11 @@ public final class SimLog {
   /** Undoes one {@link #tamper}. */
   public void untamper() {
     changes--;
+  }
+
+  /** The same for one machine's lanes alone. */
+  public void tamperOn(SimMachine machine) {
+    misled.add(machine);
   }
 
   /** What one process reads the log with. The function throws for a record it cannot decode. */

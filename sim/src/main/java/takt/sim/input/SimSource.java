@@ -38,6 +38,11 @@ record SimSource(SimLog log, LongFunction<? extends Record> decode) implements S
   }
 
   @Override
+  public boolean cutsRepeatably() {
+    return log.kind() != SimLog.Kind.LIVE;
+  }
+
+  @Override
   public boolean bounded() {
     return log.kind() != SimLog.Kind.LIVE;
   }

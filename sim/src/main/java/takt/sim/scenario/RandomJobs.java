@@ -59,9 +59,14 @@ final class RandomJobs {
             large ? Settings.Shuffling.AUTOMATIC : Pick.of(random, Settings.Shuffling.values()),
             random.nextInt(5) > 0,
             Pick.of(
-                random, AUTOMATIC, AUTOMATIC, AUTOMATIC, Settings.ALL_WORKERS, (workers + 1) / 2));
-    return new SimJob(
-        name, workload, log(workload, intervalMs), settings, Pick.of(random, 0, 0, 3_000));
+                random, AUTOMATIC, AUTOMATIC, AUTOMATIC, Settings.ALL_WORKERS, (workers + 1) / 2),
+            Pick.of(
+                random, Settings.Twin.AUTO, Settings.Twin.ON, Settings.Twin.ON, Settings.Twin.OFF));
+    SimLog log = log(workload, intervalMs);
+    if (log.kind() != PACED || settings.spread() == 1 || workers < 3) {
+      settings = settings.withTwin(Settings.Twin.AUTO);
+    }
+    return new SimJob(name, workload, log, settings, Pick.of(random, 0, 0, 3_000));
   }
 
   private long intervalMs(Workload workload) {

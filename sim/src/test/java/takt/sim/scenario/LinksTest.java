@@ -102,7 +102,7 @@ class LinksTest {
     Trial trial = new Trial(sim, Shape.of(25));
     sim.runFor(5_000);
     int before = sim.network().pathsUsed();
-    Runs.paced(trial, new Fraud(500), Traffic.steady(4, 2, 3), Settings.DEFAULT).until(1);
+    Runs.paced(trial, new Fraud(500), Traffic.steady(4, 2, 3), Runs.ONE_ATTEMPT).until(1);
     assertThat(sim.network().pathsUsed() - before)
         .as("new links, the reader's among them")
         .isLessThanOrEqualTo(25);

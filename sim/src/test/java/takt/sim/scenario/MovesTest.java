@@ -10,7 +10,6 @@ import takt.base.Fence;
 import takt.base.Roster;
 import takt.engine.coordinator.Admin;
 import takt.engine.coordinator.Insight;
-import takt.engine.job.Settings;
 import takt.sim.cluster.Node;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
@@ -108,6 +107,6 @@ class MovesTest {
           }
           return calls.contains(call) || calls.add(call);
         });
-    return Runs.paced(trial, new Fraud(500), traffic, Settings.DEFAULT);
+    return Runs.paced(trial, new Fraud(500), traffic, Runs.ONE_ATTEMPT);
   }
 }

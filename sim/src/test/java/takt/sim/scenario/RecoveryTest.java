@@ -133,7 +133,7 @@ class RecoveryTest {
           // Longer than the plans that were sent ahead.
           Traffic traffic = Traffic.steady(16, 350, 3);
           Run run =
-              Runs.paced(Runs.cluster(1, 8), new Fraud(500), traffic, Settings.DEFAULT).until(90);
+              Runs.paced(Runs.cluster(1, 8), new Fraud(500), traffic, Runs.ONE_ATTEMPT).until(90);
           long faultMs = run.sim().unixMs();
           long epoch = run.trial().cluster().epoch();
           fault.accept(run);
@@ -198,7 +198,7 @@ class RecoveryTest {
           return true;
         });
     Run run =
-        Runs.paced(trial, new Fraud(500), Traffic.steady(4, 40, 3), Settings.DEFAULT).until(20);
+        Runs.paced(trial, new Fraud(500), Traffic.steady(4, 40, 3), Runs.ONE_ATTEMPT).until(20);
     long faultMs = run.sim().unixMs();
     long roster = trial.cluster().roster().version();
     stuck[0] = true;
@@ -209,7 +209,7 @@ class RecoveryTest {
   @Test
   void aStallAmongManyWorkersIsForgivenOnlyUntilTheJobIsFirstOnTime() {
     Trial trial = Runs.cluster(1, 25);
-    Run run = Runs.paced(trial, new Fraud(500), Traffic.steady(4, 100, 1), Settings.DEFAULT);
+    Run run = Runs.paced(trial, new Fraud(500), Traffic.steady(4, 100, 1), Runs.ONE_ATTEMPT);
     long roster = run.until(0).trial().cluster().roster().version();
     stall(run, 1_350);
     assertThat(run.until(25).trial().cluster().roster().version()).isEqualTo(roster);
@@ -220,7 +220,7 @@ class RecoveryTest {
   @Test
   void aLossNeverFindsMuchMoreThanASecondOfTheBusiestLanesWorkToReplay() {
     Run run =
-        Runs.paced(Runs.cluster(1, 3), new Fraud(500), Traffic.steady(3, 450, 1), Settings.DEFAULT);
+        Runs.paced(Runs.cluster(1, 3), new Fraud(500), Traffic.steady(3, 450, 1), Runs.ONE_ATTEMPT);
     run.owner().job().log().setCost(10_000_000);
     List<Long> due = new ArrayList<>();
     run.ledger()
@@ -232,7 +232,7 @@ class RecoveryTest {
   @Test
   void aWorkerThatReturnsWithAnEmptyDiskGetsWorkAndCopiesAgain() {
     Run run =
-        Runs.paced(Runs.cluster(1, 4), new Fraud(500), Traffic.steady(16, 600, 3), Settings.DEFAULT)
+        Runs.paced(Runs.cluster(1, 4), new Fraud(500), Traffic.steady(16, 600, 3), Runs.ONE_ATTEMPT)
             .until(50);
     worker(run, 1).kill();
     worker(run, 1).disk().wipe();
@@ -263,7 +263,7 @@ class RecoveryTest {
   @Test
   void workersJoinAndLeaveARunningJob() {
     Run run =
-        Runs.paced(Runs.cluster(1, 3), new Fraud(500), Traffic.steady(16, 900, 3), Settings.DEFAULT)
+        Runs.paced(Runs.cluster(1, 3), new Fraud(500), Traffic.steady(16, 900, 3), Runs.ONE_ATTEMPT)
             .until(50);
     SimCluster cluster = run.trial().cluster();
     List<Node> founders = List.copyOf(cluster.workers());
@@ -313,7 +313,7 @@ class RecoveryTest {
             new Refit(2_000, 100),
             SimLog.Kind.UNPACED,
             Traffic.steady(4, 4, 100),
-            Settings.DEFAULT);
+            Runs.ONE_ATTEMPT);
     run.until(1_900);
     long faultMs = run.sim().millis();
     worker(run, 1).kill();
@@ -323,7 +323,7 @@ class RecoveryTest {
 
   @Test
   void userCodeThatReadsTheClockIsCaughtOnReplayWithItsStageNamed() {
-    Run run = Runs.paced(Runs.cluster(1, 3), new Moody(), TRAFFIC, Settings.DEFAULT).until(30);
+    Run run = Runs.paced(Runs.cluster(1, 3), new Moody(), TRAFFIC, Runs.ONE_ATTEMPT).until(30);
     worker(run, 1).kill();
     assertThatThrownBy(run::finish)
         .hasMessageContainingAll("failed", "stage 1", "moods", "is not deterministic");
@@ -333,7 +333,7 @@ class RecoveryTest {
   void aLackOfMemoryFailsItsJobAndNoWorkerThoughANewAttemptHasBegun() {
     AtomicInteger recordsLeft = new AtomicInteger(Integer.MAX_VALUE);
     Run run =
-        Runs.paced(Runs.cluster(1, 3), new Greedy(recordsLeft), TRAFFIC, Settings.DEFAULT)
+        Runs.paced(Runs.cluster(1, 3), new Greedy(recordsLeft), TRAFFIC, Runs.ONE_ATTEMPT)
             .until(30);
     worker(run, 1).kill();
     recordsLeft.set(1);
@@ -356,8 +356,8 @@ class RecoveryTest {
               alarm.add(() -> world.loop().execute(() -> worker.shedJob(1 << 30)));
             });
     Traffic traffic = Traffic.steady(4, 400, 1);
-    Run leaky = Runs.paced(trial, new Fraud(50), traffic, Settings.DEFAULT);
-    Run sound = Runs.paced(trial, new Fraud(50), traffic, Settings.DEFAULT).until(20);
+    Run leaky = Runs.paced(trial, new Fraud(50), traffic, Runs.ONE_ATTEMPT);
+    Run sound = Runs.paced(trial, new Fraud(50), traffic, Runs.ONE_ATTEMPT).until(20);
     leaky.owner().wish(Owner.Wish.CANCEL);
     sound.until(50);
     alarm.get(0).run();
@@ -374,7 +374,7 @@ class RecoveryTest {
             new Wordy(),
             SimLog.Kind.UNPACED,
             Traffic.steady(1, 1, 1),
-            Settings.DEFAULT);
+            Runs.ONE_ATTEMPT);
     assertThatThrownBy(run::finish).hasMessageContainingAll("failed", "KB in the commit log");
   }
 

@@ -16,11 +16,15 @@ import takt.sim.world.Simulation;
 
 /** One job on a cluster of one-core workers, with all that it commits written down. */
 final class Runs {
+  /** The defaults without twins, which would hide what one attempt does. */
+  static final Settings ONE_ATTEMPT = Settings.DEFAULT.withTwin(Settings.Twin.OFF);
+
   private Runs() {}
 
   static Settings settings(int group, long checkpointMs, Settings.Shuffling shuffling) {
     return new Settings(
-        100, group, Settings.AUTOMATIC, checkpointMs, Settings.DAY_MS, shuffling, true);
+            100, group, Settings.AUTOMATIC, checkpointMs, Settings.DAY_MS, shuffling, true)
+        .withTwin(Settings.Twin.OFF);
   }
 
   static Traffic uneven(int batches) {

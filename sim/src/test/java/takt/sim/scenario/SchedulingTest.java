@@ -68,7 +68,7 @@ class SchedulingTest {
             new Words(30, 1_000),
             SimLog.Kind.UNPACED,
             sparse,
-            Settings.DEFAULT);
+            Runs.ONE_ATTEMPT);
     run.until(1_000_000).trial().cluster().workers().get(0).machine().kill();
     assertThat(run.finish().manifests()).hasSizeLessThan(20);
     run.trial().audit();
@@ -83,7 +83,7 @@ class SchedulingTest {
     Traffic sparse = busy.withPauses(3, 1_000_000);
     SimLog log = new SimLog(trial.sim(), SimLog.Kind.PACED, sparse, 100, 7);
     log.setBacklog(sparse.lastBatch() + 1);
-    Run run = Runs.submit(trial, new Fraud(500), log, Settings.DEFAULT).finish();
+    Run run = Runs.submit(trial, new Fraud(500), log, Runs.ONE_ATTEMPT).finish();
     long tookMs =
         run.commits().get(run.commits().size() - 1).unixMs() - run.commits().get(0).unixMs();
     assertThat(tookMs / 40).as("the time for each burst").isLessThan(60);
@@ -95,7 +95,7 @@ class SchedulingTest {
     Trial trial = Runs.cluster(1, 6);
     Traffic traffic = Traffic.steady(2, 600, 1);
     List<Manifest> batches =
-        Runs.submit(trial, new Refit(2, 2), SimLog.Kind.UNPACED, traffic, Settings.DEFAULT)
+        Runs.submit(trial, new Refit(2, 2), SimLog.Kind.UNPACED, traffic, Runs.ONE_ATTEMPT)
             .finish()
             .manifests();
     assertThat(batches.get(599).closedAtMs() - batches.get(299).closedAtMs())
@@ -109,7 +109,7 @@ class SchedulingTest {
     Trial trial = Runs.cluster(1, 1);
     SimLog log = new SimLog(trial.sim(), SimLog.Kind.UNPACED, Traffic.steady(6, 80, 1), 100, 7);
     log.setCost(50_000_000);
-    Run run = Runs.submit(trial, new Fraud(500), log, Settings.DEFAULT).until(1);
+    Run run = Runs.submit(trial, new Fraud(500), log, Runs.ONE_ATTEMPT).until(1);
     trial.addWorker();
     trial.addWorker();
     assertThat(run.until(78).ledger().head().writtenBy().attempt()).isEqualTo(3);

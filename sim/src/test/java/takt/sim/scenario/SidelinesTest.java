@@ -46,7 +46,8 @@ class SidelinesTest {
   @Test
   void oneThatHasNoGroupsStillCostsNoAttemptJustAfterALoss() {
     Settings fewGroups =
-        new Settings(100, 50, 32, 20_000, Settings.DAY_MS, Settings.Shuffling.AUTOMATIC, true);
+        new Settings(100, 50, 32, 20_000, Settings.DAY_MS, Settings.Shuffling.AUTOMATIC, true)
+            .withTwin(Settings.Twin.OFF);
     workers.get(3).machine().steal(30);
     trial.sim().runFor(2000);
     Run run = Runs.paced(trial, new Fraud(500), Traffic.steady(4, 70, 1), fewGroups).until(2);
@@ -79,7 +80,7 @@ class SidelinesTest {
   }
 
   private Run submit(int batches) {
-    return Runs.paced(trial, new Fraud(500), Traffic.steady(26, batches, 1), Settings.DEFAULT);
+    return Runs.paced(trial, new Fraud(500), Traffic.steady(26, batches, 1), Runs.ONE_ATTEMPT);
   }
 
   private List<String> idle(Run run) {

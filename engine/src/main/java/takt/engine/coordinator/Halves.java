@@ -1,0 +1,159 @@
+package takt.engine.coordinator;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import takt.base.Grid;
+import takt.base.Roster;
+import takt.engine.job.JobRecord;
+import takt.engine.job.Settings;
+
+/** Splits the workers in two for a job's twins, and decides whether the job has room for twins. */
+final class Halves {
+  /** On fewer machines a half is too small to be worth the other's cores. */
+  private static final int AUTOMATIC_HOSTS = 8;
+
+  /** How busy the lanes are, and what state takes of a heap, when twins are given up. */
+  private static final double BUSY_TIGHT = 0.5;
+
+  private static final double HEAP_TIGHT = 0.3;
+
+  /** The same on all workers, when twins are tried. Halving the workers doubles both. */
+  private static final double ROOMY = 0.1;
+
+  private static final long LATE_MS = 8000;
+
+  /** New code is late while it is being compiled. */
+  private static final long LATE_AT_FIRST_MS = 20_000;
+
+  private static final long RETRY_MS = 600_000;
+
+  private final Term term;
+  private final Supplier<JobRecord> job;
+  private final Spread spread;
+  private long rosterVersion = -1;
+  private BitSet odd = new BitSet();
+  private boolean oneHost;
+  private boolean wasOnTime;
+  private boolean roomy;
+  private long retryAtMs = Long.MIN_VALUE;
+
+  Halves(Term term, Supplier<JobRecord> job, Spread spread) {
+    this.term = term;
+    this.job = job;
+    this.spread = spread;
+  }
+
+  /**
+   * Whether the job should run as twins.
+   *
+   * @param holders the seats that have one attempt's key groups
+   */
+  boolean isWanted(BitSet candidates, BitSet holders) {
+    JobRecord record = job.get();
+    Settings.Twin wish = record.spec().settings().twin();
+    if (wish == Settings.Twin.OFF || !record.traits().allowsTwins()) {
+      return false;
+    }
+    int one = half(candidates, false).cardinality();
+    int other = candidates.cardinality() - one;
+    if (Math.min(one, other) == 0 || Math.max(one, other) > 2 * Math.min(one, other)) {
+      return false;
+    }
+    return wish == Settings.Twin.ON
+        || (record.spec().settings().spread() == Settings.AUTOMATIC
+            && spread.hasFewJobs()
+            && term.scope().millis() >= retryAtMs
+            && (roomy || isInOneHalf(holders))
+            && hosts(candidates) >= AUTOMATIC_HOSTS);
+  }
+
+  /** The candidates that should compute the twin which these holders belong to. */
+  BitSet own(BitSet candidates, BitSet holders) {
+    return choose(candidates, isOdd(holders), holders);
+  }
+
+  /** Those that should compute the other. */
+  BitSet other(BitSet candidates, BitSet holders) {
+    return choose(candidates, !isOdd(holders), new BitSet());
+  }
+
+  /** Whether none of these seats shares a half with those. */
+  boolean areApart(BitSet these, BitSet those) {
+    return half(these, isOdd(those)).isEmpty();
+  }
+
+  /**
+   * Takes the load of the job's first attempt.
+   *
+   * @param busy the mean lane's share of its time
+   * @param heap the largest share of a heap that state takes
+   */
+  void review(BitSet holders, double busy, double heap, long lateForMs) {
+    wasOnTime |= lateForMs == 0;
+    roomy = !isInOneHalf(holders) && busy < ROOMY && heap < ROOMY && lateForMs == 0;
+    boolean slow =
+        wasOnTime ? busy > BUSY_TIGHT || lateForMs > LATE_MS : lateForMs > LATE_AT_FIRST_MS;
+    if (slow || heap > HEAP_TIGHT) {
+      retryAtMs = term.scope().millis() + RETRY_MS;
+    }
+  }
+
+  private BitSet choose(BitSet candidates, boolean isOdd, BitSet holders) {
+    BitSet half = half(candidates, isOdd);
+    return spread.chooseHalf(half, holders, oneHost);
+  }
+
+  private boolean isInOneHalf(BitSet holders) {
+    return half(holders, !isOdd(holders)).isEmpty();
+  }
+
+  private boolean isOdd(BitSet holders) {
+    return 2 * half(holders, true).cardinality() > holders.cardinality();
+  }
+
+  private BitSet half(BitSet seats, boolean isOdd) {
+    split();
+    BitSet half = (BitSet) seats.clone();
+    if (isOdd) {
+      half.and(odd);
+    } else {
+      half.andNot(odd);
+    }
+    return half;
+  }
+
+  /**
+   * A host belongs to one half, unless it is the only one. In a grid the halves take rows in turn,
+   * so that each is a grid too, whose links are open.
+   */
+  private void split() {
+    Roster roster = term.roster();
+    if (roster.version() == rosterVersion) {
+      return;
+    }
+    rosterVersion = roster.version();
+    Grid grid = Grid.of(roster);
+    BitSet seats = new BitSet();
+    for (int seat : roster.seats(standing -> standing != Roster.Standing.GONE)) {
+      seats.set(seat);
+    }
+    oneHost = hosts(seats) == 1;
+    Map<String, Integer> turns = new HashMap<>();
+    odd = new BitSet();
+    seats.stream()
+        .forEach(
+            seat -> {
+              int turn = grid.rows() > 1 ? grid.row(seat) : oneHost ? seat : turns.size();
+              turns.putIfAbsent(roster.member(seat).host(), turn);
+              odd.set(
+                  seat,
+                  (oneHost ? turn : turns.getOrDefault(roster.member(seat).host(), turn)) % 2 == 1);
+            });
+  }
+
+  private long hosts(BitSet seats) {
+    return seats.stream().mapToObj(seat -> term.roster().member(seat).host()).distinct().count();
+  }
+}

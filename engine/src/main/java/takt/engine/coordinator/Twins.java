@@ -1,0 +1,174 @@
+package takt.engine.coordinator;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import takt.base.Fence;
+import takt.engine.job.JobRecord;
+import takt.engine.job.JobState;
+import takt.engine.log.Head;
+import takt.engine.meta.Scope;
+import takt.store.Floors;
+
+/**
+ * A job's second attempt, which runs the same batches on the other half of the workers. Either may
+ * commit a batch. A twin that loses a worker, or should be rearranged, is not repaired: the other
+ * goes on as the first, and a new second one starts from the checkpoint.
+ */
+final class Twins {
+  /** A second twin that has lasted this long was no failed start. */
+  private static final long LASTED_MS = 30_000;
+
+  private static final long FIRST_PAUSE_MS = 250;
+  private static final long LONGEST_PAUSE_MS = 60_000;
+
+  /** How long one twin may be late while the other is on time. A new one has to load and replay. */
+  private static final long FIRST_LATE_MS = 10_000;
+
+  private static final long SECOND_LATE_MS = 60_000;
+
+  /** Between replacements that no fault calls for, since each leaves the job without a twin. */
+  private static final long REARRANGE_MS = 20_000;
+
+  private final Term term;
+  private final Scope scope;
+  private final Crew crew;
+  private final Supervision.Driver driver;
+  private @Nullable Supervision second;
+  private Wish wish = new Wish("a twin starts");
+  private long startedAtMs;
+  private long pauseMs = FIRST_PAUSE_MS;
+  private long startAtMs = Long.MIN_VALUE;
+
+  Twins(Term term, Scope scope, Crew crew, Supervision.Driver driver) {
+    this.term = term;
+    this.scope = scope;
+    this.crew = crew;
+    this.driver = driver;
+  }
+
+  @Nullable Supervision second() {
+    return second;
+  }
+
+  /** Whether the second twin could go on alone with no batch late. */
+  boolean isInStep() {
+    return second != null && second.isInStep();
+  }
+
+  /** Whether an attempt may be replaced or moved for a better placement now. */
+  boolean mayRearrange(Supervision first) {
+    return second == null
+        || (isInStep() && first.isInStep() && scope.millis() - startedAtMs >= REARRANGE_MS);
+  }
+
+  /** Takes over the second twin that an earlier leader started. */
+  void adopt(JobRecord record) {
+    if (record.twin() != null) {
+      startedAtMs = scope.millis();
+      Supervision adopted =
+          Supervision.second(term, scope.child(), driver, crew, record, crew.sessions(), null);
+      second = adopted;
+      adopted.adopt(new Wish("epoch " + term.epoch() + " cannot take the twin on"));
+    }
+  }
+
+  /** Ends the second twin, if there is one. The job's record must then be rewritten without it. */
+  void drop(Wish why) {
+    if (second != null) {
+      second.close();
+      ended(second, why);
+    }
+  }
+
+  /** Ends the first twin, and returns the second, which takes its place. */
+  Supervision promote(Supervision first, Wish why) {
+    Supervision heir = java.util.Objects.requireNonNull(second);
+    first.close();
+    heir.becomeFirst();
+    ended(first, why);
+    return heir;
+  }
+
+  /** Looks for a twin that is of no use any more. */
+  void review(Supervision first) {
+    Supervision now = second;
+    if (now == null) {
+      return;
+    }
+    if (!crew.wantsTwins(first.holders())) {
+      driver.replace(now, new Wish("there is no room for twins"));
+    } else if (first.isInStep() && now.lateForMs() > SECOND_LATE_MS) {
+      driver.replace(now, new Wish("the second twin stays behind"));
+    } else if (now.isInStep() && first.lateForMs() > FIRST_LATE_MS) {
+      driver.replace(first, new Wish("the first twin stays behind"));
+    }
+  }
+
+  /** The sessions of the workers on which a second twin should start now; empty if none should. */
+  Map<Integer, Long> team(JobRecord record, Supervision first) {
+    if (second != null
+        || record.state() != JobState.RUNNING
+        || term.room().pausesJobs()
+        || scope.millis() < startAtMs
+        || !first.isInStep()
+        || !first.hasOutlivedOthers()) {
+      return Map.of();
+    }
+    BitSet team = crew.otherHalf(first.holders(), first.seats());
+    Map<Integer, Long> sessions = crew.sessions();
+    sessions.keySet().removeIf(seat -> !team.get(seat));
+    return sessions;
+  }
+
+  /**
+   * Starts the second twin that the record names.
+   *
+   * @param head as it was read after the record had been stored
+   */
+  void start(
+      JobRecord record,
+      int recordVersion,
+      Head head,
+      int headVersion,
+      List<Floors.Spent> spent,
+      Supervision first) {
+    Map<Integer, Long> team = team(record, first);
+    if (team.isEmpty() || head.ended()) {
+      startAtMs = scope.millis() + pauseMs;
+      return;
+    }
+    Scope its = scope.child();
+    Supervision started = Supervision.second(term, its, driver, crew, record, team, first);
+    second = started;
+    startedAtMs = scope.millis();
+    Fallback fallback = new Fallback(term, its, record.id(), why -> driver.replace(started, why));
+    started.recover(
+        new Footing(
+            record.asTwin(),
+            recordVersion,
+            head,
+            headVersion,
+            spent,
+            fallback.choose(record, head),
+            fallback),
+        wish);
+  }
+
+  private void ended(Supervision gone, Wish why) {
+    second = null;
+    long nowMs = scope.millis();
+    pauseMs =
+        nowMs - startedAtMs >= LASTED_MS ? FIRST_PAUSE_MS : Math.min(LONGEST_PAUSE_MS, 2 * pauseMs);
+    startAtMs = nowMs + pauseMs;
+    wish = new Wish("a twin starts", Map.of(), why.avoidSeat());
+    Fence fence = gone.fence();
+    term.office()
+        .events()
+        .add(
+            Insight.Kind.RECOVERY,
+            crew.spec().get().name(),
+            why.reason() + "; twin " + fence + " ends");
+  }
+}

@@ -1,0 +1,159 @@
+package takt.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import takt.base.Fence;
+import takt.engine.coordinator.Insight;
+import takt.engine.job.Settings;
+import takt.engine.plan.Heartbeat;
+import takt.sim.cluster.Node;
+import takt.sim.input.Traffic;
+import takt.sim.scenario.Runs.Run;
+import takt.sim.workload.Fraud;
+
+/** A job that runs twice, on two halves of its workers. */
+class TwinsTest {
+  private final Trial trial = Runs.cluster(1, 8);
+
+  @ParameterizedTest
+  @EnumSource(names = {"DEAD", "FROZEN", "CUT_OFF", "CUT_FROM_METASTORE", "CUT_FROM_LOG"})
+  void noBatchIsLateWhenTheCommitterOfEitherTwinFails(Scar scar) {
+    Run run = inStep(submit(Settings.Twin.AUTO, 900));
+    long sinceMs = run.sim().unixMs();
+    for (int turn = 0; turn < 2; turn++) {
+      Runnable mend = scar.inflict(trial, committerOf(run.ledger().head().writtenBy()));
+      run.sim().runFor(12_000);
+      mend.run();
+      inStep(run);
+    }
+    assertThat(run.finish().catchUpMs(sinceMs)).isZero();
+    trial.audit();
+  }
+
+  @Test
+  void norWhenAWorkerStutters() {
+    Run run = inStep(submit(Settings.Twin.AUTO, 300));
+    long sinceMs = run.sim().unixMs();
+    Node victim = workersOf(run.ledger().head().writtenBy()).get(1);
+    for (int turn = 0; turn < 30; turn++) {
+      victim.machine().freeze();
+      run.sim().runFor(400);
+      victim.machine().thaw();
+      run.sim().runFor(100);
+    }
+    assertThat(run.finish().catchUpMs(sinceMs)).isZero();
+  }
+
+  @Test
+  void norWhenTheLeaderFails() {
+    Run run = inStep(submit(Settings.Twin.AUTO, 300));
+    long sinceMs = run.sim().unixMs();
+    Fence twin = run.ledger().record().twin();
+    trial.cluster().leader().machine().kill();
+    run.until(250);
+    assertThat(run.ledger().record().twin()).isEqualTo(twin);
+    assertThat(run.finish().catchUpMs(sinceMs)).isZero();
+  }
+
+  @Test
+  void lossesInBothHalvesCostOneRecovery() {
+    Run run = inStep(submit(Settings.Twin.AUTO, 300));
+    long sinceMs = run.sim().unixMs();
+    Consumer<Fence> strike = fence -> workersOf(fence).get(1).machine().freeze();
+    List.of(run.ledger().record().fence(), run.ledger().record().twin()).forEach(strike);
+    assertThat(run.finish().catchUpMs(sinceMs)).isBetween(1L, 4000L);
+  }
+
+  @Test
+  void theTwinThatTrailsStoresNoRows() {
+    Run run = inStep(submit(Settings.Twin.AUTO, 200));
+    assertThat(job().workers()).isEqualTo(4);
+    assertThat(job().twinWorkers()).isEqualTo(4);
+    run.finish();
+    Trial alone = Runs.cluster(1, 8);
+    Runs.paced(
+            alone,
+            new Fraud(500),
+            traffic(200),
+            Settings.DEFAULT.withTwin(Settings.Twin.OFF).withSpread(4))
+        .finish();
+    assertThat(storedBytes(trial)).isLessThan(storedBytes(alone) * 5 / 4);
+  }
+
+  @Test
+  void aDifferenceStopsTheJob() {
+    Run run = inStep(submit(Settings.Twin.AUTO, 300));
+    Node trailing = workersOf(run.ledger().record().twin()).get(0);
+    run.owner().job().log().tamperOn(trailing.machine());
+    assertThatThrownBy(run::finish)
+        .hasMessageContaining("the twins read different input for batch");
+  }
+
+  @Test
+  void aJobThatIsTooHeavyForHalfOfTheWorkersGivesItsTwinUp() {
+    Run run = inStep(submit(Settings.Twin.AUTO, 400));
+    long sinceMs = run.sim().unixMs();
+    run.owner().job().log().setCost(8_000_000);
+    run.until(380);
+    assertThat(job().workers()).isEqualTo(8);
+    assertThat(job().twinWorkers()).isZero();
+    assertThat(run.finish().catchUpMs(sinceMs)).isZero();
+  }
+
+  @Test
+  void noTwinStartsWhereItIsOff() {
+    submit(Settings.Twin.OFF, 100).until(80);
+    assertThat(job().workers()).isEqualTo(8);
+    assertThat(job().twinWorkers()).isZero();
+  }
+
+  private Run submit(Settings.Twin twin, int batches) {
+    return Runs.paced(trial, new Fraud(500), traffic(batches), Settings.DEFAULT.withTwin(twin));
+  }
+
+  private static Traffic traffic(int batches) {
+    return Traffic.steady(8, batches, 4);
+  }
+
+  private Run inStep(Run run) {
+    run.until(1);
+    trial.await(() -> job().twinInStep(), 60_000, () -> "no twin is in step");
+    return run;
+  }
+
+  private Insight.Job job() {
+    return Runs.insight(trial).jobs().get(0);
+  }
+
+  private static long storedBytes(Trial of) {
+    of.sim().runFor(6000);
+    return Runs.insight(of).heartbeats().values().stream()
+        .mapToLong(beat -> beat.disk().storedBytes())
+        .sum();
+  }
+
+  private Node committerOf(Fence attempt) {
+    return workersOf(attempt).stream()
+        .filter(worker -> stateOn(worker).committer() != null)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private List<Node> workersOf(Fence attempt) {
+    return trial.cluster().workers().stream()
+        .filter(worker -> stateOn(worker) != null && stateOn(worker).started().equals(attempt))
+        .toList();
+  }
+
+  private Heartbeat.Job stateOn(Node worker) {
+    return Runs.insight(trial).heartbeats().get(worker.id()).jobs().stream()
+        .findFirst()
+        .orElse(null);
+  }
+}
