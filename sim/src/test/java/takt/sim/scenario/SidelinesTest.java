@@ -63,7 +63,9 @@ class SidelinesTest {
   void oneThatIsLeftOutStillLetsOldCheckpointsGo() {
     workers.get(3).machine().steal(30);
     trial.sim().runFor(2000);
-    Settings brief = new Settings(100, 50, 256, 500, 0, Settings.Shuffling.AUTOMATIC, true);
+    Settings brief =
+        new Settings(100, 50, 256, 500, 0, Settings.Shuffling.AUTOMATIC, true)
+            .withTwin(Settings.Twin.OFF);
     Run run = Runs.paced(trial, new Fraud(500), Traffic.steady(26, 200, 1), brief).until(40);
     SimDisk disk = workers.get(3).machine().disk();
     List<String> early = disk.names().stream().filter(name -> name.contains("CHECKPOINT")).toList();
