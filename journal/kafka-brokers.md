@@ -165,6 +165,10 @@ Brokers hold the same records, so they fill together, and Kafka ends the process
 On three disks of 600 MB, a producer at full speed was stopped with 60 MB free on each. It finished by itself when the disks grew, and all 700,000
 records were there once. Then another program filled the disks to the last byte for 25 s under load. The same three processes served again within 7 s of its files' removal.
 
+That run was lucky. With a job running, one broker's JVM ended: Kafka writes its indexes through memory, their files are sparse, and the first write to a page
+found no block. An index now gets its blocks when it is opened, which is 1 MB for each partition. The same run showed that the job stopped at the first level, since its
+topic of cuts never expires and so counted as input.
+
 ## Moving leaders back
 
 Kafka gave a broker its partitions back within a minute of its return. In one outside check, that put 7 records in the
@@ -174,6 +178,12 @@ error, and sent another partition's unanswered batch again under a new epoch. No
 Never moving leaders would leave one broker with all of them after two have failed at once. So they move only when one
 leads over 85%. The repeat remains possible then, and when a broker is frozen or told to end. The price is that two of
 three brokers do the leading after a restart; all three still write everything.
+
+## A producer's first batch
+
+Once, on a badly overloaded machine, `DurabilityTest` timed out with nothing lost. A new producer's first batch had failed and its second was accepted, as Kafka
+accepts any sequence from a producer that it does not know. The first was then out of order until its producer gave up. We left that as it is: refusing such a second batch
+would also refuse every producer that has expired.
 
 ## Not tested
 

@@ -1,6 +1,7 @@
 package takt.broker;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,8 +31,20 @@ public final class Guards {
   public static void admit(UnifiedLog log, AppendOrigin origin) {
     Owner owner = origin == AppendOrigin.CLIENT ? OWNERS.get(log.parentDir()) : null;
     if (owner != null) {
-      owner.room.admit(log.config().retentionMs >= 0 || log.config().compact);
+      boolean expires = log.config().retentionMs >= 0 || log.config().compact;
+      owner.room.admit(!expires && !log.topicPartition().topic().startsWith("takt-"));
     }
+  }
+
+  /**
+   * Gives an index its size with the disk's blocks behind it. Kafka writes it through memory, where
+   * a lack of room would end the process.
+   */
+  public static void setLength(RandomAccessFile index, long sizeBytes) throws IOException {
+    byte[] zeros = new byte[(int) Math.max(0, sizeBytes - index.length())];
+    index.seek(index.length());
+    index.write(zeros);
+    index.setLength(sizeBytes);
   }
 
   /** Notes that this broker leads an epoch, before it acknowledges anything in it. */

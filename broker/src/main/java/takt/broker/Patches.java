@@ -42,7 +42,10 @@ final class Patches {
           "org.apache.kafka.storage.internals.log.",
           "AbstractIndex",
           "OffsetPosition",
-          Patches::syncOnlyIfChanged);
+          index -> {
+            syncOnlyIfChanged(index);
+            redirect(index, "/RandomAccessFile", "setLength", Guards.class);
+          });
       define(
           "org.apache.kafka.metadata.",
           "KRaftMetadataCache",
@@ -126,23 +129,25 @@ final class Patches {
     method(type, method).instructions.insert(call);
   }
 
-  /** Turns a call into one of a static method with the same name, which gets the receiver first. */
+  /**
+   * Turns calls into those of a static method with the same name, which gets the receiver first.
+   */
   private static void redirect(ClassNode caller, String owner, String name, Class<?> to) {
-    MethodInsnNode call =
-        only(
-            caller.methods.stream()
-                .flatMap(method -> Arrays.stream(method.instructions.toArray()))
-                .filter(
-                    step ->
-                        step instanceof MethodInsnNode each
-                            && each.owner.endsWith(owner)
-                            && each.name.equals(name))
-                .map(MethodInsnNode.class::cast)
-                .toList(),
-            "call of " + name);
-    call.setOpcode(Opcodes.INVOKESTATIC);
-    call.desc = "(L" + call.owner + ";" + call.desc.substring(1);
-    call.owner = Type.getInternalName(to);
+    List<MethodInsnNode> calls =
+        caller.methods.stream()
+            .flatMap(method -> Arrays.stream(method.instructions.toArray()))
+            .filter(MethodInsnNode.class::isInstance)
+            .map(MethodInsnNode.class::cast)
+            .filter(call -> call.owner.endsWith(owner) && call.name.equals(name))
+            .toList();
+    if (calls.isEmpty()) {
+      throw new IllegalStateException("this version of Kafka has no call of " + name);
+    }
+    for (MethodInsnNode call : calls) {
+      call.setOpcode(Opcodes.INVOKESTATIC);
+      call.desc = "(L" + call.owner + ";" + call.desc.substring(1);
+      call.owner = Type.getInternalName(to);
+    }
   }
 
   /**

@@ -38,11 +38,11 @@ final class RoomWatch implements AutoCloseable {
   /**
    * Refuses a client's records while a disk lacks room. Clients try again after this error.
    *
-   * @param expires whether the topic sheds records by itself, as a sink's does and input does not
+   * @param input whether the topic keeps all its records, and is not one of Takt's own
    */
-  void admit(boolean expires) {
+  void admit(boolean input) {
     for (var each : lacking.entrySet()) {
-      if (each.getValue() != Room.SHORT || !expires) {
+      if (each.getValue() != Room.SHORT || input) {
         throw new KafkaStorageException(refusal(each.getKey()));
       }
     }

@@ -19,16 +19,16 @@ class RoomTest {
   void inputIsRefusedBeforeOutputAndOnlyUntilThereIsRoom() {
     try (RoomWatch watch = new RoomWatch()) {
       watch.note(2, Room.SHORT);
-      watch.admit(true);
-      assertThatThrownBy(() -> watch.admit(false))
+      watch.admit(false);
+      assertThatThrownBy(() -> watch.admit(true))
           .hasMessageStartingWith("no room: the disk of broker 2");
 
       watch.note(1, Room.SCARCE);
-      assertThatThrownBy(() -> watch.admit(true)).hasMessageContaining("broker 1");
+      assertThatThrownBy(() -> watch.admit(false)).hasMessageContaining("broker 1");
 
       watch.note(1, Room.ENOUGH);
       watch.note(2, Room.ENOUGH);
-      assertThatCode(() -> watch.admit(false)).doesNotThrowAnyException();
+      assertThatCode(() -> watch.admit(true)).doesNotThrowAnyException();
     }
   }
 }
