@@ -207,14 +207,14 @@ replay; a job that was behind slowed that to 40 s. So losses every 5 s never let
 In overload a slice got 12 ms of a lane for each wait behind its batches.
 
 Now giving way ends 8 s after the planned end, or at the second loss. An overdue slice runs for as long as it waited, and a replay
-writes as soon as it has passed the checkpoint's batch. The fraud job on 5 workers and 4 cores, for 75 s, one run each, on a machine whose
+writes as soon as it has passed the checkpoint's batch. The fraud job on 5 workers and 4 cores, for 75 s, one run for each figure, on a machine whose
 load average reached 90. The table has the longest time without a new checkpoint:
 
 | | a kill every 5 s, at 250,000 events a second | overload, at 12 million |
 | --- | --- | --- |
 | 0dc1a56 | 72 s, until the run ended | 36 s |
 | the deadline alone | 50 s | 16 s |
-| also the second loss, and writing in a replay | 31 s | not run again |
+| also the second loss, and writing in a replay | 31 s, 19 s | 14 s |
 
 I expected the deadline alone to do. But by then a rebuild took 3.5 of the 5 s, and the rebuilt half of the state could not be written in the rest.
 That cluster is still at its limit: three workers compute while two JVMs start on the same cores.

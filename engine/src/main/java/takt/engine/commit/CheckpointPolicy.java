@@ -104,19 +104,21 @@ final class CheckpointPolicy {
 
   /**
    * Makes a checkpoint count. The older one stays while the last shares a layer with the next, or
-   * is damaged, unless it would hold retention up.
+   * is damaged, unless it would hold retention up. It also stays while the sink lacks batches that
+   * could not be made again from the last.
    */
-  UnaryOperator<Head> count(Checkpoint next, long nowMs) {
+  UnaryOperator<Head> count(Checkpoint next, long published, long nowMs) {
     boolean isDelta = next.layers().size() > 1;
     boolean lastIsNoFallback = isDelta || lastIsDamaged;
-    long oldestMs = nowMs - Math.min(OLDER_KEPT_MS, job.spec().settings().retainMs());
+    long retainMs = job.spec().settings().retainMs();
     lastIsDamaged &= isDelta;
-    return head ->
-        head.withCheckpoints(
-            next,
-            lastIsNoFallback && head.older().startedAtMs() > oldestMs
-                ? head.older()
-                : head.checkpoint());
+    return head -> {
+      long ageMs = nowMs - head.older().startedAtMs();
+      boolean isNeeded =
+          (lastIsNoFallback && ageMs < retainMs) || published < head.checkpoint().batch();
+      return head.withCheckpoints(
+          next, isNeeded && ageMs < OLDER_KEPT_MS ? head.older() : head.checkpoint());
+    };
   }
 
   private long lifeMs() {

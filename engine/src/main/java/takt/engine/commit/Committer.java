@@ -18,6 +18,8 @@ import takt.engine.log.Checkpoint;
 import takt.engine.log.Head;
 import takt.engine.log.LogReader;
 import takt.engine.log.Manifest;
+import takt.engine.log.Published;
+import takt.engine.meta.Meta;
 import takt.engine.meta.Scope;
 import takt.engine.plan.CheckpointOrder;
 import takt.engine.plan.ClusterClock;
@@ -70,6 +72,7 @@ public final class Committer {
   private final Host host;
   private final ReplayCheck check;
   private final ErrorLedger errors;
+  private final Meta meta;
   private final LogWriter log;
   private final RootBlocks blocks;
   private final LogReader reader;
@@ -108,6 +111,7 @@ public final class Committer {
     this.program = program;
     this.host = host;
     job = start.job();
+    meta = new Meta(scope);
     Start.Root root = requireNonNull(start.root());
     check = new ReplayCheck(start, layout, program);
     errors = new ErrorLedger(job, root.head());
@@ -227,15 +231,19 @@ public final class Committer {
           layers.add(new Checkpoint.Layer(block, index.sizeBytes()));
           Checkpoint checkpoint =
               new Checkpoint(taken.batch(), job.spec().code().revision(), taken.atMs(), layers);
-          log.edit(
-              new LogWriter.Edit(
-                  policy.count(checkpoint, clock.millis()),
-                  List.of(),
-                  () -> {
-                    order = null;
-                    host.report();
-                  }));
+          Published.read(meta, job.spec(), published -> count(checkpoint, published));
         });
+  }
+
+  private void count(Checkpoint checkpoint, long published) {
+    log.edit(
+        new LogWriter.Edit(
+            policy.count(checkpoint, published, clock.millis()),
+            List.of(),
+            () -> {
+              order = null;
+              host.report();
+            }));
   }
 
   private void commitWhatIsReady() {

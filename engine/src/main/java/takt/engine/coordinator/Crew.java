@@ -219,7 +219,10 @@ record Crew(
             block ->
                 new Cause(
                     "a stored block: no worker in reach has a copy of " + block,
-                    "Bring back the workers that are down, with their disks."));
+                    (block.kind() == BlockId.Kind.OUTPUT
+                            ? "A worker makes it again from the input, if it can. "
+                            : "")
+                        + "Bring back the workers that are down, with their disks."));
   }
 
   private Map<Integer, List<Reason>> reasonsBySeat() {

@@ -11,6 +11,7 @@ import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.sink.SimSink;
 import takt.sim.workload.Fraud;
+import takt.sim.world.SimDisk;
 
 /** What publishing promises beyond the checks that every seed makes. */
 class PublishingTest {
@@ -60,6 +61,24 @@ class PublishingTest {
     workers.forEach(worker -> sink.setCutOff(worker.machine().address(), false));
     run.finish();
     assertThat(sink.nextListed()).isEqualTo(100);
+  }
+
+  @Test
+  void outputThatIsLostWhileTheSinkIsAwayIsMadeFromACheckpointThatWaitedForIt() {
+    submit(3, 300);
+    run.until(60);
+    workers.forEach(worker -> sink.setCutOff(worker.machine().address(), true));
+    assertThat(run.until(280).ledger().head().older().batch()).isBetween(0L, sink.nextListed() - 1);
+
+    for (Node worker : workers) {
+      worker.machine().kill();
+      SimDisk disk = worker.machine().disk();
+      disk.names().stream().filter(name -> name.contains("OUTPUT")).forEach(disk::lose);
+      sink.setCutOff(worker.machine().address(), false);
+      worker.start();
+    }
+    run.finish();
+    assertThat(sink.nextListed()).isEqualTo(300);
   }
 
   @Test
