@@ -17,8 +17,10 @@ sealed interface Item {
    *
    * @param stepMs the time from one batch's close to the next
    * @param piecesBytes what the pieces weigh together
+   * @param seenAtNanos when the follower had read the manifest, on the loop's clock
    */
-  record Start(Batch first, long count, long stepMs, int pieces, long piecesBytes) implements Item {
+  record Start(Batch first, long count, long stepMs, int pieces, long piecesBytes, long seenAtNanos)
+      implements Item {
     Batch batch(long index) {
       return new Batch(
           first.number() + index,

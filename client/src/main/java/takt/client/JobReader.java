@@ -142,6 +142,12 @@ public final class JobReader implements AutoCloseable {
     }
   }
 
+  /** How long ago this reader learned that the current batch is committed. */
+  public Duration sinceCommitSeen() {
+    Item.Start batch = Objects.requireNonNull(current, "no batch has been read");
+    return Duration.ofNanos(world.loop().nanos() - batch.seenAtNanos());
+  }
+
   /** Whether {@link #next} would have to wait, once the current batch's rows are read. */
   public boolean isCaughtUp() {
     return (current == null || taken == current.count()) && peeked == null && items.isEmpty();

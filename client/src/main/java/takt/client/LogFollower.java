@@ -229,7 +229,9 @@ final class LogFollower {
             manifest.holdup());
     long stepMs = scheduled ? job.spec().settings().intervalMs() : 0;
     long piecesBytes = pieces.stream().mapToLong(Item::weightBytes).sum();
-    items.add(new Item.Start(batch, through - first + 1, stepMs, pieces.size(), piecesBytes));
+    long nowNanos = scope.world().loop().nanos();
+    items.add(
+        new Item.Start(batch, through - first + 1, stepMs, pieces.size(), piecesBytes, nowNanos));
     items.addAll(pieces);
     pieces.clear();
     digest = 0;

@@ -54,8 +54,12 @@ public final class BenchCommand extends TrialCommand {
       description = "A new folder for the cluster, which is kept. Default: a temporary one.")
   @Nullable Path folder;
 
-  @Option(names = "--rows", description = "A batch is seen only once its rows are fetched too.")
-  boolean rows;
+  @Option(
+      names = "--rows",
+      negatable = true,
+      description =
+          "Whether latency runs until the reader has the rows. Default: if the sink keeps any.")
+  @Nullable Boolean rows;
 
   @Option(
       names = "--fault",
@@ -148,7 +152,7 @@ public final class BenchCommand extends TrialCommand {
     }
     String name = "bench-" + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
     rig.tell("job " + name + " reads synthetic:" + workload.profile());
-    try (Run run = new Run(rig, name, workload, options.sink, settings, rows)) {
+    try (Run run = new Run(rig, name, workload, options.sink, settings, readsRows())) {
       run.watch(PROGRESS_MS);
       try {
         strikeAll(rig, run);
@@ -193,7 +197,15 @@ public final class BenchCommand extends TrialCommand {
     refuse(
         faults.isEmpty() && (placeInGroup != null || beforeCheckpoint || times != 1),
         "--times, --place-in-group and --before-checkpoint need a --fault");
-    refuse(rows && options.sink.equals("discard"), "the sink 'discard' keeps no rows for --rows");
+    refuse(readsRows() && !keepsRows(), "the sink 'discard' keeps no rows for --rows");
+  }
+
+  private boolean readsRows() {
+    return rows == null ? keepsRows() : rows;
+  }
+
+  private boolean keepsRows() {
+    return !options.sink.equals("discard");
   }
 
   private static void refuse(boolean wrong, String why) {

@@ -5,6 +5,8 @@ import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,26 +36,41 @@ public record Recording(
     List<Event> events,
     Usage usage,
     List<String> problems) {
-  static final int VERSION = 1;
+  static final int VERSION = 2;
 
-  /** A committed batch, and when the reader had it. */
+  /**
+   * A committed batch.
+   *
+   * @param seenAtMicros when the reader had it, with its rows unless it read none
+   * @param commitSeenAtMicros when the reader learned of its commit; 0 if that was not recorded
+   */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-  @JsonPropertyOrder({"batch", "records", "digest", "closedAtMs", "committedAtMs", "seenAtMicros"})
+  @JsonPropertyOrder({
+    "batch",
+    "records",
+    "digest",
+    "closedAtMs",
+    "committedAtMs",
+    "seenAtMicros",
+    "commitSeenAtMicros"
+  })
   public record Seen(
       long batch,
       long records,
       long digest,
       long closedAtMs,
       long committedAtMs,
-      long seenAtMicros) {
-    static Seen of(Batch batch, long seenAtMicros) {
+      long seenAtMicros,
+      long commitSeenAtMicros) {
+    static Seen of(Batch batch, long seenAtMicros, long commitSeenAtMicros) {
       return new Seen(
           batch.number(),
           batch.records(),
           batch.digest(),
           batch.closedAtMs(),
           batch.committedAtMs(),
-          seenAtMicros);
+          seenAtMicros,
+          commitSeenAtMicros);
     }
 
     boolean isIn(long startMicros, long endMicros) {
@@ -71,10 +88,13 @@ public record Recording(
   public static Recording read(Path file) throws IOException {
     try {
       JsonNode tree = Json.MAPPER.readTree(Files.readAllBytes(file));
-      if (tree.path("version").asInt() != VERSION) {
+      int version = tree.path("version").asInt();
+      if (version == 1) {
+        raiseFromVersionOne((ObjectNode) tree);
+      } else if (version != VERSION) {
         throw new IOException(
             file
-                + " is not a recording of version "
+                + " is not a recording of version 1 to "
                 + VERSION
                 + ", as 'takt bench --record' makes");
       }
@@ -83,6 +103,15 @@ public record Recording(
           .treeToValue(tree, Recording.class);
     } catch (JsonProcessingException e) {
       throw new IOException(file + " is not a whole recording: " + e.getOriginalMessage(), e);
+    }
+  }
+
+  private static void raiseFromVersionOne(ObjectNode tree) {
+    tree.put("version", VERSION);
+    for (JsonNode batch : tree.path("batches")) {
+      if (batch instanceof ArrayNode fields) {
+        fields.add(0);
+      }
     }
   }
 

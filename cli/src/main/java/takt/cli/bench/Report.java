@@ -3,7 +3,9 @@ package takt.cli.bench;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.ToLongFunction;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 import takt.cli.bench.Recording.Event;
@@ -18,6 +20,9 @@ import takt.cli.bench.Recording.Seen;
  * @param latency of all records; null unless the job is paced
  * @param steadyLatency without the records seen between a fault and its catch-up
  * @param lateBatches those in which a record took 400 ms or more
+ * @param firstMinuteLatency of the records of the job's first minute, the warm-up's too
+ * @param firstMinuteLateBatches the late batches among those
+ * @param legs where a batch's time goes; null unless the job is paced
  * @param checkedBatches how many were compared with the plain loop, the warm-up's too
  * @param checkedRows how many rows were read again and found right
  * @param problems the first few
@@ -34,6 +39,9 @@ public record Report(
     @Nullable Latency latency,
     @Nullable Latency steadyLatency,
     long lateBatches,
+    @Nullable Latency firstMinuteLatency,
+    long firstMinuteLateBatches,
+    @Nullable Legs legs,
     List<CatchUp> faults,
     Usage usage,
     long checkedBatches,
@@ -42,13 +50,14 @@ public record Report(
     List<String> problems)
     implements Verdict {
   private static final int PROBLEMS_SHOWN = 10;
+  private static final long MINUTE_MS = 60_000;
 
   @Override
   public String text() {
     return ReportText.of(this);
   }
 
-  /** Percentiles over records, to three digits. */
+  /** Percentiles, to three digits. */
   public record Latency(double p50Ms, double p99Ms, double p999Ms, double worstMs) {
     static @Nullable Latency of(Histogram micros) {
       return micros.getTotalCount() == 0
@@ -58,6 +67,32 @@ public record Report(
               micros.getValueAtPercentile(99) / 1000.0,
               micros.getValueAtPercentile(99.9) / 1000.0,
               micros.getMaxValue() / 1000.0);
+    }
+  }
+
+  /**
+   * The parts of a batch's way, as percentiles over the batches that have records.
+   *
+   * @param closeToCommit until its commit is sent
+   * @param commitToSeen from then until the reader knows of the commit
+   * @param seenToRows from then until the reader has the rows
+   */
+  public record Legs(Latency closeToCommit, Latency commitToSeen, Latency seenToRows) {
+    static @Nullable Legs of(List<Seen> batches) {
+      List<Seen> timed =
+          batches.stream().filter(s -> s.records() > 0 && s.commitSeenAtMicros() != 0).toList();
+      return timed.isEmpty()
+          ? null
+          : new Legs(
+              leg(timed, s -> 1000 * (s.committedAtMs() - s.closedAtMs())),
+              leg(timed, s -> s.commitSeenAtMicros() - 1000 * s.committedAtMs()),
+              leg(timed, s -> s.seenAtMicros() - s.commitSeenAtMicros()));
+    }
+
+    private static Latency leg(List<Seen> batches, ToLongFunction<Seen> micros) {
+      Histogram all = new Histogram(3);
+      batches.forEach(seen -> all.recordValue(Math.max(0, micros.applyAsLong(seen))));
+      return Objects.requireNonNull(Latency.of(all));
     }
   }
 
@@ -97,6 +132,8 @@ public record Report(
     Latency latency = null;
     Latency steadyLatency = null;
     long lateBatches = 0;
+    Latency firstMinuteLatency = null;
+    long firstMinuteLateBatches = 0;
     if (workload.paced()) {
       Timeline timeline = new Timeline(workload, recording.originMs());
       List<Seen> steady = new ArrayList<>(measured);
@@ -104,6 +141,10 @@ public record Report(
       latency = Latency.of(timeline.latencies(measured));
       steadyLatency = faults.isEmpty() ? latency : Latency.of(timeline.latencies(steady));
       lateBatches = measured.stream().filter(timeline::isLate).count();
+      List<Seen> firstMinute =
+          all.stream().filter(seen -> seen.batch() * workload.intervalMs() < MINUTE_MS).toList();
+      firstMinuteLatency = Latency.of(timeline.latencies(firstMinute));
+      firstMinuteLateBatches = firstMinute.stream().filter(timeline::isLate).count();
     }
     return new Report(
         workload.job(),
@@ -117,6 +158,9 @@ public record Report(
         latency,
         steadyLatency,
         lateBatches,
+        firstMinuteLatency,
+        firstMinuteLateBatches,
+        workload.paced() ? Legs.of(measured) : null,
         faults,
         recording.usage(),
         digests ? all.size() : 0,

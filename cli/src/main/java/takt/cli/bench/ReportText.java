@@ -26,6 +26,11 @@ final class ReportText {
     if (!report.faults().isEmpty()) {
       out.latency("steady", report.steadyLatency(), "outside faults");
     }
+    out.latency(
+        "1st minute",
+        report.firstMinuteLatency(),
+        report.firstMinuteLateBatches() + " batches late");
+    out.legs(report.legs());
     report.faults().stream()
         .collect(groupingBy(CatchUp::kind, LinkedHashMap::new, toList()))
         .forEach(out::catchUp);
@@ -62,6 +67,21 @@ final class ReportText {
               latency.worstMs(),
               note));
     }
+  }
+
+  private void legs(Report.@Nullable Legs legs) {
+    if (legs != null) {
+      line(
+          "a batch",
+          leg("close to commit", legs.closeToCommit())
+              + leg(", to the reader", legs.commitToSeen())
+              + leg(", to its rows", legs.seenToRows())
+              + " (p50/p99)");
+    }
+  }
+
+  private static String leg(String name, Latency latency) {
+    return name + number(" %.1f", latency.p50Ms()) + number("/%.1f ms", latency.p99Ms());
   }
 
   private void catchUp(String kind, List<CatchUp> faults) {

@@ -74,8 +74,13 @@ public final class Run implements Watched, AutoCloseable {
     client = rig.client();
     time = new ClusterTime(client);
     setup =
-        "%s, its clock within %d ms; sink %s, batch %d ms"
-            .formatted(rig.describe(), time.doubtMicros() / 1000 + 1, sink, workload.intervalMs());
+        "%s, its clock within %d ms; sink %s, batch %d ms; the reader %s"
+            .formatted(
+                rig.describe(),
+                time.doubtMicros() / 1000 + 1,
+                sink,
+                workload.intervalMs(),
+                rows ? "decodes every row" : "reads no rows");
     stallMicros = 1000 * (STALL_MS + longestSilenceMs(workload));
     submittedAtMicros = time.micros();
     rig.submit(workload.submission(name, sink, settings));
@@ -103,7 +108,8 @@ public final class Run implements Watched, AutoCloseable {
         if (digest != null && digest.ofCurrentBatch() != batch.digest()) {
           problem("the rows of batch " + batch.number() + " do not add up to its digest");
         }
-        note(batch, time.micros());
+        long nowMicros = time.micros();
+        note(batch, nowMicros, nowMicros - reader.sinceCommitSeen().toNanos() / 1000);
       }
     } catch (RuntimeException e) {
       if (!stopped) {
@@ -112,8 +118,8 @@ public final class Run implements Watched, AutoCloseable {
     }
   }
 
-  private synchronized void note(Batch batch, long nowMicros) {
-    Seen seen = Seen.of(batch, nowMicros);
+  private synchronized void note(Batch batch, long nowMicros, long commitSeenMicros) {
+    Seen seen = Seen.of(batch, nowMicros, commitSeenMicros);
     if (batches.isEmpty() && workload.paced()) {
       originMs = batch.closedAtMs() - (batch.number() + 1) * workload.intervalMs();
       timeline = new Timeline(workload, originMs);

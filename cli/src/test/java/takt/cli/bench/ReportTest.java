@@ -34,7 +34,13 @@ class ReportTest {
       long seenMs = closedMs + delaysMs.getOrDefault((int) right.batch(), 20);
       all.add(
           new Seen(
-              right.batch(), right.records(), right.digest(), closedMs, seenMs, seenMs * 1000));
+              right.batch(),
+              right.records(),
+              right.digest(),
+              closedMs,
+              seenMs - 5,
+              seenMs * 1000,
+              (seenMs - 2) * 1000));
     }
     return all;
   }
@@ -76,6 +82,9 @@ class ReportTest {
     assertThat(report.latency().p50Ms()).isCloseTo(70, withinPercentage(2));
     assertThat(report.latency().p99Ms()).isCloseTo(119, withinPercentage(1));
     assertThat(report.latency().worstMs()).isCloseTo(120, withinPercentage(1));
+    assertThat(report.firstMinuteLatency().worstMs()).isCloseTo(215, withinPercentage(1));
+    assertThat(ReportText.of(report))
+        .contains("close to commit 15.0/15.0 ms, to the reader 3.0/3.0 ms, to its rows 2.0/2.0 ms");
   }
 
   @Test
@@ -123,7 +132,8 @@ class ReportTest {
         seen.digest() + digest,
         seen.closedAtMs() + closedMs,
         seen.committedAtMs(),
-        seen.seenAtMicros() + seenMicros);
+        seen.seenAtMicros() + seenMicros,
+        seen.commitSeenAtMicros());
   }
 
   @Test
@@ -134,6 +144,7 @@ class ReportTest {
     Report report = Report.of(recording, true, Reread.Result.NONE);
     assertThat(report.ok()).isTrue();
     assertThat(report.checkedBatches()).isEqualTo(10);
+    assertThat(report.legs()).isNull();
     Path copy = folder.resolve("copy.json");
     recording.write(copy);
     assertThat(Recording.read(copy)).isEqualTo(recording);
