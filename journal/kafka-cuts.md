@@ -2,8 +2,81 @@
 
 ## The problem
 
-A live run, a run with faults and a later backfill should make the same batches. Timestamps decide most of it. What they
-leave open is where batch 0 is, when to stop waiting for a quiet partition, and what to do with a wrong timestamp.
+A live run, a run with faults and a later backfill must make the same batches, since a record's batch decides its score. At
+0dc1a56 timestamps decided most of it, and the reader's clock decided when to stop waiting for a quiet partition. What surfaced
+after that was late in the live run and on time in a backfill. With a broker frozen for 6 s, 58 decisions and 138,885 scores of
+400,000 differed. With no fault, 0.1 to 2% of records changed batches. Two attempts of one job could not agree either.
+
+## Where the decision is kept
+
+| option | cost for a busy partition | flaw |
+| --- | --- | --- |
+| The reader's clock (0dc1a56, now `cuts=none`) | none | The decision is lost to other jobs. |
+| Log-append time, and the broker's clock for quiet partitions | none | No proof. A broker stamps a record before it appends and replicates it, and can freeze in between. It also discards the producers' timestamps. |
+| Ticks in the input, as markers of empty transactions | none; about 7 ms for a quiet one | Needs Write on the user's topic. A timestamp from the future can be told only by a clock, so it needs log-append time too. An open transaction holds up every tick behind it. |
+| A note only when a record turns out late | none | A backfill agrees, but a rival reader takes the record on time before the note exists. |
+| A note only when the clock closes a batch | one read | A rival that closes by data must check for a note, and a deposed leader answers that there is none. |
+| Waiting for a later record in every partition | none | One idle partition stops the job. |
+| **Every cut in a topic beside the input; the first writer decides** | one round of replication | Writes for idle partitions too. |
+
+Only the first and the last were built; the others fell to the argument in the table. Ticks would have been as quick as the first
+on busy partitions, so that is their figure below. They would have needed the last design anyway, for topics that Takt may only read.
+
+An entry is a *seal*, (offset, time), and not (offset, batch). So jobs with different intervals share one log, and one seal covers
+any stretch of history. Stale and repeated seals are void by the rule that reads them, so writers need no producer id and no fence.
+A reader whose seal lands where it expected uses it at once. Only otherwise does it fetch.
+
+## What it costs
+
+From Kafka to Kafka at 1 million records a second, JSON, 16 partitions, `shards=8`, 100 ms batches. Three stock 4.4.0 brokers without
+fsync, on a memory disk; 32 AMD EPYC cores. Runs of 15 s after 24 s of warm-up, in turn; ms until a consumer has the row.
+
+| | p50 | p99 |
+| --- | --- | --- |
+| by the clock (8527b80) | 349, 134, 142 | 651, 197, 210 |
+| stored cuts (0380eb8) | 136, 136, 143 | 198, 200, 211 |
+| stored cuts, `grace_ms=0` | 163, 133, 138 | 264, 202, 204 |
+
+Other tenants held up the machine in the first round. The cost is 1 to 3 ms, less than runs differ. I expected a grace of 0 to win back
+the wait for the slowest partition. It gained nothing that these runs can show, so the default stays.
+
+An idle job on Takt's brokers, which fsync, shows the worst case. All 11 processes shared 4 cores and one disk on a busy machine (load
+average 56 to 89), one run each; median ms from a batch's close to its commit, 50 of them the grace:
+
+| partitions | 0dc1a56 | stored cuts |
+| --- | --- | --- |
+| 8 | 58, 60 | 71, 78 |
+| 64 | 58 | 82 |
+| 600 | 55 | **524** |
+
+600 partitions ask 18,000 fsyncs a second of that one disk, and a broker syncs one request's partitions in turn. Sharing 32
+partitions of cuts would divide that by three or more. But a reader would then have to hold, or read twice, the seals of one partition while it
+looks for another's, such as for weeks before a partition was added. That is not built. Neither is running a batch while its seal is
+under way, which would hide the round: a lost race would then cost a recovery.
+
+## What the first version got wrong
+
+- A reader took the time at which it started as a seal, without storing it. After the topic of cuts was deleted, a backfill put a
+  late record a batch earlier. A reader that starts after batch 0 and finds no seal now writes one, which also covers new partitions.
+- The promise of the next batch with input seemed to be only a hint. But the watermark asks whether that lies in the backlog, and the
+  answer depended on how many seals had been read. A cut now waits until that is known.
+- A cut ended where the fetches had come to, which differs between readers where markers follow the last record. It now ends at a
+  record or a seal.
+
+## Proving that no offset is skipped
+
+No checksum covers a Kafka batch's base offset. One flipped bit there cost 2,183 records, since Kafka's consumer takes any gap for
+compaction or an aborted transaction. It also hides the batches, so the reader now sends its own fetches and checks that each batch
+starts where the last ended. A damaged batch could still pose as the one asked for.
+
+| option | flaw |
+| --- | --- |
+| Start each fetch one batch early, and compare checksums | A live reader gets about one batch a fetch, so it would fetch everything twice. |
+| **Let the next batch vouch for the first** | A batch that fills the answer alone is asked for again with more room. At a reader's start, a batch with none after it needs one step back. |
+
+A poser always has a true batch behind it in its segment, which does not follow it. `CursorTest` flips 20,000 bits in a model of the
+log. On a flaw the reader asks the followers, which serve consumers since Kafka 2.4. That also replaced asking every broker whether
+a partition really ends early.
 
 ## Batch 0
 
@@ -11,34 +84,27 @@ leave open is where batch 0 is, when to stop waiting for a quiet partition, and 
 | --- | --- |
 | The Unix epoch | The same for every job, but `takt read --batches` would start with 18 billion empty lines. |
 | The oldest record, waiting for one if the topic is empty | An idle job commits nothing, and one stray old record in a fresh partition renumbers a later backfill. |
-| **The oldest record or now, noted in a consumer group for later jobs** | State outside the topic. Where the group has expired or is not allowed, a backfill has the same cuts under other numbers. |
+| The oldest record or now, noted in a consumer group (0dc1a56) | The note expires after 7 days on users' brokers. |
+| **The same, repeated in every seal** | 16 bytes a seal. It lasts as long as any cut does. |
 
-Only the last was built. The note is overruled when every partition starts before it, as when history is loaded into a
-topic that was empty; all of it would otherwise fall in batch 0.
+Until a job has cut the topic, the choice is overruled when every partition starts before it, as when history is loaded after a
+submit that was refused. Afterwards it is not: that history was late for the live job, so it is for a backfill.
 
 ## Quiet partitions
 
-Kafka's consumer does not say that a fetch came back empty, or when. So a batch that waits asks for the partition's end
-once the grace has passed, and closes when the fetches reach that. A busy partition never asks: the next batch's first
-record closes it, at the producer's own latency. For the same reason a long grace costs a busy partition almost nothing,
-so it gets three times as much. An idle job commits 58 to 66 ms after each interval, with the grace at 50.
+A fetch says where the partition ends, and its wait is set to end with the grace, so no timer and no admin client is needed. 0dc1a56 gave a busy
+partition three times the grace, to have fewer late records. That went, since a late record no longer changes a backfill.
 
 A partition without a leader is waited for. Closing it would let a backfill race through weeks, and make all of that
 partition's history late.
 
-Late records depend on the producer. At 150,000 a second on a shared machine (load average 32 on 16 cores), 0.4% were
-late, warm-up included. When the producer itself was starved or slowed, 3 to 26% were.
-
 ## Timestamps in the future
 
-They are ignored. Looking ahead for a return to normal would give the same cuts even after that time has passed, but it
-cannot tell one record from the future from a run of old ones after a pause, and a live run cannot look ahead at all.
+They are ignored. The seal after such a record has an earlier time, so a backfill ignores it too.
 
 ## A topic made anew
 
-The consumer follows a topic of the same name without a word. It fetches by topic id, though, and learns a new id only
-with new metadata. So each metadata update marks the consumer as unverified, and its records wait until the id has been
-checked. A periodic check alone would have let wrong records be committed.
+Fetches name the topic by its id. Brokers before 3.1 take only names, so there the id is checked in each metadata update.
 
 ## Trimming
 

@@ -66,12 +66,12 @@ record CutEntry(Seal seal, Origin origin) {
    * no harm, so it needs no producer id. Its timestamp is never below its seal's time, which is
    * what lets a reader find its first seal by timestamp.
    */
-  static ProduceRequest.Builder append(Wire wire, Map<Integer, CutEntry> entries) {
+  static ProduceRequest.Builder append(Wire wire, Map<Integer, CutEntry> entries, long nowMs) {
     Uuid id = wire.topicId();
     var topic = new ProduceRequestData.TopicProduceData().setName(wire.topic()).setTopicId(id);
     entries.forEach(
         (partition, entry) -> {
-          long stampMs = Math.max(System.currentTimeMillis(), entry.seal().timeMs());
+          long stampMs = Math.max(nowMs, entry.seal().timeMs());
           var record = new SimpleRecord(stampMs, entry.toBytes());
           topic
               .partitionData()

@@ -140,7 +140,9 @@ final class CutTopicSetup {
       ProduceResponse answer =
           wire.ask(
               0,
-              () -> CutEntry.append(wire, Map.of(0, CutEntry.offering(origin))),
+              () ->
+                  CutEntry.append(
+                      wire, Map.of(0, CutEntry.offering(origin)), System.currentTimeMillis()),
               ProduceResponse.class,
               PATIENCE);
       Errors error =

@@ -44,7 +44,7 @@ final class KafkaReader implements SourceReader, Partitions.Listener {
             : new Pump(
                 "kafka-seal",
                 cuts.links,
-                wire -> new SealKeeper(wire, cuts.origin(), from, rules, held),
+                wire -> new SealKeeper(wire, cuts.origin(), from, rules, held, context.clockMs()),
                 held::fail);
   }
 

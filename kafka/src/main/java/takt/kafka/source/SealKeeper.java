@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
@@ -68,18 +69,26 @@ final class SealKeeper implements Pump.Work {
   private final Wire wire;
   private final Origin origin;
   private final Partitions partitions;
+  private final LongSupplier clockMs;
   private final Fetches fetches;
   private final Delays delays;
   private final Map<Integer, Log> logs = new LinkedHashMap<>();
   private final Queue<Answer> answers = new ArrayDeque<>();
   private final CutTopic.Incarnation incarnation;
 
-  SealKeeper(Wire wire, Origin origin, List<Position> from, CutRules rules, Partitions partitions) {
+  SealKeeper(
+      Wire wire,
+      Origin origin,
+      List<Position> from,
+      CutRules rules,
+      Partitions partitions,
+      LongSupplier clockMs) {
     this.wire = wire;
     this.origin = origin;
     this.partitions = partitions;
+    this.clockMs = clockMs;
     incarnation = new CutTopic.Incarnation(wire);
-    fetches = new Fetches(wire, incarnation, System::currentTimeMillis);
+    fetches = new Fetches(wire, incarnation, clockMs);
     delays = new Delays(wire);
     for (Position at : from) {
       logs.put(at.partition(), new Log(at.partition(), Sealer.sealsFromMs(at, rules)));
@@ -146,7 +155,8 @@ final class SealKeeper implements Pump.Work {
       return;
     }
     if (request.task() == Task.APPEND) {
-      send(request, CutEntry.append(wire, request.entries()), ProduceResponse.class, this::appends);
+      var append = CutEntry.append(wire, request.entries(), clockMs.getAsLong());
+      send(request, append, ProduceResponse.class, this::appends);
     } else {
       send(request, search(request), ListOffsetsResponse.class, this::finds);
     }

@@ -1,6 +1,7 @@
 package takt.kafka.source;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -38,6 +39,7 @@ import takt.api.connector.Position;
 import takt.api.connector.ReaderContext;
 import takt.api.connector.SourceContext;
 import takt.kafka.SharedBroker;
+import takt.kafka.Topics;
 
 @Timeout(120)
 class InputSafetyTest {
@@ -180,6 +182,25 @@ class InputSafetyTest {
       assertThat(firstOffset(kept)).isZero();
       hold.release(List.of(new Position(0, 5, 0)), nowMs + 3_600_000);
       assertThat(firstOffset(kept)).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void sealsAreTrimmedOnlyWellBehindTheOldestRecordThatIsLeft() throws Exception {
+    try (Run run = new Run(newTopic(1), "").untilNow();
+        CutTopic cuts = new CutTopic(requireNonNull(PinnedTopic.read(run.pinned).cuts()))) {
+      String name = requireNonNull(PinnedTopic.read(run.pinned).cuts()).topic();
+      long nowMs = System.currentTimeMillis();
+      long aMarginLaterMs = nowMs + CutTopic.MARGIN.toMillis();
+      run.untilNow().untilNow();
+      cuts.trim(List.of(new Topics.Offset(0, nowMs)), aMarginLaterMs);
+      cuts.trim(List.of(new Topics.Offset(-1, -1)), nowMs);
+      assertThat(firstOffset(name)).isZero();
+      cuts.trim(List.of(new Topics.Offset(-1, -1)), aMarginLaterMs);
+      assertThat(firstOffset(name)).isPositive();
+      try (Run later = new Run(PinnedTopic.read(run.pinned).topic(), "").untilNow()) {
+        assertThat(later.originMs).isEqualTo(run.originMs);
+      }
     }
   }
 
