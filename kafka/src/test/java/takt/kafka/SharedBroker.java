@@ -23,6 +23,7 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.Exit;
 import takt.broker.Broker;
 import takt.broker.BrokerOptions;
 import takt.broker.Ensemble;
@@ -62,6 +63,8 @@ public final class SharedBroker {
               "listener.name.login.plain.sasl.jaas.config",
               "org.apache.kafka.common.security.plain.PlainLoginModule required user_ann=\"%s\";"
                   .formatted(PASSWORD),
+              "log.cleaner.backoff.ms",
+              "100",
               "log.message.timestamp.after.max.ms",
               String.valueOf(Long.MAX_VALUE)));
       TOPICS = new Topics(new Connection(BOOTSTRAP, Map.of()));
@@ -153,6 +156,8 @@ public final class SharedBroker {
   }
 
   private static void delete(Path dir) {
+    // The broker still runs, and would end the process with an error once it misses a file.
+    Exit.setHaltProcedure((status, message) -> {});
     try {
       Utils.delete(dir.toFile());
     } catch (IOException e) {

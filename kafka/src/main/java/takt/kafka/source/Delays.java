@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import org.apache.kafka.common.errors.InvalidMetadataException;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 import takt.kafka.Wire;
 
 /** Which partitions have owed an answer for how long, and why. For one thread. */
@@ -46,9 +47,10 @@ final class Delays {
   }
 
   /** The same, for an error in a broker's answer. */
-  void refused(int partition, Errors error) {
+  void refused(int partition, Errors error, @Nullable String message) {
     String reason =
-        "partition %d of %s, for which its broker answers %s".formatted(partition, wire, error);
+        "partition %d of %s, for which its broker answers \"%s\""
+            .formatted(partition, wire, message == null ? error : message);
     failed(partition, isMendedByMetadata(error) ? "" : reason);
   }
 

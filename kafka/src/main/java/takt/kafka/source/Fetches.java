@@ -258,7 +258,7 @@ final class Fetches {
     }
     if (part == null || error != Errors.NONE) {
       if (search == null) {
-        delays.refused(cursor.partition, error);
+        delays.refused(cursor.partition, error, null);
       } else {
         nextCopy(cursor, search);
       }

@@ -60,8 +60,8 @@ final class SealKeeper implements Pump.Work {
   private record Request(Node broker, Task task, List<Log> logs, Map<Integer, CutEntry> entries) {}
 
   /** A partition's part of an answer. */
-  private record Outcome(Errors error, long offset) {
-    static final Outcome NONE = new Outcome(Errors.NETWORK_EXCEPTION, -1);
+  private record Outcome(Errors error, @Nullable String message, long offset) {
+    static final Outcome NONE = new Outcome(Errors.NETWORK_EXCEPTION, null, -1);
   }
 
   private record Answer(Request request, Map<Integer, Outcome> outcomes) {}
@@ -200,7 +200,8 @@ final class SealKeeper implements Pump.Work {
     for (var topic : answer.topics()) {
       for (var part : topic.partitions()) {
         outcomes.put(
-            part.partitionIndex(), new Outcome(Errors.forCode(part.errorCode()), part.offset()));
+            part.partitionIndex(),
+            new Outcome(Errors.forCode(part.errorCode()), null, part.offset()));
       }
     }
     return outcomes;
@@ -211,7 +212,8 @@ final class SealKeeper implements Pump.Work {
     for (var topic : answer.data().responses()) {
       for (var part : topic.partitionResponses()) {
         outcomes.put(
-            part.index(), new Outcome(Errors.forCode(part.errorCode()), part.baseOffset()));
+            part.index(),
+            new Outcome(Errors.forCode(part.errorCode()), part.errorMessage(), part.baseOffset()));
       }
     }
     return outcomes;
@@ -225,7 +227,7 @@ final class SealKeeper implements Pump.Work {
       log.asked = null;
       Outcome outcome = answer.outcomes().getOrDefault(log.partition, Outcome.NONE);
       if (outcome.error() != Errors.NONE) {
-        delays.refused(log.partition, outcome.error());
+        delays.refused(log.partition, outcome.error(), outcome.message());
         continue;
       }
       delays.end(log.partition);

@@ -26,10 +26,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -85,7 +89,37 @@ class InputSafetyTest {
   }
 
   @Test
-  void offsetsThatNoCopyHasStopTheJobAndAreNamed() throws Exception {
+  void offsetsThatNoCopyHasStopTheJobAndAreNamedUnlessCompactionIsAccepted() throws Exception {
+    String topic = newTopic(1);
+    try (Run run = new Run(topic, "");
+        var producer = SharedBroker.producer(Map.of())) {
+      run.pause();
+      var compacted =
+          Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0")
+              .entrySet()
+              .stream()
+              .map(set -> new ConfigEntry(set.getKey(), set.getValue()))
+              .map(entry -> new AlterConfigOp(entry, AlterConfigOp.OpType.SET))
+              .toList();
+      var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+      ADMIN.incrementalAlterConfigs(Map.of(resource, compacted)).all().get();
+      int sent = 0;
+      while (SharedBroker.consume(topic).stream().anyMatch(at -> at.offset() == 2) || sent < 4) {
+        byte[] key = {(byte) Math.min(2, sent)};
+        producer.send(new ProducerRecord<>(topic, key, ("" + sent++).getBytes(UTF_8))).get();
+      }
+      run.reopen();
+      assertThatThrownBy(() -> run.until(3))
+          .isInstanceOf(InputLostException.class)
+          .hasMessageContainingAll(topic, "up to offset 2", "where 2 should be");
+      try (Run accepting = new Run(topic, "accept=cleanup.policy").untilNow()) {
+        assertThat(accepting.values()).startsWith("0", "1").endsWith("" + (sent - 1));
+      }
+    }
+  }
+
+  @Test
+  void aFlippedOffsetInTheOnlyCopyIsNotReadPastAndIsNamed() throws Exception {
     String topic = filled(5);
     Path segment = SharedBroker.folder(topic, 0).resolve("00000000000000000000.log");
     try (var file = new RandomAccessFile(segment.toFile(), "rw")) {
@@ -93,9 +127,11 @@ class InputSafetyTest {
       file.writeLong(2 | 1 << 16);
     }
     try (Run run = new Run(topic, "")) {
-      assertThatThrownBy(() -> run.until(5))
-          .isInstanceOf(InputLostException.class)
-          .hasMessageContainingAll(topic, "up to offset 2", "has offset 65538 where 2 should be");
+      var reader = run.reopen();
+      while (!reader.ready(0) && reader.waitingFor().isEmpty()) {
+        Thread.sleep(20);
+      }
+      assertThat(reader.waitingFor()).contains("a sound copy of partition 0", topic);
     }
   }
 

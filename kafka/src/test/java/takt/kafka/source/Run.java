@@ -71,6 +71,11 @@ final class Run implements AutoCloseable {
     return reader;
   }
 
+  /** Reads nothing more until it is reopened. */
+  void pause() throws IOException {
+    reader.close();
+  }
+
   Run until(int count) throws IOException, InterruptedException {
     while (records.size() < count) {
       step();
