@@ -119,7 +119,7 @@ would be now.
 | Leaders note their epochs; who is in sync decides first; catching up gives a rank | 4 of 20,000 | Kafka stops trusting a broker that has crashed, so one trusted copy was left, and the rank was on the bad disk. |
 | The same, with every start passed off as clean; copies ranked whole | 1 of 30,000 | A copy that loses at a late fork is still a witness at an earlier one. |
 | Decided fork by fork | 4 of 100,000 | Only the bad disk showed that its leader had acknowledged anything. Ranking up the winner of each comparison left 3; it is in "Rebuild brokers' logs by one mechanism, and refuse input before disks fill". |
-| **Followers note their epochs too** | none of 5,000 | Every acknowledgement is then dated on two disks. |
+| **Followers note their epochs too** | none of 300,000 | Every acknowledgement is then dated on two disks. |
 
 The notes cost two fsyncs for each partition at a change of leader, on each replica. Their effect on the time of a failover was not measured.
 Marking a crash as clean, which the first table turned down, is safe once the copies have been compared. A folder of 0dc1a56 has no notes

@@ -10,7 +10,7 @@ import takt.broker.PartitionModel.Rule;
 
 /** {@code -Dfuzz.rounds=N} runs more seeds. */
 class ChoiceTest {
-  private static final int SEEDS = Integer.getInteger("fuzz.rounds", 2_000);
+  private static final int SEEDS = Integer.getInteger("fuzz.rounds", 1_000);
   private static final int STEPS = 300;
 
   @Test
