@@ -14,6 +14,9 @@ import takt.engine.plan.ClusterClock;
  * that trails stores only those that the other has not committed in its usual time.
  */
 final class OutputGate {
+  /** Both twins store one batch in so many at once, so that the quicker one comes to lead. */
+  private static final int RACE_EVERY = 32;
+
   private final Scope scope;
   private final ClusterClock clock;
   private final JobRecord job;
@@ -29,7 +32,8 @@ final class OutputGate {
 
   /** Calls back, perhaps at once, with whether the rows are needed. */
   void ask(long batch, Consumer<Boolean> needed) {
-    long waitMs = storeAfterMs == 0 ? 0 : job.closesAtMs(batch) + storeAfterMs - clock.millis();
+    boolean races = storeAfterMs == 0 || batch % RACE_EVERY == 0;
+    long waitMs = races ? 0 : job.closesAtMs(batch) + storeAfterMs - clock.millis();
     if (batch <= committed || waitMs <= 0) {
       needed.accept(batch > committed);
       return;

@@ -9,9 +9,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import takt.base.Fence;
+import takt.base.Metastore;
 import takt.engine.coordinator.Insight;
 import takt.engine.job.Settings;
+import takt.engine.meta.Paths;
 import takt.engine.plan.Heartbeat;
+import takt.sim.check.Violation;
 import takt.sim.cluster.Node;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
@@ -84,6 +87,33 @@ class TwinsTest {
             Settings.DEFAULT.withTwin(Settings.Twin.OFF).withSpread(4))
         .finish();
     assertThat(storedBytes(trial)).isLessThan(storedBytes(alone) * 5 / 4);
+  }
+
+  @Test
+  void theQuickerTwinComesToLead() {
+    Run run = inStep(submit(Settings.Twin.AUTO, 200));
+    run.owner().job().log().setCost(500_000);
+    Fence slow = run.ledger().head().writtenBy();
+    workersOf(slow).forEach(worker -> worker.machine().slowDown(4));
+    run.sim().runFor(7000);
+    assertThat(run.ledger().head().writtenBy()).isNotEqualTo(slow);
+  }
+
+  @Test
+  void aRaceWithoutTheCheckOfTheLogsHeadIsCaught() {
+    Settings often =
+        Runs.settings(50, 200, Settings.Shuffling.AUTOMATIC).withTwin(Settings.Twin.ON);
+    Run run = inStep(Runs.paced(trial, new Fraud(500), traffic(900), often));
+    workersOf(run.ledger().record().fence()).forEach(worker -> worker.machine().slowDown(4));
+    run.sim()
+        .metastore()
+        .ignoreVersions(
+            change ->
+                change instanceof Metastore.Update update && update.path().startsWith(Paths.LOGS));
+    run.sim().metastore().setTurbulence(0.1);
+    assertThatThrownBy(run::finish)
+        .isInstanceOf(Violation.class)
+        .hasMessageContaining("the head jumped");
   }
 
   @Test
