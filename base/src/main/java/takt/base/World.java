@@ -30,6 +30,16 @@ public interface World {
     return 0;
   }
 
+  /** Whether this process still runs a rehearsal, to get the engine's code compiled. */
+  default boolean isRehearsing() {
+    return false;
+  }
+
+  /** Whether the JVM's compilers have work. May block. */
+  default boolean isCompiling() {
+    return false;
+  }
+
   /** The most that this process's heap can hold. */
   default long heapBytes() {
     return Runtime.getRuntime().maxMemory();

@@ -40,8 +40,19 @@ public final class MetastoreService {
 
   /** Called on the loop. */
   public MetastoreService(RealWorld world, Post post, Access access, Endpoint server) {
+    this(post, world.onZooKeeper(access, List.of(server)));
+  }
+
+  /** A lone member that forgets everything when its world is closed. Called on the loop. */
+  public static MetastoreService inMemory(RealWorld world, Post post) {
+    return new MetastoreService(
+        post,
+        new SessionMetastore(world.loop(), listener -> new MemoryDialer(world.loop(), listener)));
+  }
+
+  private MetastoreService(Post post, SessionMetastore store) {
     this.post = post;
-    store = world.onZooKeeper(access, List.of(server));
+    this.store = store;
     on(
         Hello.class,
         (from, hello) ->

@@ -45,7 +45,7 @@ public final class RealWorld implements World, AutoCloseable {
   private static final ByteBufAllocator ALLOCATOR = PooledByteBufAllocator.DEFAULT;
 
   /** For library calls that block: name look-ups, and opening and closing ZooKeeper sessions. */
-  private static final ExecutorService BLOCKING =
+  private final ExecutorService blocking =
       Executors.newCachedThreadPool(NettyLoop.threads("blocking"));
 
   private final StolenTime stolen =
@@ -59,6 +59,7 @@ public final class RealWorld implements World, AutoCloseable {
   private @Nullable FolderLock lock;
   private @Nullable Disk disk;
   private volatile byte @Nullable [] reserve;
+  private volatile boolean rehearsing;
 
   private RealWorld(Access access, Consumer<Throwable> onFailure) {
     loop =
@@ -67,7 +68,7 @@ public final class RealWorld implements World, AutoCloseable {
               onFailure.accept(cause);
               ended.completeExceptionally(cause);
             });
-    network = new NettyNetwork(loop, ALLOCATOR, BLOCKING, access);
+    network = new NettyNetwork(loop, ALLOCATOR, blocking, access);
     metastore =
         access.settings().ownZooKeeper()
             ? onZooKeeper(access, access.settings().members())
@@ -76,12 +77,12 @@ public final class RealWorld implements World, AutoCloseable {
 
   SessionMetastore onZooKeeper(Access access, List<Endpoint> servers) {
     return new SessionMetastore(
-        loop, listener -> new ZooKeeperDialer(loop, BLOCKING, access, servers, listener));
+        loop, listener -> new ZooKeeperDialer(loop, blocking, access, servers, listener));
   }
 
   /** The members are reached over links of their own, which the node's receiver never hears of. */
   private SessionMetastore onMembers(Access access) {
-    NettyNetwork links = new NettyNetwork(loop, ALLOCATOR, BLOCKING, access);
+    NettyNetwork links = new NettyNetwork(loop, ALLOCATOR, blocking, access);
     Post post = new Post(loop, links, ALLOCATOR);
     return new SessionMetastore(
         loop,
@@ -197,6 +198,20 @@ public final class RealWorld implements World, AutoCloseable {
   @Override
   public int stolenPercent() {
     return stolen.percent();
+  }
+
+  public void setRehearsing(boolean rehearsing) {
+    this.rehearsing = rehearsing;
+  }
+
+  @Override
+  public boolean isRehearsing() {
+    return rehearsing;
+  }
+
+  @Override
+  public boolean isCompiling() {
+    return Compilers.areBusy();
   }
 
   /** Sets memory aside for {@link #releaseReserve}, unless some is. */

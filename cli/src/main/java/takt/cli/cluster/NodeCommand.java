@@ -126,6 +126,13 @@ public final class NodeCommand {
         description = "Its name, which must stay the same through restarts (from its address).")
     @Nullable String id;
 
+    @Option(
+        names = "--rehearse",
+        arity = "1",
+        paramLabel = "BOOL",
+        description = "Warms the engine up until a job comes (if the cluster spans machines).")
+    @Nullable Boolean rehearse;
+
     private final String prefix;
     private final int defaultPort;
 
@@ -138,7 +145,8 @@ public final class NodeCommand {
     Nodes.Place place() throws IOException {
       Access access = Access.resolve(cluster);
       String given = listen != null ? listen : advertise;
-      if (given == null && !access.settings().members().stream().allMatch(Endpoint::isLoopback)) {
+      boolean spansMachines = !access.settings().members().stream().allMatch(Endpoint::isLoopback);
+      if (given == null && spansMachines) {
         throw new SetupException(
             "the cluster spans machines, and this node would listen on loopback alone;"
                 + " give --listen with this machine's name or address");
@@ -155,7 +163,7 @@ public final class NodeCommand {
       if (!name.matches("[\\w.-]{1,200}")) {
         throw new SetupException("the id '" + name + "' may have only letters, digits and _ . -");
       }
-      return new Nodes.Place(access, name, dir, bound, known);
+      return new Nodes.Place(access, name, dir, bound, known, rehearse != null ? rehearse : spansMachines);
     }
 
     private static boolean isWildcard(Endpoint endpoint) {

@@ -1,10 +1,13 @@
 package takt.engine.worker;
 
+import takt.engine.plan.Control;
+import takt.engine.job.JobRecord;
+import takt.base.Roster;
+import java.util.stream.Stream;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -17,7 +20,6 @@ import takt.api.connector.SourceReader;
 import takt.engine.job.JobSpec;
 import takt.engine.job.LoadedJob;
 import takt.engine.log.LogReader;
-import takt.engine.log.Manifest;
 import takt.engine.meta.Scope;
 import takt.engine.shuffle.Parcels;
 import takt.runtime.Lane;
@@ -27,56 +29,78 @@ import takt.runtime.StageResult;
 import takt.runtime.Step;
 
 /**
- * Gets a job's code compiled on a worker that comes to it late, before every batch has to wait for
- * that worker. It runs some committed input through a lane of its own, with checkpoints and moves,
- * and throws all of it away. Any failure only ends it early.
+ * Gets a job's code compiled on a worker, before every batch has to wait for that worker. It runs
+ * some {@link Samples} through a lane of its own, with checkpoints and moves, and throws all of it
+ * away. Any failure only ends it early.
+ *
+ * <p>It takes place only where it delays no record: while others run the job, or before a new job's
+ * clock is started.
  */
 final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
-  private static final long LIMIT_MS = 3000;
+  private static final long LATE_LIMIT_MS = 3000;
+  private static final long FIRST_LIMIT_MS = 5000;
+  private static final long LOOK_MS = 50;
   private static final long ENOUGH_RECORDS = 1_500_000;
 
-  /** Less input than this in {@link #BATCHES} is no burden even to cold code. */
-  private static final long FEW_RECORDS = 10_000;
+  /** Cold code keeps up with this many records a second on each core. */
+  private static final long COLD_RATE = 25_000;
 
-  private static final int BATCHES = 16;
-  private static final int PARTITIONS = 2;
-  private static final int LANES = 8;
+  /** A job with this many workers does not miss one that finishes its rehearsal first. */
+  private static final int MANY_WORKERS = 16;
+
+  private static final int LEAST_LANES = 8;
 
   private final Node node;
   private final Scope scope;
   private final JobSpec spec;
   private final LoadedJob code;
   private final Lanes lanes;
-  private final long originMs;
+  private final ReaderContext context;
   private final Runnable done;
   private final ByteBufAllocator allocator;
+  private final int routedLanes;
+  private final long manyRecordsABatch;
+  private boolean needed;
 
   // These belong to the first lane's thread.
   private @Nullable Lane lane;
   private @Nullable SourceReader reader;
   private long records;
 
-  WarmUp(Node node, Scope scope, JobSpec spec, Holdings holdings, long originMs, Runnable done) {
+  WarmUp(Node node, Scope scope, Control.Load load, Holdings holdings, Runnable done) {
     this.node = node;
     this.scope = scope;
-    this.spec = spec;
-    this.originMs = originMs;
     this.done = done;
+    spec = load.spec();
     code = holdings.code();
     lanes = holdings.lanes();
     allocator = scope.world().allocator();
-    scope.after(LIMIT_MS, this::finish);
-    LogReader log = new LogReader(scope, node.blocks(), spec.id());
-    log.read(
-        Long.MAX_VALUE,
-        result -> {
-          if (result instanceof LogReader.NotYet end) {
-            long last = end.head().committed();
-            long first = Math.max(end.head().firstKept(), last - BATCHES);
-            log.readAll(end.head(), first, last, manifests -> run(manifests, 0));
-          }
-        });
+    long originMs = isNew(load) ? node.clock().millis() : load.originMs();
+    context = new ReaderContext(originMs, node.clock()::millis, () -> {});
+    int allLanes = members().mapToInt(Roster.Member::lanes).sum();
+    routedLanes = Math.min(spec.settings().keyGroups(), Math.max(LEAST_LANES, allLanes));
+    int cores = Math.max(lanes.count(), node.config().machine().cores().cardinality());
+    manyRecordsABatch = COLD_RATE * cores * spec.settings().intervalMs() / 1000;
+    if (load.warmUp()) {
+      sampleCommitted();
+    } else {
+      sampleAhead();
+    }
+  }
+
+  /** Whether a job that is loaded so may wait for one. */
+  static boolean suits(Control.Load load, LoadedJob code) {
+    return load.warmUp() || (isNew(load) && code.source().paced() && code.source().bounded());
+  }
+
+  private static boolean isNew(Control.Load load) {
+    return load.originMs() == JobRecord.NO_ORIGIN && load.spec().descent() == null;
+  }
+
+  /** Whether the job has turned out to be too heavy for cold code. */
+  boolean isNeeded() {
+    return needed;
   }
 
   void close() {
@@ -91,17 +115,98 @@ final class WarmUp {
     done.run();
   }
 
+  private void sampleCommitted() {
+    Scope sampling = limited(LATE_LIMIT_MS);
+    LogReader log = new LogReader(sampling, node.blocks(), spec.id());
+    log.read(
+        Long.MAX_VALUE,
+        result -> {
+          if (result instanceof LogReader.NotYet end) {
+            long last = end.head().committed();
+            long first = Math.max(end.head().firstKept(), last - Samples.BATCHES);
+            log.readAll(
+                end.head(),
+                first,
+                last,
+                manifests -> {
+                  sampling.close();
+                  begin(Samples.committed(manifests), isDispensable(), LATE_LIMIT_MS);
+                });
+          }
+        });
+  }
+
+  private void sampleAhead() {
+    Scope sampling = limited(FIRST_LIMIT_MS);
+    lanes.run(
+        0,
+        sampling,
+        List.of(),
+        unused -> tryToReadAhead(),
+        samples -> {
+          sampling.close();
+          begin(samples, true, FIRST_LIMIT_MS);
+        },
+        samples -> {});
+  }
+
+  private Samples tryToReadAhead() {
+    try {
+      byte[] carry = code.program().firstCarry();
+      return Samples.ahead(code.source(), context, carry, manyRecordsABatch);
+    } catch (IOException | RuntimeException e) {
+      LOG.info("Job {} starts here without warming up: {}", spec.name(), e.toString());
+      return Samples.NONE;
+    }
+  }
+
+  /** A scope that ends the warm-up unless it is closed in time. */
+  private Scope limited(long limitMs) {
+    Scope part = scope.child();
+    part.after(limitMs, this::finish);
+    return part;
+  }
+
+  /** A rehearsal would also take cores from other workers of this host. */
+  private boolean isDispensable() {
+    return members().count() >= MANY_WORKERS
+        && members().filter(member -> member.host().equals(node.config().host())).count() == 1;
+  }
+
+  private Stream<Roster.Member> members() {
+    return node.coordinators().roster().members().stream()
+        .filter(member -> member.standing().answers());
+  }
+
+  private void begin(Samples samples, boolean afterRehearsal, long limitMs) {
+    if (samples.batches().isEmpty()) {
+      finish();
+      return;
+    }
+    if (!needed && samples.recordsABatch() >= manyRecordsABatch) {
+      needed = true;
+      node.coordinators().report();
+    }
+    if (needed && afterRehearsal && scope.world().isRehearsing()) {
+      scope.after(LOOK_MS, () -> begin(samples, true, limitMs));
+    } else {
+      scope.after(limitMs, this::finish);
+      run(samples, needed, 0);
+    }
+  }
+
   /** Rests as long as it works, so that the compiler gets its share of a single core. */
-  private void run(List<Manifest> manifests, int turn) {
+  private void run(Samples samples, boolean thorough, int turn) {
     long startedMs = scope.millis();
     lanes.run(
         0,
         scope,
         List.of(),
-        unused -> manifests.size() > 1 && tryTurn(manifests, turn),
+        unused -> tryTurn(samples.batches(), thorough, turn),
         more -> {
           if (more) {
-            scope.after(scope.millis() - startedMs, () -> run(manifests, turn + 1));
+            long workedMs = scope.millis() - startedMs;
+            scope.after(workedMs, () -> run(samples, thorough, turn + 1));
           } else {
             finish();
           }
@@ -109,29 +214,30 @@ final class WarmUp {
         more -> {});
   }
 
-  /** Returns whether to go on. */
-  private boolean tryTurn(List<Manifest> manifests, int turn) {
-    int at = turn % (manifests.size() - 1);
+  /** Returns whether to go on. A warm-up that is not thorough runs each batch once. */
+  private boolean tryTurn(List<Samples.Batch> batches, boolean thorough, int turn) {
     try {
-      runBatch(manifests.get(at), manifests.get(at + 1), manifests.get(0).batch() + 1 + turn);
+      runBatch(batches.get(turn % batches.size()), turn);
     } catch (IOException | RuntimeException e) {
       LOG.info("Job {} starts here without warming up: {}", spec.name(), e.toString());
       return false;
     }
-    return records < ENOUGH_RECORDS && (turn < manifests.size() - 2 || records >= FEW_RECORDS);
+    return (turn + 1) % batches.size() != 0
+        || (thorough && (records < ENOUGH_RECORDS || scope.world().isCompiling()));
   }
 
-  private void runBatch(Manifest before, Manifest manifest, long batch) throws IOException {
-    List<Position> from = someCuts(before);
-    List<Position> to = someCuts(manifest);
+  /** Every other batch is of one partition alone, since most lanes get few records. */
+  private void runBatch(Samples.Batch sample, long batch) throws IOException {
+    List<Position> from = sample.from();
+    List<Position> to = batch % 2 == 0 ? sample.to() : sample.to().stream().limit(1).toList();
     if (reader == null) {
-      reader = code.source().open(to, new ReaderContext(originMs, node.clock()::millis, () -> {}));
+      reader = code.source().open(sample.to(), context);
     }
     if (lane == null) {
       lane = newLane();
     }
     SourceReader input = reader;
-    Step step = new Step(batch, spec.settings().intervalMs(), before.carry(), Map.of());
+    Step step = new Step(batch, spec.settings().intervalMs(), sample.carry(), Map.of());
     StageResult result =
         lane.runFirst(
             step,
@@ -180,16 +286,9 @@ final class WarmUp {
     BitSet all = new BitSet();
     all.set(0, keyGroups);
     Lane made = Lanes.newLane(spec, code, allocator);
-    int[] laneOfGroup = IntStream.range(0, keyGroups).map(group -> group % LANES).toArray();
-    made.assign(all, new Routing(laneOfGroup, LANES), false);
+    int[] laneOfGroup = IntStream.range(0, keyGroups).map(group -> group % routedLanes).toArray();
+    made.assign(all, new Routing(laneOfGroup, routedLanes), false);
     return made;
-  }
-
-  private static List<Position> someCuts(Manifest manifest) {
-    return manifest.cuts().stream()
-        .sorted(Comparator.comparingInt(Position::partition))
-        .limit(PARTITIONS)
-        .toList();
   }
 
   private void release() {

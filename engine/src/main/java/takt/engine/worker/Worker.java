@@ -93,6 +93,16 @@ public final class Worker {
     return !jobs.isEmpty();
   }
 
+  /** Whether it offers to take part in any job. */
+  public boolean isReadyForAJob() {
+    return jobs.values().stream().anyMatch(job -> job.state().loaded());
+  }
+
+  /** Frees all that its jobs hold, for a worker that ends while its process goes on. */
+  public void unloadAll() {
+    List.copyOf(jobs.keySet()).forEach(this::unload);
+  }
+
   /**
    * Stops the making of lost output, or else one job, to free memory, unless one has just let go of
    * its own. The heap cannot tell whose its objects are, so this may be a guess: the job whose lane

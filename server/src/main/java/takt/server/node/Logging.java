@@ -1,5 +1,9 @@
 package takt.server.node;
 
+import takt.server.rehearsal.Rehearsal;
+import org.slf4j.Marker;
+import ch.qos.logback.core.spi.FilterReply;
+import ch.qos.logback.classic.turbo.TurboFilter;
 import ch.qos.logback.classic.AsyncAppender;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
@@ -54,6 +58,7 @@ public final class Logging extends ContextAwareBase implements Configurator {
     LoggerContext context = (LoggerContext) LoggerFactory.getILoggerFactory();
     context.reset();
     levels(context, Level.INFO);
+    context.addTurboFilter(new WithoutRehearsal());
     if (role == Role.KAFKA) {
       context.getLogger("org.apache.kafka").setLevel(Level.WARN);
       // It reports as an error each index that the broker has left for it to make anew.
@@ -124,6 +129,15 @@ public final class Logging extends ContextAwareBase implements Configurator {
     queue.addAppender(to);
     queue.start();
     return queue;
+  }
+
+  /** A rehearsal loses workers on purpose. */
+  private static final class WithoutRehearsal extends TurboFilter {
+    @Override
+    public FilterReply decide(
+        Marker marker, Logger logger, Level level, String format, Object[] values, Throwable cause) {
+      return Rehearsal.isPlaying() ? FilterReply.DENY : FilterReply.NEUTRAL;
+    }
   }
 
   /**

@@ -1,5 +1,11 @@
 package takt.server.node;
 
+import takt.engine.meta.Paths;
+import takt.engine.meta.Scope;
+import takt.engine.meta.Meta;
+import takt.server.rehearsal.Rehearsal;
+import takt.platform.Daemons;
+import java.util.function.LongPredicate;
 import io.netty.util.internal.PlatformDependent;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,8 +35,39 @@ public final class Nodes {
   private static final Logger LOG = LoggerFactory.getLogger(Nodes.class);
   private static final long KEPT_BYTES_A_LANE = 1L << 30;
 
-  /** Who a node is, and where. */
-  public record Place(Access access, String id, Path dir, Endpoint listen, Endpoint advertised) {
+  private static final int WORKER_ROUNDS = 12;
+  private static final int COORDINATOR_ROUNDS = 3;
+  private static final long LONGEST_REHEARSAL_MS = 60_000;
+
+  /** A job that comes sooner may wait for this much of a worker's rehearsal. */
+  private static final long LEAST_REHEARSAL_MS = 15_000;
+
+  /**
+   * Who a node is, and where.
+   *
+   * @param rehearses whether it begins with a {@link Rehearsal}
+   */
+  public record Place(
+      Access access, String id, Path dir, Endpoint listen, Endpoint advertised, boolean rehearses) {
+    private void rehearse(RealWorld world, int rounds, LongPredicate isOverAfterMs) {
+      if (rehearses) {
+        world.setRehearsing(true);
+        Daemons.start(
+            "rehearsal",
+            () -> {
+              try {
+                Rehearsal.run(
+                    access,
+                    dir.resolve("rehearsal"),
+                    rounds,
+                    ms -> ms > LONGEST_REHEARSAL_MS || isOverAfterMs.test(ms));
+              } finally {
+                world.setRehearsing(false);
+              }
+            });
+      }
+    }
+
     private RealWorld open() {
       Thread.setDefaultUncaughtExceptionHandler(Nodes::threadDied);
       return RealWorld.node(access, dir, listen, advertised, RealWorld::halt);
@@ -58,7 +95,11 @@ public final class Nodes {
     Loader loader = place.loader();
     Worker worker = world.call(() -> new Worker(world, config, loader, new Publishers(world)));
     world.loop().execute(new HeapGuard(world, lanes, worker::shedJob)::watch);
-    Tidier.start(() -> world.call(worker::hasJobs));
+    place.rehearse(
+        world,
+        WORKER_ROUNDS,
+        ms -> world.call(ms < LEAST_REHEARSAL_MS ? worker::isReadyForAJob : worker::hasJobs));
+    Tidier.start(() -> world.isRehearsing() || world.call(worker::hasJobs));
     LOG.info("{} listens on {}, with {} lanes", place.id, world.network().address(), lanes);
     try {
       Files.writeString(incarnationFile(place.dir), Long.toString(worker.incarnation()));
@@ -93,6 +134,19 @@ public final class Nodes {
     MemberProbe.watchDisks(
         place.access, disks -> world.loop().execute(() -> coordinator.metastoreDisksAre(disks)));
     http.start(coordinator.admin());
+    // Beside a job, it could take the cores of a metastore member that every commit waits for.
+    world
+        .loop()
+        .execute(
+            () ->
+                new Meta(new Scope(world))
+                    .list(
+                        Paths.JOBS,
+                        jobs -> {
+                          if (jobs.isEmpty()) {
+                            place.rehearse(world, COORDINATOR_ROUNDS, ms -> false);
+                          }
+                        }));
     LOG.info("{} listens on {} and {}", place.id, world.network().address(), http.url());
     return new HealthPort.Check(world.loop(), () -> "");
   }

@@ -1,0 +1,106 @@
+package takt.engine.worker;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import takt.api.connector.Cut;
+import takt.api.connector.Position;
+import takt.api.connector.ReaderContext;
+import takt.api.connector.Source;
+import takt.api.connector.SourceReader;
+import takt.engine.log.Manifest;
+
+/**
+ * Some batches of a few partitions, to warm a job's code up on.
+ *
+ * @param recordsABatch in all partitions of the source; an estimate
+ */
+record Samples(List<Batch> batches, long recordsABatch) {
+  static final Samples NONE = new Samples(List.of(), 0);
+  static final int BATCHES = 32;
+
+  /** Partitions are taken until a batch has about this many records. */
+  private static final long RECORDS = 10_000;
+
+  private static final int MOST_PARTITIONS = 16;
+  private static final int PROBED_PARTITIONS = 4;
+
+  record Batch(List<Position> from, List<Position> to, byte[] carry) {}
+
+  /** Takes consecutive manifests. */
+  static Samples committed(List<Manifest> manifests) {
+    if (manifests.size() < 2) {
+      return NONE;
+    }
+    long records =
+        manifests.stream().mapToLong(manifest -> manifest.totals().records()).sum()
+            / manifests.size();
+    int partitions = partitionsToTake(manifests.get(0).cuts().size(), records);
+    List<Batch> batches = new ArrayList<>();
+    for (int i = 1; i < manifests.size(); i++) {
+      Manifest before = manifests.get(i - 1);
+      batches.add(
+          new Batch(
+              firstCuts(before, partitions),
+              firstCuts(manifests.get(i), partitions),
+              before.carry()));
+    }
+    return new Samples(batches, records);
+  }
+
+  /**
+   * The first batches of a paced log that is all there already. Blocks.
+   *
+   * @param leastRecords with fewer than these in its first batch, it is not worth reading
+   */
+  static Samples ahead(Source source, ReaderContext context, byte[] carry, long leastRecords)
+      throws IOException {
+    if (!source.paced() || !source.bounded()) {
+      return NONE;
+    }
+    int all = source.partitions();
+    int probed = Math.min(all, PROBED_PARTITIONS);
+    long[] seen = {0};
+    cut(source, context, probed, 1, carry, seen);
+    long records = seen[0] * all / Math.max(1, probed);
+    return records < leastRecords
+        ? NONE
+        : new Samples(
+            cut(source, context, partitionsToTake(all, records), BATCHES, carry, seen), records);
+  }
+
+  private static List<Batch> cut(
+      Source source, ReaderContext context, int partitions, int most, byte[] carry, long[] seen)
+      throws IOException {
+    List<Batch> batches = new ArrayList<>();
+    List<Position> from = IntStream.range(0, partitions).mapToObj(source::start).toList();
+    try (SourceReader reader = source.open(from, context)) {
+      boolean more = reader.isAlwaysReady();
+      for (int batch = 0; batch < most && more; batch++) {
+        List<Position> to = new ArrayList<>();
+        for (Position start : from) {
+          Cut cut = reader.read(batch, start, (offset, bytes, at, length) -> seen[0]++);
+          more &= cut.nextBatch() != Cut.ENDED;
+          to.add(cut.end());
+        }
+        batches.add(new Batch(from, to, carry));
+        from = to;
+      }
+    }
+    return batches;
+  }
+
+  private static int partitionsToTake(int all, long recordsABatch) {
+    long enough = 1 + RECORDS * all / Math.max(1, recordsABatch);
+    return (int) Math.min(enough, Math.min(all, MOST_PARTITIONS));
+  }
+
+  private static List<Position> firstCuts(Manifest manifest, int partitions) {
+    return manifest.cuts().stream()
+        .sorted(Comparator.comparingInt(Position::partition))
+        .limit(partitions)
+        .toList();
+  }
+}
