@@ -163,7 +163,8 @@ public final class NodeCommand {
       if (!name.matches("[\\w.-]{1,200}")) {
         throw new SetupException("the id '" + name + "' may have only letters, digits and _ . -");
       }
-      return new Nodes.Place(access, name, dir, bound, known, rehearse != null ? rehearse : spansMachines);
+      return new Nodes.Place(
+          access, name, dir, bound, known, rehearse != null ? rehearse : spansMachines);
     }
 
     private static boolean isWildcard(Endpoint endpoint) {

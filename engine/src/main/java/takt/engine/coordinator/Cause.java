@@ -16,6 +16,9 @@ record Cause(String what, String remedy) {
       new Cause(
           "the metastore", "Check that most of its members run, and have room on their disks.");
 
+  static final Cause WARM_UP =
+      new Cause("workers to get its code compiled", "It starts by itself within half a minute.");
+
   static final Cause FIRST_RECORD =
       new Cause("the source's first record", "It starts by itself when one comes.");
 }

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import takt.base.Fence;
 import takt.base.Roster;
@@ -32,6 +33,14 @@ record Crew(
   private static final long LOAD_MS_A_WORKER = 12;
 
   private static final long LONGEST_WAIT_MS = 20_000;
+
+  /** What is left of a worker's rehearsal, and then the job's own warm-up. */
+  private static final long WARM_UP_MS = 22_000;
+
+  /** Time for a first attempt to be planned and set up, with its twin. */
+  private static final long LEAD_MS = 700;
+
+  private static final long LEAD_MS_A_WORKER = 3;
 
   static Crew of(Term term, Supplier<JobRecord> job) {
     Spread spread = new Spread(term, job);
@@ -136,6 +145,9 @@ record Crew(
             .anyMatch(seat -> !requireNonNull(stateOn(seat)).started().equals(Fence.NONE))) {
       return true;
     }
+    if (waitedMs < WARM_UP_MS && isWarmingUp()) {
+      return false;
+    }
     int loading =
         (int)
             Arrays.stream(roster.seats(Roster.Standing::answers))
@@ -144,6 +156,26 @@ record Crew(
     int missing = loading + term.membership().mayArrive(GATHER_MS);
     long loadMs = loading == 0 ? 0 : GATHER_MS + LOAD_MS_A_WORKER * ready.size();
     return waitedMs >= Math.min(LONGEST_WAIT_MS, loadMs + GATHER_MS * missing / ready.size());
+  }
+
+  /**
+   * How far ahead a new job's clock is set, so that its first batch is on time. A light job starts
+   * at once, and catches up in a moment.
+   */
+  long leadMs() {
+    long workers = warmingUp().count();
+    return workers == 0 ? 0 : LEAD_MS + LEAD_MS_A_WORKER * workers;
+  }
+
+  boolean isWarmingUp() {
+    return warmingUp().anyMatch(state -> !state.loaded());
+  }
+
+  private Stream<Heartbeat.Job> warmingUp() {
+    return Arrays.stream(term.roster().seats(Roster.Standing::answers))
+        .mapToObj(seat -> Optional.ofNullable(stateOn(seat)))
+        .flatMap(Optional::stream)
+        .filter(Heartbeat.Job::warmsUp);
   }
 
   /**

@@ -268,6 +268,11 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
   }
 
   @Override
+  public long leadMs() {
+    return crew.leadMs();
+  }
+
+  @Override
   public void inputIs(long sourceOriginMs, int partitions) {
     Descent descent = record.spec().descent();
     long originMs = descent == null ? sourceOriginMs : descent.originMs();
@@ -353,7 +358,9 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
                 ? Cause.METASTORE
                 : record.originMs() == JobRecord.NO_ORIGIN && workersReady()
                     ? Cause.FIRST_RECORD
-                    : new Cause("workers to load the job", Cause.CHECK_WORKERS);
+                    : crew.isWarmingUp()
+                        ? Cause.WARM_UP
+                        : new Cause("workers to load the job", Cause.CHECK_WORKERS);
     return fallback
         .cause()
         .or(crew::trouble)

@@ -32,6 +32,9 @@ final class SourceWatch {
     /** Whether the workers could start now. A paced source's time must not run before that. */
     boolean workersReady();
 
+    /** How long it takes from now to get a first attempt going. */
+    long leadMs();
+
     void inputIs(long originMs, int partitions);
 
     void fail(String why);
@@ -108,6 +111,7 @@ final class SourceWatch {
       scope.after(10, () -> ask(source));
       return;
     }
+    long leadMs = knownMs == JobRecord.NO_ORIGIN ? job.leadMs() : 0;
     code.strand()
         .execute(
             () -> {
@@ -116,7 +120,7 @@ final class SourceWatch {
                 int partitions = source.partitions();
                 OptionalLong origin =
                     knownMs == JobRecord.NO_ORIGIN
-                        ? source.origin(clock.millis())
+                        ? source.origin(clock.millis() + leadMs)
                         : OptionalLong.of(knownMs);
                 outcome =
                     () -> {

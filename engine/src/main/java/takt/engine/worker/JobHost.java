@@ -78,6 +78,7 @@ final class JobHost {
         spec.id(),
         spec.code().revision(),
         session,
+        warmUp != null && warmUp.isNeeded(),
         running == null ? Fence.NONE : fence,
         running == null ? -1 : running.plannedThrough(),
         running == null ? null : running.commits(),
@@ -273,8 +274,8 @@ final class JobHost {
   }
 
   private void getReady(Holdings held) {
-    if (load.warmUp()) {
-      warmUp = new WarmUp(node, scope.child(), spec, held, load.originMs(), this::offerToTakePart);
+    if (WarmUp.suits(load, held.code())) {
+      warmUp = new WarmUp(node, scope.child(), load, held, this::offerToTakePart);
     } else {
       offerToTakePart();
     }

@@ -1,9 +1,5 @@
 package takt.server.node;
 
-import takt.server.rehearsal.Rehearsal;
-import org.slf4j.Marker;
-import ch.qos.logback.core.spi.FilterReply;
-import ch.qos.logback.classic.turbo.TurboFilter;
 import ch.qos.logback.classic.AsyncAppender;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
@@ -12,6 +8,7 @@ import ch.qos.logback.classic.spi.Configurator;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.IThrowableProxy;
 import ch.qos.logback.classic.spi.ThrowableProxyUtil;
+import ch.qos.logback.classic.turbo.TurboFilter;
 import ch.qos.logback.core.Appender;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.LayoutBase;
@@ -21,6 +18,7 @@ import ch.qos.logback.core.rolling.FixedWindowRollingPolicy;
 import ch.qos.logback.core.rolling.RollingFileAppender;
 import ch.qos.logback.core.rolling.SizeBasedTriggeringPolicy;
 import ch.qos.logback.core.spi.ContextAwareBase;
+import ch.qos.logback.core.spi.FilterReply;
 import ch.qos.logback.core.util.FileSize;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -29,7 +27,9 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.regex.Pattern;
 import org.slf4j.LoggerFactory;
+import org.slf4j.Marker;
 import takt.platform.RealWorld;
+import takt.server.rehearsal.Rehearsal;
 
 /**
  * Sets logging up, in code because that starts faster than XML. A command warns on stderr, and a
@@ -135,7 +135,12 @@ public final class Logging extends ContextAwareBase implements Configurator {
   private static final class WithoutRehearsal extends TurboFilter {
     @Override
     public FilterReply decide(
-        Marker marker, Logger logger, Level level, String format, Object[] values, Throwable cause) {
+        Marker marker,
+        Logger logger,
+        Level level,
+        String format,
+        Object[] values,
+        Throwable cause) {
       return Rehearsal.isPlaying() ? FilterReply.DENY : FilterReply.NEUTRAL;
     }
   }

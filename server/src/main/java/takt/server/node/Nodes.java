@@ -1,24 +1,23 @@
 package takt.server.node;
 
-import takt.engine.meta.Paths;
-import takt.engine.meta.Scope;
-import takt.engine.meta.Meta;
-import takt.server.rehearsal.Rehearsal;
-import takt.platform.Daemons;
-import java.util.function.LongPredicate;
 import io.netty.util.internal.PlatformDependent;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.engine.coordinator.Coordinator;
 import takt.engine.coordinator.CoordinatorConfig;
+import takt.engine.meta.Meta;
+import takt.engine.meta.Paths;
+import takt.engine.meta.Scope;
 import takt.engine.plan.Machine;
 import takt.engine.worker.Worker;
 import takt.engine.worker.WorkerConfig;
 import takt.platform.Access;
 import takt.platform.Cores;
+import takt.platform.Daemons;
 import takt.platform.Endpoint;
 import takt.platform.RealWorld;
 import takt.platform.metastore.MemberProbe;
@@ -26,6 +25,7 @@ import takt.server.http.HealthPort;
 import takt.server.http.HttpApi;
 import takt.server.job.Loader;
 import takt.server.publish.Publishers;
+import takt.server.rehearsal.Rehearsal;
 
 /**
  * Starts workers and coordinators on the real world. They go on after the call, on daemon threads,

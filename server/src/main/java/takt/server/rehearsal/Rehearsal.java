@@ -26,9 +26,9 @@ import takt.platform.Compilers;
 import takt.platform.Daemons;
 
 /**
- * Runs short jobs on a {@link Miniature}, with shuffles, commits, checkpoints, a reader and a lost
- * worker in each, and throws all of it away. The JVM then has the engine loaded and compiled. Any
- * failure only ends it early.
+ * Runs short jobs on a {@link Miniature}, with shuffles, commits, checkpoints, a reader and lost
+ * workers, and throws all of it away. The JVM then has the engine loaded and compiled. Any failure
+ * only ends it early.
  */
 public final class Rehearsal {
   private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
@@ -38,10 +38,11 @@ public final class Rehearsal {
   private static final int WORKERS = 10;
 
   private static final int KEY_GROUPS = 64;
-  private static final int RECORDS_A_BATCH = 600;
+  private static final int RECORDS_A_BATCH = 150;
   private static final long FIRST_INTERVAL_MS = 100;
   private static final long LEAST_INTERVAL_MS = 10;
-  private static final long FIRST_ROUND_BATCHES = 16;
+  private static final long LEAST_BATCHES_A_ROUND = 8;
+  private static final int ROUNDS_WITH_A_LOSS = 4;
   private static final long ROUND_MS = 2000;
   private static final long LONGEST_REST_MS = 3000;
   private static final long LOOK_MS = 20;
@@ -117,7 +118,9 @@ public final class Rehearsal {
       Daemons.start("reader", () -> follow(reader));
       await(() -> batches.get() > first);
       playHalf();
-      cluster.restartWorker(round % WORKERS);
+      if (round < ROUNDS_WITH_A_LOSS) {
+        cluster.restartWorker(round);
+      }
       playHalf();
     }
     await(admin.cancel(name));
@@ -126,7 +129,7 @@ public final class Rehearsal {
 
   private void playHalf() {
     long endMs = elapsedMs() + ROUND_MS / 2;
-    long enough = batches.get() + FIRST_ROUND_BATCHES / 2;
+    long enough = batches.get() + LEAST_BATCHES_A_ROUND / 2;
     await(() -> elapsedMs() >= endMs && batches.get() >= enough);
   }
 
