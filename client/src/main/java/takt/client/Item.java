@@ -46,7 +46,12 @@ sealed interface Item {
     }
   }
 
-  record Rows(byte[] bytes) implements Item {
+  /**
+   * Rows in hand.
+   *
+   * @param block null for those that the manifest holds itself
+   */
+  record Rows(byte[] bytes, @Nullable BlockRef block) implements Item {
     @Override
     public long weightBytes() {
       return OVERHEAD_BYTES + (long) bytes.length;

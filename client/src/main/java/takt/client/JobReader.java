@@ -4,8 +4,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import takt.base.World;
@@ -14,6 +16,7 @@ import takt.engine.job.JobRecord;
 import takt.engine.meta.Scope;
 import takt.runtime.OutputSchema;
 import takt.runtime.RowReader;
+import takt.store.BlockRef;
 import takt.store.Blocks;
 
 /**
@@ -30,7 +33,12 @@ import takt.store.Blocks;
  * }</pre>
  */
 public final class JobReader implements AutoCloseable {
+  /** The prefetcher hears of what is consumed in steps of this much, or once nothing is left. */
+  private static final long TELL_BYTES = 4 << 20;
+
   private final World world;
+  private final Blocks blocks;
+  private final boolean follows;
   private final Scope scope;
   private final JobRecord job;
 
@@ -44,6 +52,8 @@ public final class JobReader implements AutoCloseable {
   private @Nullable Item peeked;
   private long taken;
   private int piecesLeft;
+  private @Nullable BlockRef lastBlock;
+  private long consumedBytes;
   private Item.@Nullable End end;
   private long patienceNanos = Long.MAX_VALUE;
 
@@ -54,7 +64,9 @@ public final class JobReader implements AutoCloseable {
    */
   public JobReader(World world, Blocks blocks, JobRecord job, Reading reading) {
     this.world = world;
+    this.blocks = blocks;
     this.job = job;
+    follows = reading.follow();
     scope = new Scope(world);
     scope.execute(() -> prefetcher = new Prefetcher(scope, blocks, job, reading, items::add));
   }
@@ -129,7 +141,28 @@ public final class JobReader implements AutoCloseable {
       return null;
     }
     piecesLeft--;
-    return ((Item.Rows) take()).bytes();
+    Item.Rows rows = (Item.Rows) take();
+    lastBlock = rows.block();
+    return rows.bytes();
+  }
+
+  /** The block whose rows {@link #nextRows} gave last, if they were a block's. */
+  @Nullable BlockRef lastBlock() {
+    return lastBlock;
+  }
+
+  /**
+   * Has a listener hear, on the loop, of the blocks that come ahead of their commit.
+   *
+   * @return what ends that, on any thread
+   */
+  Runnable onPush(BiConsumer<BlockRef, byte[]> listener) {
+    if (!follows) {
+      return () -> {};
+    }
+    CompletableFuture<Blocks.Request> listening =
+        CompletableFuture.supplyAsync(() -> blocks.onPush(job.id(), listener), world.loop());
+    return () -> world.loop().execute(() -> listening.join().cancel());
   }
 
   /** Moves a cursor over those rows of the current batch that belong to its output. */
@@ -232,8 +265,10 @@ public final class JobReader implements AutoCloseable {
               "the next output of job '%s' has been out of reach for %d s; check with 'takt status' that the workers and the metastore run"
                   .formatted(job.spec().name(), TimeUnit.NANOSECONDS.toSeconds(patienceNanos))));
     }
-    long weightBytes = item.weightBytes();
-    if (scope.isOpen()) {
+    consumedBytes += item.weightBytes();
+    if (scope.isOpen() && (consumedBytes >= TELL_BYTES || items.isEmpty())) {
+      long weightBytes = consumedBytes;
+      consumedBytes = 0;
       scope.execute(
           () -> {
             if (prefetcher != null) {

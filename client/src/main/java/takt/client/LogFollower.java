@@ -8,6 +8,7 @@ import takt.base.Metastore;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
 import takt.engine.log.Head;
+import takt.engine.log.HeadWatch;
 import takt.engine.log.LogReader;
 import takt.engine.log.Manifest;
 import takt.engine.meta.Meta;
@@ -29,7 +30,8 @@ final class LogFollower {
   private final LogReader log;
   private final Reading reading;
   private final Consumer<List<Item>> out;
-  private final List<Metastore.Watch> watches = new ArrayList<>();
+  private @Nullable HeadWatch headWatch;
+  private Metastore.Watch jobWatch = () -> {};
   private JobRecord job;
 
   /** The next batch to pass on, as the log counts them; unknown while an iterative job loads. */
@@ -65,8 +67,8 @@ final class LogFollower {
     log = new LogReader(scope, blocks, job.id());
     if (reading.follow()) {
       Metastore store = scope.world().metastore();
-      watches.add(store.watch(Paths.head(job.id()), scope.guard(this::headChanged)));
-      watches.add(store.watch(Paths.job(job.spec().name()), scope.guard(this::readJob)));
+      headWatch = new HeadWatch(scope, blocks, job.id(), this::headChanged);
+      jobWatch = store.watch(Paths.job(job.spec().name()), scope.guard(this::readJob));
       readJob();
     }
   }
@@ -94,7 +96,10 @@ final class LogFollower {
   }
 
   void close() {
-    watches.forEach(Metastore.Watch::cancel);
+    jobWatch.cancel();
+    if (headWatch != null) {
+      headWatch.close();
+    }
   }
 
   private void headChanged() {
@@ -123,6 +128,9 @@ final class LogFollower {
     busy = true;
     busySinceMs = scope.millis();
     stale = false;
+    if (headWatch != null) {
+      headWatch.reads();
+    }
     // The write that ended the job fenced its commits, so a head that is read after it is final.
     boolean findsEnd = !foundEnd && (!reading.follow() || hasEnded(job));
     if (findsEnd && reading.follow() && job.state() == JobState.FAILED) {
@@ -190,6 +198,10 @@ final class LogFollower {
       }
     }
     stale |= next != UNKNOWN && next <= head.committed();
+    // Workers do not know which of their blocks will be in a shard.
+    if (headWatch != null && reading.rows() && reading.shards() == 1 && isNextOf(head)) {
+      headWatch.expectRows();
+    }
     if (!items.isEmpty() && !ended) {
       wanted = false;
       out.accept(items);
@@ -197,6 +209,12 @@ final class LogFollower {
     if (next == UNKNOWN ? foundEnd : next > last) {
       end(failure);
     }
+  }
+
+  private boolean isNextOf(Head head) {
+    return next == UNKNOWN
+        ? head.shownCommitted(job.traits().iterates()) + 1 == reading.fromBatch()
+        : next == head.committed() + 1;
   }
 
   private void add(Manifest manifest, List<Item> items) {
@@ -210,7 +228,7 @@ final class LogFollower {
         pieces.add(new Item.Stored(manifest.blocks().get(i), manifest.batch()));
       }
       if (manifest.rows().length > 0 && reading.shard() == 0) {
-        pieces.add(new Item.Rows(manifest.rows()));
+        pieces.add(new Item.Rows(manifest.rows(), null));
       }
     }
     if (through < zero) {
@@ -241,6 +259,7 @@ final class LogFollower {
   private void end(@Nullable TaktException cause) {
     if (!ended) {
       ended = true;
+      close();
       out.accept(List.of(new Item.End(cause)));
     }
   }

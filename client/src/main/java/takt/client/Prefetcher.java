@@ -145,7 +145,7 @@ final class Prefetcher {
           blocks.get(
               stored.block(),
               bytes -> {
-                slot.item = new Item.Rows(ByteBufUtil.getBytes(bytes));
+                slot.item = new Item.Rows(ByteBufUtil.getBytes(bytes), stored.block());
                 bytes.release();
                 slot.request = null;
                 requests--;

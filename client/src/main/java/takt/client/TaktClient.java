@@ -128,6 +128,19 @@ public final class TaktClient implements AutoCloseable {
   }
 
   /**
+   * Has a job's new rows pushed to this client while {@code wait} runs, and for a moment after. A
+   * reader that is opened then finds them here. One that follows its job needs no such call.
+   */
+  public void expectRows(long jobId, Runnable wait) {
+    Blocks.Request expecting = world.call(() -> blocks.expect(jobId));
+    try {
+      wait.run();
+    } finally {
+      world.loop().execute(expecting::cancel);
+    }
+  }
+
+  /**
    * A job's checkpoints, lineage and code as they stand now.
    *
    * @param notices hears what a call has long been waiting for

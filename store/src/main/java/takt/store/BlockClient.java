@@ -2,6 +2,7 @@ package takt.store;
 
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import takt.base.Network;
 import takt.base.Post;
@@ -16,12 +17,16 @@ public final class BlockClient implements Blocks {
   private final Routes routes;
   private final Uploads uploads;
   private final Downloads downloads;
+  private final Pushes pushes;
+  private final Subscriptions subscriptions;
   private Placement placement = new Placement(Roster.EMPTY);
 
   public BlockClient(World world, Post post) {
     routes = new Routes(world);
     uploads = new Uploads(world, post, routes, placement);
     downloads = new Downloads(world, post, routes, placement);
+    pushes = new Pushes(world.loop(), post);
+    subscriptions = new Subscriptions(world.loop(), post, routes, placement, downloads::pushed);
   }
 
   @Override
@@ -31,6 +36,7 @@ public final class BlockClient implements Blocks {
       routes.use(placement);
       uploads.use(placement);
       downloads.use(placement);
+      subscriptions.use(placement);
     }
   }
 
@@ -43,12 +49,26 @@ public final class BlockClient implements Blocks {
           "%s has %d bytes, and a block holds at most %d; split it"
               .formatted(id, sizeBytes, MAX_BLOCK_BYTES));
     }
-    return uploads.start(new BlockRef(id, sizeBytes, Checksum.of(bytes)), bytes, durable, copied);
+    BlockRef ref = new BlockRef(id, sizeBytes, Checksum.of(bytes));
+    Request put = uploads.start(ref, bytes.retain(), durable, copied);
+    pushes.offer(id, bytes);
+    bytes.release();
+    return put;
   }
 
   @Override
   public Request get(BlockRef ref, Consumer<ByteBuf> found) {
     return downloads.start(ref, found);
+  }
+
+  @Override
+  public Request expect(long job) {
+    return subscriptions.expect(job);
+  }
+
+  @Override
+  public Request onPush(long job, BiConsumer<BlockRef, byte[]> listener) {
+    return subscriptions.listen(job, listener);
   }
 
   @Override

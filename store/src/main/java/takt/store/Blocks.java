@@ -2,6 +2,7 @@ package takt.store;
 
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import takt.base.Roster;
 
@@ -32,6 +33,23 @@ public interface Blocks {
   Request get(BlockRef ref, Consumer<ByteBuf> found);
 
   /**
+   * Says that a reader has all of a job's committed output, and waits for more. Until soon after
+   * this is cancelled, workers push the job's output here as they store it, and a {@link #get} of
+   * such a block needs no fetch.
+   */
+  default Request expect(long job) {
+    return Request.NONE;
+  }
+
+  /**
+   * Tells of each block of a job that is pushed here. It may never be committed, and counts only if
+   * a manifest names this very reference. The bytes are shared, and must not be changed.
+   */
+  default Request onPush(long job, BiConsumer<BlockRef, byte[]> listener) {
+    return Request.NONE;
+  }
+
+  /**
    * The blocks that {@link #get} has asked every worker in reach for, in vain, and still waits for.
    * Output comes last.
    */
@@ -56,8 +74,10 @@ public interface Blocks {
    */
   int shelfOf(int seat, long turn);
 
-  /** A put or get under way. */
+  /** A call that is under way. */
   interface Request {
+    Request NONE = () -> {};
+
     /** No callback comes after this. */
     void cancel();
   }

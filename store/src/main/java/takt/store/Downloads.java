@@ -1,10 +1,13 @@
 package takt.store;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -25,23 +28,29 @@ import takt.store.Messages.NotHere;
 import takt.store.Messages.Seek;
 
 /**
- * A client's gets. Each tries its own node and then the holders, one after another. Then it
- * searches, in rounds that back off: first around the shelf's home, then among all workers. That a
- * worker lacks a block proves nothing, so a get never gives up. Output that nobody has is asked to
- * be made again.
+ * A client's gets. Unless its block is pushed here, each tries its own node and then the holders,
+ * one after another. Then it searches, in rounds that back off: first around the shelf's home, then
+ * among all workers. That a worker lacks a block proves nothing, so a get never gives up. Output
+ * that nobody has is asked to be made again.
  */
 final class Downloads {
   /** How much is being fetched from holders at once. Further gets wait their turn. */
   private static final long WINDOW_BYTES = 32 << 20;
 
   private static final int LEAST_COST_BYTES = 128 << 10;
+
+  /** The next holder is asked after this long, and the time that all open fetches should take. */
   private static final long HEDGE_MS = 30;
+
   private static final long ASSUMED_BYTES_PER_MS = 100_000;
+  private static final int ASSUMED_OVERHEAD_BYTES = 8 << 10;
 
   private final Loop loop;
   private final Post post;
   private final Routes routes;
   private final Map<Long, Download> byTicket = new LinkedHashMap<>();
+  private final Map<BlockRef, List<Download>> byRef = new HashMap<>();
+  private final EarlyBlocks early;
   private final Set<Download> queue = new LinkedHashSet<>();
 
   /** Addresses that let a fetch wait and have not delivered since. They are tried last. */
@@ -53,12 +62,14 @@ final class Downloads {
   private Placement placement;
   private long nextTicket;
   private long windowBytes;
+  private long movingBytes;
 
   Downloads(World world, Post post, Routes routes, Placement placement) {
     this.loop = world.loop();
     this.post = post;
     this.routes = routes;
     this.placement = placement;
+    early = new EarlyBlocks(loop);
     nextTicket = world.random().nextLong();
     post.on(Fetched.class, (from, m) -> with(m.ticket(), d -> d.fetched(from, m)));
     post.on(Remaking.Progress.class, (from, m) -> with(m.ticket(), d -> d.remaking = m.sentence()));
@@ -67,11 +78,28 @@ final class Downloads {
   }
 
   Blocks.Request start(BlockRef ref, Consumer<ByteBuf> found) {
+    byte[] bytes = early.find(ref);
+    if (bytes != null) {
+      Handover handover = new Handover(bytes, found);
+      loop.execute(handover);
+      return handover;
+    }
     Download download = new Download(ref, found);
     byTicket.put(download.ticket, download);
+    byRef.computeIfAbsent(ref, unused -> new ArrayList<>(1)).add(download);
     queue.add(download);
     admit();
     return download;
+  }
+
+  /** Takes a block that has come unasked, and matches this reference. */
+  void pushed(BlockRef ref, byte[] bytes) {
+    early.add(ref, bytes);
+    for (List<Download> open = byRef.get(ref); open != null; open = byRef.get(ref)) {
+      Download download = open.get(0);
+      download.cancel();
+      download.found.accept(Unpooled.wrappedBuffer(bytes));
+    }
   }
 
   void use(Placement next) {
@@ -114,6 +142,30 @@ final class Downloads {
     }
   }
 
+  /** A get whose block is here already. */
+  private static final class Handover implements Blocks.Request, Runnable {
+    private final byte[] bytes;
+    private final Consumer<ByteBuf> found;
+    private boolean cancelled;
+
+    Handover(byte[] bytes, Consumer<ByteBuf> found) {
+      this.bytes = bytes;
+      this.found = found;
+    }
+
+    @Override
+    public void run() {
+      if (!cancelled) {
+        found.accept(Unpooled.wrappedBuffer(bytes));
+      }
+    }
+
+    @Override
+    public void cancel() {
+      cancelled = true;
+    }
+  }
+
   private final class Download implements Blocks.Request {
     private final long ticket = nextTicket++;
     private final BlockRef ref;
@@ -142,6 +194,8 @@ final class Downloads {
     public void cancel() {
       if (byTicket.remove(ticket) != null) {
         timer.cancel();
+        byRef.computeIfPresent(
+            ref, (same, open) -> open.remove(this) && open.isEmpty() ? null : open);
         queue.remove(this);
         boolean wasFirst = searchesFirst();
         searching.remove(this);
@@ -167,6 +221,7 @@ final class Downloads {
     void begin() {
       costBytes = Math.max(LEAST_COST_BYTES, ref.sizeBytes());
       windowBytes += costBytes;
+      movingBytes += ASSUMED_OVERHEAD_BYTES + (long) ref.sizeBytes();
       listHolders();
       advanceIn(0);
     }
@@ -227,7 +282,7 @@ final class Downloads {
       awaited = sources.poll();
       if (awaited != null) {
         post.send(awaited, new Fetch(ticket, ref));
-        long hedgeMs = HEDGE_MS + Math.max(windowBytes, ref.sizeBytes()) / ASSUMED_BYTES_PER_MS;
+        long hedgeMs = HEDGE_MS + Math.max(movingBytes, ref.sizeBytes()) / ASSUMED_BYTES_PER_MS;
         advanceIn(hedgeMs << Math.min(rounds, 5));
         return;
       }
@@ -280,6 +335,7 @@ final class Downloads {
 
     private void leaveWindow() {
       windowBytes -= costBytes;
+      movingBytes -= costBytes == 0 ? 0 : ASSUMED_OVERHEAD_BYTES + (long) ref.sizeBytes();
       costBytes = 0;
       admit();
     }

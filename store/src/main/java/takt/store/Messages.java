@@ -43,6 +43,23 @@ final class Messages {
 
   record NotHere(long ticket) {}
 
+  /**
+   * Asks for a job's new output, for a few seconds.
+   *
+   * @param receivedBytes the {@code sentBytes} of the last push that came, or 0
+   */
+  record Follow(long job, long receivedBytes) {}
+
+  /** Answers a push that is no longer wanted. */
+  record Unfollow(long job) {}
+
+  /**
+   * Output that may never be committed.
+   *
+   * @param sentBytes a running count of the job's pushes to this follower
+   */
+  record Pushed(BlockId id, long sentBytes, ByteBuf bytes) {}
+
   /** Answered by {@link Here}, or not at all. */
   record Seek(long ticket, BlockRef ref) {}
 

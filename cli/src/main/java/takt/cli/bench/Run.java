@@ -102,8 +102,7 @@ public final class Run implements Watched, AutoCloseable {
   }
 
   private void follow(boolean rows) {
-    try {
-      RowDigest digest = rows ? new RowDigest(reader) : null;
+    try (RowDigest digest = rows ? new RowDigest(reader) : null) {
       for (Batch batch = reader.next(); batch != null; batch = reader.next()) {
         if (digest != null && digest.ofCurrentBatch() != batch.digest()) {
           problem("the rows of batch " + batch.number() + " do not add up to its digest");

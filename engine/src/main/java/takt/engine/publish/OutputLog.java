@@ -3,9 +3,9 @@ package takt.engine.publish;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import takt.base.Metastore;
 import takt.engine.job.JobRecord;
 import takt.engine.log.Head;
+import takt.engine.log.HeadWatch;
 import takt.engine.log.LogReader;
 import takt.engine.meta.Meta;
 import takt.engine.meta.Paths;
@@ -18,7 +18,7 @@ final class OutputLog {
   private final LogReader log;
   private final JobRecord job;
   private final long firstBatch;
-  private final Metastore.Watch watch;
+  private final HeadWatch watch;
   private @Nullable Runnable onChange;
   private long changes;
 
@@ -28,7 +28,7 @@ final class OutputLog {
     this.firstBatch = firstBatch;
     meta = new Meta(scope);
     log = new LogReader(scope, blocks, job.id());
-    watch = scope.world().metastore().watch(Paths.head(job.id()), scope.guard(this::changed));
+    watch = new HeadWatch(scope, blocks, job.id(), this::changed);
   }
 
   /**
@@ -37,8 +37,10 @@ final class OutputLog {
    */
   void read(long batch, Consumer<List<Output>> answer) {
     long changesBefore = changes;
+    watch.reads();
     Runnable later =
         () -> {
+          watch.expectRows();
           if (changes == changesBefore) {
             onChange = () -> read(batch, answer);
           } else {
@@ -70,7 +72,7 @@ final class OutputLog {
   }
 
   void close() {
-    watch.cancel();
+    watch.close();
   }
 
   private void read(long batch, long zero, Consumer<List<Output>> answer, Runnable later) {

@@ -94,7 +94,7 @@ final class ReadRoutes {
 
   private void batches(Request request) throws IOException {
     boolean json = wantsJson(request);
-    try (JobReader reader = open(request, range(request).withoutRows())) {
+    try (JobReader reader = open(request, range(request, false).withoutRows())) {
       if (json) {
         writeBatches(reader, new BufferedOutputStream(request.stream(JSON_LINES)));
       } else {
@@ -124,7 +124,7 @@ final class ReadRoutes {
 
   private void rows(Request request) throws IOException {
     boolean json = wantsJson(request);
-    Reading reading = range(request);
+    Reading reading = range(request, true);
     try (Turns.Turn turn = readers.take();
         JobReader reader = open(request, reading)) {
       OutputSchema output = reader.output(request.path("output"));
@@ -156,7 +156,7 @@ final class ReadRoutes {
   }
 
   /** Settles which batches the answer holds, and says so in its headers. */
-  private Reading range(Request request) {
+  private Reading range(Request request, boolean withRows) {
     long asked = request.number("from_batch", -1, Long.MAX_VALUE);
     long through = request.number("through_batch", Long.MAX_VALUE, Long.MAX_VALUE);
     long waitMs = request.number("wait_ms", 0, MAX_WAIT_MS);
@@ -165,7 +165,12 @@ final class ReadRoutes {
     long from = asked < 0 ? spec.firstBatch() : asked;
     JobStatus job = lookUp(() -> recentStatus(name));
     if (waitMs > 0 && !LongPolls.isOver(job, from)) {
-      polls.await(name, from, Duration.ofMillis(waitMs));
+      Runnable wait = () -> polls.await(name, from, Duration.ofMillis(waitMs));
+      if (withRows) {
+        client.expectRows(spec.id(), wait);
+      } else {
+        wait.run();
+      }
       job = lookUp(() -> recentStatus(name));
     }
     if (from < spec.firstBatch()) {

@@ -25,6 +25,9 @@ public final class Reader {
   /** A block that retention has removed is waited for without end, so a read starts over. */
   private static final long PATIENCE_MS = 4_000;
 
+  /** It fetches for this long, then has rows pushed to it for as long, and so on. */
+  private static final long SPAN_MS = 8_000;
+
   private final Ledger ledger;
   private long next;
   private String waitingFor = "its start";
@@ -83,6 +86,9 @@ public final class Reader {
         Violation.unless(!batches.manifests().isEmpty(), () -> Reader.this + ", and got nothing");
         fetch(job, batches.manifests(), 0);
         return;
+      }
+      if (result instanceof LogReader.NotYet && scope.millis() / SPAN_MS % 2 == 1) {
+        blocks.expect(job.id()).cancel();
       }
       if (result instanceof LogReader.Trimmed trimmed) {
         next = trimmed.head().firstKept();

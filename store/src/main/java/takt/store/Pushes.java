@@ -1,0 +1,125 @@
+package takt.store;
+
+import io.netty.buffer.ByteBuf;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import takt.base.Loop;
+import takt.base.Post;
+import takt.base.Post.Route;
+import takt.store.Messages.Follow;
+import takt.store.Messages.Pushed;
+import takt.store.Messages.Unfollow;
+
+/**
+ * Sends the output that this node stores to its job's followers, ahead of the commit. Nothing waits
+ * for a push and none is repeated: a follower fetches what it has not got.
+ */
+final class Pushes {
+  /** A follower that has not confirmed this much gets no more. */
+  static final long WINDOW_BYTES = 1 << 20;
+
+  static final long LEASE_MS = 5000;
+
+  private static final int MAX_BLOCK_BYTES = 8 << 20;
+
+  /** A block goes out in slices, a millisecond apart, so that the job's messages pass between. */
+  private static final int SLICE_FOLLOWERS = 4;
+
+  private static final int SLICE_BYTES = 256 << 10;
+
+  /** A later push would cross the follower's fetch, so those who followed last get none. */
+  private static final int SLICES = 8;
+
+  private static final class Follower {
+    Route route;
+    long sentBytes;
+    long receivedBytes;
+    long untilMs;
+
+    Follower(Route route) {
+      this.route = route;
+    }
+
+    boolean hasRoom() {
+      return sentBytes - receivedBytes < WINDOW_BYTES;
+    }
+  }
+
+  private final Loop loop;
+  private final Post post;
+
+  /** By job and address, in the order in which they began to follow. */
+  private final Map<Long, Map<String, Follower>> followers = new HashMap<>();
+
+  Pushes(Loop loop, Post post) {
+    this.loop = loop;
+    this.post = post;
+    post.on(Follow.class, this::follow);
+    post.on(
+        Unfollow.class,
+        (from, m) -> followers.getOrDefault(m.job(), new HashMap<>()).remove(from.address()));
+    post.onBroken((address, refused) -> followers.values().forEach(all -> all.remove(address)));
+  }
+
+  /** The bytes are only lent. They leave after what the current task sends. */
+  void offer(BlockId id, ByteBuf bytes) {
+    Map<String, Follower> all = followers.get(id.job());
+    if (all != null
+        && id.kind() == BlockId.Kind.OUTPUT
+        && !id.isSubstitute()
+        && bytes.readableBytes() <= MAX_BLOCK_BYTES) {
+      List<Follower> ready = all.values().stream().filter(Follower::hasRoom).toList();
+      ByteBuf kept = bytes.retainedSlice();
+      loop.execute(() -> sendSlice(id, kept, ready.iterator(), SLICES));
+    }
+  }
+
+  private void sendSlice(BlockId id, ByteBuf bytes, Iterator<Follower> rest, int slicesLeft) {
+    long sizeBytes = bytes.readableBytes();
+    for (int i = 0; i < SLICE_FOLLOWERS && i * sizeBytes < SLICE_BYTES && rest.hasNext(); i++) {
+      Follower follower = rest.next();
+      if (follower.hasRoom()) {
+        follower.sentBytes += sizeBytes;
+        post.send(follower.route, new Pushed(id, follower.sentBytes, bytes));
+      }
+    }
+    if (rest.hasNext() && slicesLeft > 1) {
+      loop.schedule(1, () -> sendSlice(id, bytes, rest, slicesLeft - 1));
+    } else {
+      bytes.release();
+    }
+  }
+
+  private void follow(Route from, Follow message) {
+    if (!followers.containsKey(message.job())) {
+      loop.schedule(LEASE_MS, () -> dropLapsed(message.job()));
+    }
+    Follower follower =
+        followers
+            .computeIfAbsent(message.job(), job -> new LinkedHashMap<>())
+            .computeIfAbsent(from.address(), address -> new Follower(from));
+    long receivedBytes = message.receivedBytes();
+    if (receivedBytes < follower.receivedBytes || receivedBytes > follower.sentBytes) {
+      follower.sentBytes = receivedBytes; // One of the two has begun anew.
+    }
+    follower.receivedBytes = receivedBytes;
+    follower.route = from;
+    // A window that lost pushes keep shut is forgotten with the lease.
+    if (follower.hasRoom()) {
+      follower.untilMs = loop.millis() + LEASE_MS;
+    }
+  }
+
+  private void dropLapsed(long job) {
+    Map<String, Follower> all = followers.getOrDefault(job, new HashMap<>());
+    all.values().removeIf(follower -> follower.untilMs <= loop.millis());
+    if (all.isEmpty()) {
+      followers.remove(job);
+    } else {
+      loop.schedule(LEASE_MS / 5, () -> dropLapsed(job));
+    }
+  }
+}
