@@ -1,0 +1,37 @@
+# Saying why a job stands still
+
+**Problem.** At 0dc1a56 a job could stop for good while its status said "running". One of four workers that lost its links to
+the brokers stopped all commits for the 120 s that we waited, and a sink that was down for 30 s showed nowhere. The leader
+had a short reason for a few cases, and only the status page showed it.
+
+## Who knows the reason
+
+| option | verdict |
+| --- | --- |
+| Each part reports its own waits | It gives the best sentences, but a part that stops in silence is the one that does not report. |
+| The leader watches progress and guesses | It misses nothing, but can only say "the workers". |
+| **Both** | A reason that a node has held for 2 s comes first. Otherwise the leader speaks once the log or the sink has not moved. |
+
+The second half paid at once. Within an hour the simulator's check, "the job moves or says why not", and the sentence "waits for its
+sink" had shown three stalls of the new publisher that reported nothing themselves.
+
+**How clients hear it.** We first meant to store the sentence in the metastore, which `takt status` reads anyway. But a full
+or silent metastore is one of the reasons, and a stored sentence outlives its leader. So a client asks the leader with one
+message, beside the pings, and words the case of no leader itself.
+
+## A worker that alone cannot reach the source
+
+| option | verdict |
+| --- | --- |
+| Move its key groups away, as for a starved machine | A move is limited in bytes, so it takes several attempts, and none of them commits. |
+| **Count it as lost to this job** | It needs no new path: the worker's session reads as absent, and the usual rebuild runs. |
+| Let it back after a time | Each wrong return stalls the job for 4 s again. |
+| **Let it back once it can do the read that it was stuck on** | It needs nothing new of a source. Asking for the partition count would pass with one broker of three in reach. |
+
+The same cut now costs about 4 s without a commit, and the rows are exact.
+
+A partition without a leader looks the same as a cut-off worker, and the blame then follows the partition. So the wait is 15 s
+where many complain, and at least half of the workers always stay.
+
+**Wrong guesses.** The simulator found that a resumed job waited 4 s for the excluded worker to "load". And a job of one worker
+whose committer could not reach the metastore chose that same worker for ever; it is now excluded in the same way.
