@@ -16,6 +16,7 @@ from .judge import judge
 from .record import TIMED_JOB, Ledger
 from .recorder import Recorder
 from .reread import reread
+from .stock import StockBrokers
 
 
 def parse() -> argparse.Namespace:
@@ -29,6 +30,8 @@ def parse() -> argparse.Namespace:
     add("--workers", type=int, default=5, help="of the cluster that a whole run starts")
     add("--calm", type=int, default=40, help="seconds before the first fault; for 'record', before the side jobs")
     add("--made-by", help="an earlier build's takt command, which starts the cluster and the jobs")
+    add("--stock-kafka", type=Path, metavar="JARS", help="a folder with Kafka's jars, to run instead of Takt's brokers")
+    add("--twin", choices=("on", "off"), help="for the jobs that are submitted; by default Takt chooses")
     add("--busy-machine", action="store_true", help="report latency and catch-up, but do not fail on them")
     add("--keep", action="store_true", help="keep the folder of a whole run even if it passes")
     add("--record", type=Path, help="the record's folder; every step needs it")
@@ -54,7 +57,8 @@ def report(record: Path, options: argparse.Namespace) -> bool:
 def whole_run(options: argparse.Namespace) -> bool:
     folder = Path(tempfile.mkdtemp(prefix="takt-check-"))
     print(f"seed {options.seed}, in {folder}", file=sys.stderr)
-    faults = LocalFaults(options.made_by or options.takt, folder / "cluster", options.workers, options.seed)
+    stock = StockBrokers(options.stock_kafka, folder / "brokers") if options.stock_kafka else None
+    faults = LocalFaults(options.made_by or options.takt, folder / "cluster", options.workers, options.seed, stock)
     try:
         faults.up()
         record_under_faults(faults, folder / "record", options)
@@ -70,7 +74,8 @@ def record_under_faults(faults: LocalFaults, record: Path, options: argparse.Nam
     status = status_of(faults.takt, faults.folder)
     addresses = [node["address"].split(":") for node in status["nodes"] if node["role"] == "coordinator"]
     urls = [f"http://{host}:{int(port) + 1}" for host, port in addresses]
-    cluster = Cluster(faults.takt, faults.folder, status["kafka"], urls)
+    brokers = faults.stock.addresses if faults.stock else status["kafka"]
+    cluster = Cluster(faults.takt, faults.folder, brokers, urls, options.twin, bool(options.made_by))
     recorder = Recorder(cluster, record, options.seed, options.kafka_rate, options.store_rate)
     ledger = Ledger(record / "faults")
     try:
@@ -81,6 +86,7 @@ def record_under_faults(faults: LocalFaults, record: Path, options: argparse.Nam
         if options.made_by:
             change_build(faults, ledger, recorder, options.takt)
         faults.storm(ledger)
+        faults.two_leaders_in_a_row(ledger)
         faults.damage_files(ledger)
         faults.retire_a_worker(ledger)
         recorder.finish()
@@ -125,7 +131,7 @@ def main() -> bool:
         return whole_run(options)
     if options.step == "judge":
         return report(options.record, options)
-    cluster = Cluster(options.takt, options.cluster, options.brokers, options.coordinators.split(","))
+    cluster = Cluster(options.takt, options.cluster, options.brokers, options.coordinators.split(","), options.twin)
     if options.step == "record":
         record_only(cluster, options)
     else:

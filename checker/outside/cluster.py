@@ -22,13 +22,18 @@ class Answer(NamedTuple):
 
 @dataclass(frozen=True)
 class Cluster:
+    """`has_transactions` says that an earlier build has written the sinks' first rows."""
+
     takt: str
     folder: Path
     brokers: str
     coordinators: list[str]
+    twin: str | None = None
+    has_transactions: bool = False
 
     def command(self, verb: str, *args: str) -> list[str]:
-        return [self.takt, verb, "--cluster", str(self.folder), *args]
+        twin = ["--twin", self.twin] if self.twin and verb == "submit" else []
+        return [self.takt, verb, "--cluster", str(self.folder), *args, *twin]
 
     def run(self, verb: str, *args: str) -> bytes:
         return subprocess.run(self.command(verb, *args), stdout=subprocess.PIPE, check=True,
@@ -60,15 +65,16 @@ class Cluster:
         return settings
 
     def consumer(self, topic: str, *flags: str) -> list[str]:
-        """A read_committed consumer that prints partition, offset, timestamp and value."""
+        """A consumer that prints partition, offset, timestamp and value."""
+        isolation = "read_committed" if self.has_transactions else "read_uncommitted"
         settings = self.kafka_settings() | {
-            "isolation.level": "read_committed", "auto.offset.reset": "error", "fetch.wait.max.ms": "20",
+            "isolation.level": isolation, "auto.offset.reset": "error", "fetch.wait.max.ms": "20",
             "fetch.error.backoff.ms": "50", "socket.timeout.ms": "3000"}
         options = [word for key, value in settings.items() for word in ("-X", f"{key}={value}")]
         return ["kcat", "-C", "-E", "-q", "-t", topic, "-o", "beginning", "-f", "%p %o %T %s\n",
                 *options, *flags]
 
-    def ask(self, url: str, method: str, path: str, body: bytes | None = None) -> Answer:
+    def ask(self, url: str, method: str, path: str, body: bytes | None = None, key: str = "") -> Answer:
         """Waits long enough for a frozen coordinator to wake up and answer."""
         place = urlsplit(url)
         connection = http.client.HTTPConnection(place.netloc, timeout=30)
@@ -77,8 +83,9 @@ class Cluster:
             context.check_hostname = False
             connection = http.client.HTTPSConnection(place.netloc, timeout=30, context=context)
         secret = (self.folder / "secret").read_text().strip()
+        headers = {"Authorization": f"Bearer {secret}"} | ({"Idempotency-Key": key} if key else {})
         try:
-            connection.request(method, path, body, {"Authorization": f"Bearer {secret}"})
+            connection.request(method, path, body, headers)
             answer = connection.getresponse()
             return Answer(answer.status, answer.read().decode(),
                           {name.lower(): value for name, value in answer.getheaders()})

@@ -4,16 +4,13 @@ import random
 from pathlib import Path
 
 
-def data_files(role: str, disk: Path) -> list[Path]:
-    """Of a broker, each log's newest segment: damage elsewhere may need an operator, as docs/kafka.md says."""
-    if role == "kafka":
-        return sorted({path.parent: path for path in sorted(disk.glob("data/*/*/*.log"))}.values())
+def data_files(disk: Path) -> list[Path]:
     return sorted(path for path in (disk / "data").rglob("*") if path.is_file())
 
 
-def harm(kind: str, role: str, disk: Path, draw: random.Random) -> list[str]:
+def harm(kind: str, disk: Path, draw: random.Random) -> list[str]:
     """Harms half of the files."""
-    files = data_files(role, disk)
+    files = data_files(disk)
     action = {"flipped-bits": flip_bit, "missing-files": remove}[kind]
     return [action(path, draw) for path in draw.sample(files, (len(files) + 1) // 2)]
 

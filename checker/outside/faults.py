@@ -14,25 +14,34 @@ from pathlib import Path
 from . import damage
 from .cluster import status_of
 from .record import Entry, Ledger, now_ms
+from .stock import StockBrokers
 
 ROLES = ("worker", "coordinator", "metastore", "kafka")
 KINDS = ("kill", "freeze", "old-disk", "empty-disk")
 DAMAGE = ("flipped-bits", "missing-files")
 # Longer than the promised catch-up, so that it is the others who must catch up.
 TIMED_OUTAGE_SECONDS = 14
+SUCCESSION_SECONDS = 4
 
 
 class LocalFaults:
-    def __init__(self, takt: str, folder: Path, workers: int, seed: int) -> None:
-        self.takt, self.folder, self.workers = takt, folder, workers
+    """With stock brokers, a fault of a broker's disk is only a kill: Takt promises nothing for those disks."""
+
+    def __init__(self, takt: str, folder: Path, workers: int, seed: int, stock: StockBrokers | None) -> None:
+        self.takt, self.folder, self.workers, self.stock = takt, folder, workers, stock
         self.copies = folder.with_name("old-disks")
         self.random = random.Random(seed)
 
     def up(self) -> None:
         subprocess.run([self.takt, "cluster", "up", "--dir", str(self.folder), "--workers", str(self.workers),
-                        "--kafka", "3", "--cores", "1"], check=True, timeout=600, stdout=subprocess.DEVNULL)
+                        "--cores", "1", *([] if self.stock else ["--kafka", "3"])],
+                       check=True, timeout=600, stdout=subprocess.DEVNULL)
+        if self.stock:
+            self.stock.up()
 
     def down(self) -> None:
+        if self.stock:
+            self.stock.down()
         subprocess.run([self.takt, "cluster", "down", "--dir", str(self.folder)], check=True, timeout=120)
 
     def timed_outages(self, ledger: Ledger) -> None:
@@ -53,6 +62,23 @@ class LocalFaults:
         for role in ROLES:
             self._round(ledger, [("full-disk", self._pick(role))], 8)
         time.sleep(5)
+
+    def two_leaders_in_a_row(self, ledger: Ledger) -> None:
+        """Each role's leader is frozen. Its successor is killed as the first wakes, still believing that it leads."""
+        first = [self._pick(role) for role in ROLES[1:]]
+        others = [node for node in self._nodes() if node not in first]
+        at_ms = now_ms()
+        for node in first:
+            os.kill(node["pid"], signal.SIGSTOP)
+        time.sleep(SUCCESSION_SECONDS)
+        leading = {node["id"] for node in status_of(self.takt, self.folder)["nodes"] if node["leader"]}
+        second = [max((node for node in others if node["role"] == role), key=lambda node: node["id"] in leading)
+                  for role in ROLES[1:]]
+        ledger.add(at_ms=at_ms, until_ms=now_ms(), what=", ".join(f"freeze {node['id']}" for node in first),
+                   roles=list(ROLES[1:]))
+        for node in first:
+            os.kill(node["pid"], signal.SIGCONT)
+        self._round(ledger, [("kill", node) for node in second], 5)
 
     def damage_files(self, ledger: Ledger) -> None:
         """On one node of each role: first while the others serve, and then with all of them killed."""
@@ -80,7 +106,7 @@ class LocalFaults:
                              for node in self._nodes()], 1)
 
     def _nodes(self) -> list[Entry]:
-        nodes: list[Entry] = status_of(self.takt, self.folder)["nodes"]
+        nodes: list[Entry] = status_of(self.takt, self.folder)["nodes"] + (self.stock.nodes() if self.stock else [])
         if ended := [node["id"] for node in nodes if node["pid"] is None]:
             raise RuntimeError(f"{', '.join(ended)} ended without a fault; see stderr.log in {self.folder}")
         return nodes
@@ -92,6 +118,8 @@ class LocalFaults:
         return next((node for node in nodes if node["leader"]), drawn)
 
     def _round(self, ledger: Ledger, faults: list[tuple[str, Entry]], outage_s: float) -> None:
+        faults = [("kill" if self.stock and node["role"] == "kafka" and kind != "freeze" else kind, node)
+                  for kind, node in faults]
         names = [f"{kind} {node['id']}" for kind, node in faults]
         print(time.strftime("%T"), ", ".join(names), file=sys.stderr)
         at_ms = now_ms()
@@ -121,7 +149,7 @@ class LocalFaults:
             subprocess.run(["cp", "-a", disk, copy], check=True)
         elif kind in DAMAGE:
             with self.folder.with_name("damage").open("a") as notes:
-                notes.writelines(f"{now_ms()} {note}\n" for note in damage.harm(kind, node["role"], disk, self.random))
+                notes.writelines(f"{now_ms()} {note}\n" for note in damage.harm(kind, disk, self.random))
         elif kind != "kill":
             for log in disk.glob("*.log"):
                 shutil.copy(log, self.copies / f"{node['id']}.{now_ms()}.{log.name}")

@@ -98,6 +98,21 @@ def judge_acknowledgements(verdict: Verdict, log: dict[Place, Logged], produced:
     verdict.note(3, "records " + "; ".join(f"{what}: {count:,}" for what, count in sorted(tally.items())))
 
 
+def judge_keys(verdict: Verdict, ingests: list[Entry]) -> None:
+    """That each request is in the log once is judged with all other input."""
+    keyed = [request for request in ingests if request.get("key")]
+    answers: dict[str, str] = {}
+    for request in keyed:
+        if request["status"] == 422:
+            verdict.breach(3, f"{request['key']} was refused as another request's key")
+        if request["status"] == 200 and answers.setdefault(request["key"], request["answer"]) != request["answer"]:
+            verdict.breach(3, f"{request['key']} got {answers[request['key']]}, and then {request['answer']}")
+    if not answers:
+        verdict.breach(3, "no request with a key was acknowledged, so keys are not tested")
+    unsure = sum(request["status"] not in (200, *NOTHING_STORED) for request in keyed)
+    verdict.note(3, f"{len(answers):,} requests with keys were sent {len(keyed):,} times; {unsure:,} left a doubt")
+
+
 def stamped_by_a_wrong_clock(log: dict[Place, Logged], ingests: list[Entry], faults: list[Entry]) -> set[bytes]:
     """The records that a coordinator ingested once a clock was wrong, and stamped ahead of their request."""
     starts_ms = [fault["at_ms"] for fault in faults if fault.get("skew_ms")]
@@ -110,7 +125,7 @@ def stamped_by_a_wrong_clock(log: dict[Place, Logged], ingests: list[Entry], fau
 
 def cut_into_batches(verdict: Verdict, log: dict[Place, Logged], rows: Iterable[str], origin_ms: int,
                      late_by_status: int, maybe_ahead: set[bytes]) -> list[Input]:
-    """Gives each record the batch that its row names, since a late record's batch depends on timing.
+    """Gives each record the batch that its row names, since the stored cuts decide a late record's batch.
 
     All others must be in the batch of their partition's highest timestamp so far. The timestamps of
     `maybe_ahead` are from a wrong clock, and may or may not have been ignored.

@@ -7,7 +7,8 @@ from pathlib import Path
 
 from . import inputs, leaders, outputs, remade_judge, retention_judge, side_judge
 from .fraud import BATCH_MS
-from .record import JOBS, KAFKA_JOB, STORE_JOB, Entry, entries, job_of, timed_lines
+from .record import (BACKFILL_JOB, JOBS, KAFKA_JOB, SHARDED_TOPICS, SINK_TOPICS, STORE_JOB, Entry, entries, job_of,
+                     timed_lines)
 from .timing import Sample, judge_timing
 from .verdict import Verdict
 
@@ -30,6 +31,10 @@ def _requests(folder: Path, kind: str) -> list[Entry]:
     return [request for request in entries(folder / "http") if request["kind"] == kind]
 
 
+def _summary(folder: Path) -> Entry:
+    return next(entries(folder / "summary.json"))
+
+
 def _judge_leaders(folder: Path) -> Verdict:
     verdict = Verdict()
     leaders.judge_epochs(verdict, _requests(folder, "leader"), list(entries(folder / "faults")))
@@ -40,10 +45,13 @@ def _judge_leaders(folder: Path) -> Verdict:
 
 def _judge_run(folder: Path, timing_binds: bool) -> Verdict:
     verdict = Verdict()
-    summary, faults = json.loads((folder / "summary.json").read_text()), list(entries(folder / "faults"))
+    summary, faults = _summary(folder), list(entries(folder / "faults"))
     for reader, status in summary["exits"].items():
         if status:
             verdict.breach(2, f"the reader of {reader} ended with status {status}")
+    if not summary.get("has_transactions") and not any(fault.get("skew_ms") for fault in faults):
+        for sink, topics in (("sink", SINK_TOPICS), ("shards", SHARDED_TOPICS)):
+            outputs.judge_order_of_sending(verdict, [folder / f"{sink}.{view}.final" for view in topics])
     verdict.note(2, f"{len(faults)} rounds of faults in {(summary['ended_ms'] - summary['started_ms']) // 1000} s")
     judge_timing(verdict, "Kafka to Kafka", _kafka_samples(folder), summary, faults, timing_binds)
     judge_timing(verdict, "synthetic log to store, each batch's oldest record", _store_samples(folder), summary,
@@ -62,11 +70,15 @@ def _judge_kafka_job(folder: Path) -> Verdict:
     log = inputs.read_log(folder / f"{KAFKA_JOB}.input")
     inputs.judge_acknowledgements(verdict, log, entries(folder / "produced"), _requests(folder, "ingest"),
                                   list(entries(folder / "renamed")))
+    inputs.judge_keys(verdict, _requests(folder, "ingest"))
     origin_ms = outputs.batches_of(folder / f"{KAFKA_JOB}.batches.final")[0].closed_at_ms - BATCH_MS
     rows = chain.from_iterable(outputs.rows_of_read(folder / f"{KAFKA_JOB}.{output}.{reading}", output, False)
                                for output in outputs.COLUMNS for reading in READINGS)
     maybe_ahead = inputs.stamped_by_a_wrong_clock(log, _requests(folder, "ingest"), list(entries(folder / "faults")))
-    expected = outputs.plain_loop(inputs.cut_into_batches(verdict, log, rows, origin_ms, job["late"], maybe_ahead), job)
+    records = inputs.cut_into_batches(verdict, log, rows, origin_ms, job["late"], maybe_ahead)
+    if not _summary(folder).get("has_transactions"):  # The first release stored no cuts.
+        _judge_backfill(verdict, folder, job, records)
+    expected = outputs.plain_loop(records, job)
     _judge_reads(verdict, folder, job, expected)
     for reading in READINGS:
         for output in outputs.COLUMNS:
@@ -74,6 +86,14 @@ def _judge_kafka_job(folder: Path) -> Verdict:
             outputs.judge_rows(verdict, path.name, outputs.rows_of_topic(path, output), expected.rows[output])
         outputs.judge_markers(verdict, folder / f"sink.batches.{reading}", job["committed_batch"], expected)
     return verdict
+
+
+def _judge_backfill(verdict: Verdict, folder: Path, job: Entry, records: list[outputs.Input]) -> None:
+    """It must put each record in the batch that the live job chose. It has the default weights."""
+    batches = outputs.batches_of(folder / f"{BACKFILL_JOB}.batches")
+    outputs.judge_batches(verdict, batches, batches, job | {"name": BACKFILL_JOB},
+                          outputs.plain_loop(records, {"parameters": []}))
+    verdict.note(1, f"{BACKFILL_JOB}: {len(batches):,} batches were compared with the live job's")
 
 
 def _judge_reads(verdict: Verdict, folder: Path, job: Entry, expected: outputs.Expected) -> None:

@@ -11,6 +11,7 @@ Entry = dict[str, Any]
 
 KAFKA_JOB = "check-kafka"
 STORE_JOB = "check-store"
+BACKFILL_JOB = "check-backfill"
 JOBS = (KAFKA_JOB, STORE_JOB)
 VIEWS = ("decisions", "rejects", "batches")
 INPUT_TOPIC = "check-in"

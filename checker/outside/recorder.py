@@ -7,6 +7,7 @@ import subprocess
 import threading
 import time
 from functools import partial
+from itertools import count
 from pathlib import Path
 from typing import Callable
 
@@ -57,7 +58,8 @@ class Recorder:
         self.readers: list[Tap] = []
         self.consumers: list[Tap] = []
         self.http = Ledger(folder / "http")
-        self.summary: Entry = {"seed": seed, "kafka_rate": kafka_rate, "store_rate": store_rate}
+        self.summary: Entry = {"seed": seed, "kafka_rate": kafka_rate, "store_rate": store_rate,
+                               "has_transactions": cluster.has_transactions}
         (folder / "profile.json").write_text(profile(seed, store_rate))
         self.produced, self.renamed = Ledger(folder / "produced"), Ledger(folder / "renamed")
         self.side_jobs = SideJobs(cluster, folder, seed)
@@ -77,6 +79,8 @@ class Recorder:
         self._spawn(partial(self._produce, 5, self.kafka_rate // 2))
         for index, url in enumerate(cluster.coordinators):
             self._start_http_clients(url, index)
+        if not cluster.has_transactions:
+            self._start_keyed_clients()
 
     def start_side_jobs(self) -> None:
         self.side_jobs.start()
@@ -90,6 +94,7 @@ class Recorder:
         self.cluster = self.side_jobs.cluster = cluster
         self._start_readers()
         self.retention.change_build(cluster)
+        self._start_keyed_clients()
 
     def finish(self) -> None:
         """Stops sending, waits for the jobs to take it all in, and stops them, which ends their readers."""
@@ -176,17 +181,35 @@ class Recorder:
         self._repeat(7, steer)
         self._repeat(0.2, lambda: self._ask("leader", url, "GET", "/metrics", None))
 
-    def _repeat(self, pause_s: float, work: Callable[[], None]) -> None:
+    def _start_keyed_clients(self) -> None:
+        """Two clients send the same requests to all coordinators in turn, each until it has a 200."""
+        def send_all(first: int) -> None:
+            traffic, urls = Traffic(self.seed, 20), self.cluster.coordinators
+            for number in count():
+                body = b"\n".join(traffic.transaction(start_ms + 200 * number) for _ in range(20))
+                for turn in count(first):
+                    if self.stopping.wait(max(0.05, (start_ms + 200 * number - now_ms()) / 1000)):
+                        return
+                    if self._ask("ingest", urls[turn % len(urls)], "POST", f"/v1/ingest/{KAFKA_JOB}", body,
+                                 f"request-{number}") == 200:
+                        break
+
+        start_ms = now_ms()
+        for first in range(2):
+            self._spawn(partial(send_all, first))
+
+    def _repeat(self, pause_s: float, work: Callable[[], object]) -> None:
         def loop() -> None:
             while not self.stopping.wait(pause_s):
                 work()
         self._spawn(loop)
 
-    def _ask(self, kind: str, url: str, method: str, path: str, body: bytes | None) -> None:
+    def _ask(self, kind: str, url: str, method: str, path: str, body: bytes | None, key: str = "") -> int:
         sent_ms = now_ms()
-        status, answer, _ = self.cluster.ask(url, method, path, body)
+        status, answer, _ = self.cluster.ask(url, method, path, body, key)
         if kind == "leader" and status == 200:
             answer = json.dumps({name: int(float(value)) for name, value
                                  in re.findall(r"^takt_(leader|epoch) (\S+)$", answer, re.MULTILINE)})
         self.http.add(kind=kind, url=url, path=path, sent_ms=sent_ms, answered_ms=now_ms(),
-                      body=(body or b"").decode(), status=status, answer=answer)
+                      body=(body or b"").decode(), key=key, status=status, answer=answer)
+        return status

@@ -5,9 +5,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from .cluster import Cluster
-from .record import (BRIEF_JOB, EXPORTED_JOBS, FIT_JOB, HEIR_BATCHES, INPUT_TOPIC, JOBS, KAFKA_JOB, REPLAYED_JOBS,
-                     SHARDED_TOPICS, SIDE_VIEWS, SINK_TOPICS, STORE_JOB, TALLY_JOB, TIMED_JOB, VIEWS, Entry, Ledger,
-                     entries, job_of, log_of)
+from .record import (BACKFILL_JOB, BRIEF_JOB, EXPORTED_JOBS, FIT_JOB, HEIR_BATCHES, INPUT_TOPIC, JOBS, KAFKA_JOB,
+                     REPLAYED_JOBS, SHARDED_TOPICS, SIDE_VIEWS, SINK_TOPICS, STORE_JOB, TALLY_JOB, TIMED_JOB, VIEWS,
+                     Entry, Ledger, entries, job_of, log_of)
 from .side_jobs import PATIENCE_SECONDS, REFIT, source_of
 
 CALM_JOB = "check-calm"
@@ -26,6 +26,7 @@ def reread(cluster: Cluster, folder: Path) -> None:
     with ThreadPoolExecutor(4) as pool:
         list(pool.map(_save, commands.values(), [folder / name for name in commands]))
         for task in [pool.submit(_dump_logs, cluster, folder), pool.submit(_run_without_faults, cluster, folder),
+                     pool.submit(_backfill, cluster, folder),
                      *(pool.submit(_replay, cluster, folder, job) for job in REPLAYED_JOBS),
                      *(pool.submit(_try_out, cluster, folder, export) for export in _some_exports(folder))]:
             task.result()
@@ -40,6 +41,11 @@ def _dump_logs(cluster: Cluster, folder: Path) -> None:
 def _run_without_faults(cluster: Cluster, folder: Path) -> None:
     _run_through(cluster, CALM_JOB, job_of(folder, TIMED_JOB)["committed_batch"], folder / f"{TIMED_JOB}.calm",
                  str(folder.resolve() / "timed.jar"), "--source", log_of(folder, "profile") + "?paced=false")
+
+
+def _backfill(cluster: Cluster, folder: Path) -> None:
+    _run_through(cluster, BACKFILL_JOB, job_of(folder, KAFKA_JOB)["committed_batch"],
+                 folder / f"{BACKFILL_JOB}.batches", "fraud", "--source", cluster.address(INPUT_TOPIC))
 
 
 def _replay(cluster: Cluster, folder: Path, job: str) -> None:

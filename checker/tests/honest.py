@@ -10,8 +10,8 @@ from typing import Iterable
 from outside import refit, tally, timed
 from outside.fraud import BATCH_MS, Transaction, decode
 from outside.outputs import COLUMNS, Expected, Input, plain_loop
-from outside.record import (BRIEF_JOB, EXPORTED_JOBS, FIT_JOB, HEIR_BATCHES, KAFKA_JOB, REPLAYED_JOBS, STORE_JOB,
-                            TALLY_JOB, TIMED_JOB, Entry, times_of)
+from outside.record import (BACKFILL_JOB, BRIEF_JOB, EXPORTED_JOBS, FIT_JOB, HEIR_BATCHES, KAFKA_JOB, REPLAYED_JOBS,
+                            STORE_JOB, TALLY_JOB, TIMED_JOB, Entry, times_of)
 from outside.traffic import Traffic
 
 BATCHES = 400
@@ -37,6 +37,7 @@ def write(folder: Path) -> None:
     for job in jobs:
         _reads(folder, job["name"], plain_loop(inputs, job))
     _sink(folder, plain_loop(inputs, jobs[0]))
+    shutil.copy(folder / f"{KAFKA_JOB}.batches.final", folder / f"{BACKFILL_JOB}.batches")
 
     _json(folder / "produced", ({"due_ms": batch * BATCH_MS, "value": value.decode("latin-1"), "error": 0,
                                  "partition": 0, "offset": batch, "answered_ms": batch * BATCH_MS + 9, "in_flight": 1}
@@ -52,8 +53,8 @@ def write(folder: Path) -> None:
                                 {"job": TALLY_JOB, "verb": "upgrade", "status": 0}])
     last = BATCHES - 1
     _json(folder / "http", [
-        _request("ingest", "a", 100, values[-1].decode(),
-                 {"partition": 0, "first_offset": last, "last_offset": last}),
+        *(_request("ingest", url, 100, values[-1].decode(),
+                   {"partition": 0, "first_offset": last, "last_offset": last}) | {"key": "k"} for url in "ab"),
         _request("weights", "a", 4900, json.dumps(WEIGHTS), {"from_batch": 50}),
         _request("leader", "a", 1000, "", {"leader": 1, "epoch": 3}),
         _request("leader", "b", 36_000, "", {"leader": 1, "epoch": 4})])

@@ -101,7 +101,19 @@ class DoctoredRecords(unittest.TestCase):
         self.expect(3, [live_and_final], drop)
 
     def test_a_refused_record_in_the_log_is_found(self) -> None:
-        self.expect(3, ["http"], replace(b'"status": 200', b'"status": 429'))
+        self.expect(3, ["http"], lambda lines: [
+            line.replace(b'"status": 200', b'"status": 429') if b"ingest" in line else line for line in lines])
+
+    def test_a_repeated_request_with_another_answer_is_found(self) -> None:
+        self.expect(3, ["http"], replace(rb'first_offset\\": 399', rb'first_offset\\": 398'))
+        self.expect(3, ["http"], replace(b'"status": 200', b'"status": 422'))
+
+    def test_a_backfill_that_cuts_otherwise_is_found(self) -> None:
+        self.expect(1, ["check-backfill.batches"], replace(b"\n20,1,", b"\n20,2,"))
+        self.expect(2, ["check-backfill.batches"], lambda lines: lines[:-1])
+
+    def test_a_row_that_was_sent_after_a_later_batch_is_found(self) -> None:
+        self.expect(2, ["sink.rejects.final", "shards.bursts.final"], replace(b"^0 0 0 ", b"0 0 5 "))
 
     def test_a_run_whose_producer_gave_up_does_not_pass(self) -> None:
         self.expect(3, ["produced"], lambda lines: lines[:99] + [
