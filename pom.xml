@@ -11,6 +11,7 @@
   <modules>
     <module>api</module>
     <module>base</module>
+    <module>fuzzer</module>
     <module>runtime</module>
     <module>store</module>
     <module>engine</module>
@@ -43,6 +44,7 @@
     <dependencies>
       <dependency><groupId>dev.takt</groupId><artifactId>takt-api</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.takt</groupId><artifactId>takt-base</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>dev.takt</groupId><artifactId>takt-fuzzer</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.takt</groupId><artifactId>takt-runtime</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.takt</groupId><artifactId>takt-store</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.takt</groupId><artifactId>takt-engine</artifactId><version>${project.version}</version></dependency>

@@ -25,5 +25,10 @@
       <groupId>org.ow2.asm</groupId>
       <artifactId>asm-tree</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.takt</groupId>
+      <artifactId>takt-fuzzer</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

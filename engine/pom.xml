@@ -25,5 +25,10 @@
       <artifactId>takt-connectors</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.takt</groupId>
+      <artifactId>takt-fuzzer</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -35,5 +35,10 @@
       <version>1.5.38</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.takt</groupId>
+      <artifactId>takt-fuzzer</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -24,5 +24,10 @@
       <groupId>dev.takt</groupId>
       <artifactId>takt-jobs</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.takt</groupId>
+      <artifactId>takt-fuzzer</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

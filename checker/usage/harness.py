@@ -16,7 +16,8 @@ from outside.outputs import Expected, Input, plain_loop
 from outside.record import Entry
 from outside.traffic import Traffic
 
-TAKT = os.environ.get("TAKT", str(Path(__file__).resolve().parents[2] / "takt"))
+ROOT = Path(__file__).resolve().parents[2]
+TAKT = os.environ.get("TAKT", str(ROOT / "takt"))
 RECORDS = 50
 
 
@@ -79,9 +80,10 @@ class ClusterTest(unittest.TestCase):
         self.assertEqual([[str(batch), str(expected.records[batch]), expected.digest(batch)]
                           for batch in sorted(expected.records)], [line[:3] for line in self.batches(name)])
 
-    def messy_files(self, name: str, batch_ms: int = BATCH_MS) -> tuple[str, Expected]:
+    @classmethod
+    def messy_files(cls, name: str, batch_ms: int = BATCH_MS) -> tuple[str, Expected]:
         """Returns the source's address. Partitions 0 and 2 are empty; offset 3 of partitions 1 and 3 is junk."""
-        folder = self.scratch / name
+        folder = cls.scratch / name
         (folder / "skipped.csv").mkdir(parents=True)
         (folder / "notes.txt").write_text("not input")
         traffic = Traffic(1, 1)

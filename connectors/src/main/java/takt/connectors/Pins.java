@@ -30,7 +30,9 @@ public final class Pins {
   /** Reads this version or an earlier one, whose missing keys are then zero, false or null. */
   public static <T extends Record> T read(String pinned, int version, Class<T> type)
       throws IOException {
-    ObjectNode object = JSON.readValue(pinned, ObjectNode.class);
+    if (!(JSON.readTree(pinned) instanceof ObjectNode object)) {
+      throw new IOException("a stored " + type.getSimpleName() + " is not a JSON object");
+    }
     JsonNode found = object.remove("version");
     if (found == null || found.asInt() < 1 || found.asInt() > version) {
       throw new IOException(

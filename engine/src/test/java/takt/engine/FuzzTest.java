@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.platform.commons.support.ReflectionSupport;
 import takt.base.DamagedException;
 import takt.base.StoredFormat;
 import takt.base.Wire;
@@ -22,6 +23,8 @@ import takt.engine.plan.Heartbeat;
 import takt.engine.plan.Layout;
 import takt.engine.plan.Start;
 import takt.engine.shuffle.Frame;
+import takt.fuzzer.Fuzzer;
+import takt.store.Remaking;
 
 /** Mangles the engine's stored records and messages. */
 @Timeout(120)
@@ -48,8 +51,14 @@ class FuzzTest {
                 Progress.class,
                 Heartbeat.class,
                 Layout.class),
+            Stream.of(Remaking.Progress.class, hidden("Partners$News"), hidden("Reach$Question")),
             Stream.of(Control.class.getClasses()).filter(Class::isRecord))
         .flatMap(types -> types);
+  }
+
+  private static Class<?> hidden(String publishersMessage) {
+    return ReflectionSupport.tryToLoadClass("takt.engine.publish." + publishersMessage)
+        .getOrThrow(IllegalStateException::new);
   }
 
   @ParameterizedTest

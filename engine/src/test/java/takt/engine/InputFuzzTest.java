@@ -13,7 +13,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -22,6 +21,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import takt.api.connector.Decoder;
 import takt.connectors.format.DecodeException;
 import takt.connectors.format.Format;
+import takt.fuzzer.Fuzzer;
 
 /** Mangles records as producers and files give them. Unlike all else, these have no checksum. */
 @Timeout(600)
@@ -37,31 +37,7 @@ class InputFuzzTest {
 
   record Flat(long id, short small, byte tiny, @Nullable String note) {}
 
-  private static final List<byte[]> HOSTILE =
-      Stream.concat(
-              Fuzzer.hex("ffffff7f ffffffff 00000010 c0 eda080 efbbbf 00").stream(),
-              Stream.of(
-                      "\"",
-                      "\\",
-                      "\\u",
-                      "\\ud800",
-                      ",",
-                      "\n",
-                      "null",
-                      "-",
-                      ".",
-                      ".0",
-                      "e2",
-                      "e999999999",
-                      "e-999999999",
-                      "9".repeat(19),
-                      "0".repeat(2_000),
-                      "[".repeat(2_000),
-                      "{\"a\":".repeat(2_000))
-                  .map(text -> text.getBytes(UTF_8)))
-          .toList();
-
-  private final Fuzzer fuzzer = new Fuzzer(HOSTILE, Fuzzer.TRACE_BYTES, DecodeException.class);
+  private final Fuzzer fuzzer = new Fuzzer(Fuzzer.TEXT, Fuzzer.TRACE_BYTES, DecodeException.class);
 
   @ParameterizedTest
   @EnumSource

@@ -34,6 +34,7 @@ import takt.api.connector.RecordSink;
 import takt.api.connector.Source;
 import takt.api.connector.SourceReader;
 import takt.connectors.format.Format;
+import takt.fuzzer.Fuzzer;
 import takt.runtime.DamagedDataException;
 import takt.runtime.JobFailedException;
 import takt.runtime.Lane;

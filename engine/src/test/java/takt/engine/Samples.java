@@ -123,10 +123,12 @@ final class Samples {
     RecordComponent[] fields = type.getRecordComponents();
     while (true) {
       try {
-        return type.getConstructor(
-                Arrays.stream(fields).map(RecordComponent::getType).toArray(Class<?>[]::new))
-            .newInstance(
-                Arrays.stream(fields).map(field -> make(field.getGenericType(), random)).toArray());
+        var constructor =
+            type.getDeclaredConstructor(
+                Arrays.stream(fields).map(RecordComponent::getType).toArray(Class<?>[]::new));
+        constructor.setAccessible(true);
+        return constructor.newInstance(
+            Arrays.stream(fields).map(field -> make(field.getGenericType(), random)).toArray());
       } catch (InvocationTargetException e) {
         assertThat(e.getCause()).isInstanceOf(IllegalArgumentException.class);
       } catch (ReflectiveOperationException e) {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,6 +35,7 @@ import takt.api.connector.Source;
 import takt.api.connector.SourceContext;
 import takt.api.connector.SourceReader;
 import takt.connectors.Reading;
+import takt.fuzzer.Fuzzer;
 
 class FilesTest {
   private record Sale(long saleId, String item, byte label) {}
@@ -265,6 +268,54 @@ class FilesTest {
         "a.json", ("[\n" + line + ",\n" + line + "\n]").getBytes(UTF_8), "one object a line");
     assertRefused("a.csv", "sale_id;item\n1,0;a\n2,0;b".getBytes(UTF_8), "'1,0' is not a whole");
     assertRefused("a.csv.gz", Arrays.copyOf(gzip("sale_id,item\n1,a\n"), 20), "cut off");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a.csv", "a.jsonl"})
+  @Timeout(600)
+  void aMangledFileIsReadOrRefused(String name) throws IOException {
+    String text =
+        name.endsWith("csv")
+            ? "\uFEFFSale ID;item;label\r\n1;\"a\n\"\"b\";0\r\n2;é;\r\n"
+            : "{\"saleId\":1,\"item\":\"a\"}\n{\"sale_id\":2,\"item\":\"é\",\"label\":1}\n";
+    Fuzzer fuzzer = new Fuzzer(Fuzzer.TEXT, 4 << 20, IllegalArgumentException.class);
+    Fuzzer.Decoder read =
+        bytes -> {
+          Files.write(folder.resolve(name), bytes);
+          records(open(""));
+        };
+    assertThat(fuzzer.refusals(text.getBytes(UTF_8), Fuzzer.ROUNDS / 4, read)).isPositive();
+  }
+
+  @Test
+  @Timeout(600)
+  void aMangledGzipFileOfTwoMembersGivesAllItsRecordsOrAnError() throws IOException {
+    byte[] first = gzip("sale_id,item\n1,a\n");
+    byte[] second = gzip("2,b\n");
+    byte[] whole = ByteBuffer.allocate(first.length + second.length).put(first).put(second).array();
+    Fuzzer fuzzer =
+        new Fuzzer(Fuzzer.WORDS, 4 << 20, IllegalArgumentException.class, InputLostException.class);
+    Fuzzer.Decoder read =
+        bytes -> {
+          Files.write(folder.resolve("a.csv.gz"), bytes);
+          List<String> found = records(open(""));
+          // Cut just where a member ends, it is a sound file.
+          if (bytes.length != first.length && bytes.length > 0) {
+            assertThat(found).containsExactly("0 0 0 1/a", "0 0 1 2/b");
+          }
+        };
+    assertThat(fuzzer.refusals(whole, Fuzzer.ROUNDS / 4, read)).isPositive();
+  }
+
+  @Test
+  @Timeout(600)
+  void aMangledListOfFilesIsReadOrRefused() throws IOException {
+    var file = new PinnedFile("a.csv", 1, 2, 3, Layout.COMMAS);
+    byte[] whole = new FilesPin("/data", 1, ',', List.of(file)).write().getBytes(UTF_8);
+    Fuzzer fuzzer = new Fuzzer(Fuzzer.TEXT, 1 << 20, IOException.class);
+    assertThat(
+            fuzzer.refusals(whole, Fuzzer.ROUNDS, bytes -> FilesPin.read(new String(bytes, UTF_8))))
+        .isPositive();
   }
 
   private void assertRefused(String name, byte[] content, String cause) throws IOException {

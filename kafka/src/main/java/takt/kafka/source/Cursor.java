@@ -113,7 +113,7 @@ final class Cursor {
   List<Message> advance(PartitionData answer, int leaderEpoch, BufferSupplier buffers) throws Flaw {
     try {
       return unpack(proven(answer), answer, leaderEpoch, buffers);
-    } catch (KafkaException e) {
+    } catch (KafkaException | IllegalArgumentException e) { // The latter for a length near 2^31.
       throw new Flaw("is damaged at offset %d (%s)".formatted(next, e.getMessage()), true);
     }
   }

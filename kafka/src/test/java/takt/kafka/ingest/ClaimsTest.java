@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.HexFormat;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import takt.fuzzer.Fuzzer;
 
 class ClaimsTest {
   private static final long KEPT_MS = Claims.KEPT.toMillis();
@@ -42,6 +43,13 @@ class ClaimsTest {
     assertThat(claims.hasRoom(Claims.KEPT_AT_LEAST.toMillis() + 1)).isTrue();
     claims.apply(Claims.MAX_ENTRIES + 1, claim(3, 12, 1));
     assertThat(claims.find(first.name())).isNull();
+  }
+
+  @Test
+  void aMangledClaimIsReadOrRefused() {
+    Fuzzer fuzzer = new Fuzzer(Fuzzer.WORDS, Fuzzer.TRACE_BYTES, IOException.class);
+    Fuzzer.Decoder read = bytes -> claims.apply(0, Claim.decode(bytes));
+    assertThat(fuzzer.refusals(claim(1, 2, 3).encode(), Fuzzer.ROUNDS, read)).isPositive();
   }
 
   @Test

@@ -10,11 +10,15 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import takt.api.connector.SourceContext;
 import takt.connectors.format.Format;
 import takt.connectors.format.InputField;
+import takt.fuzzer.Fuzzer;
+import takt.server.http.HttpError;
 
 class BodiesTest {
   record Sale(String shopName, int country, double price, boolean paid, List<Long> items) {}
@@ -109,6 +113,21 @@ class BodiesTest {
     assertRefused(true, header + "a,1,true,[],1,234,x\n", "line 2 has 7 values");
     assertRefused(true, header + "a,1,true,[],12", "line 2 has 5 values");
     assertRefused(true, header, "no record");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, CSV", "true, JSON", "false, JSON"})
+  @Timeout(600)
+  void aMangledBodyIsSplitOrRefused(boolean csv, Format topic) {
+    String body =
+        csv
+            ? "\uFEFFpaid;Shop Name;country;price;items\r\ntrue;\"a;\n\"\"b\";40;1.5;[1]\r\n"
+            : "{\"paid\":true,\"shop_name\":\"é\",\"country\":1,\"price\":1,\"items\":[]}\n";
+    List<InputField> fields = fields(Sale.class);
+    Fuzzer fuzzer = new Fuzzer(Fuzzer.TEXT, 1 << 20, HttpError.class);
+    Fuzzer.Decoder split =
+        bytes -> assertThat(Bodies.split(csv, bytes, topic, fields, false)).isNotEmpty();
+    assertThat(fuzzer.refusals(body.getBytes(UTF_8), Fuzzer.ROUNDS, split)).isPositive();
   }
 
   private static void assertRefused(boolean csv, String body, String why) {

@@ -1,6 +1,6 @@
-package takt.engine;
+package takt.fuzzer;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
@@ -8,31 +8,61 @@ import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /**
  * Mangles bytes, and watches a decoder take them. {@code -Dfuzz.rounds=N} runs longer, and {@code
  * -Dfuzz.seed=N} differently.
  */
-final class Fuzzer {
-  interface Decoder {
+public final class Fuzzer {
+  public interface Decoder {
     void decode(byte[] bytes) throws Exception;
   }
 
-  static final int ROUNDS = Integer.getInteger("fuzz.rounds", 1000);
+  public static final int ROUNDS = Integer.getInteger("fuzz.rounds", 1000);
 
   /** Zigzag varints: -1, 2^20, 2^31 - 1, 2^31, 2^63 - 1, and one that never ends. */
-  static final List<byte[]> NUMBERS =
+  public static final List<byte[]> NUMBERS =
       hex("01 80808001 feffffff0f 8080808010 feffffffffffffffff01 ffffffffffffffffffffff");
 
+  /** Big-endian: -1, the highest and lowest int, 2^28, and the highest long. */
+  public static final List<byte[]> WORDS =
+      hex("ffffffff 7fffffff 80000000 10000000 7fffffffffffffff");
+
+  /** What upsets readers of CSV and JSON. */
+  public static final List<byte[]> TEXT =
+      Stream.concat(
+              hex("ffffff7f ffffffff 00000010 c0 eda080 efbbbf 00").stream(),
+              Stream.of(
+                      "\"",
+                      "\\",
+                      "\\u",
+                      "\\ud800",
+                      ",",
+                      "\n",
+                      "null",
+                      "-",
+                      ".",
+                      ".0",
+                      "e2",
+                      "e999999999",
+                      "e-999999999",
+                      "9".repeat(19),
+                      "0".repeat(2_000),
+                      "[".repeat(2_000),
+                      "{\"a\":".repeat(2_000))
+                  .map(text -> text.getBytes(UTF_8)))
+          .toList();
+
   /** Room for the traces of an exception and its causes. */
-  static final long TRACE_BYTES = 128 << 10;
+  public static final long TRACE_BYTES = 128 << 10;
 
   /** One byte can stand for a whole small object. */
   private static final long BYTES_A_BYTE = 128;
 
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
-  final SplittableRandom random = new SplittableRandom(Long.getLong("fuzz.seed", 1));
+  public final SplittableRandom random = new SplittableRandom(Long.getLong("fuzz.seed", 1));
   private final List<byte[]> hostile;
   private final long fixedBytes;
   private final List<Class<?>> damage;
@@ -42,19 +72,21 @@ final class Fuzzer {
    * @param fixedBytes the memory that a decoder may take for any input
    * @param damage the exceptions that it may throw
    */
-  Fuzzer(List<byte[]> hostile, long fixedBytes, Class<?>... damage) {
+  public Fuzzer(List<byte[]> hostile, long fixedBytes, Class<?>... damage) {
     this.hostile = hostile;
     this.fixedBytes = fixedBytes;
     this.damage = List.of(damage);
   }
 
-  static List<byte[]> hex(String words) {
+  private static List<byte[]> hex(String words) {
     return List.of(words.split(" ")).stream().map(HexFormat.of()::parseHex).toList();
   }
 
   /** How many mangled forms of some good bytes a decoder refuses. */
-  int refusals(byte[] whole, int rounds, Decoder decoder) {
-    assertThat(decodes(whole, decoder)).isTrue();
+  public int refusals(byte[] whole, int rounds, Decoder decoder) {
+    if (!decodes(whole, decoder)) {
+      throw new AssertionError("the good bytes are refused");
+    }
     int refused = 0;
     for (int round = 0; round < rounds; round++) {
       refused += decodes(mangle(whole), decoder) ? 0 : 1;
@@ -63,7 +95,7 @@ final class Fuzzer {
   }
 
   /** Fails at any exception but damage, and if too much memory was taken. */
-  boolean decodes(byte[] bytes, Decoder decoder) {
+  public boolean decodes(byte[] bytes, Decoder decoder) {
     long takenBytes = Long.MAX_VALUE;
     long limitBytes = fixedBytes + BYTES_A_BYTE * bytes.length;
     boolean decoded = false;
@@ -81,14 +113,15 @@ final class Fuzzer {
       }
       takenBytes = THREADS.getCurrentThreadAllocatedBytes() - before;
     }
-    assertThat(takenBytes)
-        .as(() -> "memory for " + HexFormat.of().formatHex(bytes))
-        .isLessThanOrEqualTo(limitBytes);
+    if (takenBytes > limitBytes) {
+      throw new AssertionError(
+          takenBytes + " bytes of memory for " + HexFormat.of().formatHex(bytes));
+    }
     return decoded;
   }
 
   /** Replaces a stretch, which may be empty or reach to the end, once or more. */
-  byte[] mangle(byte[] whole) {
+  public byte[] mangle(byte[] whole) {
     int start = random.nextInt(whole.length + 1);
     int end =
         random.nextInt(8) == 0 ? whole.length : Math.min(whole.length, start + random.nextInt(3));

@@ -1,0 +1,30 @@
+package takt.kafka.sink;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import takt.api.connector.ShardProgress;
+import takt.connectors.Pins;
+import takt.fuzzer.Fuzzer;
+
+/** Mangles what a sink reads back. Anyone may have written to its topics. */
+@Timeout(600)
+class SinkFuzzTest {
+  private final Fuzzer fuzzer = new Fuzzer(Fuzzer.TEXT, 1 << 20, IOException.class);
+
+  @Test
+  void aMangledMarkerPlanOrProgressIsReadOrRefused() throws IOException {
+    Plan plan = new Plan(7, List.of(new Plan.Topic("out", 2, 1_000, "lz4")), List.of(3L));
+    assertSomeRefused(plan.write(), bytes -> Plan.read(new String(bytes, UTF_8)));
+    assertSomeRefused(Pins.write(1, new Marker("pay", 1, 2, 3, "0a")), Marker::decode);
+    assertSomeRefused(Pins.write(1, new ShardProgress(5, 4)), OldProgress::decode);
+  }
+
+  private void assertSomeRefused(String whole, Fuzzer.Decoder decoder) {
+    assertThat(fuzzer.refusals(whole.getBytes(UTF_8), Fuzzer.ROUNDS, decoder)).isPositive();
+  }
+}

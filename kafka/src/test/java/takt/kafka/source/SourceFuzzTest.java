@@ -1,0 +1,83 @@
+package takt.kafka.source;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import takt.api.connector.InputLostException;
+import takt.api.connector.Position;
+import takt.fuzzer.Fuzzer;
+
+/** Mangles what a source fetches. */
+@Timeout(600)
+class SourceFuzzTest {
+  private static final List<String> VALUES = List.of("one", "two", "three", "four");
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "lz4", "zstd"})
+  void aMangledAnswerGivesOnlyTrueRecordsOrAFlaw(String codec) {
+    ByteBuffer whole = ByteBuffer.allocate(1_000);
+    for (int offset = 0; offset < VALUES.size(); offset++) {
+      var record = new SimpleRecord(1, VALUES.get(offset).getBytes(UTF_8));
+      whole.put(MemoryRecords.withRecords(offset, Compression.of(codec).build(), record).buffer());
+    }
+    Fuzzer.Decoder read =
+        bytes -> {
+          var answer =
+              new PartitionData()
+                  .setLastStableOffset(VALUES.size())
+                  .setLogStartOffset(0)
+                  .setRecords(MemoryRecords.readableRecords(ByteBuffer.wrap(bytes)));
+          Cursor cursor = new Cursor(0, 0, false, 1 << 20);
+          List<String> found = new ArrayList<>();
+          for (Message message : cursor.advance(answer, 0, BufferSupplier.NO_CACHING)) {
+            assertThat(message.offset()).isEqualTo(found.size());
+            found.add(new String(message.bytes(), message.start(), message.length(), UTF_8));
+          }
+          assertThat(found).isEqualTo(VALUES.subList(0, (int) cursor.offset()));
+        };
+    Fuzzer fuzzer = new Fuzzer(Fuzzer.WORDS, 2 << 20, Cursor.Flaw.class);
+    assertThat(fuzzer.refusals(Utils.toArray(whole.flip()), Fuzzer.ROUNDS, read)).isPositive();
+  }
+
+  @Test
+  void aMangledSealPutsNoRecordInTwoBatchesOrOutOfOrder() {
+    CutRules rules = new CutRules(1_000, 100, 50, 1 << 20, 1_000);
+    Origin origin = new Origin(1_000, 1_000);
+    List<Message> log = new ArrayList<>();
+    for (int offset = 0; offset < 4; offset++) {
+      log.add(new Message(offset, 1_000 + 100 * offset, new byte[1], 0, 1));
+    }
+    Fuzzer.Decoder cut =
+        bytes -> {
+          Position at = new Position(0, 0, 0);
+          DueRecords due = new DueRecords(rules);
+          Sealer sealer = new Sealer(at, rules, due);
+          sealer.add(new Fetches.Fetched(0, log, log.size(), true, 2_000), 2_000);
+          List<Message> entries = List.of(new Message(0, 0, bytes, 0, bytes.length));
+          sealer.add(CutEntry.readAll(entries).stream().map(CutEntry::seal).toList());
+          sealer.add(List.of(new Seal(log.size(), 2_000)));
+          List<Long> offsets = new ArrayList<>();
+          for (long batch = 0; batch < 10 && due.canCut(batch); batch++) {
+            DueRecords.Taken taken = due.cut(batch, at);
+            taken.handTo((offset, value, start, length) -> offsets.add(offset));
+            at = taken.cut().end();
+          }
+          assertThat(offsets).isEqualTo(List.of(0L, 1L, 2L, 3L).subList(0, (int) at.offset()));
+        };
+    new Fuzzer(Fuzzer.WORDS, Fuzzer.TRACE_BYTES, InputLostException.class)
+        .refusals(new CutEntry(new Seal(2, 1_150), origin).toBytes(), Fuzzer.ROUNDS, cut);
+  }
+}
