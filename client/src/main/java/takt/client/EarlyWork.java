@@ -1,6 +1,8 @@
 package takt.client;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -35,6 +37,9 @@ public final class EarlyWork<T> implements AutoCloseable {
 
   private static final int MAX_THREADS = 8;
 
+  /** Blocks that come together are handed over up to this size, since waking a thread is slow. */
+  private static final int BUNDLE_BYTES = 32 << 10;
+
   private final JobReader reader;
   private final ThreadLocal<Function<byte[], T>> work;
   private final ToLongFunction<T> sizeBytes;
@@ -45,6 +50,8 @@ public final class EarlyWork<T> implements AutoCloseable {
   private final NavigableMap<Long, Map<BlockRef, Task>> byBatch = new TreeMap<>();
   private long heldBytes;
   private long oldestBatch;
+  private List<Task> bundle = new ArrayList<>();
+  private long bundleBytes;
 
   /**
    * Starts to work ahead, if the reader follows its job.
@@ -94,7 +101,22 @@ public final class EarlyWork<T> implements AutoCloseable {
         && heldBytes < MAX_BYTES
         && byBatch.computeIfAbsent(batch, b -> new HashMap<>()).putIfAbsent(block, task) == null) {
       task.weigh(Item.OVERHEAD_BYTES + (long) rows.length);
-      threads.execute(task::runIfWanted);
+      bundle.add(task);
+      bundleBytes += rows.length;
+      if (bundleBytes >= BUNDLE_BYTES) {
+        handOver();
+      } else if (bundle.size() == 1) {
+        reader.afterReceiving(this::handOver);
+      }
+    }
+  }
+
+  private synchronized void handOver() {
+    List<Task> tasks = bundle;
+    if (!tasks.isEmpty() && !threads.isShutdown()) {
+      bundle = new ArrayList<>();
+      bundleBytes = 0;
+      threads.execute(() -> tasks.forEach(Task::runIfWanted));
     }
   }
 

@@ -146,6 +146,11 @@ public final class JobReader implements AutoCloseable {
     return rows.bytes();
   }
 
+  /** Runs a task on the loop, once that has read what its sockets hold. */
+  void afterReceiving(Runnable task) {
+    scope.execute(task);
+  }
+
   /** The block whose rows {@link #nextRows} gave last, if they were a block's. */
   @Nullable BlockRef lastBlock() {
     return lastBlock;
