@@ -46,6 +46,9 @@ final class LogFollower {
   /** Whether a fresh head has told how far the log goes for this reading. */
   private boolean foundEnd;
 
+  /** Whether the last read passed on all that was committed. */
+  private boolean hadAll;
+
   private boolean wanted;
   private boolean stale = true;
   private boolean ended;
@@ -140,6 +143,8 @@ final class LogFollower {
         next != UNKNOWN ? next : job.traits().iterates() ? Long.MAX_VALUE : reading.fromBatch();
     if (findsEnd) {
       log.readLatest(batch, result -> answered(result, true));
+    } else if (hadAll) {
+      log.readNext(batch, result -> answered(result, false));
     } else {
       log.read(batch, result -> answered(result, false));
     }
@@ -198,6 +203,7 @@ final class LogFollower {
       }
     }
     stale |= next != UNKNOWN && next <= head.committed();
+    hadAll = next == head.committed() + 1;
     // Workers do not know which of their blocks will be in a shard.
     if (headWatch != null && reading.rows() && reading.shards() == 1 && isNextOf(head)) {
       headWatch.expectRows();

@@ -7,7 +7,10 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import takt.base.Metastore;
 import takt.base.StoredFormat;
+import takt.engine.meta.Countdown;
 import takt.engine.meta.Meta;
 import takt.engine.meta.Paths;
 import takt.engine.meta.Scope;
@@ -62,6 +65,40 @@ public final class LogReader {
             read(Head.FORMAT.decode(found.data()), batch, answer);
           }
         });
+  }
+
+  /**
+   * Like {@link #read}, for a follower that had all batches before this one. It asks for the head
+   * and for the entry that would begin with the batch at once, which saves a round trip.
+   */
+  public void readNext(long batch, Consumer<Result> answer) {
+    String[] paths = {Paths.head(job), Paths.tail(job, batch)};
+    Metastore.@Nullable Found[] found = new Metastore.Found[paths.length];
+    Runnable one = Countdown.of(paths.length, () -> readNext(found[0], found[1], batch, answer));
+    for (int i = 0; i < paths.length; i++) {
+      int index = i;
+      meta.recent(
+          paths[i],
+          entry -> {
+            found[index] = entry;
+            one.run();
+          });
+    }
+  }
+
+  private void readNext(
+      Metastore.@Nullable Found stored, Metastore.@Nullable Found entry, long batch, Consumer<Result> answer) {
+    if (stored == null) {
+      readLatest(batch, answer);
+      return;
+    }
+    Head head = Head.FORMAT.decode(stored.data());
+    long[] tail = head.tail();
+    if (entry != null && tail.length > 0 && tail[tail.length - 1] == batch) {
+      answer.accept(new Batches(head, Segment.FORMAT.decode(entry.data()).manifests()));
+    } else {
+      read(head, batch, answer);
+    }
   }
 
   /** Like {@link #read}, but sees every commit made before the call. */

@@ -21,6 +21,7 @@ final class OutputLog {
   private final HeadWatch watch;
   private @Nullable Runnable onChange;
   private long changes;
+  private boolean hadAll;
 
   /** No output starts before {@code firstBatch}, even if a run of empty batches does. */
   OutputLog(Scope scope, Blocks blocks, JobRecord job, long firstBatch) {
@@ -76,9 +77,9 @@ final class OutputLog {
   }
 
   private void read(long batch, long zero, Consumer<List<Output>> answer, Runnable later) {
-    log.read(
-        zero + batch,
+    Consumer<LogReader.Result> take =
         result -> {
+          hadAll = result instanceof LogReader.NotYet;
           if (result instanceof LogReader.Batches batches) {
             answer.accept(
                 batches.manifests().stream()
@@ -94,7 +95,12 @@ final class OutputLog {
           } else {
             later.run();
           }
-        });
+        };
+    if (hadAll) {
+      log.readNext(zero + batch, take);
+    } else {
+      log.read(zero + batch, take);
+    }
   }
 
   private void changed() {
