@@ -16,6 +16,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import takt.base.Metastore;
 import takt.base.Post;
 import takt.base.Roster;
 import takt.engine.job.JobRecord;
@@ -23,6 +24,7 @@ import takt.engine.job.JobState;
 import takt.engine.job.Parameter;
 import takt.engine.job.Submission;
 import takt.engine.log.Head;
+import takt.engine.meta.Paths;
 import takt.engine.meta.Rosters;
 import takt.platform.Access;
 import takt.platform.RealWorld;
@@ -138,6 +140,16 @@ public final class TaktClient implements AutoCloseable {
     } finally {
       world.loop().execute(expecting::cancel);
     }
+  }
+
+  /**
+   * Calls a listener after each of a job's commits, and at other times. It must not block.
+   *
+   * @return what ends that
+   */
+  public Runnable watchCommits(long jobId, Runnable listener) {
+    Metastore.Watch watch = world.call(() -> world.metastore().watch(Paths.head(jobId), listener));
+    return () -> world.loop().execute(watch::cancel);
   }
 
   /**

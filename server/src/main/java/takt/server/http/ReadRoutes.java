@@ -72,7 +72,7 @@ final class ReadRoutes {
 
   ReadRoutes(TaktClient client) {
     this.client = client;
-    polls = new LongPolls(this::recentStatus);
+    polls = new LongPolls(this::recentStatus, client::watchCommits);
   }
 
   void addTo(Routes routes) {
@@ -165,7 +165,7 @@ final class ReadRoutes {
     long from = asked < 0 ? spec.firstBatch() : asked;
     JobStatus job = lookUp(() -> recentStatus(name));
     if (waitMs > 0 && !LongPolls.isOver(job, from)) {
-      Runnable wait = () -> polls.await(name, from, Duration.ofMillis(waitMs));
+      Runnable wait = () -> polls.await(spec, from, Duration.ofMillis(waitMs));
       if (withRows) {
         client.expectRows(spec.id(), wait);
       } else {
