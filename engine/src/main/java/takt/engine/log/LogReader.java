@@ -87,7 +87,10 @@ public final class LogReader {
   }
 
   private void readNext(
-      Metastore.@Nullable Found stored, Metastore.@Nullable Found entry, long batch, Consumer<Result> answer) {
+      Metastore.@Nullable Found stored,
+      Metastore.@Nullable Found entry,
+      long batch,
+      Consumer<Result> answer) {
     if (stored == null) {
       readLatest(batch, answer);
       return;

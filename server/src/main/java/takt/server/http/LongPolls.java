@@ -86,7 +86,9 @@ final class LongPolls {
         throw new IllegalStateException("nothing interrupts this thread", e);
       }
       news.drainPermits();
-      polls.stream().collect(Collectors.groupingBy(poll -> poll.job.id())).forEach(this::endThoseOver);
+      polls.stream()
+          .collect(Collectors.groupingBy(poll -> poll.job.id()))
+          .forEach(this::endThoseOver);
       endUnneededWatches();
     } while (isNeeded());
   }
