@@ -93,7 +93,10 @@ submit that was refused. Afterwards it is not: that history was late for the liv
 ## Quiet partitions
 
 A fetch says where the partition ends, and its wait is set to end with the grace, so no timer and no admin client is needed. 0dc1a56 gave a busy
-partition three times the grace, to have fewer late records. That went, since a late record no longer changes a backfill.
+partition three times the grace, to have fewer late records. That went, since a late record no longer changes a backfill,
+and the last batch of every burst paid 100 ms for it. More records are late where producers are slow: of 400,000 on an overloaded machine with a
+cold cluster, 93,163 and 197,908 in two runs against 34,976 in one of 0dc1a56. The seals' fsyncs may share the blame. With log-append time, which
+leaves the producers' delay out, under 100 were, even with a frozen broker.
 
 A partition without a leader is waited for. Closing it would let a backfill race through weeks, and make all of that
 partition's history late.
