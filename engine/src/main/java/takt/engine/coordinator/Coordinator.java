@@ -74,6 +74,9 @@ public final class Coordinator {
     post.on(
         Control.LayoutIs.class,
         (from, m) -> inTerm(now -> now.withJob(m.job(), job -> job.layoutIs(m))));
+    post.on(
+        Control.HeldUp.class,
+        (from, m) -> inTerm(now -> now.withJob(m.job(), job -> job.heldUp(m))));
     post.on(Control.Suspect.class, (from, m) -> inTerm(now -> now.suspect(m)));
     post.on(
         Control.StandstillsAsked.class,

@@ -8,7 +8,7 @@ import takt.engine.plan.Reason;
 
 /**
  * The workers that one job goes on without, because they cannot reach an outside system that the
- * others can. To the job they are lost, as dead ones are. They still store blocks, and take part
+ * others can, or are {@link Stragglers}. To the job they are lost, as dead ones are. They still store blocks, and take part
  * again once they no longer complain.
  */
 final class Exclusions {
@@ -43,6 +43,19 @@ final class Exclusions {
     exclusion.leastMs = Math.min(LONGEST_OUT_MS, Math.max(FIRST_OUT_MS, 2 * exclusion.leastMs));
     exclusion.untilMs = nowMs + exclusion.leastMs;
     exclusion.out = true;
+  }
+
+  /** Keeps a worker that is out so until then at least. */
+  void extend(int seat, long untilMs) {
+    Exclusion exclusion = bySeat.get(seat);
+    if (exclusion != null) {
+      exclusion.untilMs = Math.max(exclusion.untilMs, untilMs);
+    }
+  }
+
+  /** Whether a worker is out, or has lately been. */
+  boolean remembers(int seat) {
+    return bySeat.containsKey(seat);
   }
 
   boolean isEmpty() {

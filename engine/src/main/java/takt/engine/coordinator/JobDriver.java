@@ -51,6 +51,7 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
   private final Scope scope;
   private final Crew crew;
   private final Twins twins;
+  private final Stragglers stragglers;
   private final Afterlife afterlife;
   private final Fallback fallback;
   private final Expiry expiry;
@@ -84,6 +85,7 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
     scope = term.scope().child();
     crew = Crew.of(term, this::record);
     twins = new Twins(term, scope, crew, this);
+    stragglers = new Stragglers(term, scope, crew, this::record);
     attempts =
         Math.max(record.fence().attempt(), record.twin() == null ? 0 : record.twin().attempt());
     standstill = new Standstill(term, scope, crew, this::record, this::cause);
@@ -245,6 +247,10 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
     forEachAttempt(Supervision::rosterChanged);
   }
 
+  void heldUp(Control.HeldUp report) {
+    stragglers.heard(report);
+  }
+
   void layoutIs(Control.LayoutIs answer) {
     forEachAttempt(one -> one.layoutIs(answer));
   }
@@ -340,7 +346,7 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
   }
 
   private void review() {
-    if (record.state().isActive() && crew.maybeExclude()) {
+    if (record.state().isActive() && (crew.maybeExclude() || stragglers.review(isCold()))) {
       rosterChanged();
     }
     if (attempt != null) {

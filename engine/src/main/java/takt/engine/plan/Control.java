@@ -3,6 +3,7 @@ package takt.engine.plan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import takt.base.Fence;
+import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
 import takt.store.Floors;
 
@@ -110,4 +111,27 @@ public final class Control {
    *     answer is overdue
    */
   public record Suspect(long job, Fence fence, int reporterSeat, int seat, boolean silent) {}
+
+  /**
+   * The longest delays that batches met at a worker within a second.
+   *
+   * @param workers how many the attempt has
+   * @param pausedMs how long the worker stood still
+   * @param slowMs how long a stage took, or frames from several senders
+   * @param senderSeat the one sender whose frames came late, or -1
+   */
+  public record HeldUp(
+      long job,
+      Fence fence,
+      int workers,
+      int seat,
+      long pausedMs,
+      long slowMs,
+      int senderSeat,
+      long senderMs) {
+    /** A delay of two intervals, or of 200 ms, about makes a batch late. */
+    public static long harmfulMs(JobRecord job) {
+      return 2L * Math.max(100, job.spec().settings().intervalMs());
+    }
+  }
 }

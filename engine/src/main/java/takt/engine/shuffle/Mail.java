@@ -50,6 +50,11 @@ public final class Mail {
     void report(int seat, boolean silent);
   }
 
+  /** Hears how long each frame of a batch was on its way. */
+  public interface Transits {
+    void took(int fromSeat, long ms);
+  }
+
   /**
    * The frames of one key, by their senders' rank.
    *
@@ -69,6 +74,7 @@ public final class Mail {
   private final Doubts doubts;
   private final NavigableMap<Long, Wait> waits = new TreeMap<>();
   private Consumer<byte[]> onNews = body -> {};
+  private Transits transits = (fromSeat, ms) -> {};
   private long forgottenBatches = Keys.NEWS;
   private long forgottenCheckpoints = Keys.FIRST_CHECKPOINT - 1;
   private boolean ticking;
@@ -99,6 +105,10 @@ public final class Mail {
 
   public Routes routes() {
     return routes;
+  }
+
+  public void onTransit(Transits listener) {
+    transits = listener;
   }
 
   /** Sends a frame, to this worker itself if need be. */
@@ -154,6 +164,9 @@ public final class Mail {
     if (wait.add(frame, scope.millis())) {
       Parcels.retain(frame.parcels());
       long tookMs = clock.millis() - frame.sentAtMs();
+      if (frame.key() < Keys.FIRST_CHECKPOINT) {
+        transits.took(routes.seat(frame.sender()), tookMs);
+      }
       boolean linkWasLate = frame.detoured() || tookMs >= Outbox.STALL_MS;
       peers[frame.sender()].lagged(wait.lagMs(scope.millis()) - (linkWasLate ? tookMs : 0));
       wait.slowest =

@@ -156,7 +156,9 @@ final class BatchRun {
 
   private void stageDone(int stage, long startedMs) {
     stagesDone++;
-    sums.took(site.holdup(Holdup.Kind.STAGE, scope.millis() - startedMs, stage));
+    long tookMs = scope.millis() - startedMs;
+    sums.took(site.holdup(Holdup.Kind.STAGE, tookMs, stage));
+    site.delays.computed(tookMs);
     if (stage == 0) {
       listener.read(this, sums.nextInput());
     }

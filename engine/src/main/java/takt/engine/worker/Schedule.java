@@ -257,14 +257,17 @@ final class Schedule implements BatchRun.Listener {
   private void wakeIn(long micros) {
     if (timerFor != next) {
       timerFor = next;
+      long waitMicros = Math.min(micros, 1_000_000);
+      long dueMs = site.scope.millis() + waitMicros / 1000;
       site.scope
           .world()
           .loop()
           .scheduleNanos(
-              1000 * Math.min(micros, 1_000_000),
+              1000 * waitMicros,
               site.scope.guard(
                   () -> {
                     timerFor = -1;
+                    site.delays.paused(site.scope.millis() - dueMs);
                     advanced();
                   }));
     }

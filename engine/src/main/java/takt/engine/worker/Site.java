@@ -38,6 +38,7 @@ final class Site {
   final Mail mail;
   final Tree tree;
   final OutputGate gate;
+  final Delays delays;
 
   /** This worker's key groups, by lane. */
   final BitSet[] groups;
@@ -73,6 +74,8 @@ final class Site {
             node.coordinators()::roster,
             new Routes(layout, seat),
             doubts);
+    delays = new Delays(scope, job, seat, layout.seats().length, node.coordinators()::tellLeader);
+    mail.onTransit(delays::received);
     tree = new Tree(mail);
     gate = new OutputGate(scope, node.clock(), job);
     int keyGroups = layout.laneOfGroup().length;

@@ -166,6 +166,7 @@ final class Storm {
               () -> network.setStraggling(0));
       case SLOW_WORKER ->
           worker.machine().slowDown((double) factor(), later(() -> worker.machine().slowDown(1)));
+      case STUTTER -> later(worker.machine().stutter(Pick.of(random, 150, 400, 600), 100));
       case SLOW_DISK -> during(() -> disk.slowDown((double) factor()), () -> disk.slowDown(1));
       case HUNG_DISK -> hang(worker);
       case FULL_DISK -> fill(worker);

@@ -1,5 +1,6 @@
 package takt.sim.world;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** An address, a disk and a wall clock, which outlive the processes that run there one by one. */
@@ -79,6 +80,28 @@ public final class SimMachine {
   public void thaw() {
     if (process != null) {
       process.thaw();
+    }
+  }
+
+  /**
+   * Freezes and thaws whatever runs here, in turn.
+   *
+   * @return what ends that
+   */
+  public Runnable stutter(long frozenMs, long awakeMs) {
+    AtomicBoolean on = new AtomicBoolean(true);
+    stutterWhile(on, frozenMs, awakeMs);
+    return () -> {
+      on.set(false);
+      thaw();
+    };
+  }
+
+  private void stutterWhile(AtomicBoolean on, long frozenMs, long awakeMs) {
+    if (on.get()) {
+      freeze();
+      sim.after(frozenMs, this::thaw);
+      sim.after(frozenMs + awakeMs, () -> stutterWhile(on, frozenMs, awakeMs));
     }
   }
 

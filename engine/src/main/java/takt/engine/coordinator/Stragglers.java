@@ -1,0 +1,164 @@
+package takt.engine.coordinator;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import takt.base.Roster;
+import takt.engine.coordinator.Evidence.Charge;
+import takt.engine.job.JobRecord;
+import takt.engine.job.JobState;
+import takt.engine.meta.Scope;
+import takt.engine.plan.Control;
+import takt.engine.plan.Heartbeat;
+
+/**
+ * Leaves out of a job the few workers that keep making its batches late, though they answer. To the
+ * job they are lost, so a twin that has one is replaced.
+ */
+final class Stragglers {
+  /** In how many of the last ten seconds a worker must have done harm. */
+  private static final int PAUSED_SECONDS = 3;
+
+  private static final int SLOW_SECONDS = 4;
+
+  /** The same while code is being compiled, or when the last exclusion has not helped. */
+  private static final int DOUBTFUL_SECONDS = 7;
+
+  /** A lane that is this busy may be late by its load. */
+  private static final long BUSY_MICROS_A_SECOND = 450_000;
+
+  private static final int TIMES_THE_MEDIAN = 2;
+  private static final int FEWEST_GROUPS_TO_TELL = 3;
+
+  /** One that is out must answer each ping this soon, for as long as evidence is kept. */
+  private static final long ANSWER_MS = 150;
+
+  private final Term term;
+  private final Scope scope;
+  private final Crew crew;
+  private final Supplier<JobRecord> job;
+  private final Evidence evidence = new Evidence();
+  private final Set<Integer> out = new TreeSet<>();
+
+  /** Whether the job has not yet been calm since a worker was left out. */
+  private boolean onTrial;
+
+  private long troubledAtMs;
+
+  Stragglers(Term term, Scope scope, Crew crew, Supplier<JobRecord> job) {
+    this.term = term;
+    this.scope = scope;
+    this.crew = crew;
+    this.job = job;
+  }
+
+  void heard(Control.HeldUp report) {
+    evidence.add(report, scope.millis());
+  }
+
+  /**
+   * Returns whether more are left out from now on.
+   *
+   * @param cold whether the job's code is new to most workers
+   */
+  boolean review(boolean cold) {
+    JobRecord record = job.get();
+    long nowMs = scope.millis();
+    evidence.keep(fence -> record.state() == JobState.RUNNING && record.names(fence), nowMs);
+    out.removeIf(seat -> !crew.exclusions().has(seat));
+    out.forEach(this::probe);
+    List<Charge> charges = evidence.charges(Control.HeldUp.harmfulMs(record));
+    if (charges.stream().anyMatch(charge -> charge.seconds() >= PAUSED_SECONDS)) {
+      troubledAtMs = nowMs;
+    }
+    onTrial &= nowMs - troubledAtMs < Evidence.WINDOW_MS;
+    List<Charge> guilty =
+        charges.stream()
+            .filter(charge -> crew.sessionOn(charge.seat()) != 0 && isProved(charge, cold))
+            .toList();
+    if (guilty.isEmpty() || out.size() + guilty.size() > mostOut()) {
+      return false;
+    }
+    onTrial = true;
+    guilty.forEach(this::leaveOut);
+    return true;
+  }
+
+  /**
+   * Slowness that comes back on another worker has moved there with the key groups, and would go on
+   * moving.
+   */
+  private boolean isProved(Charge charge, boolean cold) {
+    boolean inVain = onTrial && !crew.exclusions().remembers(charge.seat());
+    if (charge.pausedSeconds() >= (cold || inVain ? DOUBTFUL_SECONDS : PAUSED_SECONDS)) {
+      return true;
+    }
+    // By then a heartbeat has told the load.
+    long heardSeconds = Heartbeat.intervalMs(term.roster().members().size()) / 1000;
+    long needed = cold ? DOUBTFUL_SECONDS : Math.min(DOUBTFUL_SECONDS, SLOW_SECONDS + heardSeconds);
+    return !inVain && charge.seconds() >= needed && !isLateByItsLoad(charge.seat());
+  }
+
+  private boolean isLateByItsLoad(int seat) {
+    long[] own = crew.loadOn(seat).microsPerSecond();
+    List<long[]> others =
+        crew.sessions().keySet().stream()
+            .filter(other -> other != seat)
+            .map(other -> crew.loadOn(other).microsPerSecond())
+            .filter(groups -> groups.length > 0)
+            .toList();
+    long usualLoad = median(others.stream().mapToLong(groups -> Arrays.stream(groups).sum()));
+    long usualGroup = median(others.stream().flatMapToLong(Arrays::stream));
+    boolean busy =
+        Arrays.stream(own).sum() > Math.min(BUSY_MICROS_A_SECOND, TIMES_THE_MEDIAN * usualLoad);
+    // A slow machine is slow at all its key groups, and a hot key's only at one.
+    boolean slowAtAll =
+        own.length >= FEWEST_GROUPS_TO_TELL
+            && median(Arrays.stream(own)) > TIMES_THE_MEDIAN * usualGroup;
+    return busy && !slowAtAll;
+  }
+
+  private static long median(LongStream values) {
+    long[] sorted = values.sorted().toArray();
+    return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
+  }
+
+  /** With more, the cause is likely one that all share. */
+  private int mostOut() {
+    int workers = crew.sessions().size() + out.size();
+    return Math.min(workers / 2, 2 + workers / 25);
+  }
+
+  private void leaveOut(Charge charge) {
+    out.add(charge.seat());
+    crew.exclusions().add(charge.seat(), term.office().clock().millis());
+    String text =
+        "goes on without %s, which %s in %d of the last %d seconds"
+            .formatted(
+                term.roster().member(charge.seat()).id(),
+                charge.pausedSeconds() >= PAUSED_SECONDS ? "paused" : "held batches up",
+                charge.seconds(),
+                Evidence.WINDOW_MS / 1000);
+    term.office().events().add(Insight.Kind.WORKER, job.get().spec().name(), text);
+  }
+
+  /** Keeps a worker out while it is slow to answer, since taking it back would make batches late. */
+  private void probe(int seat) {
+    Roster.Member member = term.roster().member(seat);
+    if (!member.standing().answers()) {
+      return;
+    }
+    long askedAtMs = scope.millis();
+    term.send(seat, new Control.Ping(term.epoch(), 0));
+    scope.after(
+        ANSWER_MS,
+        () -> {
+          if (term.office().sightings().silentMs(member.id()) > scope.millis() - askedAtMs) {
+            crew.exclusions().extend(seat, term.office().clock().millis() + Evidence.WINDOW_MS);
+          }
+        });
+  }
+}

@@ -1,0 +1,113 @@
+package takt.engine.worker;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import takt.engine.job.JobRecord;
+import takt.engine.meta.Scope;
+import takt.engine.plan.Control;
+
+/**
+ * Tells the coordinator, at most once a second, of long delays that batches met at this worker. A
+ * wait for another worker is no such delay. A sound worker has none, and sends nothing.
+ */
+final class Delays {
+  private static final long GATHER_MS = 1000;
+
+  /** A worker that is behind sets no timers for its batches, so its pauses need one of their own. */
+  private static final long PULSE_MS = 50;
+
+  private static final long PULSE_FOR_MS = 3000;
+
+  private final Scope scope;
+  private final JobRecord job;
+  private final int seat;
+  private final int workers;
+  private final Consumer<Control.HeldUp> send;
+  private final long leastMs;
+  private final Map<Integer, Long> lateSenders = new TreeMap<>();
+  private long pausedMs;
+  private long slowMs;
+  private boolean gathering;
+  private boolean pulsing;
+  private long pulseUntilMs;
+
+  Delays(Scope scope, JobRecord job, int seat, int workers, Consumer<Control.HeldUp> send) {
+    this.scope = scope;
+    this.job = job;
+    this.seat = seat;
+    this.workers = workers;
+    this.send = send;
+    // Shorter ones than those that count show whether the others are nearly as badly off.
+    leastMs = Control.HeldUp.harmfulMs(job) / 2;
+  }
+
+  /** A timer has fired this late. */
+  void paused(long ms) {
+    if (gathers(ms)) {
+      pausedMs = Math.max(pausedMs, ms);
+    }
+  }
+
+  /** A stage has taken this long, with its wait for the lanes. */
+  void computed(long ms) {
+    if (gathers(ms)) {
+      slowMs = Math.max(slowMs, ms);
+    }
+  }
+
+  /** A frame has been this long on its way. */
+  void received(int fromSeat, long ms) {
+    if (gathers(ms)) {
+      lateSenders.merge(fromSeat, ms, Math::max);
+    }
+  }
+
+  private boolean gathers(long ms) {
+    if (ms < leastMs) {
+      return false;
+    }
+    pulseUntilMs = scope.millis() + PULSE_FOR_MS;
+    if (!pulsing) {
+      pulse();
+    }
+    if (!gathering) {
+      gathering = true;
+      scope.after(GATHER_MS, this::report);
+    }
+    return true;
+  }
+
+  private void pulse() {
+    long dueMs = scope.millis() + PULSE_MS;
+    pulsing = dueMs < pulseUntilMs;
+    if (pulsing) {
+      scope.after(
+          PULSE_MS,
+          () -> {
+            paused(scope.millis() - dueMs);
+            pulse();
+          });
+    }
+  }
+
+  /** Late frames from several senders are this worker's fault, and those from one the sender's. */
+  private void report() {
+    long linkMs = lateSenders.values().stream().mapToLong(ms -> ms).max().orElse(0);
+    int sender = lateSenders.size() == 1 ? lateSenders.keySet().iterator().next() : -1;
+    send.accept(
+        new Control.HeldUp(
+            job.id(),
+            job.fence(),
+            workers,
+            seat,
+            pausedMs,
+            Math.max(slowMs, sender < 0 ? linkMs : 0),
+            sender,
+            sender < 0 ? 0 : linkMs));
+    lateSenders.clear();
+    pausedMs = 0;
+    slowMs = 0;
+    gathering = false;
+  }
+}
