@@ -190,6 +190,15 @@ final class Inquiries {
     markDown.accept(seat, why);
   }
 
+  /** Makes a worker's quarantine, if it is in one, last this much longer at least. */
+  void prolongQuarantine(int seat, long forMs) {
+    Quarantine last = quarantines.get(seat);
+    if (last != null && term.roster().member(seat).standing() == Roster.Standing.DOWN) {
+      long untilMs = Math.max(last.untilMs(), scope.millis() + forMs);
+      quarantines.put(seat, new Quarantine(untilMs, last.lengthMs()));
+    }
+  }
+
   /** Has a worker answer a new ping before it may return. */
   void awaitEcho(int seat) {
     owed.put(seat, pings + 1);

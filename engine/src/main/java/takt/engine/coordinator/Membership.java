@@ -185,6 +185,17 @@ final class Membership {
     }
   }
 
+  /** The worker stands still so often that it is no good as a holder of blocks either. */
+  void keepsPausing(int seat) {
+    if (answers(seat)) {
+      inquiries.quarantine(seat, "it keeps pausing");
+    }
+  }
+
+  void stillPauses(int seat, long downForMs) {
+    inquiries.prolongQuarantine(seat, downForMs);
+  }
+
   void linkBroke(String address, boolean refused) {
     for (int seat = 0; seat < wanted.size(); seat++) {
       if (wanted.get(seat).address().equals(address)) {

@@ -135,20 +135,24 @@ final class Stragglers {
   private void leaveOut(Charge charge) {
     out.add(charge.seat());
     crew.exclusions().add(charge.seat(), term.office().clock().millis());
+    boolean pauses = charge.pausedSeconds() >= PAUSED_SECONDS;
     String text =
         "goes on without %s, which %s in %d of the last %d seconds"
             .formatted(
                 term.roster().member(charge.seat()).id(),
-                charge.pausedSeconds() >= PAUSED_SECONDS ? "paused" : "held batches up",
+                pauses ? "paused" : "held batches up",
                 charge.seconds(),
                 Evidence.WINDOW_MS / 1000);
     term.office().events().add(Insight.Kind.WORKER, job.get().spec().name(), text);
+    if (pauses) {
+      term.membership().keepsPausing(charge.seat());
+    }
   }
 
   /** Keeps a worker out while it is slow to answer, since taking it back would make batches late. */
   private void probe(int seat) {
     Roster.Member member = term.roster().member(seat);
-    if (!member.standing().answers()) {
+    if (member.standing() == Roster.Standing.GONE) {
       return;
     }
     long askedAtMs = scope.millis();
@@ -158,6 +162,7 @@ final class Stragglers {
         () -> {
           if (term.office().sightings().silentMs(member.id()) > scope.millis() - askedAtMs) {
             crew.exclusions().extend(seat, term.office().clock().millis() + Evidence.WINDOW_MS);
+            term.membership().stillPauses(seat, Evidence.WINDOW_MS);
           }
         });
   }

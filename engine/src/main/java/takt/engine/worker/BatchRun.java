@@ -57,15 +57,18 @@ final class BatchRun {
   private final Listener listener;
   private final BatchSums sums;
   private final long cutAtMs;
+  private final long lateMs;
   private @Nullable List<Parcel> input = List.of();
   private int stagesStarted;
   private int stagesDone;
+  private long stagesMs;
 
   BatchRun(Site site, Phase phase, Step step, int stages, long lateMs, Listener listener) {
     this.site = site;
     this.phase = phase;
     this.step = step;
     this.stages = stages;
+    this.lateMs = lateMs;
     this.listener = listener;
     scope = site.scope.child();
     sums = new BatchSums(stages, site.lanes.count());
@@ -158,7 +161,8 @@ final class BatchRun {
     stagesDone++;
     long tookMs = scope.millis() - startedMs;
     sums.took(site.holdup(Holdup.Kind.STAGE, tookMs, stage));
-    site.delays.computed(tookMs);
+    stagesMs += tookMs;
+    site.delays.computed(stagesMs, lateMs);
     if (stage == 0) {
       listener.read(this, sums.nextInput());
     }

@@ -49,7 +49,6 @@ class StragglersTest {
     assertThat(job(run).twinInStep()).isTrue();
     assertThat(job(run).workers() + job(run).twinWorkers()).isEqualTo(7);
     worker(run, 2).machine().freeze();
-    run.until(300).commits().stream().filter(c -> Runs.Run.latencyMs(c) >= 400).forEach(c -> System.out.println("LATE " + Runs.Run.latencyMs(c) + c.manifest().holdup()));
     assertThat(run.until(300).catchUpMs(sinceMs)).isZero();
   }
 
