@@ -12,6 +12,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import takt.engine.job.Settings;
 import takt.sim.scenario.Drill;
 import takt.sim.scenario.Scenario;
 import takt.sim.scenario.Seed;
@@ -59,6 +60,11 @@ public final class Main implements Callable<Integer> {
   private List<Drill.Event> drill = List.of();
 
   @Option(
+      names = "--twin",
+      description = "With --drill, the job's twins: ${COMPLETION-CANDIDATES} (default: AUTO).")
+  private Settings.Twin twin = Settings.Twin.AUTO;
+
+  @Option(
       names = "--per-host",
       description = "With --drill, how many workers share a host (default: 1).")
   private int perHost = 1;
@@ -90,7 +96,7 @@ public final class Main implements Callable<Integer> {
       Simulation sim = new Simulation(first);
       prepare(sim);
       Shape shape = Shape.of(workers == Scenario.ANY_SIZE ? 600 : workers).onHostsOf(perHost);
-      new Drill(sim, shape, startWithinMs, System.out::println).run(drill);
+      new Drill(sim, shape, startWithinMs, System.out::println).run(drill, twin);
       return 0;
     }
     long startedNanos = System.nanoTime();

@@ -12,11 +12,16 @@ final class Striker {
 
   private static final long CALM_LIMIT_MS = 60_000;
   private static final long CHECKPOINT_POLL_MS = 50;
+  private static final long TWIN_POLL_MS = 200;
+  private static final int STUTTER_PAUSES = 20;
+  private static final long STUTTER_FROZEN_MS = 400;
+  private static final long STUTTER_AWAKE_MS = 100;
 
   /** What can be done to whom. */
   enum Fault {
     KILL_WORKER,
     FREEZE_WORKER,
+    STUTTER_WORKER,
     KILL_COORDINATOR,
     FREEZE_COORDINATOR,
     KILL_METASTORE,
@@ -44,6 +49,8 @@ final class Striker {
   /** The age, in batches, at which a checkpoint was last seen to be replaced; -1 if none was. */
   private long fullAge = -1;
 
+  private boolean hadTwin;
+
   Striker(Rig rig, Run run) {
     this.rig = rig;
     this.run = run;
@@ -51,7 +58,7 @@ final class Striker {
 
   /** Strikes, waits for the catch-up, and heals. False if the job ended too soon. */
   boolean cycle(Fault fault, Moment moment) {
-    String node = settle() ? strike(fault, moment) : null;
+    String node = settle() && awaitTwin() ? strike(fault, moment) : null;
     if (node == null) {
       return false;
     }
@@ -77,7 +84,7 @@ final class Striker {
     JsonNode overview = rig.client().overview();
     String node =
         switch (fault) {
-          case KILL_WORKER, FREEZE_WORKER -> busiestWorker(overview);
+          case KILL_WORKER, FREEZE_WORKER, STUTTER_WORKER -> busiestWorker(overview);
           case KILL_COORDINATOR, FREEZE_COORDINATOR -> rig.leadingCoordinator();
           case KILL_METASTORE, FREEZE_METASTORE -> rig.metastoreLeader();
         };
@@ -102,8 +109,31 @@ final class Striker {
     switch (fault) {
       case KILL_WORKER, KILL_COORDINATOR, KILL_METASTORE -> rig.kill(node);
       case FREEZE_WORKER, FREEZE_COORDINATOR, FREEZE_METASTORE -> rig.freeze(node);
+      case STUTTER_WORKER -> stutter(node);
     }
     return node;
+  }
+
+  private void stutter(String node) {
+    for (int pause = 0; pause < STUTTER_PAUSES; pause++) {
+      rig.freeze(node);
+      Rig.sleep(STUTTER_FROZEN_MS);
+      rig.revive(node);
+      Rig.sleep(STUTTER_AWAKE_MS);
+    }
+  }
+
+  /** A job that has just lost a twin cannot hide another fault. False if the job ended first. */
+  private boolean awaitTwin() {
+    for (long waitedMs = 0; waitedMs < CALM_LIMIT_MS; waitedMs += TWIN_POLL_MS) {
+      JsonNode job = job(rig.client().overview());
+      hadTwin |= job.path("twin_workers").asInt() > 0;
+      if (!hadTwin || job.path("twin_in_step").asBoolean()) {
+        break;
+      }
+      Rig.sleep(TWIN_POLL_MS);
+    }
+    return run.await(() -> true);
   }
 
   /** The checkpoint that counts is oldest just before the next one does; the past tells when. */

@@ -48,7 +48,8 @@ final class Evidence {
 
   /** Drops what is old, or of attempts that have ended. */
   void keep(Predicate<Fence> runs, long nowMs) {
-    entries.removeIf(entry -> nowMs - entry.atMs() > WINDOW_MS || !runs.test(entry.report().fence()));
+    entries.removeIf(
+        entry -> nowMs - entry.atMs() > WINDOW_MS || !runs.test(entry.report().fence()));
   }
 
   /** The worst come first. */

@@ -8,8 +8,8 @@ import takt.engine.plan.Reason;
 
 /**
  * The workers that one job goes on without, because they cannot reach an outside system that the
- * others can, or are {@link Stragglers}. To the job they are lost, as dead ones are. They still store blocks, and take part
- * again once they no longer complain.
+ * others can, or are {@link Stragglers}. To the job they are lost, as dead ones are. They still
+ * store blocks, and take part again once they no longer complain.
  */
 final class Exclusions {
   /** With the rebuild, this keeps a job's catch-up under 10 s. */

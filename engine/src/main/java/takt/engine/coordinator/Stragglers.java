@@ -149,7 +149,9 @@ final class Stragglers {
     }
   }
 
-  /** Keeps a worker out while it is slow to answer, since taking it back would make batches late. */
+  /**
+   * Keeps a worker out while it is slow to answer, since taking it back would make batches late.
+   */
   private void probe(int seat) {
     Roster.Member member = term.roster().member(seat);
     if (member.standing() == Roster.Standing.GONE) {

@@ -117,7 +117,8 @@ public final class Control {
    *
    * @param workers how many the attempt has
    * @param pausedMs how long the worker stood still
-   * @param slowMs how long it delayed a batch by computing, or the time of frames from several senders
+   * @param slowMs how long it delayed a batch by computing, or the time of frames from several
+   *     senders
    * @param senderSeat the one sender whose frames came late, or -1
    */
   public record HeldUp(

@@ -14,7 +14,9 @@ import takt.engine.plan.Control;
 final class Delays {
   private static final long GATHER_MS = 1000;
 
-  /** A worker that is behind sets no timers for its batches, so its pauses need one of their own. */
+  /**
+   * A worker that is behind sets no timers for its batches, so its pauses need one of their own.
+   */
   private static final long PULSE_MS = 50;
 
   private static final long PULSE_FOR_MS = 3000;

@@ -48,6 +48,10 @@ public final class Drill {
     BACKLOG,
     KILL,
     FREEZE,
+    /** One machine stands still once, for 600 ms. */
+    PAUSE,
+    /** One machine stands still for 400 ms in every 500, and 10 s pass. */
+    STUTTER,
     CUT_OFF,
     KILL_TEN,
     FREEZE_TEN,
@@ -65,6 +69,7 @@ public final class Drill {
   private final Trial trial;
   private final SimCluster cluster;
   private final List<Node> struck = new ArrayList<>();
+  private final List<Runnable> stutters = new ArrayList<>();
   private final DrillMeter meter;
 
   /** Starts the cluster's nodes in any order. */
@@ -94,12 +99,15 @@ public final class Drill {
   }
 
   /** Starts the job, and strikes each time that it is on time again. */
-  public void run(List<Event> events) {
+  public void run(List<Event> events, Settings.Twin twin) {
     Traffic traffic = Traffic.steady(cluster.workers().size(), 1_000_000, RECORDS_A_BATCH);
     SimLog log = new SimLog(sim, SimLog.Kind.PACED, traffic, 100, sim.seed());
     log.setCost(BATCH_NANOS / RECORDS_A_BATCH);
     Ledger ledger =
-        trial.submit(new SimJob("fraud", new Fraud(100_000), log, Settings.DEFAULT, 0)).ledger();
+        trial
+            .submit(
+                new SimJob("fraud", new Fraud(100_000), log, Settings.DEFAULT.withTwin(twin), 0))
+            .ledger();
     ledger.allowClockError(150);
     ledger.onCommit(meter::committed);
     report("start");
@@ -147,6 +155,16 @@ public final class Drill {
       }
       case KILL -> strike(1, SimMachine::kill);
       case FREEZE -> strike(1, SimMachine::freeze);
+      case PAUSE -> {
+        SimMachine machine = sound().machine();
+        machine.freeze();
+        sim.runFor(600);
+        machine.thaw();
+      }
+      case STUTTER -> {
+        strike(1, machine -> stutters.add(machine.stutter(400, 100)));
+        sim.runFor(10_000);
+      }
       case CUT_OFF -> strike(1, machine -> sim.network().isolate(List.of(machine)));
       case KILL_TEN -> strike(10, SimMachine::kill);
       case FREEZE_TEN -> strike(10, SimMachine::freeze);
@@ -166,6 +184,8 @@ public final class Drill {
       }
       case RETURN -> {
         sim.network().heal();
+        stutters.forEach(Runnable::run);
+        stutters.clear();
         struck.forEach(node -> node.machine().kill());
         struck.forEach(Node::start);
         struck.clear();

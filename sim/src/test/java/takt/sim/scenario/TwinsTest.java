@@ -113,7 +113,7 @@ class TwinsTest {
     run.sim().metastore().setTurbulence(0.1);
     assertThatThrownBy(run::finish)
         .isInstanceOf(Violation.class)
-        .hasMessageContaining("the head jumped");
+        .hasMessageMatching(".*(the head jumped to batch \\d+|batch \\d+ is out of order)");
   }
 
   @Test
