@@ -106,7 +106,7 @@ class StragglersTest {
     return Runs.insight(run.trial()).events().stream()
         .map(Insight.Event::text)
         .filter(text -> text.startsWith("goes on without "))
-        .map(text -> text.split("[ ,]")[3])
+        .map(text -> text.substring("goes on without ".length(), text.indexOf(',')))
         .toList();
   }
 }
