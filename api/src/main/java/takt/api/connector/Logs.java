@@ -29,8 +29,38 @@ public interface Logs extends AutoCloseable {
    */
   record Entry(byte @Nullable [] key, byte[] value, long batch) {}
 
-  /** The entries that come next after a tip. */
-  record Append(int log, Tip at, List<Entry> entries) {}
+  /** Consecutive entries of one log. */
+  interface Chunk {
+    int count();
+
+    /** About what it takes in memory. */
+    long sizeBytes();
+  }
+
+  /** A chunk that has not been {@linkplain #pack packed}. */
+  record Loose(List<Entry> entries) implements Chunk {
+    /** What the objects around an entry's bytes take. */
+    private static final int ENTRY_BYTES = 64;
+
+    @Override
+    public int count() {
+      return entries.size();
+    }
+
+    @Override
+    public long sizeBytes() {
+      return entries.stream()
+          .mapToLong(e -> (long) ENTRY_BYTES + e.value.length + (e.key == null ? 0 : e.key.length))
+          .sum();
+    }
+  }
+
+  /**
+   * The entries that come next after a tip.
+   *
+   * @param skip how many of the first chunk's lie before the tip
+   */
+  record Append(int log, Tip at, List<Chunk> chunks, int skip) {}
 
   /**
    * Where a row goes that may go anywhere. Small batches stay in one log, where they can share a
@@ -65,6 +95,11 @@ public interface Logs extends AutoCloseable {
 
   /** An entry for the last log. */
   Entry encode(WholeBatch batch);
+
+  /** Does ahead of their turn what a write of these entries would have to, such as to compress. */
+  default List<Chunk> pack(int log, List<Entry> entries) {
+    return List.of(new Loose(entries));
+  }
 
   /**
    * Finds out how far a log is durable. The answer may be stale, and is lower than the known tip if

@@ -4,8 +4,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import takt.base.Metastore;
 import takt.base.Post;
 import takt.base.Post.Route;
+import takt.base.Roster;
+import takt.engine.meta.Meta;
+import takt.engine.meta.Paths;
 import takt.engine.meta.Scope;
 
 /**
@@ -36,6 +41,8 @@ final class Partners {
   private final Supplier<List<String>> workers;
   private final Supplier<List<Tails.End>> ownTips;
   private final Map<Integer, Detour> detours = new TreeMap<>();
+  private List<String> relays = List.of();
+  private long readRosterAtMs = Long.MIN_VALUE;
 
   Partners(
       Scope scope,
@@ -76,11 +83,31 @@ final class Partners {
   }
 
   void ask(int share) {
-    List<String> all = workers.get();
-    post.send(all.get(share), news(share, true));
-    int third = scope.world().random().nextInt(all.size());
-    if (third != share && third != self) {
-      post.send(new Route(all.get(share), all.get(third)), news(share, true));
+    String partner = workers.get().get(share);
+    post.send(partner, news(share, true));
+    List<String> thirds =
+        relays.stream()
+            .filter(each -> !each.equals(partner) && !each.equals(post.address()))
+            .toList();
+    if (!thirds.isEmpty()) {
+      post.send(
+          new Route(partner, thirds.get(scope.world().random().nextInt(thirds.size()))),
+          news(share, true));
+    }
+    if (scope.millis() >= readRosterAtMs) {
+      readRosterAtMs = scope.millis() + DETOUR_MS;
+      new Meta(scope).recent(Paths.ROSTER, this::rosterRead);
+    }
+  }
+
+  /** An attempt may have no third worker of its own. */
+  private void rosterRead(Metastore.@Nullable Found found) {
+    if (found != null) {
+      relays =
+          Paths.ROSTER_FORMAT.decode(found.data()).members().stream()
+              .filter(member -> member.standing().answers())
+              .map(Roster.Member::address)
+              .toList();
     }
   }
 

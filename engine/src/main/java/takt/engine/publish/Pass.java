@@ -3,11 +3,18 @@ package takt.engine.publish;
 import io.netty.buffer.ByteBufUtil;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+import takt.api.connector.Logs;
+import takt.api.connector.Logs.Chunk;
+import takt.api.connector.Logs.Entry;
+import takt.engine.meta.Countdown;
 import takt.engine.meta.Scope;
 import takt.engine.publish.Output.Piece;
 import takt.engine.publish.Workshop.Bench;
@@ -23,6 +30,9 @@ final class Pass {
 
   /** Less is not worth another thread. */
   private static final long BYTES_A_BENCH = 32 << 10;
+
+  /** So many rows are worth a write of their own. */
+  private static final int ROWS_A_WRITE = 20_000;
 
   /** What every pass of a publisher has in common. */
   record Site(Scope scope, Blocks blocks, Workshop shop, Consumer<Throwable> failed) {}
@@ -125,16 +135,54 @@ final class Pass {
   }
 
   private void merge() {
+    Pile all = piles.get(0);
+    List<Pile> others = List.copyOf(piles.subList(1, piles.size()));
+    piles.clear();
     benches
         .get(0)
         .run(
             site.scope(),
             () -> {
-              Pile all = piles.get(0);
-              piles.subList(1, piles.size()).forEach(all::absorb);
-              return new Step(output, all.counts, all.byLog(), all.through(), all.sizeBytes());
+              others.forEach(all::absorb);
+              return all.byLog();
             },
-            done,
+            entries -> pack(entries, all.counts, all.through()),
             site.failed());
+  }
+
+  /** A few rows in a sole log stay loose, so that they can share a write with later batches. */
+  private void pack(Map<Integer, List<Entry>> entries, long[] counts, @Nullable Rank through) {
+    boolean mayShare = Arrays.stream(counts).filter(count -> count > 0).count() == 1;
+    Map<Integer, List<Chunk>> chunks = new TreeMap<>();
+    long[] sizeBytes = {0};
+    Runnable packed =
+        Countdown.of(
+            entries.size(),
+            () -> done.accept(new Step(output, counts, chunks, through, sizeBytes[0])));
+    entries.forEach(
+        (log, rows) -> {
+          turn = (turn + 1) % benches.size();
+          benches
+              .get(turn)
+              .run(
+                  site.scope(),
+                  () ->
+                      Packed.of(
+                          mayShare && rows.size() < ROWS_A_WRITE
+                              ? List.of(new Logs.Loose(rows))
+                              : site.shop().logs.pack(log, rows)),
+                  made -> {
+                    chunks.put(log, made.chunks());
+                    sizeBytes[0] += made.sizeBytes();
+                    packed.run();
+                  },
+                  site.failed());
+        });
+  }
+
+  private record Packed(List<Chunk> chunks, long sizeBytes) {
+    static Packed of(List<Chunk> chunks) {
+      return new Packed(chunks, chunks.stream().mapToLong(Chunk::sizeBytes).sum());
+    }
   }
 }

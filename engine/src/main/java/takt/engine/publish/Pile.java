@@ -89,10 +89,6 @@ final class Pile {
     return through;
   }
 
-  long sizeBytes() {
-    return sizeBytes;
-  }
-
   /** The entries of each log that has any, in order. */
   Map<Integer, List<Entry>> byLog() {
     sort();

@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import takt.api.connector.Logs.Loose;
 import takt.api.connector.Logs.Tip;
 import takt.base.Post.Route;
 import takt.engine.job.JobRecord;
@@ -136,7 +137,7 @@ final class Share {
         return;
       }
       Map<Integer, Long> ends = new TreeMap<>();
-      step.entries().forEach((log, entries) -> ends.put(log, tails.release(log, entries)));
+      step.chunks().forEach((log, chunks) -> ends.put(log, tails.release(log, chunks)));
       released.add(new Released(step, logs, ends));
     }
   }
@@ -173,7 +174,8 @@ final class Share {
     if (step.endsBatch()) {
       mark = mark.after(step);
       if (seat.share() == 0) {
-        tails.release(seat.listLog(), List.of(shop.logs.encode(step.output().whole())));
+        tails.release(
+            seat.listLog(), List.of(new Loose(List.of(shop.logs.encode(step.output().whole())))));
         unlisted.add(mark);
       }
     }

@@ -3,7 +3,7 @@ package takt.engine.publish;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import takt.api.connector.Logs.Entry;
+import takt.api.connector.Logs.Chunk;
 
 /**
  * What one pass over a batch has made ready for a publisher's own logs.
@@ -14,7 +14,7 @@ import takt.api.connector.Logs.Entry;
 record Step(
     Output output,
     long[] counts,
-    Map<Integer, List<Entry>> entries,
+    Map<Integer, List<Chunk>> chunks,
     @Nullable Rank through,
     long sizeBytes) {
   boolean endsBatch() {

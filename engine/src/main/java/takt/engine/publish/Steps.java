@@ -14,6 +14,11 @@ final class Steps {
   private static final int MOST_STEPS = 256;
   private static final int MOST_PASSES = 8;
 
+  /**
+   * Rows that wait long to be packed cost the garbage collector more than it saves to start early.
+   */
+  private static final long OPEN_BYTES = 64 << 20;
+
   /** A guess at how much more encoded rows take than packed ones. */
   private static final int GROWTH = 32;
 
@@ -67,10 +72,12 @@ final class Steps {
   private void advance() {
     long bytes = 0;
     int passes = 0;
+    long openBytes = 0;
     for (int i = 0;
         i < Math.min(MOST_STEPS, slots.size())
             && bytes < site.shop().memoryBytes
-            && passes < MOST_PASSES;
+            && passes < MOST_PASSES
+            && openBytes < OPEN_BYTES;
         i++) {
       Slot slot = slots.get(i);
       Step step = slot.step;
@@ -78,6 +85,7 @@ final class Steps {
         slot.pass = new Pass(site, slot.output, isOwn, slot.after, made -> ready(slot, made));
       }
       bytes += step == null ? slot.guessedBytes : step.sizeBytes();
+      openBytes += step == null ? slot.guessedBytes : 0;
       passes += step == null ? 1 : 0;
     }
     if (!reading && slots.size() < MOST_STEPS) {

@@ -1,7 +1,9 @@
 package takt.engine.publish;
 
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -11,7 +13,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import takt.api.connector.Logs;
-import takt.api.connector.Logs.Entry;
+import takt.api.connector.Logs.Chunk;
 import takt.api.connector.Logs.Tip;
 import takt.engine.meta.Scope;
 import takt.engine.plan.ClusterClock;
@@ -24,7 +26,6 @@ final class Tails {
   /** A log is looked at this often, so that a lost end is found even if nothing is written. */
   private static final long LOOK_EVERY_MS = 60_000;
 
-  private static final int MOST_ENTRIES = 1 << 17;
   private static final long FIRST_PAUSE_MS = 5;
   private static final long LONGEST_PAUSE_MS = 200;
 
@@ -40,11 +41,14 @@ final class Tails {
 
   private static final class Tail {
     final int log;
-    final List<Entry> pending = new ArrayList<>();
+    final Deque<Chunk> pending = new ArrayDeque<>();
     Tip tip;
 
-    /** The index of the first pending entry; all before it are durable. */
+    /** The index of the first pending chunk's first entry; all before it are durable. */
     long first;
+
+    /** The index after the last pending entry. */
+    long end;
 
     /** The cluster's time at which the request was made that confirmed the tip. */
     long confirmedAtMs;
@@ -57,13 +61,14 @@ final class Tails {
     Tail(int log, long first, Tip tip) {
       this.log = log;
       this.first = first;
+      end = first;
       this.tip = tip;
     }
 
     void dropDurable() {
-      int durable = (int) Math.max(0, Math.min(pending.size(), tip.entries() - first));
-      pending.subList(0, durable).clear();
-      first += durable;
+      while (!pending.isEmpty() && first + pending.getFirst().count() <= tip.entries()) {
+        first += pending.removeFirst().count();
+      }
     }
   }
 
@@ -103,12 +108,13 @@ final class Tails {
   }
 
   /** Lets a log's next entries be written, and returns the index after them. */
-  long release(int log, List<Entry> entries) {
+  long release(int log, List<Chunk> chunks) {
     Tail tail = tail(log);
-    tail.pending.addAll(entries);
+    tail.pending.addAll(chunks);
+    tail.end += chunks.stream().mapToLong(Chunk::count).sum();
     tail.dropDurable();
     schedule();
-    return tail.first + tail.pending.size();
+    return tail.end;
   }
 
   /** Whether the released entries before this index are durable. */
@@ -152,8 +158,8 @@ final class Tails {
             cause -> failed(tail, cause, false));
       } else if (!tail.pending.isEmpty()) {
         tail.busy = true;
-        List<Entry> next = tail.pending.subList(0, Math.min(MOST_ENTRIES, tail.pending.size()));
-        appends.add(new Logs.Append(tail.log, tail.tip, new ArrayList<>(next)));
+        int skip = (int) (tail.tip.entries() - tail.first);
+        appends.add(new Logs.Append(tail.log, tail.tip, List.copyOf(tail.pending), skip));
       }
     }
     if (!appends.isEmpty()) {

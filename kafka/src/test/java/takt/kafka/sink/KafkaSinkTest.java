@@ -85,6 +85,29 @@ class KafkaSinkTest {
   }
 
   @Test
+  void aWriteCanStartInsideAPackedChunkAndTakeLooseEntriesAlong() throws Exception {
+    begin(sink("key=word"));
+    Tip one = append(0, starts.get(0), "a");
+    List<Logs.Chunk> chunks =
+        new ArrayList<>(
+            logs.pack(
+                0, List.of(logs.encode(0, 0, new Word("a")), logs.encode(4, 0, new Word("b")))));
+    chunks.add(new Logs.Loose(List.of(logs.encode(5, 0, new Word("c")))));
+    long nowMs = System.currentTimeMillis();
+
+    assertThat(
+            logs.append(List.of(new Logs.Append(0, one, chunks, 1)), nowMs).get(0).get().entries())
+        .isEqualTo(3);
+    assertThat(consume(topic).subList(1, 3))
+        .map(
+            r ->
+                new String(r.key(), UTF_8)
+                    + new String(r.headers().lastHeader("batch").value(), UTF_8)
+                    + (r.timestamp() == nowMs))
+        .containsExactly("b4true", "c5true");
+  }
+
+  @Test
   void aLostEndIsFoundAndAWritePastItIsDamage() throws Exception {
     begin(sink(""));
     Tip beyond = new Tip(5, 5, starts.get(0).identity());
@@ -156,7 +179,9 @@ class KafkaSinkTest {
   @Test
   void aStaleWriteIsRefused() throws Exception {
     begin(sink(""));
-    var stale = new Logs.Append(0, starts.get(0), List.of(logs.encode(0, 0, new Word("a"))));
+    var stale =
+        new Logs.Append(
+            0, starts.get(0), logs.pack(0, List.of(logs.encode(0, 0, new Word("a")))), 0);
     assertThatThrownBy(
             () -> logs.append(List.of(stale), System.currentTimeMillis() - 7_200_000).get(0).join())
         .hasMessageContaining("INVALID_TIMESTAMP");
@@ -348,7 +373,9 @@ class KafkaSinkTest {
   }
 
   private Tip append(int log, Tip at, List<Entry> entries) {
-    return logs.append(List.of(new Logs.Append(log, at, entries)), System.currentTimeMillis())
+    return logs.append(
+            List.of(new Logs.Append(log, at, logs.pack(log, entries), 0)),
+            System.currentTimeMillis())
         .get(0)
         .join();
   }

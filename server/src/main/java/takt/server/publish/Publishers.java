@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import takt.base.World;
 import takt.client.Catalog;
@@ -21,6 +22,9 @@ public final class Publishers implements Followers {
 
   /** A job that is resumed at once is loaded again before its earlier loading has left. */
   private final Map<LoadedJob, JobPublisher> loadings = new HashMap<>();
+
+  /** One loading may be followed several times, and its code is in use until all have ended. */
+  private final Map<LoadedJob, CompletableFuture<Void>> ending = new HashMap<>();
 
   private @Nullable Host host;
   private @Nullable Publishing publishing;
@@ -42,12 +46,15 @@ public final class Publishers implements Followers {
 
   @Override
   public void unfollow(LoadedJob code, Runnable done) {
+    CompletableFuture<Void> ended = new CompletableFuture<>();
     JobPublisher publisher = loadings.remove(code);
     if (publisher == null) {
-      done.run();
+      ended.complete(null);
     } else {
-      publisher.end(done);
+      publisher.end(() -> ended.complete(null));
     }
+    ending.values().removeIf(CompletableFuture::isDone);
+    var unused = ending.merge(code, ended, CompletableFuture::allOf).thenRun(done);
   }
 
   private JobPublisher start(JobRecord job, OpenJob code) {

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import takt.api.connector.LogException;
 import takt.api.connector.Logs.Append;
 import takt.api.connector.Logs.Entry;
+import takt.api.connector.Logs.Loose;
 import takt.api.connector.Logs.Tip;
 import takt.engine.log.Published;
 import takt.engine.meta.Paths;
@@ -132,10 +133,11 @@ public final class SimSink {
 
   CompletableFuture<Tip> append(String from, Append append) {
     List<Entry> entries =
-        append
-            .entries()
-            .subList(
-                0, Math.min(append.entries().size(), 1 + random.nextInt(layout.entriesAWrite())));
+        append.chunks().stream()
+            .flatMap(chunk -> ((Loose) chunk).entries().stream())
+            .skip(append.skip())
+            .limit(1 + random.nextInt(layout.entriesAWrite()))
+            .toList();
     SimPartition partition = logs.get(append.log());
     int end = (int) append.at().entries() + entries.size();
     return call(
