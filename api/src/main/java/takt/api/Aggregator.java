@@ -43,7 +43,7 @@ public record Aggregator<T, A>(
     return sum(record -> 1);
   }
 
-  /** The job fails if the sum, or a part of it, overflows 64 bits. */
+  /** The job fails if a sum lies beyond 64 bits at a batch's end, whatever it was on the way. */
   public static <T> Aggregator<T, Long> sum(ToLongFunction<? super T> amount) {
     return new Aggregator<>(Long.class, amount::applyAsLong, ADD, true);
   }

@@ -1,5 +1,8 @@
 package takt.api;
 
+import java.time.Duration;
+import java.util.function.BiFunction;
+import java.util.function.ToLongFunction;
 import takt.api.KeyedStream.FlatMapper;
 import takt.api.KeyedStream.Handler;
 
@@ -22,4 +25,21 @@ public interface ConnectedStreams<K, A, B> {
       Handler<K, ? super A, S, R> onFirst,
       Handler<K, ? super B, S, R> onSecond,
       Handler<K, Timer, S, R> onTimer);
+
+  /**
+   * Gives a result for each pair of a key's records in which the second's time is from {@code
+   * before} before the first's to {@code after} after it, both included. The job must declare
+   * {@link Stream#watermarks}. A record behind the watermark goes to the output {@code NAME-late},
+   * and still joins the records that are kept.
+   *
+   * @param name identifies the kept records in checkpoints
+   */
+  <R> Stream<R> join(
+      String name,
+      ToLongFunction<? super A> firstTimeMs,
+      ToLongFunction<? super B> secondTimeMs,
+      Duration before,
+      Duration after,
+      Class<R> type,
+      BiFunction<? super A, ? super B, ? extends R> result);
 }

@@ -24,6 +24,12 @@ public interface KeyedStream<K, T> {
       Handler<K, ? super T, S, R> onRecord,
       Handler<K, Timer, S, R> onTimer);
 
+  /**
+   * Gives each key lists or maps in the {@code map}, {@code flatMap} or {@code process} that
+   * follows, after {@link #connect} too. Its functions reach them through their {@link State}.
+   */
+  KeyedStream<K, T> with(CollectionSpec... collections);
+
   /** Lets this stream and another, with the same type of key, share each key's state. */
   <B> ConnectedStreams<K, T, B> connect(KeyedStream<K, B> second);
 

@@ -16,5 +16,16 @@ public interface State<S> {
   /** Replaces the value, and starts its time to expiry anew. */
   void set(S value);
 
+  /** Forgets the value. The key's lists and maps stay. */
   void clear();
+
+  /** The key's list, which {@link KeyedStream#with} must have given to this step. */
+  default <E> ListState<E> list(ListSpec<E> spec) {
+    throw new IllegalStateException("This state has no list '" + spec.name() + "'");
+  }
+
+  /** The key's map, likewise. */
+  default <K, V> MapState<K, V> map(MapSpec<K, V> spec) {
+    throw new IllegalStateException("This state has no map '" + spec.name() + "'");
+  }
 }

@@ -13,6 +13,10 @@ public record StateSpec<S>(String name, Class<S> type, long expiryMs) {
   public static final long NEVER = Long.MAX_VALUE;
 
   public StateSpec {
+    checkExpiry(name, expiryMs);
+  }
+
+  static void checkExpiry(String name, long expiryMs) {
     if (expiryMs < 1) {
       throw new IllegalArgumentException(
           "State '" + name + "' expires after " + expiryMs + " ms; give at least 1 ms");

@@ -31,6 +31,7 @@ import takt.cli.jobs.ReplayCommand;
 import takt.cli.jobs.RetainCommand;
 import takt.cli.jobs.RetireCommand;
 import takt.cli.jobs.SetCommand;
+import takt.cli.jobs.StateCommand;
 import takt.cli.jobs.StatusCommand;
 import takt.cli.jobs.Steering;
 import takt.cli.jobs.SubmitCommand;
@@ -65,6 +66,7 @@ public final class Main {
           Steering.Upgrade.class,
           Steering.Delete.class,
           SetCommand.class,
+          StateCommand.class,
           RetainCommand.class,
           WeightsCommand.class,
           ExportCommand.class,

@@ -118,7 +118,19 @@ public final class History implements AutoCloseable {
   }
 
   public void readCheckpoint(List<Checkpoint.Layer> layers, ChunkSink into) throws IOException {
-    List<BlockRef> chunks = chunks(layers);
+    read(chunks(layers), into);
+  }
+
+  /** Reads only one key group's chunks. */
+  void readGroup(List<Checkpoint.Layer> layers, int group, ChunkSink into) throws IOException {
+    read(
+        chunks(layers).stream()
+            .filter(chunk -> Shelves.groupOf(chunk.id().shelf()) == group)
+            .toList(),
+        into);
+  }
+
+  private void read(List<BlockRef> chunks, ChunkSink into) throws IOException {
     Deque<Transfer<byte[]>> open = new ArrayDeque<>();
     for (int asked = 0; asked < chunks.size() || !open.isEmpty(); ) {
       if (asked < chunks.size() && open.size() < WINDOW) {

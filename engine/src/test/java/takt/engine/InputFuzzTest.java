@@ -40,7 +40,9 @@ class InputFuzzTest {
   private final Fuzzer fuzzer = new Fuzzer(Fuzzer.TEXT, Fuzzer.TRACE_BYTES, DecodeException.class);
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"AVRO", "PROTOBUF"})
   void aMangledRecordIsDecodedOrRejectedAndSpoilsNoOther(Format format) throws IOException {
     byte[] whole =
         switch (format) {
@@ -49,6 +51,7 @@ class InputFuzzTest {
               {"id":7,"name":"é\\n","path":[{"x":1,"y":1.5}],"colour":"GREEN","on":true,"share":2}"""
                   .getBytes(UTF_8);
           case CSV -> "7,\"é\n\",\"[{\"\"x\"\":1,\"\"y\"\":1.5}]\",GREEN,true,2".getBytes(UTF_8);
+          case AVRO, PROTOBUF -> throw new AssertionError("FramedFormatsTest mangles these");
           case BINARY ->
               HexFormat.of()
                   .parseHex(

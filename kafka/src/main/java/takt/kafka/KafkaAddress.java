@@ -2,7 +2,9 @@ package takt.kafka;
 
 import java.io.IOException;
 import java.io.Reader;
+import java.net.URLDecoder;
 import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -24,6 +26,9 @@ import takt.connectors.format.Format;
  */
 public record KafkaAddress(String bootstrap, String topic, Map<String, String> options) {
   public static final String SCHEME = "kafka";
+
+  /** What starts the name of an option, or of a setting, that is for the user's decoder. */
+  public static final String DECODER_PREFIX = "decoder.";
 
   private static final String BROKER = "(?:[\\w.-]+|\\[[0-9a-fA-F:.]+]):\\d{1,5}";
   private static final Pattern FORM =
@@ -65,7 +70,8 @@ public record KafkaAddress(String bootstrap, String topic, Map<String, String> o
     for (String option :
         (query == null || query.isEmpty()) ? new String[0] : query.split("&", -1)) {
       String[] pair = option.split("=", 2);
-      if (pair.length < 2 || !known.contains(pair[0])) {
+      if (pair.length < 2
+          || !known.contains(pair[0].startsWith(DECODER_PREFIX) ? "decoder" : pair[0])) {
         throw new IllegalArgumentException(
             ("unknown option%s in the address of topic '%s': it takes %s=... Kafka's own client"
                     + " settings go in the config file")
@@ -108,7 +114,10 @@ public record KafkaAddress(String bootstrap, String topic, Map<String, String> o
     return Long.parseLong(text);
   }
 
-  /** Reads the file of client settings, if the address names one. */
+  /**
+   * Reads the file of client settings, if the address names one, and adds the options for the
+   * registry and the decoder.
+   */
   public Connection connection() {
     Map<String, String> settings = new TreeMap<>();
     String file = options.get("config");
@@ -135,6 +144,15 @@ public record KafkaAddress(String bootstrap, String topic, Map<String, String> o
       loaded.stringPropertyNames().forEach(name -> settings.put(name, loaded.getProperty(name)));
     }
     refuseOverridden(settings);
+    options.forEach(
+        (name, value) -> {
+          String setting =
+              name.startsWith(DECODER_PREFIX) ? name : RegistrySettings.OF_OPTION.get(name);
+          if (setting != null) {
+            settings.put(
+                setting, URLDecoder.decode(value.replace("+", "%2B"), StandardCharsets.UTF_8));
+          }
+        });
     return new Connection(bootstrap, settings);
   }
 

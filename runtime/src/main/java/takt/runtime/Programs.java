@@ -1,11 +1,14 @@
 package takt.runtime;
 
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import takt.api.Job;
+import takt.api.connector.GivenOptions;
 import takt.api.connector.Semantics;
 import takt.runtime.plan.Definition;
-import takt.runtime.plan.GivenOptions;
+import takt.runtime.plan.JobShape;
+import takt.runtime.state.KeyLookup;
 
 /** Turns a user's job into a program. */
 public final class Programs {
@@ -40,7 +43,20 @@ public final class Programs {
     } catch (RuntimeException | Error e) {
       throw new IllegalArgumentException("The job's define method failed: " + e, e);
     }
-    given.requireAllAsked();
+    given.requireAllAsked("job");
     return definition.finish(classes, nanoClock);
+  }
+
+  /**
+   * The names of the states, in a {@link Program#shape}, that may hold {@code -0.0} as a key of its
+   * own.
+   */
+  public static List<String> signedZeroStates(String shape) {
+    return JobShape.signedZeroStates(shape);
+  }
+
+  /** Looks for a key in the checkpoints of a program with this shape. */
+  public static KeyLookup lookup(String shape, String state, String key) {
+    return JobShape.lookup(shape, state, key);
   }
 }

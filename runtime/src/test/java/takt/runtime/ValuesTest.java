@@ -4,13 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.netty.buffer.Unpooled;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import takt.runtime.codec.ByteReader;
 import takt.runtime.codec.ByteWriter;
@@ -49,7 +54,11 @@ class ValuesTest {
       long[][] table,
       Colour[] colours,
       List<List<String>> lists,
-      List<Flat> flats) {}
+      List<Flat> flats,
+      Instant time,
+      BigDecimal amount,
+      Map<Long, BigDecimal> byNumber,
+      Map<Colour, List<Instant>> byColour) {}
 
   private final Random random = new Random(1);
 
@@ -105,7 +114,36 @@ class ValuesTest {
         new long[][] {orNull(random.longs(n).toArray()), {}},
         new Colour[] {orNull(Colour.GREEN), Colour.BLUE},
         Arrays.asList(orNull(Arrays.asList(text(), null)), List.of()),
-        flats);
+        flats,
+        orNull(instant()),
+        orNull(decimal()),
+        orNull(Map.of(random.nextLong(), decimal(), -1L, decimal())),
+        Collections.singletonMap(Colour.GREEN, orNull(List.of(instant()))));
+  }
+
+  private Instant instant() {
+    return Instant.ofEpochSecond(random.nextLong() >> 12, random.nextInt(1_000_000_000));
+  }
+
+  private BigDecimal decimal() {
+    BigInteger digits = new BigInteger(random.nextInt(200), random);
+    return new BigDecimal(random.nextBoolean() ? digits : digits.negate(), random.nextInt(30) - 5);
+  }
+
+  @Test
+  void equalMapsHaveEqualWordsAndAreReadInTheOrderOfTheirKeys() {
+    record Counts(Map<String, Integer> byName) {}
+    Codec codec = new Codecs().of(Counts.class);
+    Map<String, Integer> backward = new TreeMap<>(Collections.reverseOrder());
+    backward.putAll(Map.of("a", 1, "b", 2));
+    long[] words = encode(codec, new Counts(backward));
+    assertThat(words).containsExactly(1, 2, 3, 0x6100000002L, 0x6200000002L, 2, 3, 1, 2);
+    assertThat(((Counts) codec.read(new Words(words, 0, words.length))).byName().keySet())
+        .containsExactly("a", "b");
+    assertThat(encode(new Codecs().of(BigDecimal.class), new BigDecimal("-19.90")))
+        .containsExactly(2L << 32 | 1, -1990);
+    assertThat(encode(new Codecs().of(Instant.class), Instant.ofEpochSecond(5, 6)))
+        .containsExactly(5, 6);
   }
 
   private static long[] encode(Codec codec, Object value) {
@@ -171,7 +209,7 @@ class ValuesTest {
 
   private record Chain(long id, Chain next) {}
 
-  private record Lookup(Flat flat, Map<String, Long> counts) {}
+  private record Lookup(Flat flat, Map<Double, Long> counts) {}
 
   @Test
   void aClassThatIsNoValueIsRefusedByItsPlace() {
@@ -180,7 +218,7 @@ class ValuesTest {
         .withMessageContaining("Chain.next makes Chain contain itself");
     assertThatIllegalArgumentException()
         .isThrownBy(() -> new Codecs().of(Lookup.class))
-        .withMessageContaining("Lookup.counts is a java.util.Map");
+        .withMessageContaining("Lookup.counts is a Map, whose keys must be");
   }
 
   @Test

@@ -27,6 +27,9 @@ public record Feed(
   public static Feed prepare(String address, Profile profile) throws IOException {
     KafkaAddress to = KafkaAddress.parse(address, List.of("format", "config", "partitions"));
     Format format = to.format();
+    if (format.isFramed()) {
+      throw new IllegalArgumentException("takt load writes json, csv or binary");
+    }
     int wanted = (int) to.number("partitions", 1, 10_000, USUAL_PARTITIONS);
     try (Topics topics = new Topics(to.connection())) {
       int partitions = topics.createIfMissing(to.topic(), wanted, Map.of()).partitions().size();

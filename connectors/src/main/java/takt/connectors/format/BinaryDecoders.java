@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeMap;
 import takt.api.connector.Decoder;
 
 /**
@@ -89,7 +90,23 @@ final class BinaryDecoders {
         return sequence.make(elements);
       };
     }
-    return BinaryDecoders::string;
+    if (type instanceof ValueType.Mapping mapping) {
+      return mapReader(reader(mapping.key()), reader(mapping.value()));
+    }
+    Scalar text = (Scalar) type;
+    return text.kind() == Scalar.Kind.STRING
+        ? BinaryDecoders::string
+        : in -> text.parse(string(in));
+  }
+
+  private static Reader mapReader(Reader key, Reader value) {
+    return in -> {
+      TreeMap<Object, Object> map = new TreeMap<>();
+      for (int left = count(in); left > 0; left--) {
+        ValueType.Mapping.put(map, key.read(in), value.read(in));
+      }
+      return map;
+    };
   }
 
   private static Reader recordReader(RecordShape shape) {

@@ -57,7 +57,7 @@ record FixedLayout(int sizeBytes, MethodHandle read) {
         yield new FixedLayout(
             1, MethodHandles.filterReturnValue(oneByte, CONSTANT.bindTo(constants)));
       }
-      case STRING -> null;
+      case STRING, INSTANT, DECIMAL -> null;
     };
   }
 

@@ -14,7 +14,16 @@ public enum Format {
   /** One line of comma-separated values, with the components in order. */
   CSV,
   /** One object, whose keys are the components' names. */
-  JSON;
+  JSON,
+  /** A zero byte, a schema's id in a registry, and a record of that schema. */
+  AVRO,
+  /** Likewise, with the place of the message's type in its file after the id. */
+  PROTOBUF;
+
+  /** Whether its records name their schemas in a registry. {@link FramedDecoders} reads those. */
+  public boolean isFramed() {
+    return this == AVRO || this == PROTOBUF;
+  }
 
   /** The format that an address names, such as {@code json}. */
   public static Format named(String name) {
@@ -23,7 +32,8 @@ public enum Format {
         return format;
       }
     }
-    throw new IllegalArgumentException("unknown format '" + name + "': use json, csv or binary");
+    throw new IllegalArgumentException(
+        "unknown format '" + name + "': use json, csv, binary, avro or protobuf");
   }
 
   /**
@@ -43,6 +53,9 @@ public enum Format {
 
   private <T> Decoder<T> decoder(Class<T> type, Set<String> optionalFields, Semantics semantics) {
     return switch (this) {
+      case AVRO, PROTOBUF ->
+          throw new IllegalArgumentException(
+              "format=" + this + " is for Kafka topics with a schema registry");
       case BINARY -> BinaryDecoders.of(type);
       case CSV ->
           CsvDecoder.inComponentOrder(type, new RecordShape(type, optionalFields, semantics));

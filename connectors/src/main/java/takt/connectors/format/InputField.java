@@ -8,7 +8,7 @@ import takt.api.connector.SourceContext;
  * A component of an input record, for code that does not have the job's classes.
  *
  * @param text whether JSON holds its value in a string
- * @param choice whether it is an enum
+ * @param choice whether it is text, and yet an empty text is no value of it
  * @param required whether a record without a value is an error; null if that is not known
  * @param exact whether no other spelling of the name stands for it
  */

@@ -41,13 +41,29 @@ final class JsonValues {
     if (type instanceof RecordShape shape) {
       return record(shape, parser);
     }
+    if (type instanceof ValueType.Mapping mapping) {
+      return map(mapping, parser);
+    }
     return sequence((ValueType.Sequence) type, parser);
+  }
+
+  private static Object map(ValueType.Mapping type, JsonParser parser) throws IOException {
+    expect(parser.isExpectedStartObjectToken(), "an object", parser);
+    TreeMap<Object, Object> map = new TreeMap<>();
+    while (parser.nextToken() != JsonToken.END_OBJECT) {
+      Object key = type.key().parse(parser.currentName());
+      parser.nextToken();
+      ValueType.Mapping.put(map, key, value(type.value(), parser));
+    }
+    return map;
   }
 
   private static Object scalar(Scalar type, JsonParser parser) throws IOException {
     JsonToken token = parser.currentToken();
     switch (type.kind()) {
-      case STRING, ENUM -> expect(token == JsonToken.VALUE_STRING, "a string", parser);
+      case DECIMAL ->
+          expect(token == JsonToken.VALUE_STRING || token.isNumeric(), "a number", parser);
+      case STRING, ENUM, INSTANT -> expect(token == JsonToken.VALUE_STRING, "a string", parser);
       case BOOLEAN -> expect(token.isBoolean(), "true or false", parser);
       default -> expect(token.isNumeric(), "a number", parser);
     }

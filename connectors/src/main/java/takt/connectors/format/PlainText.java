@@ -99,13 +99,19 @@ final class PlainText {
   @Nullable Object value(Scalar type) {
     return switch (type.kind()) {
       case BYTE, SHORT, INT, LONG -> integer(type);
-      case STRING, ENUM -> {
+      case STRING, ENUM, INSTANT -> {
         int start = at + 1;
         yield skipQuoted() ? parse(type, start, at - 1) : null;
       }
       case FLOAT, DOUBLE -> {
         int start = at;
         yield skipNumber() ? parse(type, start, at) : null;
+      }
+      case DECIMAL -> {
+        int start = at;
+        yield isAt('"')
+            ? (skipQuoted() ? parse(type, start + 1, at - 1) : null)
+            : (skipNumber() ? parse(type, start, at) : null);
       }
       case BOOLEAN -> skipWord("true") ? Boolean.TRUE : skipWord("false") ? Boolean.FALSE : null;
     };

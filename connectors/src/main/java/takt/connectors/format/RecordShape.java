@@ -113,11 +113,11 @@ final class RecordShape implements ValueType {
     boolean hasTwin =
         Arrays.stream(fields).filter(each -> FieldNames.fold(each.name()).equals(folded)).count()
             > 1;
-    Class<?> values = component.getType();
+    boolean text = field.type() instanceof Scalar scalar && scalar.isText();
     return new InputField(
         field.name(),
-        values == String.class || values.isEnum(),
-        values.isEnum(),
+        text,
+        text && component.getType() != String.class,
         field.required(),
         hasTwin || component.isAnnotationPresent(Named.class));
   }

@@ -2,6 +2,10 @@ package takt.connectors.format;
 
 import com.fasterxml.jackson.core.io.NumberInput;
 import java.lang.invoke.MethodType;
+import java.math.BigDecimal;
+import java.nio.CharBuffer;
+import java.time.DateTimeException;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -17,19 +21,36 @@ record Scalar(Kind kind, Class<?> javaClass, Map<String, Object> constants) impl
     DOUBLE,
     BOOLEAN,
     STRING,
-    ENUM
+    ENUM,
+    INSTANT,
+    DECIMAL
   }
+
+  /** Arithmetic on a number such as 1e999999999 would not end. */
+  private static final int MAX_DECIMAL_DIGITS = 1000;
 
   private static final Map<Class<?>, Kind> KINDS =
       Map.of(
-          byte.class, Kind.BYTE,
-          short.class, Kind.SHORT,
-          int.class, Kind.INT,
-          long.class, Kind.LONG,
-          float.class, Kind.FLOAT,
-          double.class, Kind.DOUBLE,
-          boolean.class, Kind.BOOLEAN,
-          String.class, Kind.STRING);
+          byte.class,
+          Kind.BYTE,
+          short.class,
+          Kind.SHORT,
+          int.class,
+          Kind.INT,
+          long.class,
+          Kind.LONG,
+          float.class,
+          Kind.FLOAT,
+          double.class,
+          Kind.DOUBLE,
+          boolean.class,
+          Kind.BOOLEAN,
+          String.class,
+          Kind.STRING,
+          Instant.class,
+          Kind.INSTANT,
+          BigDecimal.class,
+          Kind.DECIMAL);
 
   /** Null if the class is not a scalar. */
   static @Nullable Scalar of(Class<?> type) {
@@ -54,6 +75,8 @@ record Scalar(Kind kind, Class<?> javaClass, Map<String, Object> constants) impl
       case BOOLEAN -> truth(text, start, end);
       case STRING -> new String(text, start, end - start);
       case ENUM -> constant(text, start, end);
+      case INSTANT -> instant(text, start, end);
+      case DECIMAL -> decimal(text, start, end);
     };
   }
 
@@ -66,6 +89,15 @@ record Scalar(Kind kind, Class<?> javaClass, Map<String, Object> constants) impl
       case LONG -> Long.valueOf(value);
       default -> null;
     };
+  }
+
+  /** Whether JSON may hold the value in a string. */
+  boolean isText() {
+    return kind.compareTo(Kind.STRING) >= 0;
+  }
+
+  Object parse(String text) throws DecodeException {
+    return parse(text.toCharArray(), 0, text.length());
   }
 
   boolean isWhole() {
@@ -109,6 +141,28 @@ record Scalar(Kind kind, Class<?> javaClass, Map<String, Object> constants) impl
       throw DecodeException.ofValue(text, start, end, "is too large");
     }
     return value;
+  }
+
+  private static Instant instant(char[] text, int start, int end) throws DecodeException {
+    try {
+      return Instant.parse(CharBuffer.wrap(text, start, end - start));
+    } catch (DateTimeException e) {
+      throw DecodeException.ofValue(text, start, end, "is not a time like 2025-01-31T23:59:00Z");
+    }
+  }
+
+  private static BigDecimal decimal(char[] text, int start, int end) throws DecodeException {
+    try {
+      BigDecimal value =
+          end - start > MAX_DECIMAL_DIGITS ? null : new BigDecimal(text, start, end - start);
+      if (value == null || Math.abs((long) value.scale()) > MAX_DECIMAL_DIGITS) {
+        throw DecodeException.ofValue(
+            text, start, end, "has over " + MAX_DECIMAL_DIGITS + " digits");
+      }
+      return value;
+    } catch (NumberFormatException e) {
+      throw DecodeException.ofValue(text, start, end, "is not a number");
+    }
   }
 
   private static Boolean truth(char[] text, int start, int end) throws DecodeException {

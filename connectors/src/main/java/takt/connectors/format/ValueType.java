@@ -4,11 +4,13 @@ import java.lang.reflect.Array;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import takt.api.connector.Semantics;
 
 /** The Java types that input can be decoded to. */
-sealed interface ValueType permits Scalar, RecordShape, ValueType.Sequence {
+sealed interface ValueType permits Scalar, RecordShape, ValueType.Sequence, ValueType.Mapping {
   Class<?> javaClass();
 
   /**
@@ -20,6 +22,12 @@ sealed interface ValueType permits Scalar, RecordShape, ValueType.Sequence {
     if (type instanceof ParameterizedType generic && generic.getRawType().equals(List.class)) {
       return new Sequence(
           List.class, of(generic.getActualTypeArguments()[0], place, semantics, enclosing));
+    }
+    if (type instanceof ParameterizedType generic
+        && generic.getRawType().equals(Map.class)
+        && of(generic.getActualTypeArguments()[0], place, semantics, enclosing)
+            instanceof Scalar key) {
+      return new Mapping(key, of(generic.getActualTypeArguments()[1], place, semantics, enclosing));
     }
     if (type instanceof Class<?> plain) {
       if (plain.isArray()) {
@@ -37,8 +45,23 @@ sealed interface ValueType permits Scalar, RecordShape, ValueType.Sequence {
         place
             + " has the type "
             + type.getTypeName()
-            + ", which input cannot be decoded to: use numbers, booleans, strings, enums, arrays,"
-            + " lists and records");
+            + ", which input cannot be decoded to: use numbers, booleans, strings, enums, Instant, BigDecimal, arrays,"
+            + " lists, maps and records");
+  }
+
+  /** A map, in the order of its keys. */
+  record Mapping(Scalar key, ValueType value) implements ValueType {
+    @Override
+    public Class<?> javaClass() {
+      return Map.class;
+    }
+
+    static void put(TreeMap<Object, Object> map, Object key, Object value) throws DecodeException {
+      if (map.put(key, value) != null) {
+        throw new DecodeException(
+            "the key " + DecodeException.quoted(key.toString()) + " is given twice");
+      }
+    }
   }
 
   /** An array or a list. */

@@ -9,9 +9,11 @@ import java.lang.annotation.ElementType;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -248,8 +250,33 @@ class FormatTest {
   }
 
   @Test
+  void timesDecimalsAndMapsAreReadExactly() throws IOException {
+    record Sale(Instant time, BigDecimal amount, Map<Long, String> names) {}
+    Sale sale =
+        new Sale(
+            Instant.parse("2025-01-01T11:00:00.5Z"),
+            new BigDecimal("12345678901234567.80"),
+            Map.of(7L, "a"));
+    Map<String, Format> spellings =
+        Map.of(
+            "{'time':'2025-01-01T12:00:00.5+01:00','amount':12345678901234567.80,'names':{'7':'a'}}",
+                Format.JSON,
+            "{'amount':'12345678901234567.80','time':'2025-01-01T11:00:00.500Z','names':{'7':'a'}}",
+                Format.JSON,
+            "2025-01-01T11:00:00.5Z,12345678901234567.80,'{''7'':''a''}'", Format.CSV);
+    for (var spelling : spellings.entrySet()) {
+      String text = spelling.getKey().replace('\'', '"');
+      var decoder = spelling.getValue().decoder(Sale.class, Set.of());
+      assertThat(decoder.decode(text.getBytes(UTF_8), 0, text.length())).isEqualTo(sale);
+      String huge = text.replace("12345678901234567.80", "1e999999999");
+      assertThatThrownBy(() -> decoder.decode(huge.getBytes(UTF_8), 0, huge.length()))
+          .hasMessageContaining("over 1000 digits");
+    }
+  }
+
+  @Test
   void aTypeThatCannotBeDecodedIsRefusedByName() {
-    record Tagged(Map<String, String> tags) {}
+    record Tagged(Set<String> tags) {}
     assertThatThrownBy(() -> Format.JSON.decoder(Tagged.class, Set.of()))
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContaining("Tagged.tags");

@@ -65,7 +65,11 @@ record Intake(Term term) {
     Heir heir = submission.from() == null ? null : new Heir(submission.from());
     Descent descent = heir == null ? null : heir.from().descent();
     int keyGroups = keyGroups();
-    Code code = Code.untried(submission.code(), submission.options(), 0);
+    Code code =
+        heir == null
+            ? Code.untried(submission.code(), submission.options(), 0)
+            : Code.following(
+                heir.from().code().shape(), submission.code(), submission.options(), 0);
     term.reserved().put(id, name);
     Callable<Tried> trial =
         () -> {
@@ -102,7 +106,11 @@ record Intake(Term term) {
       CompletableFuture<Void> done) {
     JobRecord old = job.record();
     requireUpgradable(old);
-    JobSpec next = old.spec().with(Code.untried(name, options, old.latestCode().revision() + 1));
+    JobSpec next =
+        old.spec()
+            .with(
+                Code.following(
+                    old.spec().code().shape(), name, options, old.latestCode().revision() + 1));
     RecentInput.find(
         term, old, input -> upgrade(job, old, next, jar, new UpgradeTrial(term, old, input), done));
   }

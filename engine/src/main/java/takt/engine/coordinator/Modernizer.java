@@ -6,6 +6,7 @@ import takt.engine.job.Code;
 import takt.engine.job.JarBlocks;
 import takt.engine.job.JobState;
 import takt.engine.meta.Scope;
+import takt.runtime.Programs;
 
 /** Upgrades a job of an earlier release to its own code, so that it gets the latest semantics. */
 record Modernizer(Term term, JobDriver job) {
@@ -17,7 +18,7 @@ record Modernizer(Term term, JobDriver job) {
   void review() {
     Code code = job.record().spec().code();
     Scope scope = term.scope();
-    if (code.semantics() == Semantics.LATEST || !term.jobs().contains(job)) {
+    if (code.semantics() != Semantics.V1 || !term.jobs().contains(job)) {
       return;
     }
     if (job.record().state() != JobState.RUNNING) {
@@ -35,6 +36,14 @@ record Modernizer(Term term, JobDriver job) {
                     job.record().spec().name(),
                     "still computes as in the release that it was submitted to: "
                         + refusal.getMessage());
+          } else if (!Programs.signedZeroStates(code.shape()).isEmpty()) {
+            term.office()
+                .events()
+                .add(
+                    Insight.Kind.JOB,
+                    job.record().spec().name(),
+                    "keeps -0.0 as a key apart from 0.0, since it may hold both in "
+                        + String.join(", ", Programs.signedZeroStates(code.shape())));
           }
           scope.after(refusal == null ? CHECK_MS : AFTER_REFUSAL_MS, this::review);
         });

@@ -6,6 +6,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Semantics;
 import takt.base.Since;
+import takt.runtime.Programs;
 import takt.store.BlockRef;
 
 /**
@@ -36,6 +37,14 @@ public record Code(
   public static Code untried(String name, Map<String, String> options, int revision) {
     return new Code(
         name, null, options, revision, "", List.of(), Semantics.LATEST, List.of(), false);
+  }
+
+  /** Untried code that is to take over the state of code with this shape. */
+  public static Code following(
+      String shape, String name, Map<String, String> options, int revision) {
+    Semantics next =
+        Programs.signedZeroStates(shape).isEmpty() ? Semantics.LATEST : Semantics.V2_SIGNED_ZERO;
+    return new Code(name, null, options, revision, "", List.of(), next, List.of(), false);
   }
 
   /** In order, and none for a built-in job. */

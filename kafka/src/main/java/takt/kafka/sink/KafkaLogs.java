@@ -31,7 +31,10 @@ final class KafkaLogs implements Logs {
         outputs.add(
             new OutputRows(
                 job.outputs().get(topics.size()),
-                Format.named(pinned.format()),
+                new RowEncoding(
+                    Format.named(pinned.format()),
+                    job.outputs().get(topics.size()),
+                    pinned.schemaIds() == null ? 0 : pinned.schemaIds().get(topics.size())),
                 pinned.key(),
                 planned.maxBatchBytes()));
       }

@@ -14,15 +14,19 @@ import takt.api.connector.LogSink;
 import takt.api.connector.SinkContext;
 import takt.api.connector.SinkContext.Column;
 import takt.api.connector.SinkProvider;
+import takt.connectors.format.Format;
+import takt.connectors.registry.FramedRows;
+import takt.connectors.registry.Registry;
 import takt.kafka.Connection;
 import takt.kafka.KafkaAddress;
+import takt.kafka.RegistrySettings;
 import takt.kafka.TopicRisks;
 import takt.kafka.Topics;
 
 /** Serves {@code kafka://HOST:PORT/TOPIC} as a sink. docs/kafka.md lists its options. */
 public final class KafkaSinkProvider implements SinkProvider {
   private static final List<String> OPTIONS =
-      List.of("format", "config", "accept", "key", "partitions", "shards");
+      List.of("format", "registry", "config", "accept", "key", "partitions", "shards");
 
   /** Each takes about 30 bytes of one entry in the metastore. */
   private static final int MOST_PARTITIONS = 20_000;
@@ -60,7 +64,15 @@ public final class KafkaSinkProvider implements SinkProvider {
     }
     PinnedSink pinned =
         new PinnedSink(
-            connection, names, address.topic() + "._batches", format, key, null, null, null);
+            connection,
+            names,
+            address.topic() + "._batches",
+            format,
+            key,
+            register(address.format(), connection, names, job),
+            null,
+            null,
+            null);
     try (Topics topics = new Topics(connection)) {
       Map<String, String> settings = new TreeMap<>();
       settings.put("message.timestamp.before.max.ms", String.valueOf(OLDEST_WRITE.toMillis()));
@@ -94,6 +106,26 @@ public final class KafkaSinkProvider implements SinkProvider {
   @Override
   public LogSink open(String text, SinkContext job) throws IOException {
     return new KafkaSink(PinnedSink.read(text), job);
+  }
+
+  /**
+   * The ids are pinned, so that a row has the same bytes for life, and publishing needs no
+   * registry.
+   */
+  private static @Nullable List<Integer> register(
+      Format format, Connection connection, List<String> topics, SinkContext job)
+      throws IOException {
+    if (!format.isFramed()) {
+      return null;
+    }
+    Registry registry = new RegistrySettings(connection).registry();
+    List<String> schemas =
+        job.outputs().stream().map(output -> FramedRows.schema(format, output)).toList();
+    List<Integer> ids = new ArrayList<>();
+    for (int i = 0; i < topics.size(); i++) {
+      ids.add(registry.register(topics.get(i) + "-value", format.name(), schemas.get(i)));
+    }
+    return ids;
   }
 
   private static void checkKey(@Nullable String key, SinkContext job) {

@@ -9,7 +9,6 @@ import takt.api.connector.Logs.Entry;
 import takt.api.connector.Rows;
 import takt.api.connector.SinkContext;
 import takt.api.connector.SinkContext.Column;
-import takt.connectors.format.Format;
 import takt.kafka.Topics;
 
 /** How one output's rows become records. Thread-safe. */
@@ -21,7 +20,7 @@ final class OutputRows {
   private static final int QUOTED_BYTES = 256;
 
   private final SinkContext.Output output;
-  private final Format format;
+  private final RowEncoding encoding;
   private final int maxBatchBytes;
   private final boolean hasOrigin;
   private final int keyColumn;
@@ -29,9 +28,10 @@ final class OutputRows {
   private final long mostFixedBytes;
 
   /** An output without the key's column has no keys. */
-  OutputRows(SinkContext.Output output, Format format, @Nullable String key, int maxBatchBytes) {
+  OutputRows(
+      SinkContext.Output output, RowEncoding encoding, @Nullable String key, int maxBatchBytes) {
     this.output = output;
-    this.format = format;
+    this.encoding = encoding;
     this.maxBatchBytes = maxBatchBytes;
     List<Column> columns = output.columns();
     hasOrigin = output.hasOrigin();
@@ -73,26 +73,25 @@ final class OutputRows {
   }
 
   Entry encode(long batch, Rows row) {
-    return new Entry(
-        key(row), RowEncoding.encode(format, output.columns(), row), hasOrigin ? -1 : batch);
+    return new Entry(key(row), encoding.encode(row), hasOrigin ? -1 : batch);
   }
 
   /** The row of {@code rejects} that stands for one which the brokers would refuse. */
   Entry reject(long batch, Rows row, OutputRows rejects) {
     byte[] json = row.json();
     byte[] value =
-        reject(batch, row, new String(json, 0, Math.min(json.length, QUOTED_BYTES), UTF_8));
+        reject(
+            batch, row, new String(json, 0, Math.min(json.length, QUOTED_BYTES), UTF_8), rejects);
     return new Entry(
         null,
         value.length <= Topics.maxRecordBytes(rejects.maxBatchBytes)
             ? value
-            : reject(batch, row, ""),
+            : reject(batch, row, "", rejects),
         -1);
   }
 
-  private byte[] reject(long batch, Rows row, String start) {
-    return RowEncoding.encode(
-        format,
+  private byte[] reject(long batch, Rows row, String start, OutputRows rejects) {
+    return rejects.encoding.encode(
         new RowEncoding.Reject(
             batch,
             hasOrigin ? row.getLong(1) : -1,
@@ -104,7 +103,6 @@ final class OutputRows {
 
   private long sizeBytes(Rows row) {
     byte[] key = key(row);
-    return (long) RowEncoding.encode(format, output.columns(), row).length
-        + (key == null ? 0 : key.length);
+    return (long) encoding.encode(row).length + (key == null ? 0 : key.length);
   }
 }

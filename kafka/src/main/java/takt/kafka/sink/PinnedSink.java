@@ -15,6 +15,7 @@ import takt.kafka.Connection;
  * @param topics one for each of the job's outputs, in their order
  * @param markers the topic that lists whole batches
  * @param key the column whose text is a record's key
+ * @param schemaIds each topic's in the registry, if the format has one
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 record PinnedSink(
@@ -23,6 +24,7 @@ record PinnedSink(
     String markers,
     String format,
     @Nullable String key,
+    @Nullable List<Integer> schemaIds,
     @Nullable String progress,
     @Nullable String progressId,
     @Nullable Integer shards) {

@@ -14,23 +14,36 @@ import takt.api.connector.Rows;
 import takt.api.connector.SinkContext;
 import takt.api.connector.SinkContext.Column;
 import takt.connectors.format.Format;
+import takt.connectors.registry.FramedRows;
 
 /** Turns a row into a record's value. docs/formats/kafka.md defines the binary form. */
 final class RowEncoding {
   /** A row of {@code rejects}. */
   record Reject(long batch, long partition, long offset, String reason, String record) {}
 
-  private RowEncoding() {}
+  private final Format format;
+  private final List<Column> columns;
+  private final FramedRows framed;
 
-  static byte[] encode(Format format, List<Column> columns, Rows row) {
+  /**
+   * @param schemaId the output's in a registry, if the format has one
+   */
+  RowEncoding(Format format, SinkContext.Output output, int schemaId) {
+    this.format = format;
+    columns = output.columns();
+    framed = new FramedRows(format, output, schemaId);
+  }
+
+  byte[] encode(Rows row) {
     return switch (format) {
       case JSON -> row.json();
       case CSV -> row.csv();
       case BINARY -> binary(columns, row);
+      case AVRO, PROTOBUF -> framed.encode(row);
     };
   }
 
-  static byte[] encode(Format format, Reject reject) {
+  byte[] encode(Reject reject) {
     return switch (format) {
       case JSON ->
           JsonNodeFactory.instance
@@ -44,6 +57,15 @@ final class RowEncoding {
               .getBytes(UTF_8);
       case CSV -> csv(reject);
       case BINARY -> binary(reject);
+      case AVRO, PROTOBUF ->
+          framed.encode(
+              List.<Object>of(
+                      reject.batch(),
+                      reject.partition(),
+                      reject.offset(),
+                      reject.reason().getBytes(UTF_8),
+                      reject.record().getBytes(UTF_8))
+                  ::get);
     };
   }
 

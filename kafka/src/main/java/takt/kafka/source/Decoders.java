@@ -1,14 +1,45 @@
 package takt.kafka.source;
 
+import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import takt.api.Options;
 import takt.api.connector.Decoder;
+import takt.api.connector.GivenOptions;
 import takt.api.connector.SourceContext;
 import takt.connectors.format.Format;
+import takt.connectors.format.FramedDecoders;
 import takt.connectors.format.InputField;
+import takt.kafka.Connection;
+import takt.kafka.KafkaAddress;
+import takt.kafka.RegistrySettings;
 
 /** Makes a topic's decoder: a format's, or one of the user's own. */
 final class Decoders {
-  private Decoders() {}
+  private final Connection connection;
+  private final Format format;
+  private final String className;
+  private final SourceContext job;
+  private final @Nullable FramedDecoders framed;
+
+  /**
+   * @param className of a {@link Decoder} beside the job's record class, or empty
+   */
+  Decoders(Connection connection, String format, String className, SourceContext job) {
+    this.connection = connection;
+    this.format = Format.named(format);
+    this.className = className;
+    this.job = job;
+    RegistrySettings settings = new RegistrySettings(connection);
+    framed =
+        className.isEmpty() && this.format.isFramed()
+            ? new FramedDecoders(
+                this.format, settings.registry(), job.recordType(), job, settings.rejectsUnknown())
+            : null;
+  }
 
   /** The job's fields, or none if only a decoder of its own can make its records. */
   static List<InputField> fields(SourceContext job) {
@@ -20,28 +51,62 @@ final class Decoders {
   }
 
   /**
-   * Makes a decoder for one thread.
-   *
-   * @param className of a {@link Decoder} beside the job's record class, or empty
+   * Throws {@link IllegalArgumentException} if it is clear at submit that the topic cannot be
+   * decoded.
    */
-  static <T> Decoder<T> of(String format, String className, Class<T> type, SourceContext job) {
-    if (className.isEmpty()) {
-      return Format.named(format).decoder(type, job);
+  void check(String topic) throws IOException {
+    Decoder<?> unused = make(job.recordType());
+    if (className.isEmpty() && !options().isEmpty()) {
+      throw new IllegalArgumentException("options of the form decoder.NAME need decoder=CLASS");
     }
+    if (framed != null) {
+      framed.checkLatest(topic + "-value");
+    }
+  }
+
+  /** Makes a decoder for one thread. */
+  <T> Decoder<T> make(Class<T> type) {
+    if (framed != null) {
+      return framed.decoder(type);
+    }
+    if (className.isEmpty()) {
+      return format.decoder(type, job);
+    }
+    GivenOptions options = new GivenOptions(options());
     Decoder<?> own;
     try {
-      own =
+      var found =
           Class.forName(className, false, job.recordType().getClassLoader())
-              .asSubclass(Decoder.class)
-              .getConstructor()
-              .newInstance();
+              .asSubclass(Decoder.class);
+      boolean takesOptions =
+          Arrays.stream(found.getConstructors())
+              .anyMatch(
+                  each -> Arrays.equals(each.getParameterTypes(), new Class<?>[] {Options.class}));
+      own =
+          takesOptions
+              ? found.getConstructor(Options.class).newInstance(options)
+              : found.getConstructor().newInstance();
     } catch (ReflectiveOperationException | ClassCastException e) {
       throw new IllegalArgumentException(
           ("cannot use decoder=%s (%s): it must be a public class in the job's jar that implements"
-                  + " Decoder<%s> and has a public constructor without parameters")
+                  + " Decoder<%s> and has a public constructor that takes Options or nothing")
               .formatted(className, e.getCause() == null ? e : e.getCause(), type.getSimpleName()),
           e);
     }
+    options.requireAllAsked("decoder");
     return (bytes, start, length) -> type.cast(own.decode(bytes, start, length));
+  }
+
+  private Map<String, String> options() {
+    Map<String, String> options = new TreeMap<>();
+    connection
+        .settings()
+        .forEach(
+            (name, value) -> {
+              if (name.startsWith(KafkaAddress.DECODER_PREFIX)) {
+                options.put(name.substring(KafkaAddress.DECODER_PREFIX.length()), value);
+              }
+            });
+    return options;
   }
 }

@@ -20,12 +20,14 @@ import takt.api.connector.SourceReader;
 final class KafkaSource implements Source {
   private final PinnedTopic pinned;
   private final SourceContext job;
+  private final Decoders decoders;
   private final InputTopic topic;
   private final @Nullable CutTopic cuts;
 
   KafkaSource(PinnedTopic pinned, SourceContext job) {
     this.pinned = pinned;
     this.job = job;
+    decoders = new Decoders(pinned.connection(), pinned.format(), pinned.decoder(), job);
     topic = new InputTopic(pinned);
     cuts = pinned.cuts() == null ? null : new CutTopic(pinned.cuts());
   }
@@ -77,7 +79,7 @@ final class KafkaSource implements Source {
 
   @Override
   public <T> Decoder<T> decoder(int partition, Class<T> type) {
-    return Decoders.of(pinned.format(), pinned.decoder(), type, job);
+    return decoders.make(type);
   }
 
   @Override

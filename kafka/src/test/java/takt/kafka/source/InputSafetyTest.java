@@ -37,6 +37,7 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import takt.api.Options;
 import takt.api.connector.Decoder;
 import takt.api.connector.InputLostException;
 import takt.api.connector.Position;
@@ -49,9 +50,15 @@ import takt.kafka.Topics;
 class InputSafetyTest {
   /** A user's own decoder. */
   public static final class Shouting implements Decoder<Run.Word> {
+    private final String mark;
+
+    public Shouting(Options options) {
+      mark = options.text("mark", "!");
+    }
+
     @Override
     public Run.Word decode(byte[] bytes, int start, int length) {
-      return new Run.Word(new String(bytes, start, length, UTF_8) + "!");
+      return new Run.Word(new String(bytes, start, length, UTF_8) + mark);
     }
   }
 
@@ -289,6 +296,17 @@ class InputSafetyTest {
       assertThat(run.source.decoder(0, Run.Word.class).decode("hi".getBytes(UTF_8), 0, 2))
           .isEqualTo(new Run.Word("hi!"));
     }
+    String shouting = "decoder=" + Shouting.class.getName();
+    try (Run run = new Run(topic, shouting + "&decoder.mark=+%26")) {
+      assertThat(run.source.decoder(0, Run.Word.class).decode(new byte[0], 0, 0))
+          .isEqualTo(new Run.Word("+&"));
+    }
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new Run(topic, shouting + "&decoder.nark=x"))
+        .withMessage("The decoder has no option 'nark'; it has [mark]");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new Run(topic, "format=avro"))
+        .withMessageContaining("registry=URL");
     assertThatIllegalArgumentException()
         .isThrownBy(() -> new Run(topic, "decoder=java.lang.String"))
         .withMessageContaining("implements Decoder<Word>");

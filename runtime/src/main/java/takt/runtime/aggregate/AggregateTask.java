@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import takt.runtime.codec.Hashes;
 import takt.runtime.codec.Words;
+import takt.runtime.exec.Addition;
 import takt.runtime.exec.Operator;
 import takt.runtime.exec.Stage;
 import takt.runtime.exec.UserCode;
@@ -18,6 +19,8 @@ abstract class AggregateTask implements Operator.Task {
   final Aggregation aggregation;
   final StoreCursor store;
   final Results results;
+  final Wraps wraps = new Wraps();
+  private final boolean isSum;
   private final Words encoded = new Words();
 
   AggregateTask(Stage stage, Aggregation aggregation, StoreCursor store, Results results) {
@@ -25,6 +28,7 @@ abstract class AggregateTask implements Operator.Task {
     this.aggregation = aggregation;
     this.store = store;
     this.results = results;
+    isSum = Addition.isSum(aggregation.merge());
   }
 
   /** Takes one part, whose records lie from {@code firstMs} to {@code lastMs}. */
@@ -41,12 +45,21 @@ abstract class AggregateTask implements Operator.Task {
 
   final void mergeParts(Arrivals arrivals) {
     store.begin(stage.frame.step());
+    wraps.clear();
     while (arrivals.next()) {
       addAll(arrivals);
     }
   }
 
+  /** Tells the values of one entry apart, by a time that one of them covers. */
+  long valueAt(Words key, long timeMs) {
+    return timeMs;
+  }
+
   final void finish() {
+    if (!wraps.cancelOut(this::valueAt)) {
+      throw aggregation.failed(new ArithmeticException("a sum overflows 64 bits"));
+    }
     emitDue();
     stage.addWork(store.digest());
   }
@@ -68,21 +81,28 @@ abstract class AggregateTask implements Operator.Task {
     }
   }
 
-  /** Merges a value into the entry that the store's cursor is at. */
-  final void mergeIn(Words value) {
-    Words before = store.value();
+  /**
+   * Merges a value into the entry that a cursor is at.
+   *
+   * @param storeNumber tells the task's stores apart
+   */
+  final void mergeIn(StoreCursor into, Words value, int storeNumber) {
+    Words before = into.value();
     if (before == null) {
-      store.set(value);
+      into.set(value);
       return;
     }
     encoded.clear();
     aggregation.codec().write(merge(read(before), read(value)), encoded);
+    wraps.attribute(into.key(), storeNumber);
     Words.checkSize(encoded.size);
-    store.set(encoded);
+    into.set(encoded);
   }
 
   final Object merge(Object earlier, Object later) {
-    return UserCode.result(aggregation.merge().apply(earlier, later));
+    return isSum
+        ? (Object) wraps.add((Long) earlier, (Long) later)
+        : UserCode.result(aggregation.merge().apply(earlier, later));
   }
 
   /** Leaves the view as it is. */

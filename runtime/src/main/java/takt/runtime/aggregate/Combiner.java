@@ -6,6 +6,7 @@ import takt.runtime.codec.Codec;
 import takt.runtime.codec.Hashes;
 import takt.runtime.codec.Type;
 import takt.runtime.codec.Words;
+import takt.runtime.exec.Addition;
 import takt.runtime.exec.Stage;
 import takt.runtime.exec.UserCode;
 import takt.runtime.shuffle.Edge;
@@ -28,6 +29,7 @@ public final class Combiner implements PartMerger {
   private final Edge edge;
   private final Codec codec;
   private final BinaryOperator<Object> merge;
+  private final boolean isSum;
   private final long paneMs;
   private final boolean byPartition;
 
@@ -56,6 +58,7 @@ public final class Combiner implements PartMerger {
     this.edge = aggregation.edge();
     this.codec = aggregation.codec();
     this.merge = aggregation.merge();
+    this.isSum = Addition.isSum(merge);
     this.paneMs = paneMs;
     this.byPartition = byPartition;
   }
@@ -95,6 +98,12 @@ public final class Combiner implements PartMerger {
     Object value = codec.read(new Words(words, valueAt, end));
     int slot = find(hash, words, key, times);
     int part = index[slot] - 1;
+    if (isSum && part >= 0 && Addition.wraps((Long) values[part], (Long) value) != 0) {
+      // Only the key's owner can tell whether the whole sum is too large.
+      flush();
+      slot = find(hash, words, key, times);
+      part = -1;
+    }
     if (part < 0) {
       insert(slot, hash, words, start, valueAt, value);
     } else {

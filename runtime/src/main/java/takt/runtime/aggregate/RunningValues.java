@@ -20,7 +20,7 @@ public final class RunningValues extends AggregateTask {
   @Override
   void add(Words key, long firstMs, long lastMs, Words value) {
     store.seek(key);
-    mergeIn(value);
+    mergeIn(store, value, 0);
   }
 
   @Override

@@ -127,7 +127,14 @@ public final class SessionWindows extends WindowTask {
     }
     merged = merged == null ? read(value) : merge(merged, read(value));
     sessions.add(from, new Session(startMs, endMs, merged));
+    wraps.attribute(key, firstMs);
     keep(sessions);
+  }
+
+  @Override
+  long valueAt(Words key, long timeMs) {
+    store.seek(key);
+    return decode(store.value()).stream().filter(session -> session.endMs <= timeMs).count();
   }
 
   @Override

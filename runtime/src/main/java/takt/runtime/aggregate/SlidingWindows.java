@@ -10,10 +10,10 @@ import takt.runtime.state.StoreShape;
 import takt.runtime.time.EventTime;
 
 /** Tumbling and sliding windows. Each is an entry of its own, under its key and its end. */
-public final class SlidingWindows extends WindowTask {
-  private final Windows.Sliding windows;
+public sealed class SlidingWindows extends WindowTask permits PanedWindows {
+  final Windows.Sliding windows;
   private final Words timedKey = new Words();
-  private long closedMs;
+  long closedMs;
 
   public SlidingWindows(
       Stage stage,
@@ -57,7 +57,7 @@ public final class SlidingWindows extends WindowTask {
     for (long endMs = lastEndMs(windows, firstMs); endMs > passedMs; endMs -= windows.slideMs()) {
       timedKey.array[last] = endMs;
       store.seek(timedKey);
-      mergeIn(value);
+      mergeIn(store, value, 0);
     }
   }
 

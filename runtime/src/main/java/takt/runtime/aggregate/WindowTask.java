@@ -21,16 +21,27 @@ abstract class WindowTask extends AggregateTask {
   /** Gives and removes the windows of the cursor's entry that end up to this time. */
   abstract void close(long nowMs);
 
+  /**
+   * Turns to what a group has to do first, and returns when that is due, or {@link Long#MAX_VALUE}.
+   */
+  long seekFirstDue(int group) {
+    return firstDueMs(store, group);
+  }
+
+  static long firstDueMs(StoreCursor cursor, int group) {
+    return cursor.seekFirstDue(group) ? cursor.dueMs() : Long.MAX_VALUE;
+  }
+
   @Override
-  final void emitDue() {
+  void emitDue() {
     Step step = stage.frame.step();
     long nowMs = EventTime.nowMs(kind, step);
     long firstDueMs = Long.MAX_VALUE;
     BitSet groups = stage.state().groups();
     for (int group = groups.nextSetBit(0); group >= 0; group = groups.nextSetBit(group + 1)) {
-      while (store.seekFirstDue(group)) {
-        if (store.dueMs() > nowMs) {
-          firstDueMs = Math.min(firstDueMs, store.dueMs());
+      for (long dueMs = seekFirstDue(group); dueMs != Long.MAX_VALUE; dueMs = seekFirstDue(group)) {
+        if (dueMs > nowMs) {
+          firstDueMs = Math.min(firstDueMs, dueMs);
           break;
         }
         close(nowMs);

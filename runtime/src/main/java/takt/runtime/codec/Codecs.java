@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy
 import java.lang.invoke.MethodType;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
+import java.math.BigDecimal;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,11 +31,20 @@ public final class Codecs {
     if (generic instanceof ParameterizedType list && list.getRawType() == List.class) {
       return new SequenceCodec(of(list.getActualTypeArguments()[0], place + "[]"), null);
     }
+    if (generic instanceof ParameterizedType map && map.getRawType() == Map.class) {
+      var arguments = map.getActualTypeArguments();
+      return new MapCodec(
+          of(arguments[0], place + "'s key"), of(arguments[1], place + "[]"), place);
+    }
     if (generic instanceof Class<?> type) {
       Class<?> unboxed = MethodType.methodType(type).unwrap().returnType();
       Class<?> element = type.getComponentType();
       if (type == String.class) {
         return TextCodec.INSTANCE;
+      } else if (type == Instant.class) {
+        return SpelledCodec.of(Type.Spelled.INSTANT);
+      } else if (type == BigDecimal.class) {
+        return SpelledCodec.of(Type.Spelled.DECIMAL);
       } else if (unboxed.isPrimitive() && unboxed != void.class) {
         return new BoxedCodec(primitive(unboxed));
       } else if (type.isEnum()) {
@@ -51,8 +62,8 @@ public final class Codecs {
         place
             + " is a "
             + generic.getTypeName()
-            + ", which cannot be stored or shuffled. Use primitives, strings, enums, arrays, and"
-            + " records without type parameters; a record's component may also be a List of those");
+            + ", which cannot be stored or shuffled. Use primitives, strings, enums, Instant, BigDecimal, arrays, and"
+            + " records without type parameters; a record's component may also be a List or a Map of those");
   }
 
   private Codec ofRecord(Class<?> type, String place) {

@@ -21,6 +21,8 @@ public final class KeyCodec extends Codec {
       return struct.fields().stream().anyMatch(field -> hasFloating(field.type()));
     } else if (type instanceof Type.Sequence sequence) {
       return hasFloating(sequence.element());
+    } else if (type instanceof Type.Mapping map) {
+      return hasFloating(map.value());
     } else if (type instanceof Type.Boxed boxed) {
       return boxed.primitive().isFloating();
     }
@@ -40,7 +42,7 @@ public final class KeyCodec extends Codec {
   }
 
   /** Moves past one value. */
-  private static void unsignZeros(Type type, Words key) {
+  public static void unsignZeros(Type type, Words key) {
     if (type instanceof Type.Struct struct) {
       int head = key.take(struct.headWords());
       for (Type.Field field : struct.fields()) {
@@ -54,6 +56,11 @@ public final class KeyCodec extends Codec {
       }
     } else if (type instanceof Type.Sequence sequence) {
       unsignElements(sequence.element(), key);
+    } else if (type instanceof Type.Mapping map) {
+      unsignElements(map.key(), key);
+      unsignElements(map.value(), key);
+    } else if (type instanceof Type.Spelled spelled) {
+      SpelledCodec.of(spelled).read(key);
     } else if (type instanceof Type.Text) {
       TextCodec.INSTANCE.read(key);
     } else {

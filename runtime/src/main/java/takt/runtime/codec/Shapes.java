@@ -36,6 +36,10 @@ public final class Shapes {
       return Map.of("enum", choice.names());
     } else if (type instanceof Type.Sequence sequence) {
       return List.of(toTree(sequence.element()));
+    } else if (type instanceof Type.Spelled spelled) {
+      return spelled.name().toLowerCase(Locale.ROOT);
+    } else if (type instanceof Type.Mapping map) {
+      return Map.of("map", List.of(toTree(map.key()), toTree(map.value())));
     } else if (type instanceof Type.Struct struct) {
       Map<String, Object> fields = new LinkedHashMap<>();
       struct.fields().forEach(field -> fields.put(field.name(), toTree(field.type())));
@@ -48,6 +52,8 @@ public final class Shapes {
     if (tree instanceof String name) {
       if (name.equals("text")) {
         return new Type.Text();
+      } else if (name.equals("instant") || name.equals("decimal")) {
+        return Type.Spelled.valueOf(name.toUpperCase(Locale.ROOT));
       }
       var primitive = Type.Primitive.valueOf(name.replace("?", "").toUpperCase(Locale.ROOT));
       return name.endsWith("?") ? new Type.Boxed(primitive) : primitive;
@@ -57,6 +63,9 @@ public final class Shapes {
     Map<?, ?> map = (Map<?, ?>) tree;
     if (map.get("enum") instanceof List<?> names) {
       return new Type.Choice(names.stream().map(String.class::cast).toList());
+    }
+    if (map.get("map") instanceof List<?> both) {
+      return new Type.Mapping(fromTree(both.get(0)), fromTree(both.get(1)));
     }
     List<String> names = new ArrayList<>();
     List<Type> types = new ArrayList<>();
@@ -86,6 +95,9 @@ public final class Shapes {
       }
     } else if (older instanceof Type.Sequence from && newer instanceof Type.Sequence to) {
       checkGrowth(place + "[]", from.element(), to.element());
+    } else if (older instanceof Type.Mapping from && newer instanceof Type.Mapping to) {
+      checkGrowth(place + "'s key", from.key(), to.key());
+      checkGrowth(place + "[]", from.value(), to.value());
     } else if (older instanceof Type.Choice from && newer instanceof Type.Choice to) {
       for (String name : from.names()) {
         if (!to.names().contains(name)) {

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
+import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -100,6 +101,11 @@ public final class Trees {
       return TextCodec.INSTANCE.read(in);
     } else if (type instanceof Type.Sequence sequence) {
       return readSequence(sequence.element(), in);
+    } else if (type instanceof Type.Spelled spelled) {
+      SpelledCodec codec = SpelledCodec.of(spelled);
+      return codec.spell(codec.read(in));
+    } else if (type instanceof Type.Mapping map) {
+      return readMap(map, in);
     } else if (type instanceof Type.Struct struct) {
       int head = in.take(struct.headWords());
       Map<String, @Nullable Object> fields = new LinkedHashMap<>();
@@ -117,6 +123,16 @@ public final class Trees {
       return fields;
     }
     return scalar(type, in.next());
+  }
+
+  private static Map<String, @Nullable Object> readMap(Type.Mapping type, Words in) {
+    List<@Nullable Object> keys = readSequence(type.key(), in);
+    List<@Nullable Object> values = readSequence(type.value(), in);
+    Map<String, @Nullable Object> map = new LinkedHashMap<>();
+    for (int i = 0; i < keys.size(); i++) {
+      map.put(String.valueOf(keys.get(i)), values.get(i));
+    }
+    return map;
   }
 
   private static List<@Nullable Object> readSequence(Type element, Words in) {
@@ -158,10 +174,28 @@ public final class Trees {
       writeSequence(place, sequence.element(), items);
     } else if (type instanceof Type.Struct struct && tree instanceof Map<?, ?> fields) {
       writeStruct(place, struct, fields);
+    } else if (type instanceof Type.Mapping map && tree instanceof Map<?, ?> entries) {
+      boolean whole = map.key() instanceof Type.Boxed;
+      writeSequence(
+          place,
+          map.key(),
+          entries.keySet().stream().map(key -> whole ? parse((String) key) : key).toList());
+      writeSequence(place, map.value(), new ArrayList<>(entries.values()));
+    } else if (type instanceof Type.Spelled spelled && tree instanceof String text) {
+      writeSpelled(place, spelled, text);
     } else if (tree == null) {
       throw mismatch(place, type, null);
     } else {
       out.add(bits(place, type, tree));
+    }
+  }
+
+  private void writeSpelled(String place, Type.Spelled type, String text) {
+    SpelledCodec codec = SpelledCodec.of(type);
+    try {
+      codec.write(codec.parse(text), out);
+    } catch (DateTimeException | NumberFormatException e) {
+      throw mismatch(place, type, text);
     }
   }
 
@@ -231,6 +265,11 @@ public final class Trees {
 
   private static IllegalArgumentException mismatch(String place, Type type, @Nullable Object tree) {
     return new IllegalArgumentException(
-        "%s must be %s, not %.200s".formatted(place, Shapes.describe(type), toJson(tree)));
+        "%s must be %s%s, not %.200s"
+            .formatted(
+                place,
+                Shapes.describe(type),
+                type instanceof Type.Spelled ? " as a string" : "",
+                toJson(tree)));
   }
 }

@@ -71,6 +71,25 @@ public sealed interface Type {
     }
   }
 
+  /** An {@code Instant} or a {@code BigDecimal}, which are text in JSON and in rows. */
+  enum Spelled implements Type {
+    INSTANT,
+    DECIMAL;
+
+    @Override
+    public int words() {
+      return this == INSTANT ? 2 : VARIABLE;
+    }
+  }
+
+  /** A map: the sequence of its keys in their natural order, then that of its values. */
+  record Mapping(Type key, Type value) implements Type {
+    @Override
+    public int words() {
+      return VARIABLE;
+    }
+  }
+
   /** An array or a list. */
   record Sequence(Type element) implements Type {
     @Override

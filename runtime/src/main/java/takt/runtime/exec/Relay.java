@@ -2,6 +2,7 @@ package takt.runtime.exec;
 
 import takt.api.Context;
 import takt.api.Parameter;
+import takt.runtime.Step;
 
 /** The base of a context that can do more than the stage's own. */
 public abstract class Relay implements Context {
@@ -34,5 +35,9 @@ public abstract class Relay implements Context {
   @Override
   public final <P> P get(Parameter<P> parameter) {
     return frame.get(parameter);
+  }
+
+  public final Step step() {
+    return frame.step();
   }
 }

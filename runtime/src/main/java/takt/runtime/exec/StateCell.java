@@ -1,7 +1,15 @@
 package takt.runtime.exec;
 
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import takt.api.CollectionSpec;
+import takt.api.ListSpec;
+import takt.api.ListState;
+import takt.api.MapSpec;
+import takt.api.MapState;
 import takt.api.RejectedException;
 import takt.api.State;
+import takt.runtime.JobFailedException;
 import takt.runtime.codec.Words;
 import takt.runtime.state.KeyedStore;
 
@@ -21,6 +29,8 @@ public abstract class StateCell implements State<Object> {
   final Words pending = new Words();
   int address;
   int change;
+
+  private Function<CollectionSpec, @Nullable Object> collections = spec -> null;
 
   StateCell(KeyedStore store) {
     this.store = store;
@@ -50,6 +60,33 @@ public abstract class StateCell implements State<Object> {
 
   /** Writes {@link #pending} to an entry. */
   abstract long write(long hash, int entry);
+
+  public final void offer(Function<CollectionSpec, @Nullable Object> listsAndMaps) {
+    collections = listsAndMaps;
+  }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public final <E> ListState<E> list(ListSpec<E> spec) {
+    return (ListState<E>) collection(spec);
+  }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public final <K, V> MapState<K, V> map(MapSpec<K, V> spec) {
+    return (MapState<K, V>) collection(spec);
+  }
+
+  private Object collection(CollectionSpec spec) {
+    Object found = collections.apply(spec);
+    if (found == null) {
+      throw new JobFailedException(
+          "A step uses the state '"
+              + spec.name()
+              + "', which KeyedStream.with has not given to it");
+    }
+    return found;
+  }
 
   @Override
   public final void clear() {

@@ -2,7 +2,6 @@ package takt.runtime.exec;
 
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.function.LongBinaryOperator;
 import takt.api.Sums;
 import takt.runtime.codec.Codec;
 import takt.runtime.codec.Hashes;
@@ -12,9 +11,9 @@ import takt.runtime.codec.Words;
  * One lane's share of {@link takt.api.Stream#sum}. Additions pass a tape, so a throw undoes them.
  */
 public final class Totals extends Relay implements Sums {
-  private final long[] totals;
+  private final int size;
   private final Tape tape;
-  private final LongBinaryOperator addition;
+  private long[] totals;
 
   /**
    * @param codec of {@code long[]}
@@ -22,7 +21,7 @@ public final class Totals extends Relay implements Sums {
   public Totals(Stage stage, int size, Codec codec) {
     super(stage.frame);
     totals = new long[size];
-    addition = Addition.ofTotals(stage.semantics());
+    this.size = size;
     tape = stage.tape(this::addUp);
     stage.onBegin(() -> Arrays.fill(totals, 0));
     stage.addPartial(
@@ -37,7 +36,7 @@ public final class Totals extends Relay implements Sums {
 
   @Override
   public void add(int index, long amount) {
-    Objects.checkIndex(index, totals.length);
+    Objects.checkIndex(index, size);
     Words out = tape.append();
     int at = out.extend(2);
     out.array[at] = index;
@@ -47,8 +46,7 @@ public final class Totals extends Relay implements Sums {
   private void addUp(Words additions) {
     long[] words = additions.array;
     for (int at = 0; at < additions.size; at += 2) {
-      int index = (int) words[at];
-      totals[index] = addition.applyAsLong(totals[index], words[at + 1]);
+      totals = Addition.add(totals, size, (int) words[at], words[at + 1]);
     }
   }
 }

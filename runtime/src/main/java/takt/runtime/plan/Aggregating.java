@@ -31,6 +31,10 @@ final class Aggregating<K, T, A> {
   /** Call {@link #addOperator} before any other operator is added. */
   @SuppressWarnings("unchecked")
   Aggregating(KeyedFlow<K, T> keyed, String name, Aggregator<? super T, A> aggregator) {
+    Definition.require(
+        keyed.collections().isEmpty(),
+        "The aggregate '%s' cannot use lists or maps; they go with map, flatMap or process",
+        name);
     this.keyed = keyed;
     this.input = keyed.input();
     this.anyOrder = aggregator.anyOrder();

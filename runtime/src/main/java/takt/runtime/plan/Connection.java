@@ -2,7 +2,10 @@ package takt.runtime.plan;
 
 import static takt.runtime.plan.Definition.require;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.ToLongFunction;
 import takt.api.ConnectedStreams;
 import takt.api.KeyedStream.FlatMapper;
 import takt.api.KeyedStream.Handler;
@@ -45,5 +48,22 @@ record Connection<K, A, B>(KeyedFlow<K, A> first, KeyedFlow<K, B> second)
       Handler<K, ? super B, S, R> onSecond,
       Handler<K, Timer, S, R> onTimer) {
     return Processing.add(List.of(first, second), List.of(onFirst, onSecond), onTimer, state, type);
+  }
+
+  @Override
+  public <R> Stream<R> join(
+      String name,
+      ToLongFunction<? super A> firstTimeMs,
+      ToLongFunction<? super B> secondTimeMs,
+      Duration before,
+      Duration after,
+      Class<R> type,
+      BiFunction<? super A, ? super B, ? extends R> result) {
+    return Joining.add(
+        name,
+        new Joining.Side<>(first, name + "-first", firstTimeMs, after.toMillis()),
+        new Joining.Side<>(second, name + "-second", secondTimeMs, before.toMillis()),
+        type,
+        result);
   }
 }

@@ -17,6 +17,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import takt.api.Parameter;
 import takt.api.Pipeline;
+import takt.api.StateSpec;
 import takt.api.Stream;
 import takt.api.connector.Semantics;
 import takt.runtime.OutputSchema;
@@ -161,6 +162,13 @@ public final class Definition implements Pipeline {
   StoreShape addOwnStore(StoreShape shape) {
     stores.add(shape);
     return shape;
+  }
+
+  /**
+   * Notes something that stored state depends on, so that an upgrade which changes it is refused.
+   */
+  void addFixed(String name, String description) {
+    stores.add(new StoreShape(name, description, "\"long\"", StateSpec.NEVER));
   }
 
   Output addOutput(String name, Codec codec, boolean withOrigin) {

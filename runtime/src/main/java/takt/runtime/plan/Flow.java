@@ -16,7 +16,6 @@ import takt.api.KeyedStream;
 import takt.api.Reduced;
 import takt.api.Stream;
 import takt.api.Sums;
-import takt.api.connector.Semantics;
 import takt.runtime.Program;
 import takt.runtime.aggregate.KeyWriter;
 import takt.runtime.aggregate.LongKeyWriter;
@@ -164,7 +163,7 @@ final class Flow<T> implements Stream<T> {
   @Override
   public <K> KeyedStream<K, T> keyBy(Class<K> keyType, Function<? super T, ? extends K> key) {
     Codec values = job.codecs.of(keyType);
-    Codec keyCodec = job.semantics == Semantics.V1 ? values : KeyCodec.of(values);
+    Codec keyCodec = job.semantics.hasSignedZeroKeys() ? values : KeyCodec.of(values);
     Codec codec = codec();
     var step = copy(SendStep.class);
     var writer = new Template<>(KeyWriter.class, ValueKeyWriter.class);
@@ -222,7 +221,8 @@ final class Flow<T> implements Stream<T> {
         this,
         codec,
         new long[size],
-        (left, right) -> Reduction.addTotals(left, right, Addition.ofTotals(job.semantics)),
+        (left, right) -> Addition.addAll(left, right, size),
+        totals -> Addition.whole(totals, size, job.semantics),
         lane -> step.make(add, new Totals(lane, size, codec)));
   }
 
@@ -231,6 +231,7 @@ final class Flow<T> implements Stream<T> {
   public Reduced<T> reduce(T none, BinaryOperator<T> combine) {
     Codec codec = codec();
     var untyped = (BinaryOperator<Object>) combine;
-    return new Reduction<>(this, codec, none, combine, lane -> new Reducer(lane, codec, untyped));
+    return new Reduction<>(
+        this, codec, none, combine, result -> result, lane -> new Reducer(lane, codec, untyped));
   }
 }

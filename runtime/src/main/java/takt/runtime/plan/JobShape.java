@@ -7,16 +7,22 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.util.List;
 import takt.runtime.OutputSchema;
 import takt.runtime.codec.Shapes;
+import takt.runtime.state.KeyLookup;
 import takt.runtime.state.StoreShape;
 
-/** All of a job that outlasts an upgrade. Stored as JSON. */
-record JobShape(
+/**
+ * All of a job that outlasts an upgrade. Stored as JSON.
+ *
+ * @param oneZero whether {@code -0.0} is the key {@code 0.0}; false in version 1
+ */
+public record JobShape(
     int version,
     List<StoreShape> stores,
     String carry,
     List<Typed> parameters,
-    List<OutputSchema> outputs) {
-  static final int VERSION = 1;
+    List<OutputSchema> outputs,
+    boolean oneZero) {
+  static final int VERSION = 2;
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /**
@@ -32,11 +38,27 @@ record JobShape(
     }
   }
 
+  /** The names of the states, in a stored shape, whose keys can hold {@code -0.0}. */
+  public static List<String> signedZeroStates(String json) {
+    JobShape shape = parse(json);
+    return shape.stores.stream()
+        .filter(store -> !shape.oneZero && store.hasFloatingKey())
+        .map(StoreShape::name)
+        .toList();
+  }
+
+  public static KeyLookup lookup(String json, String state, String key) {
+    JobShape shape = parse(json);
+    return new KeyLookup(shape.stores, shape.oneZero, state, key);
+  }
+
   static JobShape parse(String json) {
     try {
       int version = JSON.readTree(json).path("version").asInt();
       require(
-          version == VERSION, "The job's shape has version %d, unknown to this release", version);
+          version >= 1 && version <= VERSION,
+          "The job's shape has version %d, unknown to this release",
+          version);
       return JSON.readValue(json, JobShape.class);
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException("The job's stored shape is damaged", e);

@@ -1,11 +1,13 @@
 package takt.runtime.plan;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import takt.api.Aggregator;
+import takt.api.CollectionSpec;
 import takt.api.ConnectedStreams;
 import takt.api.KeyedStream;
 import takt.api.StateSpec;
@@ -31,13 +33,29 @@ import takt.runtime.state.StoreShape;
  * A stream with its key.
  *
  * @param sender gives the step that sends the stream's records along an edge
+ * @param collections the lists and maps of the step that follows
  */
 record KeyedFlow<K, T>(
     Flow<T> input,
     Codec keyCodec,
     Function<Stage, KeyWriter> keyWriter,
-    Function<Edge, Link> sender)
+    Function<Edge, Link> sender,
+    List<CollectionSpec> collections)
     implements KeyedStream<K, T> {
+  KeyedFlow(
+      Flow<T> input,
+      Codec keyCodec,
+      Function<Stage, KeyWriter> keyWriter,
+      Function<Edge, Link> sender) {
+    this(input, keyCodec, keyWriter, sender, List.of());
+  }
+
+  @Override
+  public KeyedFlow<K, T> with(CollectionSpec... more) {
+    List<CollectionSpec> all = new ArrayList<>(collections);
+    all.addAll(List.of(more));
+    return new KeyedFlow<>(input, keyCodec, keyWriter, sender, all);
+  }
 
   /** Sends the records to an operator in any later stage. */
   Edge connect(Definition.Site to) {
@@ -54,6 +72,10 @@ record KeyedFlow<K, T>(
 
   @Override
   public <S, R> Stream<R> map(StateSpec<S> state, Class<R> type, Mapper<? super T, S, R> function) {
+    if (!collections.isEmpty()) {
+      return flatMap(
+          state, type, (record, cell, out) -> out.emit(function.apply(record, cell, out)));
+    }
     Flow<R> next = new Flow<>(input.job, type, input.phase, input.stage + 1, input.repeats);
     var step = Flow.copy(KeyedMapStep.class);
     addStateful(state, (lane, cell) -> step.make(function, cell, lane.frame, next.open(lane)));
@@ -63,6 +85,10 @@ record KeyedFlow<K, T>(
   @Override
   public <S, R> Stream<R> flatMap(
       StateSpec<S> state, Class<R> type, FlatMapper<? super T, S, R> function) {
+    if (!collections.isEmpty()) {
+      Handler<K, T, S, R> handler = function::apply;
+      return Processing.add(List.of(this), List.of(handler), null, state, type);
+    }
     Flow<R> next = new Flow<>(input.job, type, input.phase, input.stage + 1, true);
     var step = Flow.copy(KeyedFlatMapStep.class);
     var out = next.fanout();

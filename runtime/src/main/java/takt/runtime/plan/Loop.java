@@ -41,7 +41,7 @@ final class Loop<T, M> implements Iteration<T, M>, Feedback {
 
   private record Closing<M, R>(long iterations, Reduction<R> result, Update<M, R> update) {
     M next(M model, byte[] partial, long iteration) {
-      return update.apply(model, result.read(partial), iteration);
+      return update.apply(model, result.result(partial), iteration);
     }
   }
 

@@ -134,7 +134,13 @@ final class PlannedProgram implements Program {
         parameters.values().stream()
             .map(p -> new JobShape.Typed(p.name(), Shapes.describe(p.codec().type)))
             .toList();
-    return new JobShape(JobShape.VERSION, plan.stores(), plan.feedback().shape(), types, outputs);
+    return new JobShape(
+        JobShape.VERSION,
+        plan.stores(),
+        plan.feedback().shape(),
+        types,
+        outputs,
+        !plan.semantics().hasSignedZeroKeys());
   }
 
   @Override

@@ -7,6 +7,8 @@ import takt.api.KeyedStream.Handler;
 import takt.api.StateSpec;
 import takt.runtime.codec.Codec;
 import takt.runtime.codec.Shapes;
+import takt.runtime.collect.KeyCollections;
+import takt.runtime.collect.Layout;
 import takt.runtime.exec.Operator;
 import takt.runtime.exec.StateCell;
 import takt.runtime.exec.Template;
@@ -17,7 +19,7 @@ import takt.runtime.time.ProcessLoop;
 import takt.runtime.time.TimeFeedback;
 import takt.runtime.time.Timers;
 
-/** Adds a keyed operator that has timers, or two inputs. */
+/** Adds a keyed operator that has timers, lists or maps, or two inputs. */
 final class Processing {
   private Processing() {}
 
@@ -39,6 +41,17 @@ final class Processing {
     Codec stateCodec = job.codecs.of(spec.type());
     StoreShape shape = job.addStore(StoreShape.keyed(spec, keyCodec.type, stateCodec.type));
     List<StoreShape> timerShapes = onTimer == null ? List.of() : addTimerStores(job, shape);
+
+    List<Layout> layouts =
+        streams.stream()
+            .flatMap(stream -> stream.collections().stream())
+            .distinct()
+            .map(each -> Layout.of(each, keyCodec.type, job.codecs))
+            .toList();
+    for (Layout layout : layouts) {
+      job.addStore(layout.shapes().get(0));
+      layout.shapes().stream().skip(1).forEach(job::addOwnStore);
+    }
 
     List<ProcessInput> inputs = new ArrayList<>();
     for (int i = 0; i < streams.size(); i++) {
@@ -69,7 +82,12 @@ final class Processing {
                       keyCodec.type,
                       job.hasWatermarks);
           StateCell cell = cells.make(store);
-          return loops.make(lane, inputs, keyCodec, store, cell, out.apply(lane), timers, onTimer);
+          KeyCollections collections = layouts.isEmpty() ? null : new KeyCollections(lane, layouts);
+          if (collections != null) {
+            cell.offer(collections::get);
+          }
+          return loops.make(
+              lane, inputs, keyCodec, store, cell, out.apply(lane), timers, onTimer, collections);
         });
     return next;
   }

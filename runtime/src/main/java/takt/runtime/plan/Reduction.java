@@ -1,7 +1,7 @@
 package takt.runtime.plan;
 
 import java.util.function.BinaryOperator;
-import java.util.function.LongBinaryOperator;
+import java.util.function.UnaryOperator;
 import takt.api.Reduced;
 import takt.runtime.codec.Codec;
 import takt.runtime.exec.Carries;
@@ -13,26 +13,30 @@ final class Reduction<R> implements Reduced<R> {
   private final Codec codec;
   private final byte[] none;
   private final BinaryOperator<R> combine;
+  private final UnaryOperator<R> finish;
   private final Link step;
   private boolean used;
 
-  Reduction(Flow<?> input, Codec codec, R none, BinaryOperator<R> combine, Link step) {
+  /**
+   * @param finish turns what all lanes have combined into the result
+   */
+  Reduction(
+      Flow<?> input,
+      Codec codec,
+      R none,
+      BinaryOperator<R> combine,
+      UnaryOperator<R> finish,
+      Link step) {
     Definition.require(
         input.phase == Loop.PHASE, "sum and reduce work only on the records of an iteration");
     this.input = input;
     this.codec = codec;
     this.none = Carries.encode(0, codec, none);
     this.combine = combine;
+    this.finish = finish;
     this.step = step;
     input.job.atEnd(
         () -> Definition.require(used, "A sum or reduce is not passed to Iteration.repeat"));
-  }
-
-  static long[] addTotals(long[] left, long[] right, LongBinaryOperator addition) {
-    for (int i = 0; i < left.length; i++) {
-      left[i] = addition.applyAsLong(left[i], right[i]);
-    }
-    return left;
   }
 
   void use() {
@@ -40,8 +44,12 @@ final class Reduction<R> implements Reduced<R> {
     input.use(step);
   }
 
+  R result(byte[] merged) {
+    return finish.apply(read(merged));
+  }
+
   @SuppressWarnings("unchecked")
-  R read(byte[] partial) {
+  private R read(byte[] partial) {
     return (R) Carries.decode(0, codec, partial.length == 0 ? none : partial);
   }
 

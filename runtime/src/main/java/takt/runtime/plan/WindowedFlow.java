@@ -16,6 +16,7 @@ import takt.api.WindowedStream;
 import takt.api.Windows;
 import takt.api.connector.Semantics;
 import takt.runtime.aggregate.Aggregation;
+import takt.runtime.aggregate.PanedWindows;
 import takt.runtime.aggregate.SessionWindows;
 import takt.runtime.aggregate.SlidingWindows;
 import takt.runtime.aggregate.Stragglers;
@@ -89,7 +90,7 @@ final class WindowedFlow<K, T> implements WindowedStream<K, T> {
     }
   }
 
-  private static String toJson(Codec codec, Object record, Semantics semantics) {
+  static String toJson(Codec codec, Object record, Semantics semantics) {
     Words words = new Words();
     codec.write(record, words);
     return Trees.toJson(Trees.read(codec.type, words), semantics);
@@ -121,6 +122,14 @@ final class WindowedFlow<K, T> implements WindowedStream<K, T> {
     if (windows instanceof Windows.Sliding sliding) {
       String cut = "windows of " + sliding.sizeMs() + " ms every " + sliding.slideMs() + " ms";
       StoreShape shape = addStore(cut, aggregation.codec().type);
+      if (job.semantics != Semantics.V1 && PanedWindows.suits(sliding)) {
+        var layout = PanedWindows.Layout.of(shape, aggregation.codec());
+        layout.shapes().forEach(job::addOwnStore);
+        return ends.addOperator(
+            type,
+            result,
+            (lane, out) -> new PanedWindows(lane, aggregation, shape, out, kind, sliding, layout));
+      }
       return ends.addOperator(
           type,
           result,
@@ -158,8 +167,12 @@ final class WindowedFlow<K, T> implements WindowedStream<K, T> {
     return keyed.sender().apply(edge);
   }
 
-  /** Counts late records, and passes them on. */
   private Receiver openLate(Stage lane) {
+    return counting(lane, late);
+  }
+
+  /** Counts late records, and passes them on. */
+  static Receiver counting(Stage lane, Flow<?> late) {
     Tape count = lane.lateTape();
     Receiver next = late.open(lane);
     return record -> {

@@ -40,7 +40,9 @@ public record Output(String name, Codec codec, boolean withOrigin) {
       return OutputSchema.Type.BOOLEAN;
     } else if (type instanceof Type.Primitive primitive) {
       return primitive.isFloating() ? OutputSchema.Type.DOUBLE : OutputSchema.Type.INTEGER;
-    } else if (type instanceof Type.Text || type instanceof Type.Choice) {
+    } else if (type instanceof Type.Text
+        || type instanceof Type.Spelled
+        || type instanceof Type.Choice) {
       return OutputSchema.Type.TEXT;
     }
     return OutputSchema.Type.JSON;

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Semantics;
+import takt.runtime.OutputSchema;
 import takt.runtime.codec.ByteWriter;
 import takt.runtime.codec.Packer;
 import takt.runtime.codec.Trees;
@@ -215,7 +216,7 @@ public final class RowWriter {
 
   /** Reads each row's next body. On entry, {@link #values} says which rows have one. */
   private void writeBodies(Type type, int nullWords, Words records, @Nullable ByteWriter out) {
-    boolean json = type instanceof Type.Struct || type instanceof Type.Sequence;
+    boolean json = Output.shown(type) == OutputSchema.Type.JSON;
     Words in = new Words(records.array, 0, records.size);
     Map<String, Entry> entries = new HashMap<>(2 * rows);
     boolean anyNull = false;

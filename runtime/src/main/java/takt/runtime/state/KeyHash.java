@@ -10,6 +10,9 @@ enum KeyHash {
   /** A shuffled key and then a time. It lies in the group of the shuffled key. */
   WITH_TIME,
 
+  /** A shuffled key, any words, and last the size of the key. It lies in that key's group. */
+  WITH_SUFFIX,
+
   /** A source partition's number. It lies in the group that reads the partition. */
   PARTITION;
 
@@ -20,8 +23,9 @@ enum KeyHash {
     if (this == WHOLE) {
       return whole;
     }
+    int keyWords = this == WITH_SUFFIX ? (int) words[start + count - 1] : count - 1;
     long group =
-        this == PARTITION ? words[start] : Hashes.ofKey(words, start, count - 1) >>> GROUP_SHIFT;
+        this == PARTITION ? words[start] : Hashes.ofKey(words, start, keyWords) >>> GROUP_SHIFT;
     return group << GROUP_SHIFT | (whole & ((1L << GROUP_SHIFT) - 1));
   }
 }

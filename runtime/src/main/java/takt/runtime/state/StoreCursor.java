@@ -50,6 +50,12 @@ public final class StoreCursor {
         lane.addKeyed(shape, words, KeyHash.WITH_TIME, value), Due.LAST_KEY_WORD);
   }
 
+  /** Adds a store whose keys are followed by any words, and last by their own size. */
+  public static StoreCursor byKeyAndSuffix(LaneState lane, StoreShape shape, Type value) {
+    return new StoreCursor(
+        lane.addKeyed(shape, Type.VARIABLE, KeyHash.WITH_SUFFIX, value), Due.NEVER);
+  }
+
   /** Adds a store whose values start with the time at which they are due. */
   public static StoreCursor dueByValue(LaneState lane, StoreShape shape, Type key, Type value) {
     return new StoreCursor(lane.addKeyed(shape, key, value), Due.FIRST_VALUE_WORD);

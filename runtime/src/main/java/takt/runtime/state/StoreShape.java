@@ -1,5 +1,6 @@
 package takt.runtime.state;
 
+import java.util.regex.Pattern;
 import takt.api.StateSpec;
 import takt.runtime.codec.Shapes;
 import takt.runtime.codec.Type;
@@ -11,6 +12,9 @@ import takt.runtime.codec.Type;
  * @param value the values' type, as {@link Shapes#describe} gives it
  */
 public record StoreShape(String name, String key, String value, long expiryMs) {
+  /** A type's name, and not a field's, which a colon follows. */
+  private static final Pattern FLOATING = Pattern.compile("\"(float|double)\\??\"(?!:)");
+
   public static StoreShape keyed(StateSpec<?> spec, Type key, Type value) {
     return new StoreShape(
         spec.name(), Shapes.describe(key), Shapes.describe(value), spec.expiryMs());
@@ -18,6 +22,11 @@ public record StoreShape(String name, String key, String value, long expiryMs) {
 
   public static StoreShape cache(String name, int slices, Type value) {
     return new StoreShape(name, slices + " slices", Shapes.describe(value), StateSpec.NEVER);
+  }
+
+  /** A key's description starts with its type as JSON, if it has one. */
+  public boolean hasFloatingKey() {
+    return FLOATING.matcher(key).find();
   }
 
   /** Throws {@link IllegalArgumentException} unless this store can load the older one's chunks. */

@@ -10,6 +10,7 @@ import takt.api.Timer;
 import takt.runtime.codec.Codec;
 import takt.runtime.codec.Hashes;
 import takt.runtime.codec.Words;
+import takt.runtime.collect.KeyCollections;
 import takt.runtime.exec.Fanout;
 import takt.runtime.exec.KeyBlock;
 import takt.runtime.exec.Operator;
@@ -36,6 +37,7 @@ public final class ProcessLoop extends Relay
   private final Fanout out;
   private final @Nullable Timers timers;
   private final @Nullable Handler<Object, Object, Object, Object> onTimer;
+  private final @Nullable KeyCollections collections;
   private final KeyBlock block;
   private final Words key = new Words();
 
@@ -50,7 +52,8 @@ public final class ProcessLoop extends Relay
       StateCell cell,
       Fanout out,
       @Nullable Timers timers,
-      @Nullable Handler<Object, Object, Object, Object> onTimer) {
+      @Nullable Handler<Object, Object, Object, Object> onTimer,
+      @Nullable KeyCollections collections) {
     super(stage.frame);
     this.stage = stage;
     this.first = inputs.get(0);
@@ -61,6 +64,7 @@ public final class ProcessLoop extends Relay
     this.out = out;
     this.timers = timers;
     this.onTimer = onTimer;
+    this.collections = collections;
     block = new KeyBlock(stage, first.edge(), store);
   }
 
@@ -70,6 +74,9 @@ public final class ProcessLoop extends Relay
     handled = 0;
     if (timers != null) {
       timers.begin();
+    }
+    if (collections != null) {
+      collections.begin();
     }
     while (arrivals.next()) {
       handled += arrivals.count();
@@ -104,7 +111,7 @@ public final class ProcessLoop extends Relay
         second != null && Envelope.edge(header) == second.edge().id() ? second : first;
     findKey(words, start);
     frame.enter(words, start);
-    cell.open(store.find(hash, words, key.at, key.size - key.at, guess));
+    open(hash, guess);
     try {
       if (second != null) {
         // Both streams may hold a record of the same input.
@@ -128,7 +135,7 @@ public final class ProcessLoop extends Relay
     key.at = of.at;
     key.size = of.size;
     long hash = Hashes.ofKey(key.array, key.at, key.size - key.at);
-    cell.open(store.find(hash, key.array, key.at, key.size - key.at, KeyedStore.ABSENT));
+    open(hash, KeyedStore.ABSENT);
     try {
       out.begin();
       requireNonNull(onTimer).apply(timer, cell, this);
@@ -141,10 +148,20 @@ public final class ProcessLoop extends Relay
     keep(hash);
   }
 
+  private void open(long hash, int guess) {
+    cell.open(store.find(hash, key.array, key.at, key.size - key.at, guess));
+    if (collections != null) {
+      collections.open(key);
+    }
+  }
+
   private void reject(Throwable failure, Codec codec, Words shown) {
     stage.reject(failure, codec.type, shown);
     if (timers != null) {
       timers.takeBack();
+    }
+    if (collections != null) {
+      collections.takeBack();
     }
   }
 
@@ -153,11 +170,16 @@ public final class ProcessLoop extends Relay
     if (timers != null) {
       timers.keep(key.array, key.at, key.size - key.at);
     }
+    if (collections != null) {
+      collections.keep();
+    }
   }
 
   @Override
   public long nextBatch() {
-    return timers == null ? Long.MAX_VALUE : timers.nextBatch();
+    return Math.min(
+        timers == null ? Long.MAX_VALUE : timers.nextBatch(),
+        collections == null ? Long.MAX_VALUE : collections.nextBatch());
   }
 
   @Override

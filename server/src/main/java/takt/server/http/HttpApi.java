@@ -108,6 +108,7 @@ public final class HttpApi implements AutoCloseable {
   public void start(Admin admin) {
     new JobRoutes(admin, client).addTo(routes);
     new ReadRoutes(client).addTo(routes);
+    new StateRoutes(client).addTo(routes);
     ingest = new Ingest(admin);
     ingest.addTo(routes);
     new WatchRoutes(admin, client).addTo(routes);

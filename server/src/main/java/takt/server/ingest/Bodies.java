@@ -27,8 +27,8 @@ final class Bodies {
   /** Takes CSV with a header, or else JSON lines. Gives at least one record. */
   static List<byte[]> split(
       boolean csv, byte[] body, Format topic, List<InputField> fields, boolean upgraded) {
-    if (topic == Format.BINARY) {
-      throw new HttpError(415, "the job reads binary records; send them through Kafka");
+    if (topic == Format.BINARY || topic.isFramed()) {
+      throw new HttpError(415, "the job reads " + topic + " records; send them through Kafka");
     }
     if (csv && fields.isEmpty()) {
       throw new HttpError(415, "the job's records have fields that CSV cannot hold");

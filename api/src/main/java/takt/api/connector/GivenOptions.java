@@ -1,11 +1,11 @@
-package takt.runtime.plan;
+package takt.api.connector;
 
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import takt.api.Options;
 
-/** A job's options, and which of them it has asked for. */
+/** The options of a job or a decoder, and which of them it has asked for. */
 public final class GivenOptions implements Options {
   private final Map<String, String> given;
   private final Set<String> asked = new TreeSet<>();
@@ -25,19 +25,27 @@ public final class GivenOptions implements Options {
     String text = text(name, Integer.toString(fallback));
     String problem =
         "Option '%s' is '%s'; give a whole number from %d to %d".formatted(name, text, min, max);
+    int value;
     try {
-      int value = Integer.parseInt(text);
-      Definition.require(value >= min && value <= max, "%s", problem);
-      return value;
+      value = Integer.parseInt(text);
     } catch (NumberFormatException e) {
       throw new IllegalArgumentException(problem, e);
     }
+    if (value < min || value > max) {
+      throw new IllegalArgumentException(problem);
+    }
+    return value;
   }
 
-  public void requireAllAsked() {
+  /**
+   * @param owner names who was given them, as in {@code "job"}
+   */
+  public void requireAllAsked(String owner) {
     for (String name : new TreeSet<>(given.keySet())) {
-      Definition.require(
-          asked.contains(name), "The job has no option '%s'; it has %s", name, asked);
+      if (!asked.contains(name)) {
+        throw new IllegalArgumentException(
+            "The %s has no option '%s'; it has %s".formatted(owner, name, asked));
+      }
     }
   }
 }

@@ -1,0 +1,217 @@
+package takt.connectors.format;
+
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.apache.avro.LogicalTypes;
+import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
+import takt.connectors.format.Scalar.Kind;
+
+/**
+ * Reads what a writer's Avro schema describes straight into a job's record. Fields match by name.
+ */
+final class AvroReaders {
+  private static final Map<String, ChronoUnit> TIMESTAMPS =
+      Map.of(
+          "timestamp-millis",
+          ChronoUnit.MILLIS,
+          "timestamp-micros",
+          ChronoUnit.MICROS,
+          "timestamp-nanos",
+          ChronoUnit.NANOS);
+
+  /**
+   * Moves past one value, and returns it or, as {@link Conversions} do, a complaint. Thread-safe.
+   */
+  interface Reader {
+    @Nullable Object read(AvroInput in) throws IOException;
+  }
+
+  private AvroReaders() {}
+
+  /**
+   * @throws DecodeException if no value of the schema is one of the target
+   */
+  static Reader of(Schema schema, ValueType target) throws DecodeException {
+    return switch (schema.getType()) {
+      case NULL -> in -> null;
+      case BOOLEAN -> {
+        Conversions.expect(target, "a boolean", Kind.BOOLEAN);
+        yield in -> in.decoder().readBoolean();
+      }
+      case INT -> then(in -> in.decoder().readInt(), Conversions.ofWhole(target));
+      case LONG -> then(in -> in.decoder().readLong(), ofLong(schema, target));
+      case FLOAT -> then(in -> in.decoder().readFloat(), Conversions.ofFloating(target));
+      case DOUBLE -> then(in -> in.decoder().readDouble(), Conversions.ofFloating(target));
+      case STRING -> then(AvroInput::text, Conversions.ofText(target));
+      case ENUM -> {
+        Object[] values =
+            schema.getEnumSymbols().stream().map(Conversions.ofText(target)).toArray();
+        yield in -> values[in.choice(values.length)];
+      }
+      case BYTES -> then(in -> in.bytes(in.decoder().readLong()), ofBytes(schema, target));
+      case FIXED -> then(in -> in.bytes(schema.getFixedSize()), ofBytes(schema, target));
+      case UNION -> union(schema.getTypes(), target);
+      case ARRAY -> array(schema.getElementType(), target);
+      case MAP -> map(schema.getValueType(), target);
+      case RECORD -> record(schema.getFields(), target);
+    };
+  }
+
+  private static Reader then(Reader reader, UnaryOperator<Object> conversion) {
+    return in -> {
+      Object value = reader.read(in);
+      return value == null || value instanceof DecodeException ? value : conversion.apply(value);
+    };
+  }
+
+  private static UnaryOperator<Object> ofLong(Schema schema, ValueType target)
+      throws DecodeException {
+    ChronoUnit unit =
+        schema.getLogicalType() == null ? null : TIMESTAMPS.get(schema.getLogicalType().getName());
+    return unit != null && Conversions.is(target, Kind.INSTANT)
+        ? value -> Instant.EPOCH.plus((Long) value, unit)
+        : Conversions.ofWhole(target);
+  }
+
+  private static UnaryOperator<Object> ofBytes(Schema schema, ValueType target)
+      throws DecodeException {
+    if (target.javaClass() == byte[].class) {
+      return value -> value;
+    }
+    if (!(schema.getLogicalType() instanceof LogicalTypes.Decimal decimal)) {
+      throw Conversions.mismatch(target, "bytes");
+    }
+    Conversions.expect(target, "a decimal", Kind.DECIMAL);
+    return value ->
+        ((byte[]) value).length == 0
+            ? new DecodeException("a decimal without digits")
+            : new BigDecimal(new BigInteger((byte[]) value), decimal.getScale());
+  }
+
+  /** A branch that does not fit the target is a complaint only about the records that take it. */
+  private static Reader union(List<Schema> branches, ValueType target) throws DecodeException {
+    Reader[] readers = new Reader[branches.size()];
+    DecodeException mismatch = null;
+    boolean anyFits = false;
+    for (int i = 0; i < readers.length; i++) {
+      try {
+        readers[i] = of(branches.get(i), target);
+        anyFits |= branches.get(i).getType() != Schema.Type.NULL;
+      } catch (DecodeException e) {
+        readers[i] = skipping(branches.get(i), e);
+        mismatch = e;
+      }
+    }
+    if (mismatch != null && !anyFits) {
+      throw mismatch;
+    }
+    return in -> readers[in.choice(readers.length)].read(in);
+  }
+
+  private static Reader array(Schema items, ValueType target) throws DecodeException {
+    if (!(target instanceof ValueType.Sequence sequence)) {
+      throw Conversions.mismatch(target, "an array");
+    }
+    Reader element = of(items, sequence.element());
+    return in -> {
+      List<@Nullable Object> read = new ArrayList<>();
+      for (long left = in.nextBlock(); left > 0; left = left == 1 ? in.nextBlock() : left - 1) {
+        read.add(element.read(in));
+      }
+      return Conversions.sequence(sequence, read);
+    };
+  }
+
+  private static Reader map(Schema values, ValueType target) throws DecodeException {
+    if (!(target instanceof ValueType.Mapping mapping)) {
+      throw Conversions.mismatch(target, "a map");
+    }
+    Reader key = then(AvroInput::text, text -> Conversions.parsed(mapping.key(), (String) text));
+    Reader value = of(values, mapping.value());
+    return in -> {
+      List<@Nullable Object> read = new ArrayList<>();
+      for (long left = in.nextBlock(); left > 0; left = left == 1 ? in.nextBlock() : left - 1) {
+        read.add(key.read(in));
+        read.add(value.read(in));
+      }
+      return Conversions.map(read);
+    };
+  }
+
+  private static Reader record(List<Schema.Field> fields, ValueType target) throws DecodeException {
+    if (!(target instanceof RecordShape shape)) {
+      throw Conversions.mismatch(target, "a record");
+    }
+    int[] sourceOf = shape.names().columns(fields.stream().map(Schema.Field::name).toList());
+    int[] targetOf = new int[fields.size()];
+    Arrays.fill(targetOf, FieldNames.NONE);
+    Reader[] readers =
+        fields.stream().map(field -> skipping(field.schema(), null)).toArray(Reader[]::new);
+    for (int i = 0; i < sourceOf.length; i++) {
+      try {
+        if (sourceOf[i] != FieldNames.NONE) {
+          readers[sourceOf[i]] = of(fields.get(sourceOf[i]).schema(), shape.field(i).type());
+          targetOf[sourceOf[i]] = i;
+        }
+      } catch (DecodeException e) {
+        if (!shape.field(i).lenient()) {
+          throw e.in(shape.field(i).name());
+        }
+      }
+    }
+    return in -> {
+      @Nullable Object[] values = new Object[sourceOf.length];
+      for (int i = 0; i < readers.length; i++) {
+        Object value = readers[i].read(in);
+        if (targetOf[i] != FieldNames.NONE) {
+          values[targetOf[i]] = value;
+        }
+      }
+      return Conversions.record(shape, values);
+    };
+  }
+
+  private static Reader skipping(Schema schema, @Nullable DecodeException result) {
+    return in -> {
+      skip(schema, in);
+      return result;
+    };
+  }
+
+  /** Avro's own way to skip has no bound on depth or on the number of elements. */
+  private static void skip(Schema schema, AvroInput in) throws IOException {
+    in.enter();
+    switch (schema.getType()) {
+      case NULL -> {}
+      case BOOLEAN -> in.take(1);
+      case INT, LONG, ENUM -> in.decoder().readLong();
+      case FLOAT -> in.take(Float.BYTES);
+      case DOUBLE -> in.take(Double.BYTES);
+      case STRING, BYTES -> in.take(in.decoder().readLong());
+      case FIXED -> in.take(schema.getFixedSize());
+      case UNION -> skip(schema.getTypes().get(in.choice(schema.getTypes().size())), in);
+      case RECORD -> {
+        for (Schema.Field field : schema.getFields()) {
+          skip(field.schema(), in);
+        }
+      }
+      case ARRAY, MAP -> {
+        boolean map = schema.getType() == Schema.Type.MAP;
+        for (long left = in.nextBlock(); left > 0; left = left == 1 ? in.nextBlock() : left - 1) {
+          in.take(map ? in.decoder().readLong() : 0);
+          skip(map ? schema.getValueType() : schema.getElementType(), in);
+        }
+      }
+    }
+    in.leave();
+  }
+}

@@ -1,0 +1,194 @@
+package takt.connectors.format;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FileDescriptor;
+import com.google.protobuf.DynamicMessage;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
+import org.apache.avro.InvalidNumberEncodingException;
+import org.apache.avro.NameValidator;
+import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
+import takt.api.connector.Decoder;
+import takt.api.connector.SourceContext;
+import takt.connectors.registry.ProtoFiles;
+import takt.connectors.registry.Registry;
+
+/**
+ * Decoders for records that name their schema in a registry. They share the schemas, each of which
+ * is fetched once. Thread-safe.
+ */
+public final class FramedDecoders {
+  private static final int HEADER_BYTES = 1 + Integer.BYTES;
+
+  /** At this bound all are forgotten, and fetched again when they are needed. */
+  private static final int MAX_SCHEMAS = 1000;
+
+  /** Reads what follows the header, for one schema. Returns a record or a complaint. */
+  private interface Body {
+    @Nullable Object read(byte[] bytes, int start, int length, AvroInput avro) throws IOException;
+  }
+
+  private final Format format;
+  private final Registry registry;
+  private final RecordShape shape;
+  private final boolean rejectsUnknown;
+  private final Map<Integer, Body> bodies = new ConcurrentHashMap<>();
+
+  /**
+   * @param rejectsUnknown whether an id that the registry lacks is the record's fault. Otherwise
+   *     the batch waits, since a replay might find the schema.
+   */
+  public FramedDecoders(
+      Format format, Registry registry, Class<?> type, SourceContext job, boolean rejectsUnknown) {
+    this.format = format;
+    this.registry = registry;
+    this.rejectsUnknown = rejectsUnknown;
+    shape = new RecordShape(type, job.optionalFields(), job.semantics());
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} if the job can read no record of the subject's latest
+   * schema.
+   */
+  public void checkLatest(String subject) throws IOException {
+    Optional<Registry.Schema> latest = registry.latest(subject);
+    try {
+      if (latest.isPresent()) {
+        bind(latest.get());
+      }
+    } catch (DecodeException e) {
+      throw new IllegalArgumentException(
+          "the job cannot read the latest schema of '%s': %s".formatted(subject, e.getMessage()),
+          e);
+    }
+  }
+
+  /** Makes a decoder for one thread. */
+  public <T> Decoder<T> decoder(Class<T> type) {
+    AvroInput avro = new AvroInput();
+    return (bytes, start, length) -> {
+      int id =
+          length < HEADER_BYTES || bytes[start] != 0
+              ? -1
+              : ByteBuffer.wrap(bytes).getInt(start + 1);
+      if (id < 0) {
+        throw new DecodeException("it does not start with a zero byte and a schema's id");
+      }
+      Body body = bodies.get(id);
+      Object value =
+          (body != null ? body : fetch(id))
+              .read(bytes, start + HEADER_BYTES, length - HEADER_BYTES, avro);
+      if (value == null || value instanceof DecodeException) {
+        throw value == null ? new DecodeException("the record is null") : (DecodeException) value;
+      }
+      return type.cast(value);
+    };
+  }
+
+  private Body fetch(int id) throws IOException {
+    Optional<Registry.Schema> schema = registry.byId(id);
+    if (schema.isEmpty() && !rejectsUnknown) {
+      throw new IOException(
+          "%s has no schema %d; restore it, or start from the job's export with unknown_schema=reject"
+              .formatted(registry, id));
+    }
+    Body body;
+    try {
+      body = bind(schema.orElseThrow(() -> new DecodeException("the registry has none")));
+    } catch (DecodeException e) {
+      DecodeException complaint = e.in("schema " + id);
+      body = (bytes, start, length, avro) -> complaint;
+    }
+    if (bodies.size() >= MAX_SCHEMAS) {
+      bodies.clear();
+    }
+    bodies.put(id, body);
+    return body;
+  }
+
+  private Body bind(Registry.Schema schema) throws DecodeException {
+    if (!schema.type().equals(format.name())) {
+      throw new DecodeException(
+          "it is %s, and the source has format=%s".formatted(schema.type(), format));
+    }
+    try {
+      return format == Format.AVRO ? avro(schema) : protobuf(ProtoFiles.parse(schema));
+    } catch (RuntimeException e) {
+      throw new DecodeException("it cannot be parsed: " + e.getMessage());
+    }
+  }
+
+  private Body avro(Registry.Schema schema) throws DecodeException {
+    Schema.Parser parser =
+        new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
+    schema.references().values().forEach(parser::parse);
+    AvroReaders.Reader reader = AvroReaders.of(parser.parse(schema.text()), shape);
+    return (bytes, start, length, in) -> {
+      in.open(bytes, start, length);
+      try {
+        Object value = reader.read(in);
+        return in.bytesLeft() == 0
+            ? value
+            : new DecodeException(in.bytesLeft() + " bytes follow the record");
+      } catch (EOFException e) {
+        return new DecodeException("the record ends too early");
+      } catch (InvalidNumberEncodingException e) {
+        return new DecodeException("not Avro: a number is too long");
+      }
+    };
+  }
+
+  /** A file has many types of message, and each record says which is its own. */
+  private Body protobuf(FileDescriptor file) throws DecodeException {
+    Map<Descriptor, UnaryOperator<Object>> readers = new ConcurrentHashMap<>();
+    List<Descriptor> all = file.getMessageTypes();
+    if (all.size() == 1
+        && all.get(0).getNestedTypes().stream().allMatch(type -> type.getOptions().getMapEntry())) {
+      readers.put(all.get(0), ProtobufReaders.of(all.get(0), shape));
+    }
+    return (bytes, start, length, avro) -> {
+      try {
+        CodedInputStream in = CodedInputStream.newInstance(bytes, start, length);
+        Descriptor type = readType(file, in);
+        UnaryOperator<Object> reader = readers.get(type);
+        if (reader == null) {
+          reader = ProtobufReaders.of(type, shape);
+          readers.put(type, reader);
+        }
+        DynamicMessage message = DynamicMessage.parseFrom(type, in);
+        in.checkLastTagWas(0);
+        return reader.apply(message);
+      } catch (InvalidProtocolBufferException e) {
+        return new DecodeException("not Protobuf: " + e.getMessage());
+      }
+    };
+  }
+
+  /**
+   * A count and as many indexes, of ever more deeply nested types. A count of 0 stands for the
+   * first type.
+   */
+  private static Descriptor readType(FileDescriptor file, CodedInputStream in) throws IOException {
+    int count = in.readSInt32();
+    List<Descriptor> types = file.getMessageTypes();
+    for (int left = count; ; left--) {
+      int index = count == 0 ? 0 : in.readSInt32();
+      if (count < 0 || index < 0 || index >= types.size()) {
+        throw new DecodeException("it names a type of message that its schema lacks");
+      }
+      if (left <= 1) {
+        return types.get(index);
+      }
+      types = types.get(index).getNestedTypes();
+    }
+  }
+}

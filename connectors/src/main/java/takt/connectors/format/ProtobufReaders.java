@@ -1,0 +1,159 @@
+package takt.connectors.format;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.EnumValueDescriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import takt.connectors.format.Scalar.Kind;
+
+/**
+ * Turns Protobuf messages into a job's records, as {@link Conversions} do. Fields match by name.
+ */
+final class ProtobufReaders {
+  private ProtobufReaders() {}
+
+  /**
+   * @throws DecodeException if no message of the type is a value of the target
+   */
+  static UnaryOperator<Object> of(Descriptor type, ValueType target) throws DecodeException {
+    if (type.getFullName().equals("google.protobuf.Timestamp")
+        && Conversions.is(target, Kind.INSTANT)) {
+      return message -> instant((Message) message, type);
+    }
+    if (type.getFile().getName().equals("google/protobuf/wrappers.proto")
+        && !(target instanceof RecordShape)) {
+      FieldDescriptor wrapped = type.getFields().get(0);
+      UnaryOperator<Object> inner = value(wrapped, target);
+      return message -> inner.apply(((Message) message).getField(wrapped));
+    }
+    if (!(target instanceof RecordShape shape)) {
+      throw Conversions.mismatch(target, "a message " + type.getFullName());
+    }
+    return record(type.getFields(), shape);
+  }
+
+  private static Object instant(Message time, Descriptor type) {
+    try {
+      return Instant.ofEpochSecond(
+          (Long) time.getField(type.findFieldByName("seconds")),
+          (Integer) time.getField(type.findFieldByName("nanos")));
+    } catch (DateTimeException | ArithmeticException e) {
+      return new DecodeException("the time is out of range");
+    }
+  }
+
+  private static UnaryOperator<Object> record(List<FieldDescriptor> fields, RecordShape shape)
+      throws DecodeException {
+    int[] sourceOf = shape.names().columns(fields.stream().map(FieldDescriptor::getName).toList());
+    List<Function<Message, @Nullable Object>> readers = new ArrayList<>();
+    for (int i = 0; i < sourceOf.length; i++) {
+      try {
+        readers.add(
+            sourceOf[i] == FieldNames.NONE
+                ? message -> null
+                : field(fields.get(sourceOf[i]), shape.field(i).type()));
+      } catch (DecodeException e) {
+        if (!shape.field(i).lenient()) {
+          throw e.in(shape.field(i).name());
+        }
+        readers.add(message -> null);
+      }
+    }
+    return message -> {
+      @Nullable Object[] values = new Object[sourceOf.length];
+      for (int i = 0; i < values.length; i++) {
+        values[i] = readers.get(i).apply((Message) message);
+      }
+      return Conversions.record(shape, values);
+    };
+  }
+
+  private static Function<Message, @Nullable Object> field(FieldDescriptor field, ValueType target)
+      throws DecodeException {
+    if (field.isMapField()) {
+      return map(field, target);
+    }
+    if (field.isRepeated()) {
+      if (!(target instanceof ValueType.Sequence sequence)) {
+        throw Conversions.mismatch(target, "a repeated field");
+      }
+      UnaryOperator<Object> element = value(field, sequence.element());
+      return message -> {
+        List<@Nullable Object> read = new ArrayList<>();
+        ((List<?>) message.getField(field)).forEach(each -> read.add(element.apply(each)));
+        return Conversions.sequence(sequence, read);
+      };
+    }
+    UnaryOperator<Object> value = value(field, target);
+    boolean mayLack = field.hasPresence() && !field.hasDefaultValue();
+    return message ->
+        mayLack && !message.hasField(field) ? null : value.apply(message.getField(field));
+  }
+
+  private static Function<Message, @Nullable Object> map(FieldDescriptor field, ValueType target)
+      throws DecodeException {
+    if (!(target instanceof ValueType.Mapping mapping)) {
+      throw Conversions.mismatch(target, "a map");
+    }
+    FieldDescriptor keyField = field.getMessageType().findFieldByNumber(1);
+    FieldDescriptor valueField = field.getMessageType().findFieldByNumber(2);
+    UnaryOperator<Object> key = value(keyField, mapping.key());
+    UnaryOperator<Object> value = value(valueField, mapping.value());
+    return message -> {
+      List<@Nullable Object> read = new ArrayList<>();
+      for (Object entry : (List<?>) message.getField(field)) {
+        read.add(key.apply(((Message) entry).getField(keyField)));
+        read.add(value.apply(((Message) entry).getField(valueField)));
+      }
+      return Conversions.map(read);
+    };
+  }
+
+  private static UnaryOperator<Object> value(FieldDescriptor field, ValueType target)
+      throws DecodeException {
+    return switch (field.getType()) {
+      case INT32, SINT32, SFIXED32, INT64, SINT64, SFIXED64 -> Conversions.ofWhole(target);
+      case UINT32, FIXED32 -> {
+        UnaryOperator<Object> whole = Conversions.ofWhole(target);
+        yield value -> whole.apply(Integer.toUnsignedLong((Integer) value));
+      }
+      case UINT64, FIXED64 -> {
+        UnaryOperator<Object> whole = Conversions.ofWhole(target);
+        yield value ->
+            (Long) value >= 0
+                ? whole.apply(value)
+                : Conversions.parsed((Scalar) target, Long.toUnsignedString((Long) value));
+      }
+      case FLOAT, DOUBLE -> Conversions.ofFloating(target);
+      case BOOL -> {
+        Conversions.expect(target, "a boolean", Kind.BOOLEAN);
+        yield value -> value;
+      }
+      case STRING -> Conversions.ofText(target);
+      case ENUM -> {
+        UnaryOperator<Object> text = Conversions.ofText(target);
+        yield value -> {
+          EnumValueDescriptor constant = (EnumValueDescriptor) value;
+          return constant.getIndex() < 0
+              ? new DecodeException("the schema has no constant " + constant.getNumber())
+              : text.apply(constant.getName());
+        };
+      }
+      case BYTES -> {
+        if (target.javaClass() != byte[].class) {
+          throw Conversions.mismatch(target, "bytes");
+        }
+        yield value -> ((ByteString) value).toByteArray();
+      }
+      case MESSAGE, GROUP -> of(field.getMessageType(), target);
+    };
+  }
+}

@@ -1,0 +1,90 @@
+package takt.connectors.registry;
+
+import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
+import com.google.protobuf.Descriptors.DescriptorValidationException;
+import com.google.protobuf.Descriptors.FileDescriptor;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.squareup.wire.schema.CoreLoader;
+import com.squareup.wire.schema.ErrorCollector;
+import com.squareup.wire.schema.Linker;
+import com.squareup.wire.schema.Loader;
+import com.squareup.wire.schema.Location;
+import com.squareup.wire.schema.ProtoFile;
+import com.squareup.wire.schema.Schema;
+import com.squareup.wire.schema.internal.SchemaEncoder;
+import com.squareup.wire.schema.internal.parser.ProtoParser;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Turns the text of a {@code .proto} file, with those that it imports, into descriptors. */
+public final class ProtoFiles implements Loader {
+  private static final String MAIN = "takt/main.proto";
+
+  private final Map<String, String> texts;
+  private final Map<String, FileDescriptor> built = new HashMap<>();
+
+  private ProtoFiles(Map<String, String> texts) {
+    this.texts = texts;
+  }
+
+  /** Throws an unchecked exception for a schema that is not valid. */
+  public static FileDescriptor parse(Registry.Schema schema) {
+    Map<String, String> texts = new HashMap<>(schema.references());
+    texts.put(MAIN, schema.text());
+    ProtoFiles files = new ProtoFiles(texts);
+    Schema linked =
+        new Linker(files, new ErrorCollector(), true, true).link(List.of(files.load(MAIN)));
+    try {
+      return files.build(linked, MAIN);
+    } catch (InvalidProtocolBufferException | DescriptorValidationException e) {
+      throw new IllegalArgumentException(e.getMessage(), e);
+    }
+  }
+
+  private FileDescriptor build(Schema linked, String path)
+      throws InvalidProtocolBufferException, DescriptorValidationException {
+    FileDescriptor file = built.get(path);
+    if (file == null) {
+      ProtoFile parsed = linked.protoFile(path);
+      List<String> imports = new ArrayList<>(parsed.getImports());
+      imports.addAll(parsed.getPublicImports());
+      var proto =
+          FileDescriptorProto.parseFrom(new SchemaEncoder(linked).encode(parsed).toByteArray())
+              .toBuilder()
+              .clearDependency()
+              .clearPublicDependency();
+      List<FileDescriptor> needed = new ArrayList<>();
+      for (String each : imports) {
+        if (parsed.getPublicImports().contains(each)) {
+          proto.addPublicDependency(needed.size());
+        }
+        proto.addDependency(each);
+        needed.add(build(linked, each));
+      }
+      file = FileDescriptor.buildFrom(proto.build(), needed.toArray(FileDescriptor[]::new));
+      built.put(path, file);
+    }
+    return file;
+  }
+
+  @Override
+  public ProtoFile load(String path) {
+    String text = texts.get(path);
+    if (text != null) {
+      return ProtoFile.Companion.get(ProtoParser.Companion.parse(Location.get(path), text));
+    }
+    try {
+      return CoreLoader.INSTANCE.load(path);
+    } catch (IllegalStateException e) {
+      throw new IllegalArgumentException(
+          "it imports " + path + ", which is not among its references", e);
+    }
+  }
+
+  @Override
+  public Loader withErrors(ErrorCollector errors) {
+    return this;
+  }
+}

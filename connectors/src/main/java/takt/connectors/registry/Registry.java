@@ -1,0 +1,179 @@
+package takt.connectors.registry;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A schema registry that has Confluent's REST API. Thread-safe. Its failures are plain {@link
+ * IOException}s without a cause, so that none is taken for a complaint about a record.
+ */
+public final class Registry {
+  private static final int TIMEOUT_MS = 3000;
+  private static final int MAX_ANSWER_BYTES = 8 << 20;
+  private static final int MAX_REFERENCES = 1000;
+  private static final String CONTENT_TYPE = "application/vnd.schemaregistry.v1+json";
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  /**
+   * @param type {@code AVRO}, {@code PROTOBUF} or {@code JSON}
+   * @param references the texts that it needs, by name, each after those that it needs itself
+   */
+  public record Schema(String type, String text, Map<String, String> references) {}
+
+  private record Answer(int status, JsonNode body) {
+    /** A proxy's or a wrong path's 404 has no such code. */
+    boolean isAbsent() {
+      return status == 404 && body.path("error_code").asInt() / 100 == 404;
+    }
+  }
+
+  private final List<URI> servers;
+  private final @Nullable String authorization;
+  private final @Nullable SSLContext tls;
+
+  /**
+   * @param servers tried in turn
+   */
+  public Registry(List<URI> servers, @Nullable String authorization, @Nullable SSLContext tls) {
+    this.servers = servers;
+    this.authorization = authorization;
+    this.tls = tls;
+  }
+
+  public Optional<Schema> byId(int id) throws IOException {
+    return schemaAt("/schemas/ids/" + id);
+  }
+
+  public Optional<Schema> latest(String subject) throws IOException {
+    return schemaAt(versions(subject) + "/latest");
+  }
+
+  /** Gives the schema's id, which is the old one if the registry has it already. */
+  public int register(String subject, String type, String text) throws IOException {
+    Answer answer =
+        call(versions(subject), JSON.writeValueAsBytes(Map.of("schemaType", type, "schema", text)));
+    if (answer.status == 409 || answer.status == 422) {
+      throw new IllegalArgumentException(
+          "%s refuses the output's schema for the subject '%s': %s"
+              .formatted(this, subject, answer.body.path("message").asText()));
+    }
+    return field(answer, "id").asInt();
+  }
+
+  private Optional<Schema> schemaAt(String path) throws IOException {
+    Answer answer = call(path, null);
+    if (answer.isAbsent()) {
+      return Optional.empty();
+    }
+    String text = field(answer, "schema").asText();
+    Map<String, String> references = new LinkedHashMap<>();
+    addReferences(answer, references, 0);
+    return Optional.of(new Schema(answer.body.path("schemaType").asText("AVRO"), text, references));
+  }
+
+  private void addReferences(Answer from, Map<String, String> into, int depth) throws IOException {
+    for (JsonNode reference : from.body.path("references")) {
+      String name = reference.path("name").asText();
+      if (depth + into.size() > MAX_REFERENCES) {
+        throw new IOException(this + " has a schema with over " + MAX_REFERENCES + " references");
+      }
+      if (!into.containsKey(name)) {
+        Answer answer =
+            call(
+                versions(reference.path("subject").asText())
+                    + "/"
+                    + reference.path("version").asInt()
+                    + "?deleted=true",
+                null);
+        addReferences(answer, into, depth + 1);
+        into.put(name, field(answer, "schema").asText());
+      }
+    }
+  }
+
+  private static String versions(String subject) {
+    return "/subjects/" + URLEncoder.encode(subject, UTF_8).replace("+", "%20") + "/versions";
+  }
+
+  private JsonNode field(Answer answer, String name) throws IOException {
+    if (answer.status == 401 || answer.status == 403) {
+      throw new IOException(
+          "%s refuses Takt's login (%d); check basic.auth.user.info or bearer.auth.token in the config file"
+              .formatted(this, answer.status));
+    }
+    if (answer.status != 200 || !answer.body.hasNonNull(name)) {
+      throw new IOException(
+          "%s answers %d: %.200s"
+              .formatted(
+                  this,
+                  answer.status,
+                  answer.body.path("message").asText("it may be another kind of server")));
+    }
+    return answer.body.get(name);
+  }
+
+  private Answer call(String path, byte @Nullable [] body) throws IOException {
+    String problem = "";
+    for (URI server : servers) {
+      try {
+        Answer answer = call(server, path, body);
+        if (answer.status < 500) {
+          return answer;
+        }
+        problem = "it answers " + answer.status;
+      } catch (IOException e) {
+        problem = e.toString();
+      }
+    }
+    throw new IOException("cannot use " + this + " (" + problem + ")");
+  }
+
+  private Answer call(URI server, String path, byte @Nullable [] body) throws IOException {
+    var http = (HttpURLConnection) URI.create(server + path).toURL().openConnection();
+    http.setConnectTimeout(TIMEOUT_MS);
+    http.setReadTimeout(TIMEOUT_MS);
+    http.setInstanceFollowRedirects(false);
+    http.setRequestProperty("Accept", CONTENT_TYPE + ", application/json");
+    if (authorization != null) {
+      http.setRequestProperty("Authorization", authorization);
+    }
+    if (tls != null && http instanceof HttpsURLConnection secure) {
+      secure.setSSLSocketFactory(tls.getSocketFactory());
+    }
+    if (body != null) {
+      http.setRequestProperty("Content-Type", CONTENT_TYPE);
+      http.setDoOutput(true);
+      try (OutputStream out = http.getOutputStream()) {
+        out.write(body);
+      }
+    }
+    int status = http.getResponseCode();
+    try (InputStream in = status < 400 ? http.getInputStream() : http.getErrorStream()) {
+      return new Answer(
+          status, JSON.readTree(in == null ? new byte[0] : in.readNBytes(MAX_ANSWER_BYTES)));
+    } catch (JsonProcessingException notJson) {
+      return new Answer(status, JSON.missingNode());
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "the schema registry " + servers.get(0);
+  }
+}

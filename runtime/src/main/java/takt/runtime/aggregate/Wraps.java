@@ -1,0 +1,49 @@
+package takt.runtime.aggregate;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongBiFunction;
+import takt.runtime.codec.Words;
+import takt.runtime.exec.Addition;
+
+/** The additions of a built-in sum that have wrapped around in one batch. They must cancel out. */
+final class Wraps {
+  private record Wrap(long[] key, long timeMs, long count) {}
+
+  private final List<Wrap> noted = new ArrayList<>();
+  private long pending;
+
+  void clear() {
+    noted.clear();
+    pending = 0;
+  }
+
+  long add(long left, long right) {
+    pending += Addition.wraps(left, right);
+    return left + right;
+  }
+
+  /** Puts the additions since the last call down to an entry's value that covers this time. */
+  void attribute(Words key, long timeMs) {
+    if (pending != 0) {
+      noted.add(new Wrap(Arrays.copyOfRange(key.array, key.at, key.size), timeMs, pending));
+      pending = 0;
+    }
+  }
+
+  /**
+   * @param valueAt tells an entry's values apart, by a time that one covers
+   */
+  boolean cancelOut(ToLongBiFunction<Words, Long> valueAt) {
+    Map<List<Object>, Long> balances = new HashMap<>();
+    for (Wrap wrap : noted) {
+      long value = valueAt.applyAsLong(new Words(wrap.key, 0, wrap.key.length), wrap.timeMs);
+      balances.merge(
+          List.of(Arrays.stream(wrap.key).boxed().toList(), value), wrap.count, Long::sum);
+    }
+    return balances.values().stream().allMatch(balance -> balance == 0);
+  }
+}

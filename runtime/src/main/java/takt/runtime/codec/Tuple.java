@@ -1,0 +1,77 @@
+package takt.runtime.codec;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The encoding of a record that has some {@code long}s of the runtime's, and then values of the
+ * user's. The numbers are its first words, so they can be read and changed in place.
+ */
+public final class Tuple {
+  public final Type.Struct type;
+  private final int numbers;
+  private final List<Codec> values;
+
+  /**
+   * @param names of the numbers, and then of the values
+   */
+  public Tuple(List<String> names, Codec... values) {
+    this.values = List.of(values);
+    numbers = names.size() - values.length;
+    List<Type> types = new ArrayList<>(Collections.nCopies(numbers, Type.Primitive.LONG));
+    this.values.forEach(codec -> types.add(codec.type));
+    type = Type.Struct.of(names, types);
+  }
+
+  /** Replaces the words with a tuple whose numbers are zero. */
+  public Words write(Words out, @Nullable Object... parts) {
+    out.clear();
+    out.addZeros(type.headWords());
+    for (int i = 0; i < parts.length; i++) {
+      Type.Field field = type.fields().get(numbers + i);
+      if (field.hasBody()) {
+        values.get(i).writeField(parts[i], field.nullWords(), out);
+      }
+      long bits = field.hasBody() ? Bits.presence(parts[i]) : ChoiceCodec.code(parts[i]);
+      out.array[field.word()] |= bits << field.shift();
+    }
+    Words.checkSize(out.size);
+    return out;
+  }
+
+  /** One of a tuple's values. Leaves the view as it is. */
+  public @Nullable Object read(Words tuple, int index) {
+    Type.Field field = type.fields().get(numbers + index);
+    long bits = field.get(tuple.array, tuple.at);
+    return values.get(index) instanceof ChoiceCodec choice
+        ? choice.constant(bits)
+        : values.get(index).readField(bits, field.nullWords(), body(tuple, index));
+  }
+
+  /** Appends the words of a value that is not null, without running the user's code. */
+  public void copy(Words tuple, int index, Words out) {
+    Type.Field field = type.fields().get(numbers + index);
+    if (field.hasBody()) {
+      int start = body(tuple, index).at;
+      out.add(tuple.array, start, body(tuple, index + 1).at - start);
+    } else {
+      out.add(field.get(tuple.array, tuple.at));
+    }
+  }
+
+  /** A view from where a value starts. */
+  private Words body(Words tuple, int index) {
+    Words in = new Words(tuple.array, tuple.at + type.headWords(), tuple.size);
+    for (int i = 0; i < index; i++) {
+      Type.Field field = type.fields().get(numbers + i);
+      if (field.hasBody() && field.type().words() != Type.VARIABLE) {
+        in.take(field.nullWords());
+      } else if (field.hasBody() && field.get(tuple.array, tuple.at) != 0) {
+        Trees.read(field.type(), in);
+      }
+    }
+    return in;
+  }
+}
