@@ -97,6 +97,11 @@ final class KafkaLogs implements Logs {
   }
 
   @Override
+  public List<Chunk> pack(int log, List<Entry> entries) {
+    return topicOfLog.get(log).pack(entries);
+  }
+
+  @Override
   public CompletableFuture<Tip> find(int log, Tip known) {
     return topicOfLog.get(log).find(log, known);
   }
