@@ -32,6 +32,7 @@ def parse() -> argparse.Namespace:
     add("--made-by", help="an earlier build's takt command, which starts the cluster and the jobs")
     add("--stock-kafka", type=Path, metavar="JARS", help="a folder with Kafka's jars, to run instead of Takt's brokers")
     add("--twin", choices=("on", "off"), help="for the jobs that are submitted; by default Takt chooses")
+    add("--short", action="store_true", help="a third of the rounds, each on all roles at once")
     add("--busy-machine", action="store_true", help="report latency and catch-up, but do not fail on them")
     add("--keep", action="store_true", help="keep the folder of a whole run even if it passes")
     add("--record", type=Path, help="the record's folder; every step needs it")
@@ -85,10 +86,13 @@ def record_under_faults(faults: LocalFaults, record: Path, options: argparse.Nam
         recorder.start_side_jobs()
         if options.made_by:
             change_build(faults, ledger, recorder, options.takt)
-        faults.storm(ledger)
-        faults.two_leaders_in_a_row(ledger)
-        faults.damage_files(ledger)
-        faults.retire_a_worker(ledger)
+        if options.short:
+            faults.short_storm(ledger)
+        else:
+            faults.storm(ledger)
+            faults.two_leaders_in_a_row(ledger)
+            faults.damage_files(ledger)
+            faults.retire_a_worker(ledger)
         recorder.finish()
     finally:
         recorder.abandon()

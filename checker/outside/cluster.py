@@ -32,7 +32,8 @@ class Cluster:
     has_transactions: bool = False
 
     def command(self, verb: str, *args: str) -> list[str]:
-        twin = ["--twin", self.twin] if self.twin and verb == "submit" else []
+        paced = verb == "submit" and not any("paced=false" in arg for arg in args)  # Others have no twin.
+        twin = ["--twin", self.twin] if self.twin and paced else []
         return [self.takt, verb, "--cluster", str(self.folder), *args, *twin]
 
     def run(self, verb: str, *args: str) -> bytes:

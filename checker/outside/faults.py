@@ -63,6 +63,15 @@ class LocalFaults:
             self._round(ledger, [("full-disk", self._pick(role))], 8)
         time.sleep(5)
 
+    def short_storm(self, ledger: Ledger) -> None:
+        """Each kind of fault once, on a node of every role at the same time."""
+        self._round(ledger, [("copy-disk", node) for node in self._nodes()], 1)
+        for kind in self.random.sample([*KINDS, "full-disk"], len(KINDS) + 1):
+            self._round(ledger, [(kind, self._pick(role)) for role in ROLES], 6)
+        self.two_leaders_in_a_row(ledger)
+        for kind in DAMAGE:
+            self.restart_all(ledger, kind)
+
     def two_leaders_in_a_row(self, ledger: Ledger) -> None:
         """Each role's leader is frozen. Its successor is killed as the first wakes, still believing that it leads."""
         first = [self._pick(role) for role in ROLES[1:]]
