@@ -116,6 +116,9 @@ class Release(ClusterTest):
     def finish(self, name: str) -> int:
         """Returns the last batch, once it is published too."""
         last = int(self.batches(name, "--follow")[-1][0])
+        deadline = time.monotonic() + 180
+        while self.job(name)["state"] == "running" and time.monotonic() < deadline:
+            time.sleep(0.5)
         self.assertEqual("finished", self.job(name)["state"])
         return last
 
