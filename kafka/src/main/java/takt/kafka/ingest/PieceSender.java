@@ -94,11 +94,29 @@ class PieceSender implements Closeable {
 
   /**
    * Gives the piece's first offset once it is durable, or is empty if the sequence is refused.
-   * Nothing is sent after the deadline.
+   * Nothing is sent after the deadline, nor sent again without a search.
    *
    * @throws NotStoredException if this call has certainly stored nothing
    */
   OptionalLong send(Piece piece, List<byte[]> records, Deadline deadline) throws IOException {
+    KafkaFailure doubt = null;
+    while (true) {
+      try {
+        OptionalLong found = doubt == null ? OptionalLong.empty() : find(piece, deadline);
+        return found.isPresent() ? found : sendOnce(piece, records, deadline);
+      } catch (NotStoredException e) {
+        throw doubt == null ? e : doubt;
+      } catch (KafkaFailure e) {
+        if (!e.is(RetriableException.class)) {
+          throw e;
+        }
+        doubt = e;
+      }
+    }
+  }
+
+  /** Stops at the first answer, or lack of one, after which the piece may be stored. */
+  OptionalLong sendOnce(Piece piece, List<byte[]> records, Deadline deadline) throws IOException {
     MemoryRecords batch = batchOf(piece, records);
     Answer<Long> answer =
         ask(
@@ -138,7 +156,7 @@ class PieceSender implements Closeable {
         }
       }
     } catch (KafkaException e) {
-      throw connection.failure("read topic '" + topic + "'", e);
+      throw new IOException(connection.failure("read topic '" + topic + "'", e).getMessage());
     }
     searchedTo.remove(piece);
     return OptionalLong.empty();
@@ -190,7 +208,7 @@ class PieceSender implements Closeable {
         .value;
   }
 
-  /** Asks the partition's leader until it succeeds, or refuses a sequence. */
+  /** Asks the partition's leader until it succeeds, refuses a sequence, or may have stored. */
   private <R extends AbstractResponse, T> Answer<T> ask(
       int partition,
       Function<Wire, AbstractRequest.Builder<?>> request,
@@ -203,7 +221,7 @@ class PieceSender implements Closeable {
     boolean mayHaveStored = false;
     KafkaException trouble = new TimeoutException("it took too long");
     try {
-      while (!deadline.hasPassed()) {
+      while (!mayHaveStored && !deadline.hasPassed()) {
         R response = wire.ask(partition, () -> request.apply(wire), type, deadline.left());
         Answer<T> answer = response == null ? null : reading.apply(response);
         Errors error = answer == null ? Errors.NETWORK_EXCEPTION : answer.error;
@@ -211,11 +229,11 @@ class PieceSender implements Closeable {
             && (error == Errors.NONE || error == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER)) {
           return answer;
         }
-        mayHaveStored |=
+        mayHaveStored =
             type == ProduceResponse.class && (answer == null || !answer.camePriorToAppend());
         trouble = error.exception(answer == null ? null : answer.detail);
         if (!(trouble instanceof RetriableException)
-            || (answer != null && answer.lacksRoom() && !mayHaveStored)) {
+            || (answer != null && answer.lacksRoom())) {
           break;
         }
         wire.refresh();

@@ -104,14 +104,19 @@ class AppenderTest {
           }
           throw TOPICS.connection().failure("append", new NetworkException("no answer"));
         };
-    try (KeyedAppends old = appends(unanswered);
+    Step dying =
+        (sender, piece, records, deadline) -> {
+          sender.send(piece, records, deadline);
+          throw new IOException("no answer");
+        };
+    try (KeyedAppends old = appends(dying);
         KeyedAppends next = appends(unanswered)) {
       assertThatThrownBy(() -> old.append("a", records("a", 3), 0)).hasMessageContaining("answer");
       assertThat(next.append("a", records("a", 3), 0)).isEqualTo(new Appended(0, 0, 2));
     }
     PlainAppends plain = new PlainAppends(sender(unanswered), 200);
-    assertThat(plain.append(records("b", 3), 0)).isEqualTo(new Appended(0, 53, 55));
-    assertThat(SharedBroker.values(topic)).hasSize(106).doesNotHaveDuplicates();
+    assertThat(plain.append(records("b", 3), 0)).isEqualTo(new Appended(0, 3, 5));
+    assertThat(SharedBroker.values(topic)).hasSize(56).doesNotHaveDuplicates();
   }
 
   @ParameterizedTest
@@ -192,7 +197,7 @@ class AppenderTest {
     PieceSender stepping =
         new PieceSender(TOPICS.connection(), topic) {
           @Override
-          OptionalLong send(Piece piece, List<byte[]> records, Deadline deadline)
+          OptionalLong sendOnce(Piece piece, List<byte[]> records, Deadline deadline)
               throws IOException {
             return step.send(real, piece, records, deadline);
           }
