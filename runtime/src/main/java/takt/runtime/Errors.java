@@ -1,6 +1,9 @@
 package takt.runtime;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 
 /**
@@ -11,25 +14,33 @@ import java.util.stream.LongStream;
  * @param count how many such rejects there were
  * @param origins the lowest hashes of their records' origins, sorted and distinct
  * @param example describes the exception of the first of those origins
+ * @param gates in the order of their numbers; none in a job all of whose records take one way
  */
-public record Errors(long firings, long count, long[] origins, String example) {
-  public static final Errors NONE = new Errors(0, 0, new long[0], "");
+public record Errors(long firings, long count, long[] origins, String example, List<Tally> gates) {
+  /** How many records passed a {@link takt.runtime.exec.Gate}, and were struck behind it. */
+  public record Tally(int gate, long passed, long struck) {
+    Tally plus(Tally other) {
+      return new Tally(gate, passed + other.passed, struck + other.struck);
+    }
+  }
+
+  public static final Errors NONE = new Errors(0, 0, new long[0], "", List.of());
 
   private static final int MAX_ORIGINS = 32;
 
   public static Errors ofOne(long originHash, String description) {
-    return new Errors(0, 1, new long[] {originHash}, description);
+    return new Errors(0, 1, new long[] {originHash}, description, List.of());
   }
 
-  public static Errors ofFirings(long firings) {
-    return firings == 0 ? NONE : new Errors(firings, 0, NONE.origins, "");
+  public static Errors ofWork(long firings, List<Tally> gates) {
+    return firings == 0 && gates.isEmpty() ? NONE : new Errors(firings, 0, NONE.origins, "", gates);
   }
 
   public Errors plus(Errors other) {
     if (other.count == 0) {
-      return other.firings == 0
+      return other.firings == 0 && other.gates.isEmpty()
           ? this
-          : new Errors(firings + other.firings, count, origins, example);
+          : new Errors(firings + other.firings, count, origins, example, gatesWith(other));
     }
     if (count == 0) {
       return other.plus(this);
@@ -43,7 +54,14 @@ public record Errors(long firings, long count, long[] origins, String example) {
             .limit(MAX_ORIGINS)
             .toArray();
     return new Errors(
-        firings + other.firings, count + other.count, lowest, first ? example : other.example);
+        firings + other.firings, count + other.count, lowest, first ? example : other.example, gatesWith(other));
+  }
+
+  private List<Tally> gatesWith(Errors other) {
+    Map<Integer, Tally> sums = new TreeMap<>();
+    gates.forEach(tally -> sums.put(tally.gate, tally));
+    other.gates.forEach(tally -> sums.merge(tally.gate, tally, Tally::plus));
+    return List.copyOf(sums.values());
   }
 
   /** How many records were struck. While they are few, one that fanned out counts once. */

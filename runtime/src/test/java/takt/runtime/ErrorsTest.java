@@ -21,6 +21,8 @@ import takt.api.StateSpec;
 import takt.api.connector.Semantics;
 
 class ErrorsTest {
+  private static final List<String> MODEL_CALLS = new ArrayList<>();
+
   private static Job throwing(RuntimeException thrown) {
     return Lines.job(
         lines ->
@@ -67,19 +69,24 @@ class ErrorsTest {
 
   @Test
   void aResourceIsOpenedOnceForAllLanesAndAFailureToOpenItRejectsNothing() {
-    List<String> calls = new ArrayList<>();
+    record Model() implements AutoCloseable {
+      static Model load(String path) {
+        MODEL_CALLS.add("open");
+        if (MODEL_CALLS.size() == 1) {
+          throw new IllegalStateException(path + " is damaged");
+        }
+        return new Model();
+      }
+
+      @Override
+      public void close() {
+        MODEL_CALLS.add("close");
+      }
+    }
     Job job =
         (pipeline, options) -> {
-          Supplier<AutoCloseable> model =
-              pipeline.resource(
-                  "model",
-                  () -> {
-                    calls.add("open");
-                    if (calls.size() == 1) {
-                      throw new IllegalStateException("damaged");
-                    }
-                    return () -> calls.add("close");
-                  });
+          String path = options.text("model", "/models/current");
+          Supplier<Model> model = pipeline.resource("model", () -> Model.load(path));
           pipeline
               .source(Lines.Line.class)
               .keyBy(String.class, Lines.Line::text)
@@ -96,7 +103,7 @@ class ErrorsTest {
     Lines.Run run = new Lines.Run(job, 4);
     assertThat(run.batch("a", "b", "c", "d", "e").rejects()).isZero();
     run.program.closeResources();
-    assertThat(calls).containsExactly("open", "open", "close");
+    assertThat(MODEL_CALLS).containsExactly("open", "open", "close");
   }
 
   @Test
@@ -104,7 +111,8 @@ class ErrorsTest {
     List<Errors> parts =
         new ArrayList<>(
             LongStream.range(0, 100).mapToObj(i -> Errors.ofOne(i % 50, "no. " + i)).toList());
-    parts.add(Errors.ofFirings(7));
+    parts.add(Errors.ofWork(7, List.of(new Errors.Tally(2, 5, 1))));
+    parts.add(Errors.ofWork(0, List.of(new Errors.Tally(1, 3, 0), new Errors.Tally(2, 1, 1))));
     Errors inOrder = parts.stream().reduce(Errors.NONE, Errors::plus);
     for (int seed = 0; seed < 20; seed++) {
       Collections.shuffle(parts, new Random(seed));

@@ -4,6 +4,7 @@ import takt.engine.job.JobRecord;
 import takt.engine.log.Head;
 import takt.engine.log.Totals;
 import takt.runtime.ErrorBudget;
+import takt.runtime.GateBudget;
 import takt.runtime.JobFailedException;
 
 /**
@@ -11,6 +12,7 @@ import takt.runtime.JobFailedException;
  * log, so neither faults nor placement change which batch stops a job.
  */
 final class ErrorLedger {
+  private final GateBudget gates = new GateBudget();
   private long debt;
 
   /** New code starts without the old code's debt. */
@@ -36,11 +38,12 @@ final class ErrorLedger {
     long after =
         ErrorBudget.debtAfter(
             forgiven || iteration ? 0 : before, receipt.totals().records(), receipt.errors());
-    if (ErrorBudget.isExceeded(after)) {
+    boolean exceeded = ErrorBudget.isExceeded(after);
+    if (exceeded || (iteration ? new GateBudget() : gates).isExceededAfter(receipt.errors())) {
       throw new JobFailedException(
           (iteration ? "an iteration" : "batch " + batch)
               + " is not committed, since "
-              + ErrorBudget.complaint(receipt.errors())
+              + (exceeded ? ErrorBudget.complaint(receipt.errors()) : GateBudget.complaint(receipt.errors()))
               + ". Mend the cause, with `takt upgrade` or `takt set` if need be, and `takt resume` the job. Code that means to reject a record throws RejectedException");
     }
     forgiven = false;

@@ -23,6 +23,7 @@ import takt.engine.shuffle.Parcels;
 import takt.runtime.Activity;
 import takt.runtime.ErrorBudget;
 import takt.runtime.Errors;
+import takt.runtime.GateBudget;
 import takt.runtime.JobFailedException;
 import takt.runtime.Lane;
 import takt.runtime.Parcel;
@@ -89,6 +90,9 @@ final class UpgradeTrial {
     if (ErrorBudget.isExceeded(ErrorBudget.debtAfter(0, records, errors))
         || (errors.records() > 1 && errors.records() >= records && input.rejectedShare() < 0.5)) {
       throw refusal(ErrorBudget.complaint(errors));
+    }
+    if (new GateBudget().isExceededAfter(errors)) {
+      throw refusal(GateBudget.complaint(errors));
     }
     if (records >= FEW_RECORDS && firstStageRejects > (input.rejectedShare() + 0.5) * records) {
       throw refusal(

@@ -5,9 +5,13 @@ import java.util.function.Predicate;
 /** Passes on some records. A {@link Template}. */
 public final class FilterStep implements Receiver {
   private final Predicate<Object> keep;
+  private final Frame frame;
+  private final Gate gate;
   private final Receiver next;
 
-  FilterStep(Predicate<Object> keep, Receiver next) {
+  FilterStep(Predicate<Object> keep, Frame frame, Receiver next) {
+    this.frame = frame;
+    gate = frame.newGate();
     this.keep = keep;
     this.next = next;
   }
@@ -15,7 +19,13 @@ public final class FilterStep implements Receiver {
   @Override
   public void accept(Object record) {
     if (keep.test(record)) {
-      next.accept(record);
+      gate.pass();
+      try {
+        next.accept(record);
+      } catch (Throwable failure) {
+        frame.blame(gate);
+        throw failure;
+      }
     }
   }
 }

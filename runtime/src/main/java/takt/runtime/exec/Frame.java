@@ -1,6 +1,8 @@
 package takt.runtime.exec;
 
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import java.util.Map;
 import takt.api.Context;
 import takt.api.Parameter;
@@ -14,6 +16,10 @@ public final class Frame implements Context {
   /** Steps that emit many records add an index while they pass one on. */
   public final Words path = new Words();
 
+  /** Every lane opens a stage's steps in the same order, so a gate's index is the same on all. */
+  final List<Gate> gates = new ArrayList<>();
+
+  private @Nullable Gate blamed;
   private final List<Setting<?>> settings;
   private final Object[] sources;
   private final Object[] values;
@@ -31,6 +37,7 @@ public final class Frame implements Context {
   @SuppressWarnings("ReferenceEquality")
   void begin(Step next) {
     step = next;
+    blamed = null;
     for (Setting<?> setting : settings) {
       Object source = setting.source().apply(next);
       if (source != sources[setting.index()]) {
@@ -66,6 +73,25 @@ public final class Frame implements Context {
     }
     path.add(index);
     return path.size - 1;
+  }
+
+  public Gate newGate() {
+    Gate gate = new Gate();
+    gates.add(gate);
+    return gate;
+  }
+
+  /** Called as a throw comes back through a gate. The first is the last that the record passed. */
+  public void blame(Gate gate) {
+    if (blamed == null) {
+      blamed = gate;
+    }
+  }
+
+  @Nullable Gate takeBlamed() {
+    Gate gate = blamed;
+    blamed = null;
+    return gate;
   }
 
   long serial() {

@@ -43,6 +43,9 @@ public final class JobLane implements Lane {
   /** Parcels that wait until the stage before their own has run here. */
   private final Map<Address, List<Parcel>> held = new HashMap<>();
 
+  /** Whether a step of the job may pass on only some of its records. */
+  boolean narrows;
+
   /** Where the records go that the router holds. It holds none between stages. */
   private @Nullable Address routedTo;
 

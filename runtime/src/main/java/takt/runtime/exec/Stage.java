@@ -29,6 +29,7 @@ import takt.runtime.codec.Type;
 import takt.runtime.codec.Words;
 import takt.runtime.rows.Output;
 import takt.runtime.rows.RowWriter;
+import takt.runtime.shuffle.Arrivals;
 import takt.runtime.shuffle.Inbox;
 import takt.runtime.state.LaneState;
 
@@ -69,6 +70,11 @@ public final class Stage {
   private final List<Supplier<byte[]>> partials = new ArrayList<>();
   private long busyNanos;
 
+  /** One for each operator, if the job has any gate in this stage or an earlier one. */
+  private final List<Gate> entrances = new ArrayList<>();
+
+  private @Nullable Gate entrance;
+
   /** The name of the operator that has the current record. */
   private String running = "";
 
@@ -97,6 +103,10 @@ public final class Stage {
     rejectTape = rowTape(rejectWriter);
     for (Operator operator : operators) {
       tasks.add(operator.open(this));
+    }
+    lane.narrows |= !frame.gates.isEmpty();
+    if (lane.narrows && depth > 0) {
+      operators.forEach(operator -> entrances.add(frame.newGate()));
     }
   }
 
@@ -207,6 +217,8 @@ public final class Stage {
     if (UserCode.limitMet(failure) != null) {
       throw UserCode.failed(describe(record), failure);
     }
+    Gate inner = frame.takeBlamed();
+    Gate gate = inner != null ? inner : entrance;
     String reason = UserCode.reason(failure, undecodable);
     if (semantics != Semantics.V1 && !(failure instanceof RejectedException)) {
       if (IoFailures.behind(failure) != null) {
@@ -215,6 +227,9 @@ public final class Stage {
       if (!undecodable) {
         String example = describe(record) + " threw " + reason + UserCode.placeOf(failure);
         errors = errors.plus(Errors.ofOne(originHash(record), example));
+        if (gate != null) {
+          gate.struck++;
+        }
       }
     }
     tapes.forEach(Tape::takeBack);
@@ -278,8 +293,7 @@ public final class Stage {
     Inbox inbox = lane.inbox;
     inbox.load(parcels, depth, tasks.size());
     for (int i = 0; i < tasks.size(); i++) {
-      startOn(operators.get(i).name());
-      tasks.get(i).run(inbox.arrivals(i));
+      runTask(i, inbox.arrivals(i));
       nextBatch = Math.min(nextBatch, tasks.get(i).nextBatch());
     }
     startOn("");
@@ -293,13 +307,35 @@ public final class Stage {
         rows.take(lane.allocator),
         records,
         rejects,
-        errors.plus(Errors.ofFirings(firings)),
+        errors.plus(Errors.ofWork(firings, tallies())),
         late,
         inputDigest,
         workDigest + outputDigest,
         outputDigest,
         part,
         nextBatch);
+  }
+
+  private void runTask(int index, Arrivals arrivals) {
+    Gate gate = entrances.isEmpty() ? null : entrances.get(index);
+    long before = arrivals.shown() + firings;
+    entrance = gate;
+    startOn(operators.get(index).name());
+    tasks.get(index).run(arrivals);
+    if (gate != null) {
+      gate.passed += arrivals.shown() + firings - before;
+    }
+  }
+
+  private List<Errors.Tally> tallies() {
+    List<Errors.Tally> tallies = new ArrayList<>();
+    for (int i = 0; i < frame.gates.size(); i++) {
+      Gate gate = frame.gates.get(i);
+      if (gate.passed > 0) {
+        tallies.add(new Errors.Tally(depth << Short.SIZE | i, gate.passed, gate.struck));
+      }
+    }
+    return tallies;
   }
 
   private byte[] partial(Step step) {
@@ -319,6 +355,10 @@ public final class Stage {
     rejects = 0;
     errors = Errors.NONE;
     firings = 0;
+    for (Gate gate : frame.gates) {
+      gate.passed = 0;
+      gate.struck = 0;
+    }
     late = 0;
     inputDigest = 0;
     workDigest = 0;

@@ -124,7 +124,7 @@ final class Flow<T> implements Stream<T> {
   public Stream<T> filter(Predicate<? super T> keep) {
     Flow<T> next = next(type, false);
     var step = copy(FilterStep.class);
-    use(lane -> step.make(keep, next.open(lane)));
+    use(lane -> step.make(keep, lane.frame, next.open(lane)));
     return next;
   }
 

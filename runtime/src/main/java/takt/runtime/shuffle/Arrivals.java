@@ -17,6 +17,9 @@ public final class Arrivals {
   /** Whether {@link #next} has shown the present records. */
   boolean taken;
 
+  /** How many records have been shown, in all batches. */
+  long shown;
+
   int count;
   int[] starts = new int[FIRST_CAPACITY];
 
@@ -39,6 +42,10 @@ public final class Arrivals {
 
   public int count() {
     return count;
+  }
+
+  public long shown() {
+    return shown;
   }
 
   /** Where a record starts in {@link #words}. */

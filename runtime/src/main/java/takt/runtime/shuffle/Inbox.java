@@ -80,6 +80,7 @@ public final class Inbox {
       return false;
     }
     records.taken = true;
+    records.shown += records.count;
     sorter.sort(records);
     return true;
   }
