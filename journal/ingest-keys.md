@@ -27,3 +27,9 @@ A key lasts 12 hours because the broker's memory of an id, a day, has to outlast
 Without a key, the fix is patience: Kafka's own producer repeats safely for as long as it lives, so it is now given 55 minutes and is
 not closed when the coordinator loses the lead. Clients with short timeouts would then pile up copies that all land when the
 brokers return. So a partition that has stalled for 5 s takes no new request.
+
+Both halves first leaned on the broker's memory of a producer, and a note asked users to keep `producer.id.expiration.ms` above 12 hours.
+Takt cannot read that setting without a right on the whole cluster. Now a claim holds the partition's end from before its first
+write, and every repeat first reads the log from there. That costs one ListOffsets a request. Our first version searched only
+between calls: with an expiry of 3 s and a coordinator frozen for 8 s, it stored 20 of 67,520 records twice. Requests without a key now
+use the same pieces in place of Kafka's producer, which also hid the brokers' reason for a refusal. They no longer share a write.

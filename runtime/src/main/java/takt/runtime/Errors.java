@@ -54,7 +54,11 @@ public record Errors(long firings, long count, long[] origins, String example, L
             .limit(MAX_ORIGINS)
             .toArray();
     return new Errors(
-        firings + other.firings, count + other.count, lowest, first ? example : other.example, gatesWith(other));
+        firings + other.firings,
+        count + other.count,
+        lowest,
+        first ? example : other.example,
+        gatesWith(other));
   }
 
   private List<Tally> gatesWith(Errors other) {

@@ -43,7 +43,9 @@ final class ErrorLedger {
       throw new JobFailedException(
           (iteration ? "an iteration" : "batch " + batch)
               + " is not committed, since "
-              + (exceeded ? ErrorBudget.complaint(receipt.errors()) : GateBudget.complaint(receipt.errors()))
+              + (exceeded
+                  ? ErrorBudget.complaint(receipt.errors())
+                  : GateBudget.complaint(receipt.errors()))
               + ". Mend the cause, with `takt upgrade` or `takt set` if need be, and `takt resume` the job. Code that means to reject a record throws RejectedException");
     }
     forgiven = false;

@@ -232,8 +232,7 @@ class PieceSender implements Closeable {
         mayHaveStored =
             type == ProduceResponse.class && (answer == null || !answer.camePriorToAppend());
         trouble = error.exception(answer == null ? null : answer.detail);
-        if (!(trouble instanceof RetriableException)
-            || (answer != null && answer.lacksRoom())) {
+        if (!(trouble instanceof RetriableException) || (answer != null && answer.lacksRoom())) {
           break;
         }
         wire.refresh();

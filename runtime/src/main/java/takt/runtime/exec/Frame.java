@@ -2,8 +2,8 @@ package takt.runtime.exec;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import takt.api.Context;
 import takt.api.Parameter;
 import takt.api.RejectedException;

@@ -20,7 +20,9 @@ import takt.sim.workload.Workload;
 class ErrorShareTest {
   private static final Traffic TRAFFIC = Traffic.steady(8, 300, 5);
 
-  /** Its filter passes one record in {@code reaching}, and one in {@code struck} of those throws. */
+  /**
+   * Its filter passes one record in {@code reaching}, and one in {@code struck} of those throws.
+   */
   private record Faulty(int reaching, int struck, boolean shuffled) implements Mute {
     @Override
     public Job job() {
@@ -82,7 +84,8 @@ class ErrorShareTest {
   @ParameterizedTest
   @CsvSource({"false", "true"})
   void brokenCodeThatFewRecordsReachStopsTheJob(boolean shuffled) {
-    Run run = Runs.paced(Runs.cluster(1, 3), new Faulty(300, 1, shuffled), TRAFFIC, Runs.ONE_ATTEMPT);
+    Run run =
+        Runs.paced(Runs.cluster(1, 3), new Faulty(300, 1, shuffled), TRAFFIC, Runs.ONE_ATTEMPT);
     assertThatThrownBy(run::finish).hasMessageContainingAll("that reach a step", "a bug");
     assertThat(run.ledger().head().totals().rejects()).isLessThanOrEqualTo(10);
   }
