@@ -170,10 +170,13 @@ final class Inquiries {
     return ACCUSED_MS + ROUND_MS * ACCUSED_ROUNDS * (patience() - 1);
   }
 
-  /** While a job's code is being compiled, the slowest of many sound workers stalls for seconds. */
+  /**
+   * While code is being loaded and compiled, a sound worker can stall for seconds: the slowest of
+   * many, or one that starts many jobs at once.
+   */
   private int patience() {
-    boolean cold = term.jobs().stream().anyMatch(JobDriver::isCold);
-    int forCold = cold ? 1 + (term.roster().members().size() - 1) / Grid.DIRECT_LIMIT : 1;
+    int cold = (int) term.jobs().stream().filter(JobDriver::isCold).count();
+    int forCold = cold == 0 ? 1 : cold + (term.roster().members().size() - 1) / Grid.DIRECT_LIMIT;
     return Math.max(patience, Math.min(MAX_PATIENCE, forCold));
   }
 

@@ -55,6 +55,7 @@ public record Heartbeat(
    * @param session new each time the worker loads the job, and so forgets its state; 0 while it
    *     loads
    * @param warmsUp whether the job is too heavy for cold code, so that loading includes a warm-up
+   * @param preloaded the revision of a {@link Preload} that it is done with, or 0
    * @param started the fence of the attempt that it runs
    * @param plannedThrough the last batch that it has a plan for
    * @param committer present on the attempt's committer
@@ -64,6 +65,7 @@ public record Heartbeat(
       int revision,
       long session,
       boolean warmsUp,
+      int preloaded,
       Fence started,
       long plannedThrough,
       @Nullable Commits committer,

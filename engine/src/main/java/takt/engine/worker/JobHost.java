@@ -1,5 +1,6 @@
 package takt.engine.worker;
 
+import takt.engine.plan.Preload;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -36,6 +37,9 @@ final class JobHost {
   private static final long REVIEW_MS = 1000;
   private static final long READS_MS = 500;
 
+  /** An upgrade that has not come by then has been given up. */
+  private static final long NEXT_KEPT_MS = 60_000;
+
   private final Node node;
   private final Control.Load load;
   private final JobSpec spec;
@@ -49,6 +53,7 @@ final class JobHost {
   private @Nullable Holdings holdings;
   private @Nullable LaneWatch watch;
   private @Nullable WarmUp warmUp;
+  private @Nullable NextCode next;
   private @Nullable SourceAccess access;
   private long session;
   private long closedAtMs = Long.MIN_VALUE;
@@ -59,13 +64,21 @@ final class JobHost {
   private @Nullable Layout layout;
   private Heartbeat.@Nullable Trouble trouble;
 
-  JobHost(Node node, Control.Load load) {
+  /**
+   * @param ready the job's code, if it was loaded ahead
+   */
+  JobHost(Node node, Control.Load load, NextCode.@Nullable Ready ready) {
     this.node = node;
     this.load = load;
     spec = load.spec();
     scope = new Scope(node.world());
     puts = new Puts(node.blocks());
-    code = new JobCode(scope, node.blocks(), node.loader(), spec, this::loaded, this::notLoaded);
+    if (ready == null) {
+      code = new JobCode(scope, node.blocks(), node.loader(), spec, this::loaded, this::notLoaded);
+    } else {
+      code = ready.code();
+      scope.execute(() -> loaded(ready.job()));
+    }
   }
 
   JobSpec spec() {
@@ -79,11 +92,36 @@ final class JobHost {
         spec.code().revision(),
         session,
         warmUp != null && warmUp.isNeeded(),
+        next != null && next.isSettled() ? next.spec().code().revision() : 0,
         running == null ? Fence.NONE : fence,
         running == null ? -1 : running.plannedThrough(),
         running == null ? null : running.commits(),
         trouble,
         holdings == null ? Heartbeat.Load.NONE : holdings.load());
+  }
+
+  void preload(Preload order) {
+    boolean known = next != null && next.spec().equals(order.spec());
+    if (scope.isOpen() && !known && order.spec().code().revision() > spec.code().revision()) {
+      dropNext();
+      NextCode made = new NextCode(node, order);
+      next = made;
+      scope.after(
+          NEXT_KEPT_MS,
+          () -> {
+            if (made.equals(next)) {
+              dropNext();
+            }
+          });
+    }
+    node.coordinators().report();
+  }
+
+  /** Gives away the code that was loaded ahead, if it is this one. */
+  NextCode.@Nullable Ready takeNext(JobSpec upgraded) {
+    NextCode taken = next;
+    next = null;
+    return taken == null ? null : taken.takeFor(upgraded);
   }
 
   void stop(Control.Stop stop) {
@@ -234,6 +272,7 @@ final class JobHost {
     if (warmUp != null) {
       warmUp.close();
     }
+    dropNext();
     if (access != null) {
       access.close();
     }
@@ -244,6 +283,13 @@ final class JobHost {
     } else {
       LoadedJob loaded = holdings.code();
       holdings.close(() -> node.followers().unfollow(loaded, code::close));
+    }
+  }
+
+  private void dropNext() {
+    if (next != null) {
+      next.close();
+      next = null;
     }
   }
 
@@ -275,7 +321,7 @@ final class JobHost {
 
   private void getReady(Holdings held) {
     if (WarmUp.suits(load, held.code())) {
-      warmUp = new WarmUp(node, scope.child(), load, held, this::offerToTakePart);
+      warmUp = new WarmUp(node, scope.child(), load, held.code(), held.lanes(), this::offerToTakePart);
     } else {
       offerToTakePart();
     }

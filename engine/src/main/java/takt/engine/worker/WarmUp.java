@@ -68,19 +68,19 @@ final class WarmUp {
   private @Nullable SourceReader reader;
   private long records;
 
-  WarmUp(Node node, Scope scope, Control.Load load, Holdings holdings, Runnable done) {
+  WarmUp(Node node, Scope scope, Control.Load load, LoadedJob code, Lanes lanes, Runnable done) {
     this.node = node;
     this.scope = scope;
     this.done = done;
     spec = load.spec();
-    code = holdings.code();
-    lanes = holdings.lanes();
+    this.code = code;
+    this.lanes = lanes;
     allocator = scope.world().allocator();
     long originMs = isNew(load) ? node.clock().millis() : load.originMs();
     context = new ReaderContext(originMs, node.clock()::millis, () -> {});
     int allLanes = members().mapToInt(Roster.Member::lanes).sum();
     routedLanes = Math.min(spec.settings().keyGroups(), Math.max(LEAST_LANES, allLanes));
-    int cores = Math.max(lanes.count(), node.config().machine().cores().cardinality());
+    int cores = Math.max(node.config().lanes(), node.config().machine().cores().cardinality());
     manyRecordsABatch = COLD_RATE * cores * spec.settings().intervalMs() / 1000;
     if (load.warmUp()) {
       sampleCommitted();

@@ -1,5 +1,6 @@
 package takt.engine.worker;
 
+import takt.engine.plan.Preload;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -62,6 +63,7 @@ public final class Worker {
     new Neighbours(new Scope(world), config.id(), link::roster).start();
 
     link.on(Control.Load.class, Control.Load::epoch, this::load);
+    link.on(Preload.class, Preload::epoch, m -> withJob(m.spec().id(), job -> job.preload(m)));
     link.on(Control.Unload.class, Control.Unload::epoch, m -> unload(m.job()));
     link.on(Control.Trim.class, Control.Trim::epoch, m -> node.store().trim(m.floors()));
     link.on(Control.Stop.class, m -> m.fence().epoch(), m -> withJob(m.job(), job -> job.stop(m)));
@@ -137,8 +139,9 @@ public final class Worker {
     JobSpec spec = message.spec();
     JobHost old = jobs.get(spec.id());
     if (old == null || old.spec().code().revision() < spec.code().revision()) {
+      NextCode.Ready ready = old == null ? null : old.takeNext(spec);
       unload(spec.id());
-      jobs.put(spec.id(), new JobHost(node, message));
+      jobs.put(spec.id(), new JobHost(node, message, ready));
     }
   }
 

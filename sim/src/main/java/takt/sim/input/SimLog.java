@@ -47,6 +47,7 @@ public final class SimLog {
   private long backlog;
   private long changes;
   private boolean flaky;
+  private boolean alwaysReady;
 
   /** A live log starts with about half of its partitions. */
   public SimLog(Simulation sim, Kind kind, Traffic traffic, long intervalMs, long seed) {
@@ -56,6 +57,15 @@ public final class SimLog {
     this.intervalMs = intervalMs;
     this.seed = seed;
     partitions = kind == Kind.LIVE ? (traffic.partitions() + 1) / 2 : traffic.partitions();
+  }
+
+  /** Has the readers of a paced log say that they never wait. It must then stay in reach. */
+  public void setAlwaysReady() {
+    alwaysReady = true;
+  }
+
+  boolean isAlwaysReady() {
+    return alwaysReady;
   }
 
   public Kind kind() {

@@ -1,0 +1,70 @@
+package takt.engine.coordinator;
+
+import java.util.Arrays;
+import takt.base.Roster;
+import takt.engine.job.JobRecord;
+import takt.engine.job.JobSpec;
+import takt.engine.job.JobState;
+import takt.engine.meta.Scope;
+import takt.engine.plan.Heartbeat;
+import takt.engine.plan.Preload;
+
+/**
+ * Has workers load and warm up a job's next code while it still runs, so that an upgrade's pause
+ * does not include that.
+ */
+final class Preloading {
+  private static final long LIMIT_MS = 8000;
+  private static final long LOOK_MS = 50;
+  private static final long RESEND_MS = 1000;
+
+  private final Term term;
+  private final Preload order;
+
+  private Preloading(Term term, Preload order) {
+    this.term = term;
+    this.order = order;
+  }
+
+  /** Calls back at once for a job that no pause can make late. */
+  static void run(Term term, JobRecord job, JobSpec next, Runnable done) {
+    if (job.state() != JobState.RUNNING
+        || !job.traits().onSchedule()
+        || job.originMs() == JobRecord.NO_ORIGIN) {
+      done.run();
+    } else {
+      new Preloading(term, new Preload(term.epoch(), next, job.originMs())).await(done);
+    }
+  }
+
+  private void await(Runnable done) {
+    Scope scope = term.scope().child();
+    long endMs = scope.millis() + LIMIT_MS;
+    send();
+    scope.every(RESEND_MS, this::send);
+    scope.every(
+        LOOK_MS,
+        () -> {
+          if (unready().length == 0 || scope.millis() >= endMs) {
+            scope.close();
+            done.run();
+          }
+        });
+  }
+
+  private void send() {
+    Arrays.stream(unready()).forEach(seat -> term.send(seat, order));
+  }
+
+  private int[] unready() {
+    Roster roster = term.roster();
+    return Arrays.stream(roster.seats(Roster.Standing::answers))
+        .filter(
+            seat -> {
+              Heartbeat heartbeat = term.office().sightings().of(roster.member(seat));
+              Heartbeat.Job state = heartbeat == null ? null : heartbeat.job(order.spec().id());
+              return state != null && state.preloaded() != order.spec().code().revision();
+            })
+        .toArray();
+  }
+}

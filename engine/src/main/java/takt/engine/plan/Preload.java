@@ -1,0 +1,9 @@
+package takt.engine.plan;
+
+import takt.engine.job.JobSpec;
+
+/**
+ * Tells a worker that a running job is about to be upgraded to this code. Its heartbeat says when
+ * it is ready for that.
+ */
+public record Preload(long epoch, JobSpec spec, long originMs) {}

@@ -1,0 +1,85 @@
+package takt.engine.worker;
+
+import org.jspecify.annotations.Nullable;
+import takt.engine.job.JobCode;
+import takt.engine.job.JobSpec;
+import takt.engine.job.LoadedJob;
+import takt.engine.meta.Scope;
+import takt.engine.plan.Control;
+import takt.engine.plan.Preload;
+
+/**
+ * The code that a job is about to be upgraded to. It is loaded and warmed up while the old code
+ * still runs. Failures are left for the upgrade itself to meet and report.
+ */
+final class NextCode {
+  /** Loaded code, which its taker must close. */
+  record Ready(JobCode code, LoadedJob job) {}
+
+  private final Node node;
+  private final Preload order;
+  private final Scope scope;
+  private final JobCode code;
+  private @Nullable Lanes lanes;
+  private @Nullable WarmUp warmUp;
+  private @Nullable LoadedJob loaded;
+  private boolean settled;
+
+  NextCode(Node node, Preload order) {
+    this.node = node;
+    this.order = order;
+    scope = new Scope(node.world());
+    code =
+        new JobCode(scope, node.blocks(), node.loader(), order.spec(), this::warm, why -> settle());
+  }
+
+  JobSpec spec() {
+    return order.spec();
+  }
+
+  /** Whether waiting longer would gain nothing. */
+  boolean isSettled() {
+    return settled;
+  }
+
+  /** Ends this, and gives the code away if it is that of this spec and no longer in use here. */
+  @Nullable Ready takeFor(JobSpec spec) {
+    if (loaded == null || lanes != null || !spec.equals(order.spec())) {
+      close();
+      return null;
+    }
+    scope.close();
+    return new Ready(code, loaded);
+  }
+
+  void close() {
+    scope.close();
+    if (warmUp != null) {
+      warmUp.close();
+    }
+    closeLanes(code::close);
+  }
+
+  private void warm(LoadedJob job) {
+    loaded = job;
+    Lanes own = new Lanes(node.world(), order.spec(), job, 1, cause -> {});
+    lanes = own;
+    Control.Load load = new Control.Load(order.epoch(), order.spec(), order.originMs(), true);
+    warmUp = new WarmUp(node, scope.child(), load, job, own, () -> closeLanes(this::settle));
+  }
+
+  private void closeLanes(Runnable done) {
+    Lanes own = lanes;
+    lanes = null;
+    if (own == null) {
+      done.run();
+    } else {
+      own.close(done);
+    }
+  }
+
+  private void settle() {
+    settled = true;
+    node.coordinators().report();
+  }
+}

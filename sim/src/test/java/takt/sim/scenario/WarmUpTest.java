@@ -1,0 +1,65 @@
+package takt.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import takt.engine.job.JobState;
+import takt.sim.input.SimLog;
+import takt.sim.input.Traffic;
+import takt.sim.scenario.Runs.Run;
+import takt.sim.workload.Fraud;
+
+/** A job's code on throwaway lanes, before any batch waits for it. */
+class WarmUpTest {
+  private static final int WORKERS = 3;
+
+  private final Trial trial = Runs.cluster(1, WORKERS);
+
+  /** When lanes made a call that, in these runs, only a warm-up makes. */
+  private final List<Long> warmedAtMs = new ArrayList<>();
+
+  @Test
+  void aHeavyJobsClockStartsOnlyAfterEveryWorkerHasWarmedUp() {
+    Run run = submit(Traffic.steady(6, 12, 500)).finish();
+    assertThat(warmedAtMs).isNotEmpty().allMatch(ms -> ms < run.ledger().record().originMs() - 500);
+    assertThat(run.manifests().get(0).blocks()).hasSize(WORKERS);
+    assertThat(run.catchUpMs(0)).isZero();
+  }
+
+  @Test
+  void aLightJobStartsAtOnce() {
+    Run run = submit(Traffic.steady(6, 12, 5)).finish();
+    assertThat(warmedAtMs).isEmpty();
+    assertThat(run.ledger().record().originMs() - run.ledger().record().traits().submittedAtMs())
+        .isLessThan(500);
+  }
+
+  @Test
+  void anUpgradesCodeIsLoadedAndWarmedWhileTheOldCodeRuns() {
+    Run run = submit(Traffic.steady(6, 120, 5)).until(40);
+    run.owner().upgrade();
+    trial.await(
+        () -> run.ledger().record().state() == JobState.STOPPING, 10_000, () -> "it never stopped");
+    assertThat(warmedAtMs).isNotEmpty();
+    // Loading again would now take the code from a loader that breaks every lane.
+    Spy.onLanes(
+        trial,
+        (call, args) -> {
+          throw new AssertionError("the code was loaded again");
+        });
+    run.finish();
+    assertThat(run.ledger().record().spec().code().revision()).isEqualTo(1);
+  }
+
+  private Run submit(Traffic traffic) {
+    Spy.onLanes(
+        trial,
+        (call, args) -> !call.equals("handOver") || warmedAtMs.add(trial.sim().unixMs()));
+    SimLog log = new SimLog(trial.sim(), SimLog.Kind.PACED, traffic, 100, 7);
+    log.setAlwaysReady();
+    log.setCost(20_000);
+    return Runs.submit(trial, new Fraud(500), log, Runs.ONE_ATTEMPT);
+  }
+}
