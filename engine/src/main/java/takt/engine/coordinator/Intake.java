@@ -148,30 +148,30 @@ record Intake(Term term) {
         onInput::activity,
         jar,
         tried ->
-            job.change(
-                record -> {
-                  requireUpgradable(record);
-                  if (!record.latestCode().equals(old.latestCode())) {
-                    throw new IllegalArgumentException("the job was upgraded meanwhile; try again");
-                  }
-                  Code code = tried.spec().code();
-                  JobRecord wider = record.withOutputs(tried.traits().outputs());
-                  if (record.state() == JobState.RUNNING) {
-                    return wider
-                        .withCode(record.spec().code(), code)
-                        .withState(JobState.STOPPING, "");
-                  }
-                  // Otherwise the old code has batches to replay, which it does when the job is
-                  // resumed.
-                  boolean settled =
-                      record.state() == JobState.STOPPED
-                          || record.originMs() == JobRecord.NO_ORIGIN;
-                  return settled
-                      ? wider.withCode(code, null)
-                      : wider.withCode(record.spec().code(), code);
-                },
-                done),
+            Preloading.run(term, job.record(), tried.spec(), () -> replace(job, old, tried, done)),
         done::completeExceptionally);
+  }
+
+  private static void replace(
+      JobDriver job, JobRecord old, Tried tried, CompletableFuture<Void> done) {
+    job.change(
+        record -> {
+          requireUpgradable(record);
+          if (!record.latestCode().equals(old.latestCode())) {
+            throw new IllegalArgumentException("the job was upgraded meanwhile; try again");
+          }
+          Code code = tried.spec().code();
+          JobRecord wider = record.withOutputs(tried.traits().outputs());
+          if (record.state() == JobState.RUNNING) {
+            return wider.withCode(record.spec().code(), code).withState(JobState.STOPPING, "");
+          }
+          // Otherwise the old code has batches to replay, which it does when the job is
+          // resumed.
+          boolean settled =
+              record.state() == JobState.STOPPED || record.originMs() == JobRecord.NO_ORIGIN;
+          return settled ? wider.withCode(code, null) : wider.withCode(record.spec().code(), code);
+        },
+        done);
   }
 
   private static void requireUpgradable(JobRecord record) {

@@ -1,6 +1,5 @@
 package takt.engine.worker;
 
-import takt.engine.plan.Preload;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -22,6 +21,7 @@ import takt.engine.meta.Scope;
 import takt.engine.plan.Control;
 import takt.engine.plan.Heartbeat;
 import takt.engine.plan.Layout;
+import takt.engine.plan.Preload;
 import takt.engine.plan.Start;
 import takt.engine.shuffle.Frame;
 import takt.engine.shuffle.Parcels;
@@ -321,7 +321,8 @@ final class JobHost {
 
   private void getReady(Holdings held) {
     if (WarmUp.suits(load, held.code())) {
-      warmUp = new WarmUp(node, scope.child(), load, held.code(), held.lanes(), this::offerToTakePart);
+      warmUp =
+          new WarmUp(node, scope.child(), load, held.code(), held.lanes(), this::offerToTakePart);
     } else {
       offerToTakePart();
     }

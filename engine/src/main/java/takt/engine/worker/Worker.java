@@ -1,6 +1,5 @@
 package takt.engine.worker;
 
-import takt.engine.plan.Preload;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -15,6 +14,7 @@ import takt.engine.job.JobSpec;
 import takt.engine.meta.Scope;
 import takt.engine.plan.ClusterClock;
 import takt.engine.plan.Control;
+import takt.engine.plan.Preload;
 import takt.engine.plan.Start;
 import takt.engine.remake.Bench;
 import takt.engine.remake.Remakes;

@@ -98,7 +98,8 @@ record SimSource(SimLog log, LongFunction<? extends Record> decode) implements S
     /** Some unpaced logs do not say so, so that both ways of starting batches are run. */
     @Override
     public boolean isAlwaysReady() {
-      return log.isAlwaysReady() || (log.kind() == SimLog.Kind.UNPACED && log.partitions() % 3 != 0);
+      return log.isAlwaysReady()
+          || (log.kind() == SimLog.Kind.UNPACED && log.partitions() % 3 != 0);
     }
 
     @Override

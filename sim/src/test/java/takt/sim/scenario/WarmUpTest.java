@@ -40,9 +40,9 @@ class WarmUpTest {
   void anUpgradesCodeIsLoadedAndWarmedWhileTheOldCodeRuns() {
     Run run = submit(Traffic.steady(6, 120, 5)).until(40);
     run.owner().upgrade();
-    trial.await(
-        () -> run.ledger().record().state() == JobState.STOPPING, 10_000, () -> "it never stopped");
-    assertThat(warmedAtMs).isNotEmpty();
+    trial.await(() -> !warmedAtMs.isEmpty(), 10_000, () -> "nothing was warmed up");
+    assertThat(run.ledger().record().state()).isEqualTo(JobState.RUNNING);
+    assertThat(run.ledger().record().latestCode().revision()).isZero();
     // Loading again would now take the code from a loader that breaks every lane.
     Spy.onLanes(
         trial,
@@ -55,8 +55,7 @@ class WarmUpTest {
 
   private Run submit(Traffic traffic) {
     Spy.onLanes(
-        trial,
-        (call, args) -> !call.equals("handOver") || warmedAtMs.add(trial.sim().unixMs()));
+        trial, (call, args) -> !call.equals("handOver") || warmedAtMs.add(trial.sim().unixMs()));
     SimLog log = new SimLog(trial.sim(), SimLog.Kind.PACED, traffic, 100, 7);
     log.setAlwaysReady();
     log.setCost(20_000);
