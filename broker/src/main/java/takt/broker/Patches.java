@@ -63,6 +63,7 @@ final class Patches {
           "OffsetPosition",
           Patches::rememberAborts);
       define("kafka.server.", "ReplicaManager", "Server", Patches::noteFollowing);
+      define("org.apache.kafka.server.", "LogAppendResult", "ProcessRole", Patches::explainRefusals);
       applied = true;
     }
   }
@@ -88,6 +89,17 @@ final class Patches {
             new MethodInsnNode(
                 Opcodes.INVOKESTATIC, optional, "of", "(" + object + ")L" + optional + ";"));
         find.insertBefore(step, orNoNode);
+      }
+    }
+  }
+
+  /** Kafka drops the message of a storage error, which tells a producer that it lacks room. */
+  private static void explainRefusals(ClassNode result) {
+    InsnList isShown = method(result, "lambda$errorMessage$0").instructions;
+    for (AbstractInsnNode step : isShown.toArray()) {
+      if (step.getOpcode() == Opcodes.IRETURN) {
+        isShown.insertBefore(step, new InsnNode(Opcodes.POP));
+        isShown.insertBefore(step, new InsnNode(Opcodes.ICONST_1));
       }
     }
   }

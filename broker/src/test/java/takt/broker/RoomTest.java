@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.util.Optional;
 import java.util.stream.LongStream;
+import org.apache.kafka.common.errors.KafkaStorageException;
+import org.apache.kafka.server.LogAppendResult;
 import org.junit.jupiter.api.Test;
 
 class RoomTest {
@@ -13,6 +17,14 @@ class RoomTest {
     assertThat(LongStream.of(800, 799, 399, 99).mapToObj(free -> Room.of(free, 8_000)))
         .containsExactly(Room.ENOUGH, Room.SHORT, Room.SCARCE, Room.NONE);
     assertThat(Room.of(4L << 30, 1L << 40)).isEqualTo(Room.ENOUGH);
+  }
+
+  @Test
+  void aProducerIsToldWhy() throws IOException {
+    Patches.apply();
+    var refusal = new KafkaStorageException("no room: the disk is nearly full");
+    assertThat(new LogAppendResult(null, Optional.of(refusal), false).errorMessage())
+        .isEqualTo(refusal.getMessage());
   }
 
   @Test
