@@ -63,7 +63,8 @@ final class Patches {
           "OffsetPosition",
           Patches::rememberAborts);
       define("kafka.server.", "ReplicaManager", "Server", Patches::noteFollowing);
-      define("org.apache.kafka.server.", "LogAppendResult", "ProcessRole", Patches::explainRefusals);
+      define(
+          "org.apache.kafka.server.", "LogAppendResult", "ProcessRole", Patches::explainRefusals);
       applied = true;
     }
   }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import takt.engine.job.JobRecord;
 import takt.engine.log.Checkpoint;
 import takt.engine.log.Head;
+import takt.engine.log.Page;
 import takt.engine.meta.Scope;
 import takt.engine.plan.Heartbeat;
 import takt.store.BlockId;
@@ -42,6 +43,7 @@ final class Fallback {
     final boolean isHopeless;
     final long madeAtMs;
     boolean isConfirmed;
+    long lineageSeenAtMs;
     final Set<BlockId> sought = new HashSet<>();
     final List<Checkpoint.Index> indexes = new ArrayList<>();
 
@@ -51,6 +53,7 @@ final class Fallback {
       base = usable.orElse(head.checkpoint());
       isHopeless = usable.isEmpty();
       madeAtMs = nowMs;
+      lineageSeenAtMs = nowMs;
     }
 
     boolean fallsBack() {
@@ -249,6 +252,7 @@ final class Fallback {
             lost.putIfAbsent(id.batch(), id);
           }
         });
+    reviewLineage(now, missing, nowMs);
     Optional<String> flaw = flawOf(now.base);
     if (now.isHopeless && !failures.isEmpty() && nowMs - now.madeAtMs >= RETRY_MS) {
       failures.clear();
@@ -256,6 +260,23 @@ final class Fallback {
     } else if (!now.isHopeless && flaw.isPresent()) {
       damagedBaseBatch = now.head.checkpoint().baseBatch();
       again(flaw.get());
+    }
+  }
+
+  /** A fallback that cannot read its lineage would otherwise pass for one that is under way. */
+  private void reviewLineage(Choice now, List<BlockId> missing, long nowMs) {
+    Optional<Page> gone =
+        now.head.pages().stream()
+            .filter(page -> page.lastBatch() >= now.base.batch())
+            .filter(page -> missing.contains(page.block().id()))
+            .findFirst();
+    if (gone.isEmpty() || now.isConfirmed || !now.fallsBack()) {
+      now.lineageSeenAtMs = nowMs;
+    } else if (nowMs - now.lineageSeenAtMs >= LOST_AFTER_MS) {
+      failures.put(
+          now.base.batch(),
+          "no worker in reach has the lineage of batches %d to %d"
+              .formatted(gone.get().firstBatch(), gone.get().lastBatch()));
     }
   }
 

@@ -110,11 +110,22 @@ class LostCopiesTest {
             "restore the input");
 
     run.owner().job().log().untamper();
-    for (int i = 0; i < workers.size(); i++) {
-      workers.get(i).machine().kill();
-      workers.get(i).machine().disk().restore(disks.get(i));
-      workers.get(i).start();
-    }
+    restartOn(disks);
+    run.finish().trial().audit();
+  }
+
+  @Test
+  void withoutItsLineageTheJobSaysSoAndGoesOnWhenTheDisksReturn() {
+    run.until(300);
+    workers.forEach(worker -> worker.machine().kill());
+    List<SimDisk.Snapshot> disks =
+        workers.stream().map(w -> w.machine().disk().snapshot()).toList();
+    restartLosing(name -> name.contains("CHECKPOINT") || name.contains("LINEAGE"));
+    trial.sim().runFor(20_000);
+    assertThat(insight().jobs().get(0).waitingFor())
+        .contains("cannot be made again", "the lineage of batches");
+
+    restartOn(disks);
     run.finish().trial().audit();
   }
 
@@ -131,6 +142,14 @@ class LostCopiesTest {
     trial.sim().runFor(10_000);
     assertThat(found).isEmpty();
     assertThat(client.get(0).remaking(block.id())).contains("cannot be made again", "has changed");
+  }
+
+  private void restartOn(List<SimDisk.Snapshot> disks) {
+    for (int i = 0; i < workers.size(); i++) {
+      workers.get(i).machine().kill();
+      workers.get(i).machine().disk().restore(disks.get(i));
+      workers.get(i).start();
+    }
   }
 
   private void restartLosing(Predicate<String> files) {
