@@ -1,5 +1,7 @@
 # Publishing to Kafka
 
+This is the design of 0dc1a56, with transactions. [Conditional appends](kafka-appends.md) have replaced it.
+
 ## Exactly once
 
 A publisher claims a shard with `initTransactions`, reads the shard's progress, and commits rows and progress together.

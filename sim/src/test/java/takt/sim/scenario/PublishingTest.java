@@ -93,17 +93,34 @@ class PublishingTest {
   }
 
   @Test
-  void aDeadLinkBetweenPublishersIsRoutedAround() {
-    submit(6, 80);
+  void aDeadLinkBetweenTheOnlyTwoPublishersIsRoutedAround() {
+    submit(6, 80, SETTINGS.withSpread(2));
     run.until(10);
-    trial.sim().network().cut(workers.get(0).machine(), workers.get(4).machine());
+    trial.sim().network().cut(workers.get(0).machine(), workers.get(1).machine());
     trial.sim().runFor(2_000);
     assertThat(longestStallMs(4_000)).isLessThan(400);
     assertThat(sink.nextListed()).isGreaterThan(run.ledger().head().committed() - 3);
   }
 
+  @Test
+  void aJobThatIsCancelledAndResumedAtOnceIsPublishedToItsEnd() {
+    submit(3, 40);
+    for (int batch = 5; batch < 30; batch += 5) {
+      run.until(batch).owner().wish(Owner.Wish.CANCEL);
+      trial.await(
+          () -> !run.ledger().record().state().isActive(), 1_000, () -> "it was not cancelled");
+      run.owner().wish(Owner.Wish.RUN);
+    }
+    run.finish();
+    assertThat(sink.nextListed()).isEqualTo(40);
+  }
+
   private void submit(int partitions, int batches) {
-    run = Runs.paced(trial, new Fraud(500), Traffic.steady(6, batches, 10), SETTINGS);
+    submit(partitions, batches, SETTINGS);
+  }
+
+  private void submit(int partitions, int batches, Settings settings) {
+    run = Runs.paced(trial, new Fraud(500), Traffic.steady(6, batches, 10), settings);
     sink = Sinks.add(trial, run.owner(), new SimSink.Layout(partitions, true, 1_000, 2, 1 << 20));
   }
 

@@ -1,0 +1,52 @@
+# Publishing without transactions
+
+## The problem
+
+On unchanged Kafka 4.4.0, with topics that Takt accepted, the [transactions](kafka-publishing.md) of 0dc1a56 lost about 2,000 rows
+in one test and repeated as many in another. Both times the brokers of the sink's partition died during a transaction, and its marker
+was dropped. Publishing also hung when `__transaction_state` lost its end. Our patch for the marker helped only on our own brokers.
+
+## The options
+
+| option | outcome |
+| --- | --- |
+| Transactions, verified and repaired | Not built. To verify a commit, a publisher has to read each partition back, and to repair one it has to abort by hand, which needs rights over the cluster. A consumer may have seen rows by then. It keeps four rounds of replication and a coordinator's log that is not fsynced. Its speed is at best that of the plain transactions below. |
+| Appends, with a row's offset as its index | Not built. One record from anyone else makes a successor skip a row in silence, and 0dc1a56 let jobs share a topic. |
+| **Appends, with the sequence as the index** | Built. The position is read from the job's last record batch below the high watermark. That costs a fetch after each failure, and Read on the topic. |
+
+The faults that broke transactions, at 20,000 records a second, each checked by a live consumer and by a new one:
+
+| fault, on stock 4.4.0 | rows | missing | twice |
+| --- | --- | --- | --- |
+| the sink's brokers die for 25 s, and then the publisher dies in a write | 1,439,000 | 0 | 0 |
+| they die in a write | 962,000 | 0 | 0 |
+| all brokers die, three times | 2,439,000 | 0 | 0 |
+
+The first and the last were written to strike as a commit is prepared. There is no such moment now, so they struck at no chosen one.
+Stock 2.8.2 and 3.9.1, with ACLs and keys, stayed exact through a dead broker, a frozen publisher and the loss of all brokers at once.
+
+## A row's index
+
+- **Sorted by content, not by block.** Taking blocks in the manifest's order is cheaper, but then the index depends on how output is
+  stored, and a key's rows would come in the order of lanes. In one profile, sorting took a fifth of the publishing threads' time.
+- **Every publisher decodes all rows.** Keys need an exchange otherwise. It also tells each publisher the others' counts, so it knows whom to wait
+  for, and any of them can count backward to refill a lost end. The price grows with their number, hence at most 16.
+- **Strict order across partitions.** Transactions let several batches share a commit, and Kafka then showed them partition by partition.
+  Now a batch waits for all before it, so short batches over many partitions fall behind once a round takes longer than the interval.
+  Small batches without keys stay in one partition, where they can share a write.
+- **A batch beyond the publisher's memory is read in passes,** each of which keeps the lowest rows. That is quadratic, and was not timed.
+
+## Speed
+
+@SPEED@
+
+## What we got wrong
+
+- We first spread the rest of a half-published batch like any other. With one old shard ahead of another, a partition then got
+  batch 206 after 207. A test on a real upgrade found it.
+- The simulator found three stalls: a publisher cut off from the metastore, a dead link between the only two workers of an attempt,
+  and an iterative job that was stopped while it loaded. 0dc1a56 had the last one too.
+- A publisher that could not reach the brokers was to be left out at once. With the brokers down, that would have removed one worker
+  after another. It now asks another worker first. Cut off alone on a real cluster, it held publishing up once, for 6.4 s.
+
+Rows are not encoded ahead of the commit, only ahead of their turn. When a job is on time, encoding is therefore part of its latency.
