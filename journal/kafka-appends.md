@@ -38,7 +38,24 @@ Stock 2.8.2 and 3.9.1, with ACLs and keys, stayed exact through a dead broker, a
 
 ## Speed
 
-@SPEED@
+`benchmarks/publish` times the sink alone, from a batch's commit until a consumer has its marker. With several shards, 0dc1a56 lists a batch
+one transaction after its rows, so those rows of the tables overstate what a consumer of rows waited.
+
+The first version, b59a4aa, compressed each write just before sending it. On 32 AMD EPYC cores with Java 17, 4 workers and 3 brokers on
+one disk, three runs of 15 s each in turn gave these p99s in ms:
+
+| rows a second | partitions | transactions, 0dc1a56 | appends, b59a4aa |
+| --- | --- | --- | --- |
+| 10,000 | 1 | 59, 44, 51 | 43, 32, 44 |
+| 1 million | 8 | 360, 230, 260 | 73, 79, 99 |
+| 1 million | 1 | 6,906, 139, 123 | 1,436, 188, 1,295 |
+| 4 million | 8 | 19,445, 2,663, 5,828 | 4,664, 4,935, 6,507 |
+| 4 million, with keys | 8 | | 10,865, 9,251, 12,248 |
+
+So it lost on one partition, and neither design kept up with 4 million. We had guessed that compressing was too cheap to matter. But it ran
+between a partition's writes, and on one thread for all of a worker's partitions. Since 92c5d71 the encoding threads compress a batch while
+earlier ones are written, and a write only fills in the header. On 4 cores of a busy machine, with 2 workers and a RAM disk, one run of 8 s
+each at 1 million gave p99s of 129 against 613 ms for one partition, and 112 against 856 ms for four.
 
 ## What we got wrong
 
