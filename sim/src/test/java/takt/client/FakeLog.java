@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import takt.base.Fence;
@@ -46,6 +47,8 @@ final class FakeLog implements Blocks {
   int reachableBlocks;
 
   long fetchedBytes;
+  int expecting;
+  BiConsumer<BlockRef, byte[]> pushListener = (ref, bytes) -> {};
   JobRecord job;
 
   private final Simulation sim;
@@ -96,9 +99,7 @@ final class FakeLog implements Blocks {
     long batch = committed + 1;
     List<BlockRef> blocks = new ArrayList<>();
     for (int size : blockBytes) {
-      blocks.add(
-          new BlockRef(
-              new BlockId(ID, Fence.NONE, BlockId.Kind.OUTPUT, batch, 0, blocks.size()), size, 0));
+      blocks.add(ref(batch, blocks.size(), size, 0));
     }
     return append(
         new Manifest(
@@ -117,6 +118,11 @@ final class FakeLog implements Blocks {
             0,
             false,
             new byte[0]));
+  }
+
+  static BlockRef ref(long batch, int index, int sizeBytes, int checksum) {
+    return new BlockRef(
+        new BlockId(ID, Fence.NONE, BlockId.Kind.OUTPUT, batch, 0, index), sizeBytes, checksum);
   }
 
   Manifest append(Manifest manifest) {
@@ -170,6 +176,22 @@ final class FakeLog implements Blocks {
       reader.loop().schedule(reader.random().nextInt(20), () -> deliver(request));
     }
     return () -> waiting.remove(request);
+  }
+
+  @Override
+  public Request expect(long id) {
+    expecting++;
+    boolean[] open = {true};
+    return () -> {
+      expecting -= open[0] ? 1 : 0;
+      open[0] = false;
+    };
+  }
+
+  @Override
+  public Request onPush(long id, BiConsumer<BlockRef, byte[]> listener) {
+    pushListener = listener;
+    return Request.NONE;
   }
 
   @Override

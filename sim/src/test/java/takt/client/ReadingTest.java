@@ -74,6 +74,27 @@ class ReadingTest {
   }
 
   @Test
+  void aFollowerExpectsPushesOnlyWhileItKeepsUp() {
+    log = new FakeLog(sim, world, false);
+    consuming = false;
+    read(Reading.from(0).following(true));
+    assertThat(log.expecting).isOne();
+    for (int batch = 0; batch < 5; batch++) {
+      log.commit(12 << 20);
+      sim.runFor(100);
+    }
+    assertThat(log.expecting).isZero();
+    consuming = true;
+    world.loop().execute(() -> prefetcher.consumed(unconsumedBytes));
+    sim.runFor(500);
+    assertThat(numbers()).hasSize(5);
+    assertThat(log.expecting).isOne();
+    log.end();
+    sim.runFor(100);
+    assertThat(log.expecting).isZero();
+  }
+
+  @Test
   void aRunOfEmptyBatchesIsOneLineEachOnSchedule() {
     log = new FakeLog(sim, world, false);
     read(Reading.from(3).following(true).through(9));

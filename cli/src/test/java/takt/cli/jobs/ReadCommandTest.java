@@ -39,6 +39,15 @@ class ReadCommandTest {
   }
 
   @Test
+  void aFollowerOfALiveJobPrintsTheBytesThatALaterReaderDoes() throws IOException {
+    Path profile = Files.writeString(folder.resolve("profile.json"), new Traffic(2, 3).profile());
+    takt("submit", "--name", "pushed", "fraud", "--source", "synthetic:" + profile).ok();
+    String followed = takt("read", "--name", "pushed", "--output", "decisions", "--follow").ok();
+    assertThat(followed.lines()).hasSizeGreaterThan(100);
+    assertThat(followed).isEqualTo(takt("read", "--name", "pushed", "--output", "decisions").ok());
+  }
+
+  @Test
   void theFraudJobPrintsWhatAPlainLoopGives() throws IOException {
     Traffic traffic = new Traffic(1, 5);
     Path profile = Files.writeString(folder.resolve("profile.json"), traffic.profile());
