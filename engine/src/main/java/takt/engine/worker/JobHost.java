@@ -34,6 +34,12 @@ import takt.runtime.UserIoException;
  */
 final class JobHost {
   private static final Logger LOG = LoggerFactory.getLogger(JobHost.class);
+
+  /**
+   * Followers carry on through a recovery, but not once the job has gone on without this worker.
+   */
+  private static final long LEFT_OUT_MS = 5_000;
+
   private static final long REVIEW_MS = 1000;
   private static final long READS_MS = 500;
 
@@ -139,6 +145,13 @@ final class JobHost {
     endAttempt();
     requireNonNull(watch).nextAttemptStops(stop.stopping());
     puts.cancelAfter(stop.committed());
+    scope.after(
+        LEFT_OUT_MS,
+        () -> {
+          if (attempt == null && fence.equals(stop.fence())) {
+            node.followers().unfollow(held.code(), () -> {});
+          }
+        });
     held.returnTo(
         stop,
         scope.guard(
