@@ -34,8 +34,8 @@ public final class Rehearsal {
   private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
   private static final InheritableThreadLocal<Boolean> PLAYING = new InheritableThreadLocal<>();
 
-  /** Enough for twins, each on a grid with a hole. */
-  private static final int WORKERS = 10;
+  /** Enough for a grid, or for twins. The rounds take these in turn. */
+  private static final int WORKERS = 6;
 
   private static final int KEY_GROUPS = 64;
   private static final int RECORDS_A_BATCH = 150;
@@ -143,21 +143,22 @@ public final class Rehearsal {
     }
   }
 
-  private static Submission submission(String name, int seed, long intervalMs) {
+  private static Submission submission(String name, int round, long intervalMs) {
     String profile =
         """
         {"seed": %s, "partitions": %s, "cards": 100000, "merchants": 10000,
          "phases": [{"seconds": 600, "rate": %s}]}"""
-            .formatted(seed, 2 * WORKERS, RECORDS_A_BATCH * 1000 / intervalMs);
+            .formatted(round, 2 * WORKERS, RECORDS_A_BATCH * 1000 / intervalMs);
     Settings settings =
         new Settings(
-            intervalMs,
-            Settings.AUTOMATIC,
-            KEY_GROUPS,
-            ROUND_MS / 4,
-            Settings.DAY_MS,
-            Settings.Shuffling.GRID,
-            true);
+                intervalMs,
+                Settings.AUTOMATIC,
+                KEY_GROUPS,
+                ROUND_MS / 4,
+                Settings.DAY_MS,
+                Settings.Shuffling.GRID,
+                true)
+            .withTwin(round % 2 == 0 ? Settings.Twin.OFF : Settings.Twin.ON);
     return new Submission(name, "practice", new byte[0], Map.of(), profile, "store", settings);
   }
 
