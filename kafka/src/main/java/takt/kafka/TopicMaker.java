@@ -7,8 +7,6 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.common.Node;
-import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.errors.InvalidRequestException;
@@ -35,21 +33,11 @@ final class TopicMaker {
     settings.put("unclean.leader.election.enable", "false");
   }
 
-  void make(List<TopicPartitionInfo> neighbours) throws IOException {
+  void make() throws IOException {
     OptionalInt ours = topics.copiesIfOurs();
     ours.ifPresent(this::setCopies);
-    Map<Integer, List<Integer>> places = new TreeMap<>();
-    for (TopicPartitionInfo each : neighbours) {
-      if (ours.isPresent() && each.partition() < partitions && each.replicas().size() == copies) {
-        places.put(each.partition(), each.replicas().stream().map(Node::id).toList());
-      }
-    }
     while (true) {
-      NewTopic wanted =
-          places.size() == partitions
-              ? new NewTopic(topic, places)
-              : new NewTopic(topic, partitions, (short) copies);
-      wanted.configs(settings);
+      NewTopic wanted = new NewTopic(topic, partitions, (short) copies).configs(settings);
       try {
         topics
             .connection()

@@ -20,7 +20,6 @@ import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -107,15 +106,8 @@ public final class Topics implements Closeable {
    */
   public TopicDescription createIfMissing(String topic, int partitions, Map<String, String> more)
       throws IOException {
-    return createIfMissing(topic, partitions, more, List.of());
-  }
-
-  /** The same, with each partition on the brokers of a neighbour's, if Takt runs them. */
-  public TopicDescription createIfMissing(
-      String topic, int partitions, Map<String, String> more, List<TopicPartitionInfo> neighbours)
-      throws IOException {
     if (!exists(topic)) {
-      new TopicMaker(this, topic, partitions, more).make(neighbours);
+      new TopicMaker(this, topic, partitions, more).make();
     }
     return describe(topic).orElseThrow(() -> new IOException(missing(topic)));
   }

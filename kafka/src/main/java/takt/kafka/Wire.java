@@ -17,6 +17,7 @@ import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.common.Cluster;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
@@ -96,7 +97,12 @@ public final class Wire implements Closeable {
 
   /** Whether the brokers have listed the topic, when last asked. */
   public boolean knowsTopic() {
-    return !metadata.fetch().partitionsForTopic(topic).isEmpty();
+    return partitions() > 0;
+  }
+
+  /** How many the topic had when the brokers were last asked; 0 if it is not known. */
+  public int partitions() {
+    return metadata.fetch().partitionsForTopic(topic).size();
   }
 
   /** Whether the brokers have answered, and know no such topic. */
@@ -182,7 +188,12 @@ public final class Wire implements Closeable {
       refresh();
     }
     long updatedMs = metadata.lastSuccessfulUpdate();
+    Cluster known = metadata.fetch();
     client.poll(limitMs, nowMs);
+    if (known.isBootstrapConfigured() && !metadata.fetch().isBootstrapConfigured()) {
+      // The brokers have named themselves, and the client never uses these connections again.
+      known.nodes().forEach(address -> client.close(address.idString()));
+    }
     try {
       metadata.maybeThrowAnyException();
       if (metadata.lastSuccessfulUpdate() != updatedMs) {

@@ -210,7 +210,8 @@ final class Attempt implements Committer.Host {
         new ReaderContext(
             site.job.originMs(),
             site.node.clock()::millis,
-            () -> site.scope.execute(schedule::advanced));
+            () -> site.scope.execute(schedule::advanced),
+            site.job.partitions());
     Runnable one =
         Countdown.of(
             site.feeds.length + 1,

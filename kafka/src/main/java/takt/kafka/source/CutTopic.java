@@ -1,29 +1,28 @@
 package takt.kafka.source;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
-import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.errors.InvalidPartitionsException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import takt.api.connector.ReaderContext;
 import takt.kafka.Connection;
-import takt.kafka.KafkaFailure;
 import takt.kafka.Topics;
 import takt.kafka.Wire;
 
 /**
- * The topic in which all jobs on an input keep its {@link Seal seals}, partition for partition.
- * Thread-safe.
+ * The topic in which all jobs on an input keep its {@link Seal seals}. It has a few partitions,
+ * called {@link CutLog logs}, which the input's partitions share. Thread-safe.
  */
 final class CutTopic implements Closeable {
   /** How much longer seals are kept than the records that they are about. */
@@ -31,6 +30,9 @@ final class CutTopic implements Closeable {
 
   private static final Logger LOG = LoggerFactory.getLogger(CutTopic.class);
   private static final int FETCH_BYTES = 256 << 10;
+
+  /** So many of the input's partitions share a log, at least. */
+  private static final int PARTITIONS_A_LOG = 16;
 
   /**
    * What a job stores of it.
@@ -76,6 +78,9 @@ final class CutTopic implements Closeable {
   final Links links;
   private final Pin pin;
 
+  /** An attempt gives all its readers in a process the same context. */
+  private final Map<ReaderContext, SharedKeeper> keepers = new HashMap<>();
+
   CutTopic(Pin pin) {
     this.pin = pin;
     links = new Links(pin.connection(), pin.topic());
@@ -85,35 +90,48 @@ final class CutTopic implements Closeable {
     return new Cursor(partition, offset, false, FETCH_BYTES);
   }
 
-  Origin origin() {
-    return pin.origin();
+  /**
+   * How many logs a new topic gets. Each process appends to every log that it needs, so a few
+   * workers want few logs. A log takes its appends in turn, so hundreds of workers want many. The
+   * number of brokers is the best sign of which it will be.
+   */
+  static int usualLogs(Topics topics, int partitions) throws IOException {
+    var nodes = topics.admin().describeCluster().nodes();
+    int brokers = topics.connection().await("list the brokers", nodes).size();
+    return Math.max(1, Math.min(partitions / PARTITIONS_A_LOG, brokers * brokers / 3));
   }
 
-  /** Makes sure that it exists, with a partition for each of the input's. */
+  /**
+   * Has a reader's seals kept from now on.
+   *
+   * @param atLeast how many partitions the job reads, if the context does not say
+   */
+  synchronized SharedKeeper join(ReaderContext context, Partitions reader, int atLeast) {
+    var writer =
+        new CutLog.Writer(
+            pin.origin(), Math.max(atLeast, context.partitions()), context.partitions() > 0);
+    SharedKeeper keeper =
+        keepers.computeIfAbsent(
+            context, unused -> new SharedKeeper(links, writer, context.clockMs()));
+    keeper.join(reader);
+    return keeper;
+  }
+
+  /** Returns whether the reader's keeper has no more work, and is to be stopped. */
+  synchronized boolean leave(ReaderContext context, Partitions reader) {
+    boolean last = requireNonNull(keepers.get(context)).leave(reader);
+    if (last) {
+      keepers.remove(context);
+    }
+    return last;
+  }
+
+  /** Makes sure that it exists, for an input of so many partitions. */
   void provideFor(int partitions) throws IOException {
     Topics topics = links.topics();
-    TopicDescription found = topics.describe(pin.topic()).orElse(null);
-    if (found == null) {
-      LOG.warn("Making '{}' anew: a backfill may cut earlier input differently", pin.topic());
-      found = topics.createIfMissing(pin.topic(), partitions, pin.settings());
-    }
-    grow(topics, found, partitions);
-  }
-
-  static void grow(Topics topics, TopicDescription cuts, int partitions) throws IOException {
-    if (cuts.partitions().size() < partitions) {
-      var more = Map.of(cuts.name(), NewPartitions.increaseTo(partitions));
-      try {
-        topics
-            .connection()
-            .await(
-                "add partitions to topic '" + cuts.name() + "'",
-                topics.admin().createPartitions(more).all());
-      } catch (KafkaFailure e) {
-        if (!e.is(InvalidPartitionsException.class)) { // Another job has just added them.
-          throw e;
-        }
-      }
+    if (topics.describe(pin.topic()).isEmpty()) {
+      LOG.warn("Making '{}': a backfill may cut earlier input differently", pin.topic());
+      topics.createIfMissing(pin.topic(), usualLogs(topics, partitions), pin.settings());
     }
   }
 
@@ -124,13 +142,15 @@ final class CutTopic implements Closeable {
    * @param keptFromMs later seals stay in any case
    */
   void trim(List<Topics.Offset> oldest, long keptFromMs) throws IOException {
+    long neededMs =
+        oldest.stream()
+            .filter(first -> first.offset() >= 0)
+            .mapToLong(Topics.Offset::timeMs)
+            .reduce(keptFromMs, Math::min);
+    int logs = links.topics().describe(pin.topic()).map(its -> its.partitions().size()).orElse(0);
     Map<TopicPartition, OffsetSpec> firstKept = new HashMap<>();
-    for (int partition = 0; partition < oldest.size(); partition++) {
-      Topics.Offset first = oldest.get(partition);
-      long neededMs = first.offset() < 0 ? keptFromMs : Math.min(keptFromMs, first.timeMs());
-      firstKept.put(
-          new TopicPartition(pin.topic(), partition),
-          OffsetSpec.forTimestamp(Math.max(0, neededMs - MARGIN.toMillis())));
+    for (TopicPartition log : Topics.partitions(pin.topic(), logs)) {
+      firstKept.put(log, OffsetSpec.forTimestamp(Math.max(0, neededMs - MARGIN.toMillis())));
     }
     var admin = links.topics().admin();
     String doing = "trim topic '" + pin.topic() + "'";

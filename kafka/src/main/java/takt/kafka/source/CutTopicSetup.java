@@ -15,6 +15,7 @@ import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ProduceResponse;
+import org.jspecify.annotations.Nullable;
 import takt.kafka.Connection;
 import takt.kafka.KafkaAddress;
 import takt.kafka.KafkaFailure;
@@ -51,12 +52,11 @@ final class CutTopicSetup {
     try (Topics topics = new Topics(connection);
         Wire wire = new Wire(connection, name)) {
       int partitions = input.partitions().size();
-      TopicDescription cuts =
-          topics.createIfMissing(
-              name, partitions, settings, elsewhere.isPresent() ? List.of() : input.partitions());
+      int logs =
+          (int) address.number("cut_logs", 1, partitions, CutTopic.usualLogs(topics, partitions));
+      TopicDescription cuts = topics.createIfMissing(name, logs, settings);
       new TopicRisks(topics, cuts).asInput().refuseUnless(address.accepted());
       refuseIfUnfit(name, topics.settings(name));
-      CutTopic.grow(topics, cuts, partitions);
       offer(wire, connection, origins.choose(firstEntries(topics, wire)));
       // Another submit may have offered an origin meanwhile, and both must take the first.
       Origin origin = origins.choose(firstEntries(topics, wire));
@@ -67,7 +67,7 @@ final class CutTopicSetup {
       }
       throw new IllegalArgumentException(
           ("%s\nTakt keeps the cuts of topic '%s' in '%s', so that every run makes the same"
-                  + " batches. Allow it Create, Alter, DescribeConfigs, Read and Write on topics"
+                  + " batches. Allow it Create, DescribeConfigs, Read and Write on topics"
                   + " that start with %s, or name other brokers for the cuts with cuts=HOST:PORT."
                   + " With cuts=none instead, a backfill may put late records in other batches.")
               .formatted(e.getMessage(), input.name(), name, PREFIX),
@@ -75,12 +75,27 @@ final class CutTopicSetup {
     }
   }
 
+  /**
+   * The cuts of a job whose source is stored in version 1, which names none. Only on brokers that
+   * Takt runs is it certain that the job may make and write the topic.
+   */
+  static CutTopic.@Nullable Pin ofVersion1(PinnedTopic pinned) {
+    if (!pinned.ours()) {
+      return null;
+    }
+    return new CutTopic.Pin(
+        pinned.connection(),
+        name(pinned.topic(), pinned.topicId()),
+        keptFor(-1),
+        new Origin(pinned.originMs(), Origin.UNKNOWN));
+  }
+
   static String name(TopicDescription input) {
-    String name = input.name();
-    return PREFIX
-        + name.substring(0, Math.min(name.length(), MAX_INPUT_NAME))
-        + "-"
-        + input.topicId();
+    return name(input.name(), input.topicId().toString());
+  }
+
+  private static String name(String input, String id) {
+    return PREFIX + input.substring(0, Math.min(input.length(), MAX_INPUT_NAME)) + "-" + id;
   }
 
   private static Connection otherBrokers(KafkaAddress address) {
@@ -98,16 +113,20 @@ final class CutTopicSetup {
   private static Map<String, String> settings(Map<String, String> ofInput, KafkaAddress address) {
     long retentionMs = Long.parseLong(ofInput.getOrDefault("retention.ms", "-1"));
     boolean endless = retentionMs < 0 || retentionMs > Long.MAX_VALUE / 2;
-    Map<String, String> settings = new TreeMap<>();
-    settings.put("cleanup.policy", "delete");
-    settings.put("message.timestamp.type", "CreateTime");
-    settings.put("retention.bytes", "-1");
-    settings.put(
-        "retention.ms", String.valueOf(endless ? -1 : retentionMs + CutTopic.MARGIN.toMillis()));
+    Map<String, String> settings = keptFor(endless ? -1 : retentionMs + CutTopic.MARGIN.toMillis());
     if (address.accepted().contains("flush.messages") && ofInput.containsKey("flush.messages")) {
       // Cuts need not outlast a loss of power that their records would not.
       settings.put("flush.messages", ofInput.get("flush.messages"));
     }
+    return settings;
+  }
+
+  private static Map<String, String> keptFor(long retentionMs) {
+    Map<String, String> settings = new TreeMap<>();
+    settings.put("cleanup.policy", "delete");
+    settings.put("message.timestamp.type", "CreateTime");
+    settings.put("retention.bytes", "-1");
+    settings.put("retention.ms", String.valueOf(retentionMs));
     return settings;
   }
 

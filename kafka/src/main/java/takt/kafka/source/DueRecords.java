@@ -47,6 +47,7 @@ final class DueRecords {
   private final long backlogEnd;
   private final Deque<Run> runs = new ArrayDeque<>();
   private long heldBytes;
+  private long heldRecords;
   private long lastRecordDue = -1;
 
   DueRecords(CutRules rules) {
@@ -64,6 +65,7 @@ final class DueRecords {
     lastRecordDue = due;
     run.weightBytes += CutRules.weight(message);
     heldBytes += CutRules.weight(message);
+    heldRecords++;
   }
 
   /** Hears that no record from this offset on is due before this batch. */
@@ -73,6 +75,10 @@ final class DueRecords {
       runs.removeLast();
     }
     runs.add(new Run(List.of(), offset, due, false));
+  }
+
+  long heldRecords() {
+    return heldRecords;
   }
 
   long heldBytes() {
@@ -129,6 +135,7 @@ final class DueRecords {
       }
     }
     heldBytes -= run.weightBytes;
+    heldRecords -= run.messages.size();
     return run;
   }
 

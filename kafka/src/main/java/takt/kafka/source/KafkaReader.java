@@ -10,8 +10,8 @@ import takt.api.connector.RecordSink;
 import takt.api.connector.SourceReader;
 
 /**
- * Cuts a lane's partitions. One thread runs a {@link Fetcher}, and another a {@link SealKeeper}, so
- * that a seal never waits behind a fetch that a broker holds.
+ * Cuts a lane's partitions. A thread of its own runs a {@link Fetcher}. Its seals go through the
+ * process's {@link SharedKeeper}, so that they never wait behind a fetch that a broker holds.
  */
 final class KafkaReader implements SourceReader, Partitions.Listener {
   private final InputTopic topic;
@@ -19,7 +19,9 @@ final class KafkaReader implements SourceReader, Partitions.Listener {
   private final Partitions partitions;
   private final Replayer replayer;
   private final Pump fetcher;
-  private final @Nullable Pump keeper;
+  private final @Nullable CutTopic cuts;
+  private volatile @Nullable SharedKeeper keeper;
+  private boolean closed;
 
   private KafkaReader(
       InputTopic topic,
@@ -38,14 +40,7 @@ final class KafkaReader implements SourceReader, Partitions.Listener {
             topic.links,
             wire -> new Fetcher(wire, topic, from, held, context.clockMs()),
             held::fail);
-    keeper =
-        cuts == null
-            ? null
-            : new Pump(
-                "kafka-seal",
-                cuts.links,
-                wire -> new SealKeeper(wire, cuts.origin(), from, rules, held, context.clockMs()),
-                held::fail);
+    this.cuts = cuts;
   }
 
   /**
@@ -62,23 +57,26 @@ final class KafkaReader implements SourceReader, Partitions.Listener {
     KafkaReader reader = new KafkaReader(topic, cuts, rules, List.copyOf(from), context);
     if (!from.isEmpty()) {
       reader.fetcher.start();
-      if (reader.keeper != null) {
-        reader.keeper.start();
-      }
+      reader.joinKeeper();
     }
     return reader;
   }
 
   @Override
   public boolean ready(long batch) {
-    return partitions.ready(batch);
+    boolean ready = partitions.ready(batch);
+    if (keeper == null) {
+      joinKeeper();
+    }
+    return ready;
   }
 
   @Override
   public String waitingFor() {
     String reason = fetcher.waitingFor();
-    if (reason.isEmpty() && keeper != null) {
-      reason = keeper.waitingFor();
+    SharedKeeper joined = keeper;
+    if (reason.isEmpty() && joined != null) {
+      reason = joined.waitingFor();
     }
     if (reason.isEmpty()) {
       String missing = partitions.missingRecords();
@@ -106,8 +104,13 @@ final class KafkaReader implements SourceReader, Partitions.Listener {
   public void close() {
     replayer.close();
     fetcher.stop();
-    if (keeper != null) {
-      keeper.stop();
+    SharedKeeper joined;
+    synchronized (this) {
+      joined = closed ? null : keeper;
+      closed = true;
+    }
+    if (cuts != null && joined != null && cuts.leave(context, partitions)) {
+      joined.stop();
     }
   }
 
@@ -118,13 +121,21 @@ final class KafkaReader implements SourceReader, Partitions.Listener {
 
   @Override
   public void proposed() {
-    if (keeper != null) {
-      keeper.wake();
+    SharedKeeper joined = keeper;
+    if (joined != null) {
+      joined.wake();
     }
   }
 
   @Override
   public void madeRoom() {
     fetcher.wake();
+  }
+
+  /** Begins to take seals, as soon as it is known from when on they are needed. */
+  private synchronized void joinKeeper() {
+    if (cuts != null && keeper == null && !closed && !partitions.awaitsFirstBatch()) {
+      keeper = cuts.join(context, partitions, topic.pinned.firstOffsets().size());
+    }
   }
 }

@@ -29,7 +29,8 @@ final class KafkaSource implements Source {
     this.job = job;
     decoders = new Decoders(pinned.connection(), pinned.format(), pinned.decoder(), job);
     topic = new InputTopic(pinned);
-    cuts = pinned.cuts() == null ? null : new CutTopic(pinned.cuts());
+    CutTopic.Pin pin = pinned.isVersion1() ? CutTopicSetup.ofVersion1(pinned) : pinned.cuts();
+    cuts = pin == null ? null : new CutTopic(pin);
   }
 
   @Override

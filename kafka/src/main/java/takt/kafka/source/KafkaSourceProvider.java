@@ -30,7 +30,8 @@ public final class KafkaSourceProvider implements SourceProvider {
           "cap_bytes",
           "start",
           "cuts",
-          "cuts_config");
+          "cuts_config",
+          "cut_logs");
   private static final long CAP_BYTES_A_SECOND = 8 << 20;
   private static final long MAX_CAP_BYTES = 256 << 20;
 

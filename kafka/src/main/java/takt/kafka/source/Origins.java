@@ -53,7 +53,10 @@ final class Origins {
   Origin choose(List<CutEntry> entries) throws IOException {
     Optional<CutEntry> cut = entries.stream().filter(entry -> !entry.isOffer()).findFirst();
     if (cut.isPresent()) {
-      return cut.get().origin();
+      Origin origin = cut.get().origin();
+      return origin.firstSubmitMs() == Origin.UNKNOWN
+          ? new Origin(origin.openMs(), cut.get().latestMs())
+          : origin;
     }
     Stream<Origin> noted = noteInGroup().stream().mapToObj(openMs -> new Origin(openMs, nowMs));
     // One stray old record must not renumber the batches, but history loaded since must.

@@ -3,9 +3,13 @@ package takt.kafka.source;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Position;
 
@@ -25,6 +29,16 @@ final class Partitions {
     void proposed();
 
     void madeRoom();
+  }
+
+  /**
+   * The seals that some partitions would like stored.
+   *
+   * @param batch the one that waits for a seal of these partitions, or {@link #NO_BATCH}
+   * @param whole whether each partition for which it waits has a seal here
+   */
+  record Proposal(long batch, boolean whole, Map<Integer, Seal> seals) {
+    static final long NO_BATCH = Long.MAX_VALUE;
   }
 
   private record Partition(Sealer sealer, DueRecords due) {}
@@ -76,13 +90,20 @@ final class Partitions {
   DueRecords.Taken cut(long batch, Position from) throws IOException {
     DueRecords.Taken taken;
     boolean wasFull;
+    boolean proposed = false;
     synchronized (this) {
       if (failure != null) {
         throw failure;
       }
       wasFull = !hasRoom(from.partition());
       taken = partition(from.partition()).due().cut(batch, from);
-      next = Math.max(next, batch + 1);
+      if (next <= batch) {
+        next = batch + 1;
+        proposed = propose();
+      }
+    }
+    if (proposed) {
+      listener.proposed();
     }
     if (wasFull) {
       listener.madeRoom();
@@ -97,8 +118,24 @@ final class Partitions {
     return heldBytes < capBytes && (heldBytes < shareBytes || !partition.due().canCut(next));
   }
 
-  synchronized boolean hasRoomForSeals(int number) {
-    return partition(number).sealer().hasRoomForSeals();
+  Set<Integer> numbers() {
+    return all.keySet();
+  }
+
+  synchronized boolean awaitsFirstBatch() {
+    return all.values().stream().anyMatch(partition -> partition.sealer().awaitsFirstBatch());
+  }
+
+  synchronized long sealsFromMs(List<Integer> numbers) {
+    return sealers(numbers).mapToLong(Sealer::sealsFromMs).min().orElseThrow();
+  }
+
+  synchronized boolean haveRoomForSeals(List<Integer> numbers) {
+    return sealers(numbers).allMatch(Sealer::hasRoomForSeals);
+  }
+
+  synchronized boolean needSeals(List<Integer> numbers) {
+    return failure == null && sealers(numbers).anyMatch(sealer -> sealer.needsSeal(next));
   }
 
   /** When the end of one of these partitions will next be worth knowing. */
@@ -109,8 +146,18 @@ final class Partitions {
         .orElse(0);
   }
 
-  synchronized @Nullable Seal proposal(int number) {
-    return partition(number).sealer().proposal();
+  synchronized Proposal proposal(List<Integer> numbers) {
+    Map<Integer, Seal> seals = new HashMap<>();
+    for (int number : numbers) {
+      Sealer sealer = partition(number).sealer();
+      Seal seal = sealer.proposal(next);
+      if (seal != null) {
+        seals.put(number, seal);
+      } else if (failure == null && sealer.needsSeal(next)) {
+        return new Proposal(next, false, Map.of());
+      }
+    }
+    return new Proposal(needSeals(numbers) ? next : Proposal.NO_BATCH, true, seals);
   }
 
   /** Names records that earlier cuts covered, and that the partition has not shown; else empty. */
@@ -128,8 +175,15 @@ final class Partitions {
     change(() -> fetched.forEach(its -> partition(its.partition()).sealer().add(its, nowMs)));
   }
 
-  void addSeals(int number, List<Seal> seals) {
-    change(() -> partition(number).sealer().add(seals));
+  /** Takes what a log's entries say of these partitions. */
+  void addSeals(List<Integer> numbers, List<CutEntry> entries) {
+    change(
+        () -> {
+          for (int number : numbers) {
+            var seals = entries.stream().map(entry -> entry.sealOf(number));
+            partition(number).sealer().add(seals.filter(Objects::nonNull).toList());
+          }
+        });
   }
 
   void fail(IOException cause) {
@@ -156,11 +210,13 @@ final class Partitions {
   /** Returns whether a seal waits to be stored. */
   private boolean propose() {
     for (Partition partition : all.values()) {
-      for (Seal seal; (seal = partition.sealer().proposal()) != null; ) {
-        if (storesSeals) {
-          return true;
+      Sealer sealer = partition.sealer();
+      if (!storesSeals) {
+        for (Seal seal; (seal = sealer.proposal(next)) != null; ) {
+          sealer.add(List.of(seal));
         }
-        partition.sealer().add(List.of(seal));
+      } else if (sealer.needsSeal(next) && sealer.proposal(next) != null) {
+        return true;
       }
     }
     return false;
@@ -168,6 +224,10 @@ final class Partitions {
 
   private boolean isReady() {
     return failure != null || all.values().stream().allMatch(each -> each.due().canCut(next));
+  }
+
+  private Stream<Sealer> sealers(List<Integer> numbers) {
+    return numbers.stream().map(number -> partition(number).sealer());
   }
 
   private Partition partition(int number) {

@@ -23,7 +23,7 @@ import takt.kafka.Connection;
  * @param backlogEndMs see {@link Origin#firstSubmitMs}; 0 in version 1
  * @param gaps whether offsets may be missing, since the user has accepted compaction; null in
  *     version 1
- * @param cuts where the cuts are shared; null if the job keeps them to itself
+ * @param cuts where the cuts are shared; null if the job keeps them to itself, and in version 1
  */
 record PinnedTopic(
     Connection connection,
@@ -51,6 +51,10 @@ record PinnedTopic(
 
   String write() throws IOException {
     return Pins.write(VERSION, this);
+  }
+
+  boolean isVersion1() {
+    return gaps == null;
   }
 
   boolean ours() {

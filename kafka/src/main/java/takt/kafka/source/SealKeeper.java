@@ -23,15 +23,15 @@ import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.apache.kafka.common.requests.ProduceResponse;
 import org.jspecify.annotations.Nullable;
-import takt.api.connector.Position;
 import takt.kafka.Wire;
 
 /**
- * Appends a reader's proposals to the topic of cuts, and hands it every seal there in the stored
- * order. Other jobs and attempts append too, and whoever comes first decides.
+ * Appends some readers' proposals to the topic of cuts, and hands them every seal there in the
+ * stored order. Other processes, attempts and jobs append too, and whoever comes first decides. For
+ * one thread.
  */
-final class SealKeeper implements Pump.Work {
-  /** What a partition does next. */
+final class SealKeeper {
+  /** What is done next with a log. */
   private enum Task {
     /** Before the search, so that no seal written during the search is passed over. */
     FIND_END,
@@ -43,16 +43,16 @@ final class SealKeeper implements Pump.Work {
   /** One partition of the topic of cuts. */
   private static final class Log {
     final int partition;
-    final long fromMs;
+    final CutLog content;
     Task task = Task.FIND_END;
     Cursor cursor;
 
     /** The request under way, unless that is a fetch. */
     @Nullable Request asked;
 
-    Log(int partition, long fromMs) {
-      this.partition = partition;
-      this.fromMs = fromMs;
+    Log(CutLog content) {
+      this.content = content;
+      partition = content.number;
       cursor = CutTopic.cursor(partition, 0);
     }
   }
@@ -67,8 +67,8 @@ final class SealKeeper implements Pump.Work {
   private record Answer(Request request, Map<Integer, Outcome> outcomes) {}
 
   private final Wire wire;
-  private final Origin origin;
-  private final Partitions partitions;
+  private final List<Partitions> readers;
+  private final CutLog.Writer writer;
   private final LongSupplier clockMs;
   private final Fetches fetches;
   private final Delays delays;
@@ -78,43 +78,42 @@ final class SealKeeper implements Pump.Work {
 
   SealKeeper(
       Wire wire,
-      Origin origin,
-      List<Position> from,
-      CutRules rules,
-      Partitions partitions,
+      CutTopic.Incarnation incarnation,
+      List<Partitions> readers,
+      CutLog.Writer writer,
       LongSupplier clockMs) {
     this.wire = wire;
-    this.origin = origin;
-    this.partitions = partitions;
+    this.incarnation = incarnation;
+    this.readers = readers;
+    this.writer = writer;
     this.clockMs = clockMs;
-    incarnation = new CutTopic.Incarnation(wire);
     fetches = new Fetches(wire, incarnation, clockMs);
     delays = new Delays(wire);
-    for (Position at : from) {
-      logs.put(at.partition(), new Log(at.partition(), Sealer.sealsFromMs(at, rules)));
-    }
   }
 
-  @Override
-  public void step() throws IOException {
+  /** Does a little, with a brief poll of the wire. */
+  void step() throws IOException {
     incarnation.doubted();
+    if (logs.isEmpty()) {
+      findLogs();
+    }
     List<Cursor> behind = new ArrayList<>();
     Map<Node, Request> requests = new HashMap<>();
     for (Log log : logs.values()) {
-      if (log.task != Task.CATCH_UP) {
-        plan(log, requests);
-      } else if (partitions.hasRoomForSeals(log.partition)) {
+      if (log.content.isOutgrown() || (log.task == Task.CATCH_UP && !log.content.wantsSeals())) {
+        fetches.rest(log.partition);
+      } else if (log.task == Task.CATCH_UP) {
         behind.add(log.cursor);
       } else {
-        fetches.rest(log.partition);
+        plan(log, requests);
       }
     }
     requests.values().forEach(this::send);
     for (Fetches.Fetched fetched : fetches.poll(behind, 0)) {
-      List<Seal> seals = CutEntry.readAll(fetched.messages()).stream().map(CutEntry::seal).toList();
-      partitions.addSeals(fetched.partition(), seals);
+      Log log = requireNonNull(logs.get(fetched.partition()));
+      log.content.add(CutEntry.readAll(fetched.messages()));
       if (fetched.atEnd()) {
-        requireNonNull(logs.get(fetched.partition())).task = Task.APPEND;
+        log.task = Task.APPEND;
       }
     }
     while (!answers.isEmpty()) {
@@ -122,16 +121,30 @@ final class SealKeeper implements Pump.Work {
     }
   }
 
-  @Override
-  public String waitingFor() {
+  /** A noun phrase; empty unless an answer has been awaited for a while. */
+  String waitingFor() {
+    if (logs.values().stream().anyMatch(log -> log.content.isOutgrown())) {
+      return "its coordinator to add the input's new partitions, which another job already reads";
+    }
     String reason = delays.describe();
     return reason.isEmpty() ? fetches.waitingFor() : reason;
   }
 
+  /** Which logs the readers need depends on how many there are, which the brokers must say. */
+  private void findLogs() {
+    int count = wire.partitions();
+    if (count == 0) {
+      delays.mayAsk(0);
+    } else {
+      delays.end(0);
+      CutLog.of(readers, count, writer).forEach(log -> logs.put(log.number, new Log(log)));
+    }
+  }
+
   /** Adds a log to its leader's next request, if it needs one and that is of its kind. */
   private void plan(Log log, Map<Node, Request> requests) {
-    Seal seal = log.task == Task.APPEND ? partitions.proposal(log.partition) : null;
-    if (log.task == Task.APPEND && seal == null) {
+    CutEntry entry = log.task == Task.APPEND ? log.content.proposal() : null;
+    if (log.task == Task.APPEND && entry == null) {
       delays.end(log.partition);
       return;
     }
@@ -144,8 +157,8 @@ final class SealKeeper implements Pump.Work {
             leader, to -> new Request(to, log.task, new ArrayList<>(), new HashMap<>()));
     if (request.task() == log.task) {
       request.logs().add(log);
-      if (seal != null) {
-        request.entries().put(log.partition, new CutEntry(seal, origin));
+      if (entry != null) {
+        request.entries().put(log.partition, entry);
       }
     }
   }
@@ -189,7 +202,7 @@ final class SealKeeper implements Pump.Work {
                   .setTimestamp(
                       log.task == Task.FIND_END
                           ? ListOffsetsRequest.LATEST_TIMESTAMP
-                          : log.fromMs));
+                          : log.content.fromMs()));
     }
     return ListOffsetsRequest.Builder.forConsumer(true, IsolationLevel.READ_COMMITTED)
         .setTargetTimes(List.of(topic));
@@ -239,7 +252,7 @@ final class SealKeeper implements Pump.Work {
         log.task = log.task == Task.FIND_END ? Task.FIND_FIRST : Task.CATCH_UP;
       } else if (outcome.offset() == log.cursor.offset()) {
         log.cursor.skipOwn();
-        partitions.addSeals(log.partition, List.of(written.seal()));
+        log.content.add(List.of(written));
       } else if (outcome.offset() > log.cursor.offset()) {
         log.task = Task.CATCH_UP;
       } else {

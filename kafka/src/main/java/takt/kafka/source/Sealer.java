@@ -19,7 +19,22 @@ final class Sealer {
   /** Seals are not read further ahead of the records than this, but for one fetch. */
   private static final int MAX_SEALS_AHEAD = 4_096;
 
+  /**
+   * With this many records in a batch, the next is about to come, and silence more likely means
+   * that the producer is held up. Waiting longer then spares records from being late.
+   */
+  private static final int BUSY_RECORDS = 16;
+
+  private static final int BUSY_GRACES = 3;
+
+  /** Until a partition has been silent for this long, the clock closes only the awaited batch. */
+  private static final long SILENT_MS = 5_000;
+
+  /** How often a seal names an offset that has not changed, for readers that missed it. */
+  private static final long RESTATE_MS = 60_000;
+
   private final CutRules rules;
+  private final boolean neverCut;
   private final DueRecords due;
   private final Deque<Message> unsealed = new ArrayDeque<>();
   private long unsealedBytes;
@@ -31,7 +46,9 @@ final class Sealer {
   /** The last seal, or else one that stands for the reader's start. */
   private Seal last;
 
-  private boolean anyStored;
+  /** The highest offset that a stored seal has named, or -1 before the first seal. */
+  private long storedOffset = -1;
+
   private long timeMs;
 
   /** What {@link #timeMs} would be if no seal had raised it. */
@@ -42,8 +59,11 @@ final class Sealer {
 
   private long believedMs;
 
-  /** All that the partition held a grace after this time has been fetched. */
-  private long quietMs = Long.MIN_VALUE;
+  /** The highest timestamp so far, of those that were believed. */
+  private long activeMs = Long.MIN_VALUE;
+
+  /** All that the partition held at this time has been fetched. */
+  private long endSeenMs;
 
   /** When the reader's first batch opens, once it has been asked for one. */
   private @Nullable Long firstOpenMs;
@@ -52,19 +72,29 @@ final class Sealer {
     this.rules = rules;
     this.due = due;
     fetchedTo = from.offset();
-    timeMs = sealsFromMs(from, rules);
+    neverCut = from.mark() == 0;
+    timeMs = rules.openMs(from.mark() / 2);
     last = new Seal(from.offset(), timeMs);
   }
 
-  /** Seals of an earlier time say nothing about the records from this position on. */
-  static long sealsFromMs(Position from, CutRules rules) {
-    return rules.openMs(from.mark() / 2);
+  /** Seals of an earlier time say nothing new. */
+  long sealsFromMs() {
+    return last.timeMs();
+  }
+
+  /** Whether it takes no seals before {@link #cutFrom}, since its position names no batch. */
+  boolean awaitsFirstBatch() {
+    return neverCut && firstOpenMs == null;
   }
 
   /** Nothing is proposed before this, since a reader that only replays must leave no seal. */
   void cutFrom(long batch) {
     if (firstOpenMs == null) {
       firstOpenMs = rules.openMs(batch);
+      if (neverCut) {
+        timeMs = firstOpenMs;
+        last = new Seal(last.offset(), timeMs);
+      }
     }
   }
 
@@ -75,9 +105,10 @@ final class Sealer {
       unsealedBytes += CutRules.weight(message);
       noteTimestamp(message);
     }
+    activeMs = Math.max(activeMs, newestMs);
     fetchedTo = Math.max(fetchedTo, fetched.endOffset());
     if (fetched.atEnd()) {
-      quietMs = Math.max(quietMs, fetched.askedAtMs() - rules.graceMs());
+      endSeenMs = Math.max(endSeenMs, fetched.askedAtMs());
     }
     applySeals();
   }
@@ -88,30 +119,46 @@ final class Sealer {
       if (seal.timeMs() >= last.timeMs()) {
         last = new Seal(Math.max(seal.offset(), last.offset()), seal.timeMs());
         ahead.add(last);
-        anyStored = true;
+        storedOffset = Math.max(storedOffset, seal.offset());
       }
     }
     applySeals();
   }
 
-  /** The seal that would let more be cut, if there is one. */
-  @Nullable Seal proposal() {
+  /** Whether only a further seal can let this batch be cut. */
+  boolean needsSeal(long batch) {
+    return firstOpenMs != null && ahead.isEmpty() && !due.canCut(batch);
+  }
+
+  /** The seal that would let more be cut, if there is one, while this batch is the next. */
+  @Nullable Seal proposal(long batch) {
     if (firstOpenMs == null) {
       return null;
     }
-    if (last.timeMs() < firstOpenMs || (!anyStored && firstOpenMs > rules.originMs())) {
-      // The job has cut earlier batches without these records, as when a partition is new.
+    if (last.timeMs() < firstOpenMs || (storedOffset < 0 && firstOpenMs > rules.originMs())) {
+      // The job has cut earlier batches without these seals, as when their topic was deleted.
       return new Seal(last.offset(), firstOpenMs);
     }
-    long reachedMs = reachedMs();
+    long quietBatch = rules.batchAt(quietMs());
+    if (activeMs > endSeenMs - SILENT_MS) {
+      // A job that lags gives slow producers that much more time.
+      quietBatch = Math.min(quietBatch, Math.max(batch + 1, rules.batchAt(rules.backlogEndMs())));
+    }
+    long reachedMs = reachedMs(rules.openMs(quietBatch));
     boolean closesBatch = rules.batchAt(reachedMs) > rules.batchAt(last.timeMs());
     boolean fillsCap = !unsealed.isEmpty() && heldBytes() >= rules.capBytes();
-    return (ahead.isEmpty() && (closesBatch || fillsCap)) ? new Seal(fetchedTo, reachedMs) : null;
+    if (!ahead.isEmpty() || !(closesBatch || fillsCap)) {
+      return null;
+    }
+    // An offset of 0 counts as that of the seal before it, and takes next to no room.
+    boolean known =
+        fetchedTo == storedOffset && reachedMs / RESTATE_MS == last.timeMs() / RESTATE_MS;
+    return new Seal(known ? 0 : fetchedTo, reachedMs);
   }
 
   /** When the partition's end will next be worth knowing. */
   long nextQuietMs() {
-    return rules.closeMs(rules.batchAt(reachedMs())) + rules.graceMs();
+    return rules.closeMs(rules.batchAt(reachedMs(quietMs()))) + graceMs();
   }
 
   boolean hasRoomForSeals() {
@@ -120,14 +167,24 @@ final class Sealer {
 
   /** An offset that a seal names and that the partition seems not to reach; else -1. */
   long missingOffset() {
-    return (!ahead.isEmpty() && quietMs > last.timeMs()) ? last.offset() : -1;
+    return (!ahead.isEmpty() && quietMs() > last.timeMs()) ? last.offset() : -1;
   }
 
   long heldBytes() {
     return unsealedBytes + due.heldBytes();
   }
 
-  private long reachedMs() {
+  private long graceMs() {
+    boolean busy = unsealed.size() + due.heldRecords() >= BUSY_RECORDS;
+    return rules.graceMs() * (busy ? BUSY_GRACES : 1);
+  }
+
+  /** A record from before this time has had its grace. */
+  private long quietMs() {
+    return endSeenMs - graceMs();
+  }
+
+  private long reachedMs(long quietMs) {
     return Math.max(last.timeMs(), Math.max(newestMs, quietMs));
   }
 

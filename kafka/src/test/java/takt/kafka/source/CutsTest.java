@@ -1,6 +1,7 @@
 package takt.kafka.source;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static takt.kafka.SharedBroker.ADMIN;
@@ -14,7 +15,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.ReplicaInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -122,6 +126,54 @@ class CutsTest {
   }
 
   @Test
+  void aJobThatNoticesANewPartitionLaterWaitsAndThenAgrees() throws Exception {
+    String topic = newTopic(2);
+    try (Run early = new Run(topic, "cut_logs=2").untilNow();
+        Run late = new Run(topic, "").untilNow()) {
+      ADMIN.createPartitions(Map.of(topic, NewPartitions.increaseTo(3))).all().get();
+      send(topic, 2, System.currentTimeMillis(), "first");
+      late.untilNow().untilNow();
+      early.reopen();
+      early.until(1).untilNow();
+      assertThat(late.untilStuck()).contains("new partitions");
+      late.reopen();
+      try (Run backfill = new Run(topic, "").until(1)) {
+        assertThat(late.until(1).records).isEqualTo(early.records).isEqualTo(backfill.records);
+      }
+    }
+  }
+
+  @Test
+  void theLanesOfAProcessStoreABatchOfManyIdlePartitionsInOneSmallEntry() throws Exception {
+    String topic = newTopic(24);
+    try (Run run = new Run(topic, "cut_logs=1").inLanes(4).untilNow()) {
+      var cuts = new TopicPartition(CutTopicSetup.name(TOPICS.describe(topic).orElseThrow()), 0);
+      run.untilNow();
+      long entries = endOffset(cuts);
+      long bytes = sizeBytes(cuts);
+      for (int i = 0; i < 5; i++) {
+        run.step();
+      }
+      long opened = (System.currentTimeMillis() - run.originMs) / Run.INTERVAL_MS;
+      assertThat(endOffset(cuts)).isLessThan(2 * opened + 10);
+      assertThat(sizeBytes(cuts) - bytes).isLessThan(200 * (endOffset(cuts) - entries + 1));
+    }
+  }
+
+  @Test
+  void aJobOfVersion1GetsStoredCutsOnTaktsBrokers() throws Exception {
+    String topic = newTopic(1);
+    try (Run live = Run.ofVersion1(topic).untilNow()) {
+      assertThat(live.source.cutsRepeatably()).isTrue();
+      send(topic, 0, live.originMs, "late");
+      live.until(1);
+      try (Run backfill = new Run(topic, "").until(1)) {
+        assertThat(backfill.records).isEqualTo(live.records).doesNotContain("0 0 late");
+      }
+    }
+  }
+
+  @Test
   void aJobGoesOnIfItsCutsAreDeletedAndTheyCanBeKeptOnOtherBrokers() throws Exception {
     String topic = newTopic(1);
     try (Run run = new Run(topic, "cuts=" + SharedBroker.BOOTSTRAP).untilNow()) {
@@ -183,6 +235,19 @@ class CutsTest {
           .doesNotHaveDuplicates()
           .contains("0 1 0", "49 0 4999");
     }
+  }
+
+  private static long endOffset(TopicPartition log) throws Exception {
+    return TOPICS.offsets(log.topic(), 1, OffsetSpec.latest()).get(0).offset();
+  }
+
+  private static long sizeBytes(TopicPartition log) throws Exception {
+    int broker = TOPICS.describe(log.topic()).orElseThrow().partitions().get(0).leader().id();
+    var folders = ADMIN.describeLogDirs(List.of(broker)).allDescriptions().get().get(broker);
+    return requireNonNull(folders).values().stream()
+        .flatMap(folder -> Stream.ofNullable(folder.replicaInfos().get(log)))
+        .mapToLong(ReplicaInfo::size)
+        .sum();
   }
 
   private static List<String> replay(Run run) throws Exception {

@@ -375,9 +375,12 @@ class InputSafetyTest {
         "settings":{"retention.ms":"-1"},"origin":{"open_ms":123,"first_submit_ms":456}}}\
         """;
     assertThat(PinnedTopic.read(golden).write()).isEqualTo(golden);
-    CutEntry entry = new CutEntry(new Seal(1, 2), new Origin(3, 4));
+    CutEntry entry =
+        new CutEntry(new Origin(3, 4), 2, 6, Map.of(1, new Seal(7, 100), 5, new Seal(0, 99)));
     byte[] bytes = entry.toBytes();
-    assertThat(bytes).asHexString().isEqualTo("63757401%016X%016X%016X%016X".formatted(1, 2, 3, 4));
+    assertThat(bytes)
+        .asHexString()
+        .isEqualTo("63757401%016X%016X040C020EC801080001".formatted(3, 4));
     var stored = List.of(new Message(0, 0, bytes, 0, 3), new Message(1, 0, bytes, 0, bytes.length));
     assertThat(CutEntry.readAll(stored)).containsExactly(entry);
     bytes[3] = 2;

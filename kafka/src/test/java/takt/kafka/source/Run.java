@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import takt.api.connector.Cut;
 import takt.api.connector.Position;
@@ -37,7 +38,8 @@ final class Run implements AutoCloseable {
 
   long late;
   private final Semaphore woken = new Semaphore(0);
-  private SourceReader reader;
+  private final List<SourceReader> readers = new ArrayList<>();
+  private int lanes = 1;
   private long batch;
 
   Run(String topic, String options) throws IOException {
@@ -45,13 +47,33 @@ final class Run implements AutoCloseable {
   }
 
   Run(String address) throws IOException {
+    this(address, UnaryOperator.identity());
+  }
+
+  private Run(String address, UnaryOperator<String> rewrite) throws IOException {
     long id = IDS.incrementAndGet();
     job = new SourceContext("job" + id, id, INTERVAL_MS, Word.class, Set.of());
-    pinned = new KafkaSourceProvider().pin(address, job);
+    pinned = rewrite.apply(new KafkaSourceProvider().pin(address, job));
     source = new KafkaSourceProvider().open(pinned, job);
     originMs = source.origin(System.currentTimeMillis()).orElseThrow();
     cuts.add(List.of());
     reopen();
+  }
+
+  /** A job whose source is stored as the last release did it. */
+  static Run ofVersion1(String topic) throws IOException {
+    return new Run(
+        SharedBroker.address(topic, "cuts=none"),
+        pinned ->
+            pinned
+                .replace("\"version\":2", "\"version\":1")
+                .replaceAll(",\"backlog_end_ms.*", "}"));
+  }
+
+  Run inLanes(int count) throws IOException {
+    lanes = count;
+    reopen();
+    return this;
   }
 
   List<Position> positions() {
@@ -60,20 +82,27 @@ final class Run implements AutoCloseable {
 
   /** Starts a new attempt, with any new partitions. */
   SourceReader reopen() throws IOException {
-    if (reader != null) {
-      reader.close();
-    }
+    pause();
     List<Position> from = new ArrayList<>(positions());
     IntStream.range(from.size(), source.partitions()).mapToObj(source::start).forEach(from::add);
     cuts.set(cuts.size() - 1, from);
-    reader =
-        source.open(from, new ReaderContext(originMs, System::currentTimeMillis, woken::release));
-    return reader;
+    var context =
+        new ReaderContext(originMs, System::currentTimeMillis, woken::release, from.size());
+    for (int i = 0; i < lanes; i++) {
+      int lane = i;
+      readers.add(
+          source.open(
+              from.stream().filter(at -> at.partition() % lanes == lane).toList(), context));
+    }
+    return readers.get(0);
   }
 
   /** Reads nothing more until it is reopened. */
   void pause() throws IOException {
-    reader.close();
+    for (SourceReader reader : readers) {
+      reader.close();
+    }
+    readers.clear();
   }
 
   Run until(int count) throws IOException, InterruptedException {
@@ -92,9 +121,23 @@ final class Run implements AutoCloseable {
     return this;
   }
 
+  /** Cuts batches until the first reader says what it waits for. */
+  String untilStuck() throws IOException, InterruptedException {
+    SourceReader reader = readers.get(0);
+    while (true) {
+      if (reader.ready(batch)) {
+        step();
+      } else if (reader.waitingFor().isEmpty()) {
+        Thread.sleep(5);
+      } else {
+        return reader.waitingFor();
+      }
+    }
+  }
+
   void step() throws IOException, InterruptedException {
     Thread.sleep(Math.max(0, originMs + (batch + 1) * INTERVAL_MS - System.currentTimeMillis()));
-    while (!reader.ready(batch)) {
+    while (!readers.stream().allMatch(reader -> reader.ready(batch))) {
       woken.acquire();
     }
     List<Position> ends = new ArrayList<>();
@@ -102,11 +145,13 @@ final class Run implements AutoCloseable {
     for (Position from : positions()) {
       String prefix = batch + " " + from.partition() + " ";
       Cut cut =
-          reader.read(
-              batch,
-              from,
-              (offset, bytes, start, length) ->
-                  records.add(prefix + new String(bytes, start, length, UTF_8)));
+          readers
+              .get(from.partition() % lanes)
+              .read(
+                  batch,
+                  from,
+                  (offset, bytes, start, length) ->
+                      records.add(prefix + new String(bytes, start, length, UTF_8)));
       ends.add(cut.end());
       late += cut.late();
       next = Math.min(next, cut.nextBatch());
@@ -121,7 +166,7 @@ final class Run implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    reader.close();
+    pause();
     source.close();
   }
 }

@@ -59,7 +59,7 @@ class SealsTest {
         case 0 -> fetch();
         case 1 -> readSeals(Math.min(seals.size(), sealsRead + random.nextInt(40)));
         case 2 -> {
-          Seal seal = sealer.proposal();
+          Seal seal = sealer.proposal(batch);
           if (seal != null && (faults || sealsRead == seals.size())) {
             sent.add(seal);
           }
@@ -91,6 +91,9 @@ class SealsTest {
     }
 
     void readSeals(int to) {
+      if (sealer.awaitsFirstBatch()) {
+        return;
+      }
       sealer.add(seals.subList(sealsRead, to));
       sealsRead = to;
     }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -67,7 +69,10 @@ class SourceFuzzTest {
           Sealer sealer = new Sealer(at, rules, due);
           sealer.add(new Fetches.Fetched(0, log, log.size(), true, 2_000), 2_000);
           List<Message> entries = List.of(new Message(0, 0, bytes, 0, bytes.length));
-          sealer.add(CutEntry.readAll(entries).stream().map(CutEntry::seal).toList());
+          sealer.add(
+              CutEntry.readAll(entries).stream()
+                  .flatMap(entry -> Stream.ofNullable(entry.sealOf(0)))
+                  .toList());
           sealer.add(List.of(new Seal(log.size(), 2_000)));
           List<Long> offsets = new ArrayList<>();
           for (long batch = 0; batch < 10 && due.canCut(batch); batch++) {
@@ -78,6 +83,9 @@ class SourceFuzzTest {
           assertThat(offsets).isEqualTo(List.of(0L, 1L, 2L, 3L).subList(0, (int) at.offset()));
         };
     new Fuzzer(Fuzzer.WORDS, Fuzzer.TRACE_BYTES, InputLostException.class)
-        .refusals(new CutEntry(new Seal(2, 1_150), origin).toBytes(), Fuzzer.ROUNDS, cut);
+        .refusals(
+            new CutEntry(origin, 1, 1, Map.of(0, new Seal(2, 1_150))).toBytes(),
+            Fuzzer.ROUNDS,
+            cut);
   }
 }

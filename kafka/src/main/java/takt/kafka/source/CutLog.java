@@ -1,0 +1,108 @@
+package takt.kafka.source;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One partition of the topic of cuts, as the readers of one attempt in one process see it. It
+ * gathers their proposals into entries, and hands them the stored seals. No I/O. For one thread.
+ */
+final class CutLog {
+  /**
+   * What the readers say of their job in each entry.
+   *
+   * @param partitions how many of the input's partitions the job reads, at least
+   * @param exact whether it reads no more than those
+   */
+  record Writer(Origin origin, int partitions, boolean exact) {}
+
+  /** A reader, and those of its partitions whose seals are in this log. */
+  private record Member(Partitions held, List<Integer> numbers) {}
+
+  final int number;
+  private final int logs;
+  private final Writer writer;
+  private final List<Member> members = new ArrayList<>();
+  private boolean outgrown;
+
+  private CutLog(int number, int logs, Writer writer) {
+    this.number = number;
+    this.logs = logs;
+    this.writer = writer;
+  }
+
+  /** Those of so many logs that the readers need. */
+  static List<CutLog> of(List<Partitions> readers, int logs, Writer writer) {
+    Map<Integer, CutLog> needed = new HashMap<>();
+    for (Partitions held : readers) {
+      held.numbers().stream()
+          .collect(Collectors.groupingBy(partition -> partition % logs))
+          .forEach(
+              (number, numbers) ->
+                  needed
+                      .computeIfAbsent(number, unused -> new CutLog(number, logs, writer))
+                      .members
+                      .add(new Member(held, numbers)));
+    }
+    return List.copyOf(needed.values());
+  }
+
+  /** Entries with an earlier timestamp say nothing to these readers. */
+  long fromMs() {
+    return members.stream().mapToLong(its -> its.held.sealsFromMs(its.numbers)).min().orElse(0);
+  }
+
+  /**
+   * Whether another job has begun to seal partitions that this job does not read yet. Its batches
+   * would lack their records, so it takes no more seals until it has started over with them.
+   */
+  boolean isOutgrown() {
+    return outgrown;
+  }
+
+  /** Whether to read on. Seals for one partition cannot be read without those for the others. */
+  boolean wantsSeals() {
+    return members.stream().allMatch(its -> its.held.haveRoomForSeals(its.numbers))
+        || members.stream().anyMatch(its -> its.held.needSeals(its.numbers));
+  }
+
+  /**
+   * The entry to append now, if any. It waits until it can serve every partition that holds up the
+   * earliest batch, so that a batch takes one append.
+   */
+  @Nullable CutEntry proposal() {
+    List<Partitions.Proposal> all =
+        members.stream().map(its -> its.held.proposal(its.numbers)).toList();
+    long batch = all.stream().mapToLong(Partitions.Proposal::batch).min().orElseThrow();
+    if (batch == Partitions.Proposal.NO_BATCH
+        || all.stream().anyMatch(its -> its.batch() == batch && !its.whole())) {
+      return null;
+    }
+    Map<Integer, Seal> seals = new HashMap<>();
+    all.forEach(its -> seals.putAll(its.seals()));
+    return new CutEntry(writer.origin(), logs, writer.partitions(), seals);
+  }
+
+  /** Takes entries in the order in which they are stored. */
+  void add(List<CutEntry> entries) throws IOException {
+    List<CutEntry> usable = new ArrayList<>();
+    for (CutEntry entry : entries) {
+      if (!entry.isOffer() && entry.logs() != logs) {
+        throw new IOException(
+            ("the topic of cuts has %d partitions, but was written with %d. Delete it; jobs then go"
+                    + " on, but a backfill may cut earlier input differently")
+                .formatted(logs, entry.logs()));
+      }
+      outgrown |= writer.exact() && entry.partitions() > writer.partitions();
+      if (!outgrown) {
+        usable.add(entry);
+      }
+    }
+    members.forEach(its -> its.held.addSeals(its.numbers, usable));
+  }
+}

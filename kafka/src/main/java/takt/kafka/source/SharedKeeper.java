@@ -1,0 +1,92 @@
+package takt.kafka.source;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import takt.kafka.Wire;
+
+/**
+ * The one thread and wire that keep the seals for all readers of an attempt in a process.
+ * Thread-safe.
+ */
+final class SharedKeeper {
+  private final Pump pump;
+  private final CutLog.Writer writer;
+  private final LongSupplier clockMs;
+  private volatile List<Partitions> readers = List.of();
+  private @Nullable IOException failure;
+
+  SharedKeeper(Links links, CutLog.Writer writer, LongSupplier clockMs) {
+    this.writer = writer;
+    this.clockMs = clockMs;
+    pump = new Pump("kafka-seal", links, Shifts::new, this::fail);
+  }
+
+  synchronized void join(Partitions reader) {
+    boolean first = readers.isEmpty();
+    readers = Stream.concat(readers.stream(), Stream.of(reader)).toList();
+    if (failure != null) {
+      reader.fail(failure);
+    } else if (first) {
+      pump.start();
+    } else {
+      pump.wake();
+    }
+  }
+
+  /** Returns whether that was the last reader. None may join after that. */
+  synchronized boolean leave(Partitions reader) {
+    readers = readers.stream().filter(other -> !other.equals(reader)).toList();
+    return readers.isEmpty();
+  }
+
+  void wake() {
+    pump.wake();
+  }
+
+  void stop() {
+    pump.stop();
+  }
+
+  String waitingFor() {
+    return pump.waitingFor();
+  }
+
+  private synchronized void fail(IOException cause) {
+    failure = cause;
+    readers.forEach(reader -> reader.fail(cause));
+  }
+
+  /**
+   * Starts a new keeper whenever the readers change. It hands some readers their seals again, which
+   * changes nothing.
+   */
+  private final class Shifts implements Pump.Work {
+    private final Wire wire;
+    private final CutTopic.Incarnation incarnation;
+    private List<Partitions> served = readers;
+    private SealKeeper keeper;
+
+    Shifts(Wire wire) {
+      this.wire = wire;
+      incarnation = new CutTopic.Incarnation(wire);
+      keeper = new SealKeeper(wire, incarnation, served, writer, clockMs);
+    }
+
+    @Override
+    public void step() throws IOException {
+      if (!served.equals(readers)) {
+        served = readers;
+        keeper = new SealKeeper(wire, incarnation, served, writer, clockMs);
+      }
+      keeper.step();
+    }
+
+    @Override
+    public String waitingFor() {
+      return keeper.waitingFor();
+    }
+  }
+}
