@@ -1,6 +1,7 @@
 package takt.engine.coordinator;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,7 @@ final class Membership {
   private static final long DISK_STALL_MS = 2500;
   private static final long DISK_WELL_MS = 1000;
   private static final long WATCH_MS = 250;
+  private static final int WORKERS_A_MS_OF_WAIT = 20;
 
   private final Term term;
   private final Scope scope;
@@ -37,6 +39,7 @@ final class Membership {
   private final List<Member> wanted;
   private final Map<String, Integer> seats = new HashMap<>();
   private final Map<Integer, Long> arrivalsMs = new HashMap<>();
+  private final BitSet unannounced = new BitSet();
   private Roster roster;
   private Control.RosterIs announcement;
   private int storedVersion;
@@ -65,6 +68,7 @@ final class Membership {
   void begin() {
     IntStream.of(roster.seats(s -> s == Standing.DOWN)).forEach(inquiries::awaitEcho);
     term.office().blocks().use(roster);
+    prepareAnnouncement();
     announce();
     sightings
         .all()
@@ -338,11 +342,11 @@ final class Membership {
           } else {
             writing = false;
           }
-          announcement = announcement();
+          prepareAnnouncement();
           term.office().blocks().use(roster);
-          // First, so that a recovery's write is under way while the roster goes to every worker.
           onChange.run();
-          announce();
+          // In a large cluster a round of messages takes long, so it waits to join a recovery's.
+          scope.after(wanted.size() / WORKERS_A_MS_OF_WAIT, this::announce);
         });
   }
 
@@ -350,9 +354,21 @@ final class Membership {
     return new Control.RosterIs(term.epoch(), roster.version(), Wire.pack(roster));
   }
 
-  private void announce() {
-    for (int seat : roster.seats(Standing::answers)) {
-      term.send(seat, announcement);
+  /** Sends a worker the latest roster, unless it has been sent already. */
+  void announceTo(int seat) {
+    if (unannounced.get(seat)) {
+      unannounced.clear(seat);
+      term.office().post().send(roster.member(seat).address(), announcement);
     }
+  }
+
+  private void announce() {
+    unannounced.stream().boxed().toList().forEach(this::announceTo);
+  }
+
+  private void prepareAnnouncement() {
+    announcement = announcement();
+    unannounced.clear();
+    IntStream.of(roster.seats(Standing::answers)).forEach(unannounced::set);
   }
 }

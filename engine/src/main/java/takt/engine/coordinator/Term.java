@@ -114,6 +114,7 @@ final class Term {
   }
 
   void send(int seat, Record message) {
+    membership().announceTo(seat);
     office.post().send(roster().member(seat).address(), message);
   }
 

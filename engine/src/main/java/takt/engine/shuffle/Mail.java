@@ -307,8 +307,8 @@ public final class Mail {
     boolean direct = needsAnswer && peers[rank].isDirectTurn();
     post.send(new Post.Route(peers[rank].address, direct ? null : via), newAsk(keys, needsAnswer));
     boolean silent = needsAnswer && peers[rank].askedAndIsSilent(scope.millis());
-    // Among many workers long pauses are common, so there the second opinion comes afterwards.
-    if (silent || (needsAnswer && peers[rank].hasMissedAnAsk() && !routes.isRouted())) {
+    // The coordinator's pings run beside the further asks.
+    if (silent || (needsAnswer && peers[rank].hasMissedAnAsk())) {
       doubts.report(routes.seat(rank), silent);
     }
     return silent;
