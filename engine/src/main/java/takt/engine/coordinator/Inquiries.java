@@ -30,7 +30,7 @@ final class Inquiries {
   private static final int ROUNDS = 7;
 
   /** For a worker that its peers have already found silent on every path. */
-  private static final int ACCUSED_ROUNDS = 2;
+  private static final int ACCUSED_ROUNDS = 4;
 
   private static final int MOST_SILENT_ROUNDS = 30;
   private static final int MAX_PATIENCE = 8;

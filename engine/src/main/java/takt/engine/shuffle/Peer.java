@@ -11,8 +11,8 @@ final class Peer {
   private static final double LAG_DECAY = 0.95;
 
   private static final long MOST_USUAL_LAG_MS = 120;
-  private static final long SILENT_MS = 250;
-  private static final int SILENT_ASKS = 3;
+  private static final long SILENT_MS = 550;
+  private static final int SILENT_ASKS = 4;
   private static final long BOTH_WAYS_MS = 1000;
 
   /** News is small, and its loss is noticed late. */

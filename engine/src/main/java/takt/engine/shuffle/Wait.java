@@ -9,7 +9,7 @@ import takt.engine.log.Holdup;
 
 /** The frames that have come for one key, and when to ask for the rest. */
 final class Wait {
-  private static final long SLOW_ASK_MS = 150;
+  private static final long SLOW_ASK_MS = 200;
   private static final long CHECKPOINT_ASK_MS = 1000;
 
   final long key;
