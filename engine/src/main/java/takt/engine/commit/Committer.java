@@ -11,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Cut;
+import takt.base.Grid;
 import takt.engine.job.Endpoint;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
@@ -92,6 +93,12 @@ public final class Committer {
   private long limit;
   private long sequence;
   private long reportedThrough = Long.MIN_VALUE;
+
+  /**
+   * Among many workers heartbeats are seconds apart, and the attempt would seem stuck till then.
+   */
+  private boolean owesFirstReport;
+
   private boolean sawLast;
   private byte @Nullable [] leapCarry;
   private @Nullable CheckpointOrder order;
@@ -118,6 +125,7 @@ public final class Committer {
     owners = new OwnerNotes(layout, start.committed().batch());
     reader = new LogReader(scope, puts.blocks(), job.id());
     hedge = new Hedge(job);
+    owesFirstReport = layout.seats().length > Grid.DIRECT_LIMIT;
     checkpointed = start.firstDone();
     log =
         new LogWriter(
@@ -366,7 +374,10 @@ public final class Committer {
       limit = Math.max(limit, done + Math.max(leastWindow(), window));
     }
     announce();
-    if (hasEnded()
+    boolean first = owesFirstReport && !confirmed.isEmpty();
+    owesFirstReport &= !first;
+    if (first
+        || hasEnded()
         || (done >= host.groupEnd() && reportedThrough < host.groupEnd())
         || done >= host.plannedThrough()) {
       reportedThrough = host.groupEnd();

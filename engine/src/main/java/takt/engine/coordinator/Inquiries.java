@@ -302,8 +302,11 @@ final class Inquiries {
     Accusation accusation = accusations.get(seat);
     boolean accused =
         accusation != null && scope.millis() - accusation.lastMs <= ACCUSATION_LAPSES_MS;
+    int patience = patience();
+    // The first rounds pass while the peers still ask. A patient inquiry does not count those.
+    int accusedRounds = ACCUSED_ROUNDS * (patience == 1 ? 1 : patience + 1);
     return Math.max(
-        mostSilent ? MOST_SILENT_ROUNDS : 0, patience() * (accused ? ACCUSED_ROUNDS : ROUNDS));
+        mostSilent ? MOST_SILENT_ROUNDS : 0, accused ? accusedRounds : patience * ROUNDS);
   }
 
   /** Whether a worker has not answered a ping, or its heartbeat is overdue. */

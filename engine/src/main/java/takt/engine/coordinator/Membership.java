@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import takt.base.Grid;
 import takt.base.Metastore;
 import takt.base.Roster;
 import takt.base.Roster.Member;
@@ -29,7 +30,7 @@ final class Membership {
   private static final long DISK_STALL_MS = 2500;
   private static final long DISK_WELL_MS = 1000;
   private static final long WATCH_MS = 250;
-  private static final int WORKERS_A_MS_OF_WAIT = 20;
+  private static final long ANNOUNCE_WITHIN_MS = 30;
 
   private final Term term;
   private final Scope scope;
@@ -345,8 +346,12 @@ final class Membership {
           prepareAnnouncement();
           term.office().blocks().use(roster);
           onChange.run();
-          // In a large cluster a round of messages takes long, so it waits to join a recovery's.
-          scope.after(wanted.size() / WORKERS_A_MS_OF_WAIT, this::announce);
+          if (wanted.size() <= Grid.DIRECT_LIMIT) {
+            announce();
+          } else {
+            // A round of messages to so many takes long, so it waits to share a recovery's packets.
+            scope.after(ANNOUNCE_WITHIN_MS, this::announce);
+          }
         });
   }
 
