@@ -25,7 +25,12 @@ import takt.store.BlockId;
 
 /** Which workers have a job loaded, and so can take part in its next attempt. */
 record Crew(
-    Term term, Supplier<JobSpec> spec, Exclusions exclusions, Spread spread, Halves halves) {
+    Term term,
+    Supplier<JobSpec> spec,
+    Exclusions exclusions,
+    Spread spread,
+    Spares spares,
+    Halves halves) {
   /** How long a job that runs nowhere waits for as many workers again as it has. */
   private static final long GATHER_MS = 3000;
 
@@ -44,8 +49,10 @@ record Crew(
 
   static Crew of(Term term, Supplier<JobRecord> job) {
     Spread spread = new Spread(term, job);
+    Exclusions exclusions = new Exclusions();
+    Spares spares = new Spares(term, job.get().id(), spread, exclusions);
     return new Crew(
-        term, () -> job.get().spec(), new Exclusions(), spread, new Halves(term, job, spread));
+        term, () -> job.get().spec(), exclusions, spread, spares, new Halves(term, job, spread));
   }
 
   /** What a worker last said of this revision of the job. */
@@ -125,7 +132,8 @@ record Crew(
 
   /** Whether the job can do without the others for a while. */
   boolean mostTakePart() {
-    return 2 * sessions().size() >= term.roster().seats(Roster.Standing::answers).length;
+    return 2 * sessions().size()
+        >= term.roster().seats(Roster.Standing::answers).length - spares.count();
   }
 
   /**
@@ -151,7 +159,7 @@ record Crew(
     int loading =
         (int)
             Arrays.stream(roster.seats(Roster.Standing::answers))
-                .filter(seat -> !ready.contains(seat) && !exclusions.has(seat))
+                .filter(seat -> !ready.contains(seat) && !exclusions.has(seat) && !spares.has(seat))
                 .count();
     int missing = loading + term.membership().mayArrive(GATHER_MS);
     long loadMs = loading == 0 ? 0 : GATHER_MS + LOAD_MS_A_WORKER * ready.size();

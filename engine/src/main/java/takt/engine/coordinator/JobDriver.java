@@ -226,6 +226,8 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
     Heartbeat.Trouble trouble = state == null ? null : state.trouble();
     if (trouble != null && trouble.fatal() && trouble.fence().equals(Fence.NONE)) {
       fail(trouble.message());
+    } else if (state == null && crew.spares().has(seat)) {
+      term.send(seat, new Control.StandBy(term.epoch()));
     } else if (state == null) {
       boolean hasRun = previous != null || (attempt != null && attempt.hasRun());
       boolean warmUp = hasRun && record.traits().onSchedule() && crew.mostTakePart();

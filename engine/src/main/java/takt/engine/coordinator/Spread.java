@@ -77,6 +77,24 @@ final class Spread {
     return choose(candidates, holders, 2, sharesHost ? 2 : 1);
   }
 
+  /**
+   * Those of the workers that should load the job. One without a core of its own would only take
+   * time from the others by it, and loads it once a core comes free.
+   *
+   * @param loaded those that have it, and keep it
+   */
+  BitSet loaders(BitSet workers, BitSet loaded) {
+    Settings settings = job.get().spec().settings();
+    if (settings.spread() != Settings.AUTOMATIC
+        || settings.twin() == Settings.Twin.ON
+        || needsMemory) {
+      return workers;
+    }
+    BitSet loaders = first(ALL, withOwnCores(inOrder(workers, loaded, 0), loaded, 1));
+    loaders.or(loaded);
+    return loaders;
+  }
+
   boolean hasFewJobs() {
     return fairShare() == ALL;
   }

@@ -25,6 +25,9 @@ public final class Control {
    */
   public record Load(long epoch, JobSpec spec, long originMs, boolean warmUp) {}
 
+  /** A job needs the cores of your machine, and not you. */
+  public record StandBy(long epoch) {}
+
   /** Forget a job. */
   public record Unload(long epoch, long job) {}
 

@@ -45,6 +45,7 @@ final class CoordinatorLink {
   private final Machine machine;
   private final Supplier<List<Heartbeat.Job>> jobs;
   private final Reasons reasons;
+  private final Standby standby;
   private List<Reason> toldReasons = List.of();
   private List<BlockId> toldMissing = List.of();
   private List<Coordinators.Entry> coordinators = List.of();
@@ -82,6 +83,7 @@ final class CoordinatorLink {
             world.random().nextLong(),
             Roster.Standing.UP);
     store = new BlockServer(world, post, config.id(), () -> scope.execute(this::storeOpened));
+    standby = new Standby(scope, this, machine);
     on(Control.RosterIs.class, Control.RosterIs::epoch, this::use);
     on(Control.Ping.class, Control.Ping::epoch, this::answer);
     world.metastore().watch(Paths.COORDINATORS, this::findCoordinators);
@@ -91,6 +93,10 @@ final class CoordinatorLink {
 
   Reasons reasons() {
     return reasons;
+  }
+
+  Standby standby() {
+    return standby;
   }
 
   BlockServer store() {

@@ -90,9 +90,15 @@ public final class Worker {
         .anyMatch(member -> member.incarnation() == incarnation() && member.standing().answers());
   }
 
-  /** Whether any job is loaded here. */
+  /** Whether any job is loaded here, or has this worker as a spare. */
   public boolean hasJobs() {
-    return !jobs.isEmpty();
+    return !jobs.isEmpty() || node.coordinators().standby().isOrdered();
+  }
+
+  /** Whether other workers of its machine need all the cores. */
+  public boolean isSpare() {
+    Standby standby = node.coordinators().standby();
+    return standby.isOrdered() || standby.isLikely();
   }
 
   /** Whether it offers to take part in any job. */

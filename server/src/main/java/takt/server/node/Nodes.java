@@ -98,7 +98,9 @@ public final class Nodes {
     place.rehearse(
         world,
         WORKER_ROUNDS,
-        ms -> world.call(ms < LEAST_REHEARSAL_MS ? worker::isReadyForAJob : worker::hasJobs));
+        ms ->
+            world.call(worker::isSpare)
+                || world.call(ms < LEAST_REHEARSAL_MS ? worker::isReadyForAJob : worker::hasJobs));
     Tidier.start(() -> world.isRehearsing() || world.call(worker::hasJobs));
     LOG.info("{} listens on {}, with {} lanes", place.id, world.network().address(), lanes);
     try {

@@ -42,6 +42,23 @@ class SpreadTest {
   }
 
   @Test
+  void aSpareLoadsTheJobOnlyOnceACoreIsFree() {
+    Trial trial = crowded(Long.MAX_VALUE);
+    Run run = paced(trial, Settings.DEFAULT, 200).until(10);
+    List<String> first = computing(run);
+    assertThat(Runs.insight(trial).heartbeats().values())
+        .filteredOn(beat -> !beat.jobs().isEmpty())
+        .hasSize(2 * 3);
+
+    trial.cluster().workers().stream()
+        .filter(worker -> first.contains(worker.id()))
+        .forEach(worker -> worker.machine().kill());
+    run.until(190);
+    assertThat(computing(run)).hasSize(2 * 3).doesNotContainAnyElementsOf(first);
+    run.finish();
+  }
+
+  @Test
   void unlessItsStateNeedsTheirMemory() {
     Run run = paced(crowded(10_000), Settings.DEFAULT, 150).until(140);
     assertThat(computing(run)).hasSize(15);

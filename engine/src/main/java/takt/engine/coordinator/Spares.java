@@ -1,0 +1,52 @@
+package takt.engine.coordinator;
+
+import java.util.BitSet;
+import takt.base.Roster;
+import takt.engine.plan.Heartbeat;
+
+/** The workers that are up and need not load a job, because others have their machine's cores. */
+final class Spares {
+  /** Every heartbeat asks, and working them out takes time for each worker. */
+  private static final long KEPT_MS = 250;
+
+  private final Term term;
+  private final long job;
+  private final Spread spread;
+  private final Exclusions exclusions;
+  private BitSet seats = new BitSet();
+  private long rosterVersion = -1;
+  private long keptUntilMs;
+
+  Spares(Term term, long job, Spread spread, Exclusions exclusions) {
+    this.term = term;
+    this.job = job;
+    this.spread = spread;
+    this.exclusions = exclusions;
+  }
+
+  boolean has(int seat) {
+    return seats().get(seat);
+  }
+
+  int count() {
+    return seats().cardinality();
+  }
+
+  private BitSet seats() {
+    Roster roster = term.roster();
+    if (roster.version() != rosterVersion || term.scope().millis() >= keptUntilMs) {
+      rosterVersion = roster.version();
+      keptUntilMs = term.scope().millis() + KEPT_MS;
+      BitSet workers = new BitSet();
+      BitSet loaded = new BitSet();
+      for (int seat : roster.seats(standing -> standing == Roster.Standing.UP)) {
+        Heartbeat heartbeat = term.office().sightings().of(roster.member(seat));
+        workers.set(seat, heartbeat != null && !exclusions.has(seat));
+        loaded.set(seat, heartbeat != null && heartbeat.job(job) != null);
+      }
+      seats = (BitSet) workers.clone();
+      seats.andNot(spread.loaders(workers, loaded));
+    }
+    return seats;
+  }
+}
