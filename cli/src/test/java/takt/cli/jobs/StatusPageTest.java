@@ -77,6 +77,29 @@ class StatusPageTest {
     takt("submit", "--name", "newcomer", "fraud", "--source", new Traffic(11, 600).paced()).ok();
     browser.awaitText("newcomer\trunning");
     assertThat(browser.complaints()).isEmpty();
+    assertThat(browser.evaluate("document.querySelector('#tiles b').innerText"))
+        .as("the rate of a job that has ended")
+        .isEqualTo("–");
+    browser.awaitText("metastore\t");
+
+    browser.evaluate(
+        "window.link = [...document.links].find(a => a.text == 'shown'); link.focus(); getSelection().selectAllChildren(document.getElementById('summary')); window.chosen = String(getSelection())");
+    takt("cancel", "--name", "newcomer").ok();
+    browser.awaitText("newcomer\tcancelled");
+    assertThat(
+            browser.evaluate(
+                "document.activeElement === link && chosen != '' && chosen == getSelection()"))
+        .isEqualTo("true");
+
+    browser.evaluate(
+        "history.pushState(null, '', '?job=nobody'); dispatchEvent(new Event('popstate'))");
+    assertThat(browser.awaitText("There is no job 'nobody'")).doesNotContain("records a second");
+  }
+
+  @Test
+  void aWrongSecretGetsAMessage() throws IOException {
+    browser.open(client().status().http().replace("://", "://anyone:wrong@"));
+    browser.awaitText("That is not the cluster's secret");
   }
 
   @Test

@@ -1,13 +1,11 @@
 package takt.server.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Base64;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -33,14 +31,14 @@ final class Gate implements HttpHandler {
           + " base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
           + " require-trusted-types-for 'script'";
 
-  private final Secret secret;
+  private final SignIn signIn;
   private final Routes routes;
   private final Admission admission = new Admission();
   private final Supplier<Optional<String>> otherLeader;
 
   /** The supplier gives the leader's URL, unless that is unknown or this coordinator's own. */
   Gate(Secret secret, Routes routes, Supplier<Optional<String>> otherLeader) {
-    this.secret = secret;
+    this.signIn = new SignIn(secret);
     this.routes = routes;
     this.otherLeader = otherLeader;
   }
@@ -53,13 +51,11 @@ final class Gate implements HttpHandler {
     headers.set("Cross-Origin-Resource-Policy", "same-origin");
     headers.set("Referrer-Policy", "no-referrer");
     headers.set("Cache-Control", "no-store");
+    // The status page follows the leader. With a star, browsers show another origin no answer for
+    // which they have sent a password by themselves.
+    headers.set("Access-Control-Allow-Origin", "*");
     try {
-      Runnable leave = admit(exchange);
-      try {
-        dispatch(exchange);
-      } finally {
-        leave.run();
-      }
+      serve(exchange);
     } catch (UncheckedIOException e) {
       throw new IOException(e);
     } catch (RuntimeException e) {
@@ -81,44 +77,29 @@ final class Gate implements HttpHandler {
     exchange.close();
   }
 
-  /** Returns what to call once the request has been answered. */
-  private Runnable admit(HttpExchange exchange) {
+  private void serve(HttpExchange exchange) throws IOException {
     if (OPEN_PATHS.contains(String.valueOf(exchange.getRequestURI().getRawPath()))) {
-      return () -> {};
-    }
-    if (!secret.matchesToken(offeredSecret(exchange))) {
-      // Chromium takes only one challenge from a header.
-      exchange.getResponseHeaders().add("WWW-Authenticate", "Basic realm=\"Takt\"");
-      exchange.getResponseHeaders().add("WWW-Authenticate", "Bearer realm=\"Takt\"");
-      throw new HttpError(
-          401,
-          "this needs the text of the cluster's 'secret' file: send 'Authorization: Bearer SECRET',"
-              + " or in a browser give it as the password, with any user name");
-    }
-    return admission.enter(exchange);
-  }
-
-  /**
-   * A browser repeats a password by itself, even for a form on another site, so one counts only for
-   * requests that change nothing.
-   */
-  private static String offeredSecret(HttpExchange exchange) {
-    String header = exchange.getRequestHeaders().getFirst("Authorization");
-    String[] parts = header == null ? new String[0] : header.strip().split(" +", 2);
-    if (parts.length == 2 && parts[0].equalsIgnoreCase("Bearer")) {
-      return parts[1];
-    }
-    if (parts.length == 2
-        && parts[0].equalsIgnoreCase("Basic")
-        && exchange.getRequestMethod().equals("GET")) {
+      dispatch(exchange);
+    } else if (exchange.getRequestMethod().equals("OPTIONS")
+        && exchange.getRequestHeaders().containsKey("Access-Control-Request-Method")) {
+      exchange.getResponseHeaders().set("Access-Control-Allow-Headers", "Authorization");
+      exchange.sendResponseHeaders(204, -1);
+    } else if (!signIn.allows(exchange)) {
+      signIn.refuse(exchange);
+    } else {
+      Runnable leave = admission.enter(exchange);
       try {
-        String login = new String(Base64.getDecoder().decode(parts[1]), UTF_8);
-        return login.substring(login.indexOf(':') + 1);
-      } catch (IllegalArgumentException notBase64) {
-        return "";
+        dispatch(exchange);
+      } finally {
+        leave.run();
       }
     }
-    return "";
+  }
+
+  /** The page's policy, which lets it ask these other coordinators too. */
+  static String policy(List<String> coordinators) {
+    return POLICY.replace(
+        "connect-src 'self'", "connect-src 'self' " + String.join(" ", coordinators));
   }
 
   private void dispatch(HttpExchange exchange) throws IOException {

@@ -112,6 +112,7 @@ public final class HttpApi implements AutoCloseable {
     ingest = new Ingest(admin);
     ingest.addTo(routes);
     new WatchRoutes(admin, client).addTo(routes);
+    new PageRoutes(client).addTo(routes);
     server.createContext("/", new Gate(access.secret(), routes, this::otherLeader));
     server.setExecutor(threads);
     server.start();

@@ -3,9 +3,7 @@ package takt.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -42,11 +40,6 @@ final class WatchRoutes {
         "GET",
         "/v1/overview",
         request -> request.reply(200, Overview.of(insight(), client.catalog())));
-    routes.add("GET", "/", this::page, "job");
-    routes.add("GET", "/status.css", request -> asset(request, "status.css", "text/css"));
-    routes.add("GET", "/status.js", request -> asset(request, "status.js", "text/javascript"));
-    routes.add("GET", "/charts.js", request -> asset(request, "charts.js", "text/javascript"));
-    routes.add("GET", "/icon.svg", request -> asset(request, "icon.svg", "image/svg+xml"));
   }
 
   /** An answer shows that the coordinator's loop turns. */
@@ -88,18 +81,6 @@ final class WatchRoutes {
       return new long[0];
     }
     return delays.build().sorted().toArray();
-  }
-
-  private void page(Request request) throws IOException {
-    insight(); // Sends a standby's visitors to the leader.
-    asset(request, "status.html", "text/html");
-  }
-
-  private static void asset(Request request, String name, String type) throws IOException {
-    try (InputStream in =
-        Objects.requireNonNull(WatchRoutes.class.getResourceAsStream(name), name)) {
-      request.reply(200, type + "; charset=utf-8", in.readAllBytes());
-    }
   }
 
   private Insight insight() {

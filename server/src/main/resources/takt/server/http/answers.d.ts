@@ -49,6 +49,14 @@ export interface JobStatus {
   submitted_at_ms: number;
 }
 
+export interface Member {
+  id: string;
+  role: string;
+  address: string;
+  alive: boolean;
+  leader: boolean;
+}
+
 export interface Happening {
   at_ms: number;
   kind: string;

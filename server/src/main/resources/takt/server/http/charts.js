@@ -42,6 +42,9 @@ export const isEmpty = (batch) => batch.records === 0 && /^0+$/.test(batch.diges
 /** @param {Batch} batch */
 export const delayMs = (batch) => Math.max(0, batch.committed_at_ms - batch.closed_at_ms);
 
+/** @param {Batch} batch */
+export const isLate = (batch) => !isEmpty(batch) && delayMs(batch) > LATE_MS;
+
 /**
  * The next of 1, 2, 5, 10, 20 and so on.
  * @param {number} value
@@ -126,7 +129,7 @@ export function timeline(batches, events, width) {
     x: x(batch.closed_at_ms) - slot,
     width: slot > 4 ? slot - 1 : slot,
     value: isEmpty(batch) ? 0 : delayMs(batch),
-    kind: delayMs(batch) > LATE_MS ? 'late' : 'batch',
+    kind: isLate(batch) ? 'late' : 'batch',
     tip:
       `Batch ${batch.batch}: ${batch.records} records in ${delayMs(batch)} ms. ` +
       `Longest step, ${batch.longest_step_ms} ms: ${batch.longest_step}`,

@@ -1,11 +1,15 @@
 // Polls the HTTP API and draws the status page.
 
-/** @import { Batch, Happening, Job, JobStatus, Overview, Reject, Worker } from './answers' */
+/** @import { Batch, Happening, Job, JobStatus, Member, Overview, Reject, Worker } from './answers' */
 /** @import { Child } from './charts.js' */
-import { clock, compact, delayMs, element, isEmpty, timeline } from './charts.js';
+import { clock, compact, delayMs, element, isEmpty, isLate, timeline } from './charts.js';
+import { get } from './cluster.js';
+import { part, show } from './dom.js';
 
 const POLL_MS = 1000;
-const TIMEOUT_MS = 5000;
+const NODES_POLL_MS = 5000;
+const STALLED_MS = 3000;
+const SHORT_CHARACTERS = 80;
 const KEPT_BATCHES = 600;
 const REJECTS_EVERY_MS = 5000;
 const REJECTS_MAX_CHARACTERS = 1 << 18;
@@ -14,14 +18,21 @@ const FEW_WORKERS = 32;
 
 /**
  * What is known of the chosen job beyond the overview.
- * @type {{id: string, batches: Batch[], rejects: Reject[], rejectsDueMs: number, rejectsProblem?: string}}
+ * @param {string} id
  */
-let seen = { id: '', batches: [], rejects: [], rejectsDueMs: 0 };
+const nothingSeen = (id) => ({
+  id,
+  /** @type {Batch[]} */
+  batches: [],
+  /** @type {Batch[]} */
+  late: [],
+  /** @type {Reject[]} */
+  rejects: [],
+  rejectsDueMs: 0,
+  rejectsProblem: '',
+});
+let seen = nothingSeen('');
 
-/** @param {string} id one that status.html has */
-const part = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
-/** @type {(id: string, ...children: Child[]) => void} */
-const show = (id, ...children) => part(id).replaceChildren(...children);
 const whole = new Intl.NumberFormat('en').format;
 /** @param {number} share */
 const percent = (share) => `${(100 * share).toFixed(share < 0.1 ? 1 : 0)}%`;
@@ -37,14 +48,17 @@ const span = (ms) => (ms < 1000 ? `${Math.round(ms)} ms` : `${compact(ms / 1000)
 /** @param {string} text */
 const note = (text) => element('p', { class: 'faint' }, text);
 
-/** @param {string} path */
-async function get(path) {
-  const response = await fetch(location.origin + path, { signal: AbortSignal.timeout(TIMEOUT_MS) });
-  if (!response.ok) {
-    throw new Error((await response.json()).error);
-  }
-  return response;
-}
+/**
+ * A long text opens with a click.
+ * @param {string} text
+ */
+const foldable = (text) =>
+  text.length <= SHORT_CHARACTERS
+    ? text
+    : element('details', {}, element('summary', {}, `${text.slice(0, SHORT_CHARACTERS)}…`), text);
+
+/** The job that the address names, if any. */
+const wanted = () => new URLSearchParams(location.search).get('job');
 
 /** @param {string} text */
 const parseLines = (text) =>
@@ -173,8 +187,10 @@ function drawTiles(job, batches, nowMs) {
   const recentMs = recent.length > 1 ? recent[recent.length - 1].closed_at_ms - recent[0].closed_at_ms : 0;
   const records = recent.slice(1).reduce((sum, batch) => sum + batch.records, 0);
   const running = job.status.state === 'running';
+  const quietMs = nowMs - (recent.at(-1)?.committed_at_ms ?? 0);
+  const moving = running && recentMs > 0 && quietMs < STALLED_MS + 2 * job.status.batch_ms;
   const tiles = [
-    ['records a second', recentMs > 0 ? compact((1000 * records) / recentMs) : '–'],
+    ['records a second', moving ? compact((1000 * records) / recentMs) : '–'],
     ['close to commit, p50', quantile(0.5)],
     ['close to commit, p99', quantile(0.99)],
     ['backlog', job.paced ? span(job.backlog_batches * job.status.batch_ms) : '–'],
@@ -224,11 +240,27 @@ function drawJob(job, overview) {
         ['Batch', (row) => whole(row.batch), 'number'],
         ['Partition', (row) => whole(row.partition), 'number'],
         ['Offset', (row) => whole(row.offset), 'number'],
-        ['Reason', (row) => row.reason ?? '', 'long reason'],
-        ['Record', (row) => row.record ?? '', 'long'],
+        ['Reason', (row) => foldable(row.reason ?? ''), 'prose half'],
+        ['Record', (row) => foldable(row.record ?? ''), 'prose half'],
       ],
       seen.rejects,
-      seen.rejectsProblem ?? (rejects > 0 ? "None lately. 'takt read --output rejects' prints all." : 'None.'),
+      seen.rejectsProblem || (rejects > 0 ? 'None lately.' : 'None.'),
+    ),
+    rejects > seen.rejects.length
+      ? note(`A sample: ${seen.rejects.length} of ${whole(rejects)}. 'takt read --output rejects' prints all.`)
+      : '',
+  );
+  show(
+    'late',
+    table(
+      [
+        ['Due', (batch) => clock(batch.closed_at_ms)],
+        ['Batch', (batch) => whole(batch.batch), 'number'],
+        ['Delay', (batch) => span(delayMs(batch)), 'number'],
+        ['Longest step', (batch) => `${batch.longest_step}: ${span(batch.longest_step_ms)}`, 'prose'],
+      ],
+      [...seen.late].reverse(),
+      'None lately.',
     ),
   );
 }
@@ -261,6 +293,7 @@ async function fetchBatches(job) {
       `/v1/jobs/${job.name}/batches?format=json&from_batch=${from}&through_batch=${job.committed_batch}`,
     );
     const fresh = parseLines(await response.text());
+    seen.late = [...seen.late, ...fresh.filter(isLate)].slice(-ROWS);
     seen.batches = [...(from === next ? seen.batches : []), ...fresh].slice(-KEPT_BATCHES);
   }
 }
@@ -295,11 +328,11 @@ async function fetchRejects(job) {
 async function refresh() {
   /** @type {Overview} */
   const overview = await (await get('/v1/overview')).json();
-  const wanted = new URLSearchParams(location.search).get('job');
-  const job =
-    overview.jobs.find((each) => each.status.name === wanted) ??
-    overview.jobs.find((each) => each.status.state === 'running') ??
-    overview.jobs[0];
+  const name = wanted();
+  const job = name
+    ? overview.jobs.find((each) => each.status.name === name)
+    : (overview.jobs.find((each) => each.status.state === 'running') ?? overview.jobs[0]);
+  show('unknown', name && !job ? `There is no job '${name}'.` : '');
   const up = overview.workers.filter((worker) => worker.standing !== 'down').length;
   show(
     'summary',
@@ -310,13 +343,14 @@ async function refresh() {
   drawEvents(overview.events);
   part('job').hidden = !job;
   if (!job) {
-    show('hot', note('None.'));
-    show('rejects', note('None.'));
+    for (const id of ['late', 'hot', 'rejects']) {
+      show(id, note('None.'));
+    }
     return;
   }
   const id = `${job.status.name} ${job.status.submitted_at_ms}`;
   if (seen.id !== id) {
-    seen = { id, batches: [], rejects: [], rejectsDueMs: 0 };
+    seen = nothingSeen(id);
   }
   try {
     await fetchBatches(job.status);
@@ -328,18 +362,65 @@ async function refresh() {
   }
 }
 
-async function poll() {
+/** Counts the changes of the chosen job, so that only one chain of polls goes on. */
+let view = 0;
+
+/** @type {Promise<void>} */
+let polling = Promise.resolve();
+
+async function update() {
+  let problem = '';
   try {
     await refresh();
-    show('offline');
   } catch (error) {
-    const { message } = /** @type {Error} */ (error);
-    show(
-      'offline',
-      `Not up to date (${message}). If the leader has changed, reload, or ask 'takt status' for its address.`,
-    );
+    problem = `Not up to date (${/** @type {Error} */ (error).message}).`;
   }
-  setTimeout(poll, POLL_MS);
+  show('offline', problem);
+  document.body.classList.toggle('stale', problem !== '');
 }
 
-poll();
+/** @param {number} its the view that this chain is for */
+async function poll(its) {
+  if (its === view) {
+    polling = polling.then(update);
+    await polling;
+    setTimeout(poll, POLL_MS, its);
+  }
+}
+
+/** This takes seconds while a node is down, so it has its own pace. */
+async function pollNodes() {
+  /** @type {Member[]} */
+  const nodes = await get('/page/nodes')
+    .then((response) => response.json())
+    .catch(() => []);
+  /** @param {Member} node */
+  const state = (node) => (!node.alive ? 'down' : node.leader ? 'leads' : 'up');
+  show(
+    'nodes',
+    table(
+      [
+        ['Node', (node) => node.id],
+        ['Role', (node) => node.role],
+        ['Address', (node) => node.address],
+        ['State', (node) => element('span', { class: node.alive ? '' : 'bad' }, state(node))],
+      ],
+      nodes,
+      'Unknown.',
+    ),
+  );
+  setTimeout(pollNodes, NODES_POLL_MS);
+}
+
+// The coordinator that served the page may be gone, so another job is shown without loading it again.
+part('jobs').addEventListener('click', (event) => {
+  if (event.target instanceof HTMLAnchorElement && !(event.ctrlKey || event.metaKey || event.shiftKey)) {
+    event.preventDefault();
+    history.pushState(null, '', event.target.search);
+    poll(++view);
+  }
+});
+addEventListener('popstate', () => poll(++view));
+
+poll(view);
+pollNodes();

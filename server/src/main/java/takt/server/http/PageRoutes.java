@@ -1,0 +1,108 @@
+package takt.server.http;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import takt.client.ClusterStatus;
+import takt.client.TaktClient;
+import takt.engine.meta.Coordinators;
+
+/** The status page, and what only it asks for. Every coordinator serves them. */
+final class PageRoutes {
+  private static final String KAFKA = "kafka://";
+  private static final int CONNECT_MS = 500;
+  private static final int MAX_BROKERS = 32;
+  private static final Map<String, String> ASSETS =
+      Map.of(
+          "status.css",
+          "text/css",
+          "status.js",
+          "text/javascript",
+          "charts.js",
+          "text/javascript",
+          "dom.js",
+          "text/javascript",
+          "cluster.js",
+          "text/javascript",
+          "icon.svg",
+          "image/svg+xml");
+
+  private final TaktClient client;
+  private final SignIn signIn;
+
+  PageRoutes(TaktClient client) {
+    this.client = client;
+    signIn = new SignIn(client.access().secret());
+  }
+
+  void addTo(Routes routes) {
+    routes.add("GET", "/", this::page, "job", "not");
+    ASSETS.forEach(
+        (name, type) -> routes.add("GET", "/" + name, request -> asset(request, name, type)));
+    routes.add(
+        "GET",
+        "/page/session",
+        request ->
+            request.reply(
+                200, Map.of("token", signIn.readToken(), "coordinators", coordinators())));
+    routes.add("GET", "/page/nodes", request -> request.reply(200, nodes()));
+  }
+
+  private void page(Request request) throws IOException {
+    request.setHeader("Content-Security-Policy", Gate.policy(coordinators()));
+    asset(request, "status.html", "text/html");
+  }
+
+  private List<String> coordinators() {
+    return client.catalog().coordinators().stream().map(Coordinators.Entry::http).toList();
+  }
+
+  /** All but the workers, and the brokers that the jobs' addresses name. */
+  private List<ClusterStatus.Node> nodes() {
+    ClusterStatus status = client.status();
+    List<ClusterStatus.Node> nodes = new ArrayList<>(status.nodes());
+    nodes.removeIf(node -> node.role().equals("worker"));
+    status.jobs().stream()
+        .filter(job -> job.state().isActive())
+        .flatMap(job -> Stream.of(job.source(), job.sink()))
+        .filter(address -> address.startsWith(KAFKA))
+        .flatMap(
+            address -> Arrays.stream(address.substring(KAFKA.length()).split("/", 2)[0].split(",")))
+        .distinct()
+        .sorted()
+        .limit(MAX_BROKERS)
+        .forEach(
+            broker ->
+                nodes.add(
+                    new ClusterStatus.Node(
+                        broker, "kafka", broker, null, null, accepts(broker), false, null)));
+    return nodes;
+  }
+
+  private static boolean accepts(String broker) {
+    int colon = broker.lastIndexOf(':');
+    try (Socket socket = new Socket()) {
+      socket.connect(
+          new InetSocketAddress(
+              broker.substring(0, colon), Integer.parseInt(broker.substring(colon + 1))),
+          CONNECT_MS);
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private static void asset(Request request, String name, String type) throws IOException {
+    try (InputStream in =
+        Objects.requireNonNull(PageRoutes.class.getResourceAsStream(name), name)) {
+      request.reply(200, type + "; charset=utf-8", in.readAllBytes());
+    }
+  }
+}

@@ -1,0 +1,70 @@
+// Redraws the page in place, so that what a person has clicked, focused, opened or selected stays.
+
+/** @import { Child } from './charts.js' */
+
+/** @param {string} id one that status.html has */
+export const part = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
+
+/** @type {Node | null} */
+let pressed = null;
+addEventListener('pointerdown', (event) => {
+  pressed = /** @type {Node} */ (event.target);
+});
+for (const end of ['pointerup', 'pointercancel', 'blur']) {
+  addEventListener(end, () => {
+    pressed = null;
+  });
+}
+
+/** @param {HTMLElement} area */
+function isInUse(area) {
+  const selection = getSelection();
+  const selected = selection !== null && !selection.isCollapsed && selection.containsNode(area, true);
+  return selected || area.contains(pressed) || area.querySelector('details[open]') !== null;
+}
+
+/** @type {(old: Node, wanted: Node[]) => void} */
+function patchChildren(old, wanted) {
+  wanted.forEach((fresh, index) => {
+    const present = old.childNodes[index];
+    if (!present) {
+      old.appendChild(fresh);
+    } else if (present.nodeName !== fresh.nodeName) {
+      old.replaceChild(fresh, present);
+    } else if (!present.isEqualNode(fresh)) {
+      patch(present, fresh);
+    }
+  });
+  while (old.childNodes.length > wanted.length) {
+    old.lastChild?.remove();
+  }
+}
+
+/** @type {(old: Node, fresh: Node) => void} */
+function patch(old, fresh) {
+  if (!(old instanceof Element && fresh instanceof Element)) {
+    old.nodeValue = fresh.nodeValue;
+    return;
+  }
+  for (const name of old.getAttributeNames().filter((each) => !fresh.hasAttribute(each))) {
+    old.removeAttribute(name);
+  }
+  for (const { name, value } of Array.from(fresh.attributes)) {
+    old.setAttribute(name, value);
+  }
+  patchChildren(old, Array.from(fresh.childNodes));
+}
+
+/**
+ * Gives a part its content, unless it is in use. It is then marked as held.
+ * @type {(id: string, ...children: Child[]) => void}
+ */
+export function show(id, ...children) {
+  const area = part(id);
+  if (!area.classList.toggle('held', area.hasChildNodes() && isInUse(area))) {
+    patchChildren(
+      area,
+      children.filter((child) => child !== '').map((child) => (typeof child === 'string' ? new Text(child) : child)),
+    );
+  }
+}
