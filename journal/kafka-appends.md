@@ -54,8 +54,18 @@ one disk, three runs of 15 s each in turn gave these p99s in ms:
 
 So it lost on one partition, and neither design kept up with 4 million. We had guessed that compressing was too cheap to matter. But it ran
 between a partition's writes, and on one thread for all of a worker's partitions. Since 92c5d71 the encoding threads compress a batch while
-earlier ones are written, and a write only fills in the header. On 4 cores of a busy machine, with 2 workers and a RAM disk, one run of 8 s
-each at 1 million gave p99s of 129 against 613 ms for one partition, and 112 against 856 ms for four.
+earlier ones are written, and a write only fills in the header.
+
+The next three runs had a RAM disk, so the two tables cannot be compared, and only 5 s were timed. As p50 and p99 in ms:
+
+| rows a second | partitions | transactions, 0dc1a56 | appends, 707ae4d |
+| --- | --- | --- | --- |
+| 1 million | 1 | 121, 232; 110, 135; 105, 124 | 105, 141; 111, 145; 118, 171 |
+| 2 million, a new cluster's first job | 8 | 1,038, 2,036; 207, 282; 207, 527 | 83, 114; 75, 102; 82, 112 |
+| 4 million | 8 | 4,761, 5,113; 659, 968; 1,738, 2,085 | 149, 190; 148, 191; 153, 215 |
+
+One partition is no faster than before. The job with keys at 4 million came last, and each run's limit of 90 s cut it off, so **whether
+it keeps up is not known**. Nor is the new code's speed on a real disk.
 
 ## What we got wrong
 
