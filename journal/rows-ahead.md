@@ -35,7 +35,7 @@ turn, and every digest equal to the plain loop's. Times in ms.
 | p99 from a record's arrival | 2,062, 205, 219 | 161, 159, 156 |
 
 Before, `takt bench` decoded on one thread after the commit, and in the first run that thread fell behind. So the row of `takt read`
-is the fairer one. What is left of it, beyond the commit's way, is mostly 12 MB of text a batch going through a pipe.
+is the fairer one. What is left of it, beyond the commit's way, is probably some 12 MB of text a batch going through a pipe.
 
 ## Slow followers, and many
 
@@ -50,7 +50,8 @@ is the fairer one. What is left of it, beyond the commit's way, is mostly 12 MB 
 ## From the commit to the reader
 
 A follower read the head and then the entry that it names. The entry's name is the next batch's number, so it now asks for both
-at once. That is the first row above. A long poll looked every 10 ms, and now watches; that was not timed.
+at once. That is the first row above. A long poll looked every 10 ms, and then asked a quorum twice for what it knew already. It now
+watches, and asks none after the commit. That was not timed on a quiet machine.
 
 The rest is ZooKeeper's write. A probe on a busy machine wrote 20 KB every 50 ms: the watch fired after 7 to 11 ms and the read took
 1.5 to 4 more, though an fsync took 0.5 ms. Back to back, the same took 2.6 to 4.4 ms and 0.8. So the guess that the disk decides was wrong: it

@@ -142,12 +142,33 @@ final class LogFollower {
     long batch =
         next != UNKNOWN ? next : job.traits().iterates() ? Long.MAX_VALUE : reading.fromBatch();
     if (findsEnd) {
-      log.readLatest(batch, result -> answered(result, true));
+      readToEnd(batch);
     } else if (hadAll) {
       log.readNext(batch, result -> answered(result, false));
     } else {
       log.read(batch, result -> answered(result, false));
     }
+  }
+
+  /**
+   * Asking a quorum is slow, and needless if the last batch that is wanted is known to be there.
+   */
+  private void readToEnd(long batch) {
+    Consumer<LogReader.Result> take = result -> answered(result, true);
+    if (reading.throughBatch() == Long.MAX_VALUE) {
+      log.readLatest(batch, take);
+      return;
+    }
+    log.read(
+        batch,
+        result -> {
+          if (result instanceof LogReader.Batches batches
+              && batches.head().shownCommitted(job.traits().iterates()) >= reading.throughBatch()) {
+            take.accept(result);
+          } else {
+            log.readLatest(batch, take);
+          }
+        });
   }
 
   /** A job that stops only to be upgraded goes on. */

@@ -119,7 +119,11 @@ public final class TaktClient implements AutoCloseable {
   }
 
   public JobReader read(String name, Reading reading) {
-    JobRecord job = catalog.jobOrThrow(name);
+    return read(catalog.jobOrThrow(name), reading);
+  }
+
+  /** Reads a job that has been looked up already. */
+  public JobReader read(JobRecord job, Reading reading) {
     if (reading.fromBatch() < job.spec().firstBatch()) {
       throw NotFoundException.beforeFirst(job.spec(), reading.fromBatch());
     }

@@ -144,7 +144,7 @@ final class ReadRoutes {
   }
 
   private JobReader open(Request request, Reading reading) {
-    JobReader reader = lookUp(() -> client.read(request.path("name"), reading));
+    JobReader reader = lookUp(() -> client.read(recentJob(request.path("name")), reading));
     reader.giveUpAfter(STALL_LIMIT);
     return reader;
   }
@@ -191,8 +191,12 @@ final class ReadRoutes {
     return Reading.from(from).through(last);
   }
 
+  private JobRecord recentJob(String name) {
+    return client.catalog().job(name).orElseGet(() -> client.catalog().jobOrThrow(name));
+  }
+
   private JobStatus recentStatus(String name) {
-    JobRecord job = client.catalog().job(name).orElseGet(() -> client.catalog().jobOrThrow(name));
+    JobRecord job = recentJob(name);
     return JobStatus.of(job, client.catalog().head(job));
   }
 
