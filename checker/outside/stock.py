@@ -16,7 +16,7 @@ class StockBrokers:
     """They keep Kafka's defaults, such as 9 s until a silent broker is replaced."""
 
     def __init__(self, jars: Path, folder: Path) -> None:
-        self.java = ["java", "-Xmx600m", "-XX:+UseSerialGC", "-cp", f"{jars.resolve()}/*"]
+        self.java = ["java", "-Xmx600m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-cp", f"{jars.resolve()}/*"]
         self.folder = folder
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         ports = _free_ports(2 * BROKERS)

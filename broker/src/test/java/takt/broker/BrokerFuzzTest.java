@@ -9,6 +9,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -53,7 +54,7 @@ class BrokerFuzzTest {
     }
     Epochs.write(log, 0, SPANS);
     new Roles(3, 3).note(log);
-    var seal = new Seals.Seal(0, 4, Seals.Seal.DERIVED, SPANS.subList(0, 1));
+    var seal = new Seals.Seal(Files.size(Segment.path(log, 0)), 4, Seals.Seal.DERIVED, SPANS.subList(0, 1));
     new Seals(new TreeMap<>(Map.of(0L, seal))).write(log);
     Fuzzer.Decoder survey =
         bytes -> {
@@ -64,6 +65,7 @@ class BrokerFuzzTest {
           assertThat(copy.roles().led()).isLessThanOrEqualTo(3);
           for (Span held : copy.held()) {
             assertThat(SPANS)
+                .as(() -> "epoch " + held.epoch() + " of " + held + " in " + HexFormat.of().formatHex(bytes))
                 .anyMatch(
                     real ->
                         real.epoch() == held.epoch()

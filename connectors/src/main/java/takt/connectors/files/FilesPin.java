@@ -72,6 +72,9 @@ record FilesPin(String folder, int records, char delimiter, List<PinnedFile> fil
           old.folder, old.records, old.delimiter, old.files.stream().map(old::pinned).toList());
     }
     Stored stored = Pins.read(pinned, VERSION, Stored.class);
+    if (stored.listing == null) {
+      throw new IOException("the job's stored source lacks its list of files");
+    }
     try (InputStream in = new InflaterInputStream(new ByteArrayInputStream(stored.listing))) {
       Columns columns = Pins.read(new String(in.readAllBytes(), UTF_8), VERSION, Columns.class);
       List<PinnedFile> files =
