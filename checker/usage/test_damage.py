@@ -3,7 +3,6 @@
 import json
 import os
 import random
-import shutil
 import signal
 import subprocess
 import time
@@ -14,7 +13,7 @@ from outside import damage
 from outside.cluster import status_of
 from outside.record import Entry
 
-from .harness import TAKT, ClusterTest, takt
+from .harness import TAKT, ClusterTest
 
 SEED = int(os.environ.get("SEED", random.randrange(1_000_000)))
 Harm = Callable[[Path, random.Random], str]
@@ -57,19 +56,13 @@ class BrokerTest(ClusterTest):
         self.assertEqual(len(values), len(log))
         self.assertTrue(log == [b"%d %s" % each for each in enumerate(values)], "the records have changed")
 
-    def up_or_empty(self, disk: Path) -> None:
-        """A broker may refuse to start on files that it cannot read, and then gets an empty folder."""
-        if takt("cluster", "up", "--dir", self.folder, *self.shape).returncode:
-            shutil.rmtree(disk)
-            self.up()
-
     def partition(self, topic: str) -> Entry:
         partitions: list[Entry] = json.loads(self.kcat("-L", topic, "-J"))["topics"][0]["partitions"]
         return next(each for each in partitions if each["partition"] == 0)
 
 
 class Brokers(BrokerTest):
-    def test_other_files_than_segments_cost_at_most_the_brokers_folder(self) -> None:
+    def test_other_files_than_segments_cost_nothing(self) -> None:
         """The leader's are damaged after a crash of all."""
         draw, values = random.Random(SEED), [b"%d" % number for number in range(2000)]
         names = ("*.metadata", "*index", "*.snapshot", "leader-epoch-checkpoint", "*-offset-checkpoint", "quorum-state")
@@ -82,7 +75,7 @@ class Brokers(BrokerTest):
             self.down()
             done = [harm(path, draw) for path in sorted(disk.rglob(name))]
             with self.subTest(f"{harm.__name__} {name}", files=len(done), seed=SEED):
-                self.up_or_empty(disk)
+                self.up()
                 self.require_log(topic, values)
 
 
@@ -96,7 +89,7 @@ class TopicIds(BrokerTest):
             self.down()
             done = harm(next(self.folder.glob(f"kafka-{victim}/data/*/{topic}-0/partition.metadata")), draw)
             with self.subTest(done, seed=SEED):
-                self.up_or_empty(self.folder / f"kafka-{victim}")
+                self.up()
                 self.require_log(topic, values)
 
 
