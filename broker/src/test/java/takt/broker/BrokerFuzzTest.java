@@ -54,7 +54,9 @@ class BrokerFuzzTest {
     }
     Epochs.write(log, 0, SPANS);
     new Roles(3, 3).note(log);
-    var seal = new Seals.Seal(Files.size(Segment.path(log, 0)), 4, Seals.Seal.DERIVED, SPANS.subList(0, 1));
+    var seal =
+        new Seals.Seal(
+            Files.size(Segment.path(log, 0)), 4, Seals.Seal.DERIVED, SPANS.subList(0, 1));
     new Seals(new TreeMap<>(Map.of(0L, seal))).write(log);
     Fuzzer.Decoder survey =
         bytes -> {
@@ -65,7 +67,14 @@ class BrokerFuzzTest {
           assertThat(copy.roles().led()).isLessThanOrEqualTo(3);
           for (Span held : copy.held()) {
             assertThat(SPANS)
-                .as(() -> "epoch " + held.epoch() + " of " + held + " in " + HexFormat.of().formatHex(bytes))
+                .as(
+                    () ->
+                        "epoch "
+                            + held.epoch()
+                            + " of "
+                            + held
+                            + " in "
+                            + HexFormat.of().formatHex(bytes))
                 .anyMatch(
                     real ->
                         real.epoch() == held.epoch()

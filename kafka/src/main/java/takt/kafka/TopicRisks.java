@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.Node;
 
 /** The settings with which a topic could lose what it has acknowledged, or change a replay. */
 public final class TopicRisks {
@@ -56,6 +57,18 @@ public final class TopicRisks {
         retentionMs >= 0 && retentionMs < LEAST_RETENTION.toMillis(),
         "records may expire unread; keep them for a day or more");
     return this;
+  }
+
+  /** Adds the risk that the brokers forget a producer while its stale writes are still taken. */
+  public void addForOutput(Topics topics, Node broker, Duration oldestWrite) throws IOException {
+    String name = "producer.id.expiration.ms";
+    topics.brokerSetting(broker.id(), name).ifPresent(value -> settings.put(name, value));
+    long leastMs = oldestWrite.multipliedBy(2).toMillis();
+    check(
+        name,
+        number(name) >= 0 && number(name) < leastMs,
+        "a broker that has forgotten the job takes a stalled worker's rows again; set it to %d or more on the brokers"
+            .formatted(leastMs));
   }
 
   public boolean isCompacted() {

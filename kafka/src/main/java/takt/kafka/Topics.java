@@ -16,6 +16,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -82,6 +83,21 @@ public final class Topics implements Closeable {
         .filter(entry -> entry.value() != null)
         .forEach(entry -> settings.put(entry.name(), entry.value()));
     return settings;
+  }
+
+  /** Empty if the broker does not tell it, as to a login without DescribeConfigs on the cluster. */
+  public Optional<String> brokerSetting(int broker, String name) throws IOException {
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.BROKER, "" + broker);
+    try {
+      var all =
+          connection.await(
+              "read a broker's settings", admin.describeConfigs(List.of(resource)).all());
+      return Optional.ofNullable(all.get(resource))
+          .map(its -> its.get(name))
+          .map(ConfigEntry::value);
+    } catch (KafkaFailure refused) {
+      return Optional.empty();
+    }
   }
 
   /** The most that one write to a topic may hold, within what a producer's buffer allows. */

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.acl.AclOperation;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.LogSink;
@@ -172,6 +173,10 @@ public final class KafkaSinkProvider implements SinkProvider {
       throw new IllegalArgumentException(
           "topic '%s' has cleanup.policy=compact, which would remove rows; use delete"
               .formatted(topic.name()));
+    }
+    Node leader = topic.partitions().get(0).leader();
+    if (leader != null) {
+      risks.addForOutput(topics, leader, OLDEST_WRITE);
     }
     risks.refuseUnless(address.accepted());
   }

@@ -23,11 +23,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletionException;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -296,6 +299,28 @@ class KafkaSinkTest {
     ADMIN.deleteTopics(List.of(progress)).all().get();
     createTopic(progress, 1, Map.of());
     assertThatIOException().isThrownBy(sink::begin).withMessageContaining("._progress");
+  }
+
+  @Test
+  void brokersThatSoonForgetAProducerAreRefusedAtSubmit() throws Exception {
+    setProducerExpiry("60000");
+    try {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> sink(""))
+          .withMessageContaining("producer.id.expiration.ms=60000");
+    } finally {
+      setProducerExpiry("86400000");
+    }
+  }
+
+  private static void setProducerExpiry(String ms) throws Exception {
+    var entry = new ConfigEntry("producer.id.expiration.ms", ms);
+    var change = new AlterConfigOp(entry, AlterConfigOp.OpType.SET);
+    var brokers = new ConfigResource(ConfigResource.Type.BROKER, "");
+    SharedBroker.ADMIN.incrementalAlterConfigs(Map.of(brokers, List.of(change))).all().get();
+    while (!SharedBroker.TOPICS.brokerSetting(0, entry.name()).orElseThrow().equals(ms)) {
+      Thread.sleep(20);
+    }
   }
 
   @Test
