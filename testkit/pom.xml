@@ -12,6 +12,12 @@
       <groupId>dev.takt</groupId>
       <artifactId>takt-runtime</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.postgresql</groupId>
+      <artifactId>postgresql</artifactId>
+      <version>42.7.15</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
   <build>
     <plugins>

@@ -12,6 +12,11 @@
       <outputDirectory>lib</outputDirectory>
       <fileMode>0644</fileMode>
     </file>
+    <file>
+      <source>src/main/systemd/takt@.service</source>
+      <outputDirectory>systemd</outputDirectory>
+      <fileMode>0644</fileMode>
+    </file>
   </files>
   <fileSets>
     <fileSet>
@@ -30,6 +35,24 @@
       <excludes>
         <exclude>starter/target/**</exclude>
       </excludes>
+    </fileSet>
+    <fileSet>
+      <directory>../api/target</directory>
+      <outputDirectory>api</outputDirectory>
+      <fileMode>0644</fileMode>
+      <includes>
+        <include>takt-api-${project.version}-sources.jar</include>
+        <include>takt-api-${project.version}-javadoc.jar</include>
+      </includes>
+    </fileSet>
+    <fileSet>
+      <directory>../testkit/src/test/java/takt/examples</directory>
+      <outputDirectory>examples</outputDirectory>
+      <fileMode>0644</fileMode>
+      <includes>
+        <include>LegacyDecoder.java</include>
+        <include>PostgresSinkProvider.java</include>
+      </includes>
     </fileSet>
   </fileSets>
   <!-- Only a broker's process has Kafka's server on its class path. -->
