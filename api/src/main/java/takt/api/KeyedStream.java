@@ -12,6 +12,18 @@ public interface KeyedStream<K, T> {
   /** Turns each record into another, with the help of its key's state. */
   <S, R> Stream<R> map(StateSpec<S> state, Class<R> type, Mapper<? super T, S, R> function);
 
+  /**
+   * Merges each record into its key's state, and gives a result from the record and that state. The
+   * results are those of a {@link #map} that does the same, but a hot key is split over many
+   * threads. If {@code result} or a later step throws, the record goes to {@code rejects} and still
+   * counts in the state.
+   */
+  <S, R> Stream<R> scan(
+      StateSpec<S> state,
+      Tally<? super T, S> tally,
+      Class<R> type,
+      BiFunction<? super T, ? super S, ? extends R> result);
+
   /** Turns each record into any number of others, with the help of its key's state. */
   <S, R> Stream<R> flatMap(StateSpec<S> state, Class<R> type, FlatMapper<? super T, S, R> function);
 

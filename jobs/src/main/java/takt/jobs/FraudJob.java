@@ -8,6 +8,7 @@ import takt.api.Parameter;
 import takt.api.Pipeline;
 import takt.api.State;
 import takt.api.StateSpec;
+import takt.api.Tally;
 
 /** Scores each transaction by the history of its card and of its merchant. */
 public final class FraudJob implements Job {
@@ -19,6 +20,12 @@ public final class FraudJob implements Job {
   static final StateSpec<MerchantHistory> MERCHANTS =
       StateSpec.of("merchants", MerchantHistory.class).expiringAfter(Duration.ofDays(30));
 
+  private static final Tally<WithCard, MerchantHistory> BY_MERCHANT =
+      new Tally<>(
+          MerchantHistory.NEW,
+          (txn, context) -> MerchantHistory.of(txn.signals(), context.clockMs()),
+          MerchantHistory::plus);
+
   @Override
   public void define(Pipeline pipeline, Options options) {
     long[] initial = {20000, 55000, 3500, 280000, -35000, 45000, 110000, 400, 900};
@@ -29,7 +36,7 @@ public final class FraudJob implements Job {
         .keyBy(Transaction::card)
         .map(CARDS, WithCard.class, FraudJob::addCard)
         .keyBy(WithCard::merchant)
-        .map(MERCHANTS, WithFeatures.class, FraudJob::addMerchant)
+        .scan(MERCHANTS, BY_MERCHANT, WithFeatures.class, FraudJob::addMerchant)
         .map(Scored.class, (txn, context) -> score(txn, context.get(weights)))
         .outputWithOrigin("decisions");
   }
@@ -50,10 +57,8 @@ public final class FraudJob implements Job {
     return new WithCard(txn.txnId(), txn.merchant(), CardHistory.observe(txn, card));
   }
 
-  private static WithFeatures addMerchant(
-      WithCard txn, State<MerchantHistory> merchant, Context context) {
-    return new WithFeatures(
-        txn.txnId(), MerchantHistory.observe(txn.signals(), merchant, context.clockMs()));
+  private static WithFeatures addMerchant(WithCard txn, MerchantHistory merchant) {
+    return new WithFeatures(txn.txnId(), merchant.features(txn.signals()));
   }
 
   private static Scored score(WithFeatures txn, long[] weights) {

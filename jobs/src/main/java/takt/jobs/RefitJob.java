@@ -10,6 +10,7 @@ import takt.api.Reduced;
 import takt.api.State;
 import takt.api.StateSpec;
 import takt.api.Sums;
+import takt.api.Tally;
 
 /**
  * Fits {@link FraudJob}'s weights to labelled transactions, by gradient descent on a logistic
@@ -31,6 +32,12 @@ public final class RefitJob implements Job {
   private static final StateSpec<Bias> MERCHANT_BIAS = StateSpec.of("merchant_bias", Bias.class);
   private static final Bias NO_BIAS = new Bias(0);
 
+  private static final Tally<WithCard, MerchantHistory> BY_MERCHANT =
+      new Tally<>(
+          MerchantHistory.NEW,
+          (txn, context) -> MerchantHistory.of(txn.signals(), context.clockMs()),
+          MerchantHistory::plus);
+
   @Override
   public void define(Pipeline pipeline, Options options) {
     int iterations = options.integer("iterations", 2000, 0, Integer.MAX_VALUE);
@@ -42,7 +49,7 @@ public final class RefitJob implements Job {
             .keyBy(Transaction::card)
             .map(FraudJob.CARDS, WithCard.class, RefitJob::addCard)
             .keyBy(WithCard::merchant)
-            .map(FraudJob.MERCHANTS, Sample.class, RefitJob::addMerchant)
+            .scan(FraudJob.MERCHANTS, BY_MERCHANT, Sample.class, RefitJob::addMerchant)
             .iterate("samples", slices, Model.class, new Model(0, 0, new double[Features.COUNT]));
     Reduced<long[]> gradient =
         loop.records()
@@ -106,9 +113,8 @@ public final class RefitJob implements Job {
     return new WithCard(txn.card(), txn.merchant(), txn.label(), CardHistory.observe(txn, card));
   }
 
-  private static Sample addMerchant(WithCard txn, State<MerchantHistory> state, Context context) {
-    Features features = MerchantHistory.observe(txn.signals(), state, context.clockMs());
-    return new Sample(txn.card(), txn.merchant(), txn.label(), features);
+  private static Sample addMerchant(WithCard txn, MerchantHistory merchant) {
+    return new Sample(txn.card(), txn.merchant(), txn.label(), merchant.features(txn.signals()));
   }
 
   private static Guess predict(Sample sample, Model model) {

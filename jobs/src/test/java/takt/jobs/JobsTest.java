@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import takt.api.connector.Semantics;
 import takt.reference.BatchResult;
 import takt.reference.FraudLoop;
 import takt.reference.RefitLoop;
@@ -65,6 +66,24 @@ class JobsTest {
         run = restart(traffic, program, run, lanes + (int) batch % 2);
       }
     }
+  }
+
+  /** The sum is what 0dc1a56 gave, in which the merchant's history was a map. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 20})
+  void fraudHasTheFirstReleasesDigestsThoughMerchantsAreSplit(int lanes) throws IOException {
+    Traffic traffic =
+        new Traffic(folder, 500, UNEVEN.replace("\"partitions\": 5", "\"partitions\": 90"));
+    Program program = Programs.compile(new FraudJob(), Map.of(), Semantics.V1, () -> 0);
+    LocalRun run = traffic.start(program, lanes);
+    run.splitEagerly();
+    long sum = 0;
+    while (run.nextBatch() < traffic.batches()) {
+      for (long digest : traffic.runNext(run).workDigests()) {
+        sum = 31 * sum + digest;
+      }
+    }
+    assertThat(sum).isEqualTo(7668373392199634649L);
   }
 
   private static void show(Row row, List<String> into) {

@@ -29,6 +29,9 @@ public interface Lane extends AutoCloseable {
    */
   void assign(BitSet groups, Routing routing, boolean replaying);
 
+  /** Lets the coming batches split hot keys. Called after each {@link #assign}, which ends that. */
+  void allow(Splitting splitting);
+
   /** From now on rows are only digested, and {@link StageResult#rows} is empty. */
   void discardRows();
 
@@ -44,6 +47,23 @@ public interface Lane extends AutoCloseable {
    * and owns the results.
    */
   List<Parcel> reroute(List<Parcel> kept, Routing routing);
+
+  /**
+   * Runs a stage's second round, in which this lane helps with hot keys. Every helper must run it
+   * if any lane has {@linkplain StageResult#setAside set aside} parcels for the stage. It touches
+   * no state, so later batches may have run the stage before.
+   *
+   * <p>All that it makes is the work of the keys' owners, and would be made again by a replay of
+   * their groups. So it must not be kept for a recovery, and an owner's batch must count as not
+   * kept.
+   *
+   * @param parcels those set aside by the stage before, and those handed out by this stage. The
+   *     caller still owns them.
+   */
+  StageResult runSplit(Step step, int stage, List<Parcel> parcels);
+
+  /** Like {@link #reroute}, for parcels that were set aside. They go to the present helpers. */
+  List<Parcel> rerouteAside(List<Parcel> kept);
 
   /** Says that batches up to this one will never be undone. */
   void committed(long batch);

@@ -85,6 +85,7 @@ public final class LocalRun implements AutoCloseable {
   private Map<String, String> parameters = Map.of();
   private byte[] carry;
   private long nextBatch;
+  private boolean splitsEagerly;
   private long originMs = Step.UNDATED;
   private @Nullable Checkpoint lastCheckpoint;
 
@@ -134,7 +135,21 @@ public final class LocalRun implements AutoCloseable {
     }
     for (int i = 0; i < lanes.size(); i++) {
       lanes.get(i).assign(groups.get(i), routing, false);
+      if (splitsEagerly) {
+        lanes.get(i).allow(Splitting.over(routing, 0, Splitting.EAGER));
+      }
     }
+  }
+
+  /** From now on, splits every key of a scan that a lane sends twice in a batch. */
+  public void splitEagerly() {
+    splitsEagerly = true;
+    assignGroups();
+  }
+
+  /** Replaces the rule for splitting keys, until key groups move. */
+  public void split(Splitting how) {
+    lanes.forEach(lane -> lane.allow(how));
   }
 
   /** The batch that {@link #run} runs next. */
@@ -193,13 +208,19 @@ public final class LocalRun implements AutoCloseable {
     Sum sum = new Sum();
     try {
       for (int stage = 0; stage < program.stages(carry).size(); stage++) {
-        Map<Integer, List<Parcel>> parcels = sum.beginStage();
+        Map<Integer, List<Parcel>> parcels = byLane(sum.forNext);
+        List<Parcel> aside = new ArrayList<>(sum.setAside);
+        sum.beginStage();
         for (int i = 0; i < lanes.size(); i++) {
           sum.add(
               i,
               stage == 0
                   ? lanes.get(i).runFirst(step, share(partitions, input, i))
                   : lanes.get(i).run(step, stage, parcels.getOrDefault(i, List.of())));
+        }
+        aside.addAll(sum.handedOut);
+        for (Map.Entry<Integer, List<Parcel>> its : byLane(aside).entrySet()) {
+          sum.add(its.getKey(), lanes.get(its.getKey()).runSplit(step, stage, its.getValue()));
         }
       }
     } finally {
@@ -210,6 +231,10 @@ public final class LocalRun implements AutoCloseable {
     lanes.forEach(lane -> lane.committed(step.batch()));
     nextBatch++;
     return sum.finish(step.batch(), advance);
+  }
+
+  private static Map<Integer, List<Parcel>> byLane(List<Parcel> parcels) {
+    return parcels.stream().collect(Collectors.groupingBy(Parcel::lane));
   }
 
   private Lane.Input share(int partitions, Input input, int lane) {
@@ -300,7 +325,12 @@ public final class LocalRun implements AutoCloseable {
     final List<Long> workDigests = new ArrayList<>();
     final List<ByteArrayOutputStream> rows =
         Stream.generate(ByteArrayOutputStream::new).limit(lanes.size()).toList();
-    int delivered;
+
+    // Of the stage under way.
+    final List<Parcel> forNext = new ArrayList<>();
+    final List<Parcel> setAside = new ArrayList<>();
+    final List<Parcel> handedOut = new ArrayList<>();
+
     byte[] partial = {};
     long records;
     long rejects;
@@ -309,16 +339,18 @@ public final class LocalRun implements AutoCloseable {
     long outputDigest;
     long wakeBatch = Long.MAX_VALUE;
 
-    /** Returns the parcels of the stage before, by lane. */
-    Map<Integer, List<Parcel>> beginStage() {
+    void beginStage() {
       workDigests.add(0L);
-      List<Parcel> fresh = parcels.subList(delivered, parcels.size());
-      delivered = parcels.size();
-      return fresh.stream().collect(Collectors.groupingBy(Parcel::lane));
+      forNext.clear();
+      setAside.clear();
+      handedOut.clear();
     }
 
     void add(int lane, StageResult result) {
-      parcels.addAll(result.parcels());
+      parcels.addAll(result.allParcels());
+      forNext.addAll(result.parcels());
+      setAside.addAll(result.setAside());
+      handedOut.addAll(result.handedOut());
       rows.get(lane).writeBytes(take(result.rows()));
       int stage = workDigests.size() - 1;
       workDigests.set(stage, workDigests.get(stage) + result.workDigest());

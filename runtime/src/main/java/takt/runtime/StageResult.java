@@ -2,12 +2,16 @@ package takt.runtime;
 
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What a lane made in one stage of one batch. The caller owns the buffers. Digests are sums over
  * records, so that their totals over all lanes do not depend on placement.
  *
  * @param parcels for the next stage
+ * @param setAside records of hot keys, for the next stage's {@linkplain Lane#runSplit second round}
+ * @param handedOut for this stage's second round; not empty if this lane owns a key that is split
+ * @param splitKeys names the keys of this lane that senders have split
  * @param rows output rows; the rows of several results may be joined end to end
  * @param records how many input records stage 0 took; 0 in other stages
  * @param rejects how many of the rows are rejects
@@ -21,6 +25,9 @@ import java.util.List;
  */
 public record StageResult(
     List<Parcel> parcels,
+    List<Parcel> setAside,
+    List<Parcel> handedOut,
+    long[] splitKeys,
     ByteBuf rows,
     long records,
     long rejects,
@@ -30,4 +37,11 @@ public record StageResult(
     long workDigest,
     long outputDigest,
     byte[] partial,
-    long nextBatch) {}
+    long nextBatch) {
+  /** The parcels of all three kinds. */
+  public List<Parcel> allParcels() {
+    return setAside.isEmpty() && handedOut.isEmpty()
+        ? parcels
+        : Stream.of(parcels, setAside, handedOut).flatMap(List::stream).toList();
+  }
+}

@@ -117,7 +117,8 @@ final class FakeLog implements Blocks {
             Holdup.NONE,
             0,
             false,
-            new byte[0]));
+            new byte[0],
+            new long[0]));
   }
 
   static BlockRef ref(long batch, int index, int sizeBytes, int checksum) {

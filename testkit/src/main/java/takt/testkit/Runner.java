@@ -101,6 +101,7 @@ final class Runner {
   private LocalRun newRun(int lanes) {
     LocalRun fresh = new LocalRun(program, input, intervalMs, KEY_GROUPS, lanes);
     fresh.setOrigin(originMs);
+    fresh.splitEagerly();
     return fresh;
   }
 

@@ -312,7 +312,8 @@ public final class Committer {
             receipt.holdup(),
             job.spec().code().revision(),
             receipt.inputEnded(),
-            new byte[0]);
+            new byte[0],
+            receipt.splitKeys());
     log.append(
         new LogWriter.Entry(
             owners.maybeNote(manifest, log.role()),

@@ -331,6 +331,7 @@ final class LogWriter {
         + m.rows().length
         + m.carry().length
         + m.owners().length
+        + 10L * m.splitKeys().length
         + 10L * m.replay().work().length;
   }
 

@@ -7,6 +7,7 @@ import takt.base.Wire;
 import takt.engine.log.Manifest;
 import takt.engine.log.Owners;
 import takt.engine.plan.Layout;
+import takt.runtime.Splitting;
 
 /**
  * Says which manifests name the {@link Owners}: an attempt's first after another's, and the first
@@ -30,8 +31,9 @@ final class OwnerNotes {
     packed =
         Wire.pack(
             new Owners(
-                IntStream.range(0, layout.laneOfGroup().length)
-                    .map(layout::seatOfGroup)
+                IntStream.range(0, layout.laneOfGroup().length).map(layout::seatOfGroup).toArray(),
+                IntStream.of(Splitting.helpersIn(layout.routing()))
+                    .map(layout::seatOfLane)
                     .toArray()));
     last = committed;
     unalignedThrough = committed + Progress.MAX_WINDOW;

@@ -2,6 +2,7 @@ package takt.engine.commit;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import takt.api.connector.Position;
 import takt.engine.log.Digests;
 import takt.engine.log.Holdup;
@@ -12,6 +13,7 @@ import takt.store.BlockRef;
 /**
  * Says that some workers have finished a batch, and that its output is durable.
  *
+ * @param splitKeys those of their keys that were split
  * @param nextBatch the first later batch in which they may have anything to do
  * @param cutAtMs when the last of them began
  * @param busyMicros the time of their busiest lane
@@ -24,6 +26,7 @@ public record Receipt(
     Digests replay,
     List<BlockRef> blocks,
     List<Position> cuts,
+    long[] splitKeys,
     long nextBatch,
     boolean inputEnded,
     long cutAtMs,
@@ -45,6 +48,7 @@ public record Receipt(
               sum.replay.plus(part.replay),
               blocks,
               cuts,
+              join(sum.splitKeys, part.splitKeys),
               Math.min(sum.nextBatch, part.nextBatch),
               sum.inputEnded && part.inputEnded,
               Math.max(sum.cutAtMs, part.cutAtMs),
@@ -53,5 +57,11 @@ public record Receipt(
               sum.holdup.max(part.holdup).max(link));
     }
     return sum;
+  }
+
+  public static long[] join(long[] keys, long[] more) {
+    return more.length == 0
+        ? keys
+        : LongStream.concat(LongStream.of(keys), LongStream.of(more)).toArray();
   }
 }

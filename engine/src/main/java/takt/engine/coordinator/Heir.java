@@ -126,7 +126,8 @@ record Heir(Export from) {
             Holdup.NONE,
             0,
             false,
-            new byte[0]);
+            new byte[0],
+            new long[0]);
     return Segment.FORMAT.encode(new Segment(List.of(last), List.of()));
   }
 

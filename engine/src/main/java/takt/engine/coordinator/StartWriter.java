@@ -130,6 +130,8 @@ final class StartWriter {
         root && rebuilding != null
             ? rebuilding.stretches().stream().flatMap(List::stream).map(Lineage::digests).toList()
             : List.of();
+    // Any worker may help with a hot key, and the steps that it then runs may read the watermark.
+    boolean needsLineage = root || rebuildingSeats.get(seat) || hasWatermark();
     return new Start(
         footing.job(),
         worker.session(),
@@ -140,7 +142,7 @@ final class StartWriter {
         footing.head().ended(),
         plan,
         moves.stream().filter(move -> move.fromSeat() == seat || move.toSeat() == seat).toList(),
-        rebuilding == null ? null : rebuildOf(rebuilding, seat, root || rebuildingSeats.get(seat)),
+        rebuilding == null ? null : rebuildOf(rebuilding, seat, needsLineage),
         unfinished,
         root ? footing.spent() : List.of(),
         root
@@ -151,6 +153,11 @@ final class StartWriter {
                 expected,
                 footing.fallback().isDamaged(footing.head().checkpoint()))
             : null);
+  }
+
+  private boolean hasWatermark() {
+    byte[] carry = committed.carry();
+    return carry != null && carry.length > 0 && !footing.job().traits().iterates();
   }
 
   private static Start.Rebuild rebuildOf(Rebuilding all, int seat, boolean withLineage) {

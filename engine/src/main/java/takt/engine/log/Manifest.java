@@ -20,6 +20,7 @@ import takt.store.BlockRef;
  * @param inputEnded whether the source had no record after it
  * @param owners packed {@link Owners} of this batch and those after it; may be empty unless it is
  *     the first after another attempt's commit, or after a checkpoint
+ * @param splitKeys the hot keys whose rows were made by helpers, and not by their owners
  */
 public record Manifest(
     long batch,
@@ -36,7 +37,8 @@ public record Manifest(
     Holdup holdup,
     int revision,
     boolean inputEnded,
-    @Since(2) byte[] owners) {
+    @Since(2) byte[] owners,
+    @Since(2) long[] splitKeys) {
   /** Whether this stands for batches that were never run, because they would have done nothing. */
   public boolean isRun() {
     return lastBatch > batch;
@@ -58,7 +60,8 @@ public record Manifest(
         holdup.max(wait),
         revision,
         inputEnded,
-        owners);
+        owners,
+        splitKeys);
   }
 
   public Manifest withOwners(byte[] packed) {
@@ -77,7 +80,8 @@ public record Manifest(
         holdup,
         revision,
         inputEnded,
-        packed);
+        packed,
+        splitKeys);
   }
 
   /** The part that a replay needs. */
@@ -97,7 +101,8 @@ public record Manifest(
         Holdup.NONE,
         revision,
         inputEnded,
-        new byte[0]);
+        new byte[0],
+        new long[0]);
   }
 
   /** The run of empty batches from the one after this to {@code last}. */
@@ -122,6 +127,7 @@ public record Manifest(
         Holdup.NONE,
         revision,
         inputEnded,
-        new byte[0]);
+        new byte[0],
+        new long[0]);
   }
 }

@@ -273,8 +273,8 @@ final class Remake {
         () -> {
           String name = "batch " + manifest.batch();
           if (isWanted) {
-            int[] seatOfGroup = Wire.unpack(Owners.class, placement).seatOfGroup();
-            rowsBySeat.putAll(requireNonNull(rerun).confirmBySeat(manifest, name, seatOfGroup));
+            Owners its = Wire.unpack(Owners.class, placement);
+            rowsBySeat.putAll(requireNonNull(rerun).confirmBySeat(manifest, name, its));
           } else {
             requireNonNull(rerun).confirm(manifest, name);
           }

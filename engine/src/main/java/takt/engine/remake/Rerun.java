@@ -23,7 +23,9 @@ import takt.engine.job.LoadedJob;
 import takt.engine.job.Parameter;
 import takt.engine.job.Settings;
 import takt.engine.log.Manifest;
+import takt.engine.log.Owners;
 import takt.runtime.LocalRun;
+import takt.runtime.Splitting;
 
 /**
  * Runs committed batches again in their order, each with the code, parameters and cuts that it had.
@@ -76,9 +78,11 @@ public final class Rerun implements Closeable {
   }
 
   /** Like {@link #confirm}, but gives the rows of each worker that had any. */
-  Map<Integer, byte[]> confirmBySeat(Manifest manifest, String name, int[] seatOfGroup)
+  Map<Integer, byte[]> confirmBySeat(Manifest manifest, String name, Owners owners)
       throws IOException {
-    use(manifest.revision()).run.place(seatOfGroup);
+    LocalRun lanes = use(manifest.revision()).run;
+    lanes.place(owners.seatOfGroup());
+    lanes.split(Splitting.exactly(owners.seatOfHelper(), manifest.splitKeys()));
     Map<Integer, byte[]> rows = new TreeMap<>();
     List<byte[]> byLane = run(manifest, name).rowsByLane();
     for (int seat = 0; seat < byLane.size(); seat++) {

@@ -11,7 +11,7 @@ public final class Keys {
   /** Checkpoints outlast their batch's commit, so their keys lie above all batches'. */
   static final long FIRST_CHECKPOINT = 1L << 62;
 
-  private static final int POINTS = 1 << 13;
+  private static final int POINTS = 1 << 14;
 
   private Keys() {}
 
@@ -25,8 +25,9 @@ public final class Keys {
     return batch * POINTS + 1;
   }
 
-  static long shuffle(long batch, int stage, int hop) {
-    return batch * POINTS + (long) Lattice.MAX_HOPS * stage + hop;
+  /** The first hop of the shuffle into a stage, or into its second round. */
+  static long shuffle(long batch, int stage, boolean secondRound) {
+    return batch * POINTS + Lattice.MAX_HOPS * (2L * stage + (secondRound ? 1 : 0));
   }
 
   public static long partial(long batch) {

@@ -11,28 +11,30 @@ import takt.runtime.Parcel;
 
 /**
  * One all-to-all exchange of parcels: in each hop, a frame to each neighbour. Since every worker
- * hears from all, it also finds the least of one number from each.
+ * hears from all, it also finds the least of one number from each, and whether any has split a key.
  */
 public final class Shuffle {
   /**
    * The parcels for this worker's lanes, valid until the batch is forgotten.
    *
    * @param frames how many this worker sent
+   * @param splits whether the stage needs a second round; the same on every worker
    */
-  public record Delivery(List<Parcel> parcels, int frames, Holdup slowest, long least) {}
+  public record Delivery(
+      List<Parcel> parcels, int frames, Holdup slowest, long least, boolean splits) {}
 
   private final Mail mail;
   private final Routes routes;
-  private final long batch;
-  private final int stage;
+  private final long firstKey;
   private final Consumer<Delivery> done;
   private Holdup slowest = Holdup.NONE;
   private long least;
+  private boolean splits;
 
-  private Shuffle(Mail mail, long batch, int stage, long number, Consumer<Delivery> done) {
+  private Shuffle(Mail mail, long firstKey, long number, boolean splits, Consumer<Delivery> done) {
     this.mail = mail;
-    this.batch = batch;
-    this.stage = stage;
+    this.firstKey = firstKey;
+    this.splits = splits;
     this.done = done;
     routes = mail.routes();
     least = number;
@@ -43,26 +45,38 @@ public final class Shuffle {
    *
    * @param stage the one that takes them
    * @param number not negative; 0 takes no room in the frames
+   * @param splits whether this worker has set parcels aside for the stage's second round
    */
   public static void exchange(
-      Mail mail, long batch, int stage, List<Parcel> made, long number, Consumer<Delivery> done) {
-    new Shuffle(mail, batch, stage, number, done).hop(0, made);
+      Mail mail,
+      long batch,
+      int stage,
+      List<Parcel> made,
+      long number,
+      boolean splits,
+      Consumer<Delivery> done) {
+    new Shuffle(mail, Keys.shuffle(batch, stage, false), number, splits, done).hop(0, made);
+  }
+
+  /** Like {@link #exchange}, for a stage's second round. */
+  public static void exchangeAside(
+      Mail mail, long batch, int stage, List<Parcel> made, Consumer<Delivery> done) {
+    new Shuffle(mail, Keys.shuffle(batch, stage, true), 0, false, done).hop(0, made);
   }
 
   private void hop(int hop, List<Parcel> parcels) {
     if (hop == routes.hops()) {
-      done.accept(new Delivery(parcels, routes.framesAShuffle(), slowest, least));
+      done.accept(new Delivery(parcels, routes.framesAShuffle(), slowest, least, splits));
       return;
     }
-    long key = Keys.shuffle(batch, stage, hop);
+    long key = firstKey + hop;
     Map<Integer, List<Parcel>> byRank = new HashMap<>();
     for (Parcel parcel : parcels) {
       byRank
           .computeIfAbsent(routes.nextToLane(hop, parcel.lane()), r -> new ArrayList<>())
           .add(parcel);
     }
-    byte[] body =
-        least == 0 ? Mail.NO_BODY : ByteBuffer.allocate(Long.BYTES).putLong(least).array();
+    byte[] body = body();
     for (int target : routes.targets(hop)) {
       mail.send(target, key, byRank.getOrDefault(target, List.of()), body);
     }
@@ -73,15 +87,23 @@ public final class Shuffle {
         arrived -> {
           for (Frame frame : arrived.frames()) {
             here.addAll(frame.parcels());
-            least =
-                Math.min(
-                    least,
-                    frame.body().length == Long.BYTES
-                        ? ByteBuffer.wrap(frame.body()).getLong()
-                        : 0);
+            hear(frame.body());
           }
           slowest = slowest.max(arrived.slowest());
           hop(hop + 1, here);
         });
+  }
+
+  /** The number, unless it is 0, and then one byte if a key is split. */
+  private byte[] body() {
+    if (least == 0) {
+      return splits ? new byte[1] : Mail.NO_BODY;
+    }
+    return ByteBuffer.allocate(Long.BYTES + (splits ? 1 : 0)).putLong(least).array();
+  }
+
+  private void hear(byte[] body) {
+    least = Math.min(least, body.length >= Long.BYTES ? ByteBuffer.wrap(body).getLong() : 0);
+    splits |= body.length % Long.BYTES == 1;
   }
 }

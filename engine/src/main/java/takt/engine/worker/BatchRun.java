@@ -62,6 +62,15 @@ final class BatchRun {
   private int stagesStarted;
   private int stagesDone;
   private long stagesMs;
+  private boolean onLanes;
+
+  /** Whether the stage under way has a second round to come, for hot keys that are split. */
+  private boolean splits;
+
+  /** The batch before, while it is being computed. A second round may make it end after this. */
+  private @Nullable BatchRun earlier;
+
+  private boolean awaitsEarlier;
 
   BatchRun(Site site, Phase phase, Step step, int stages, long lateMs, Listener listener) {
     this.site = site;
@@ -89,7 +98,7 @@ final class BatchRun {
   }
 
   boolean isOnLanes() {
-    return stagesStarted > stagesDone;
+    return onLanes;
   }
 
   boolean isComputed() {
@@ -98,14 +107,22 @@ final class BatchRun {
 
   /** Gives the next stage to the lanes, if its input is here and the batch before has begun it. */
   void maybeStartStage(@Nullable BatchRun before) {
-    List<Parcel> parcels = input;
-    if (parcels == null || (before != null && before.stagesStarted <= stagesStarted)) {
-      return;
+    earlier = before;
+    if (awaitsEarlier && before == null) {
+      awaitsEarlier = false;
+      scope.execute(this::stageDone);
     }
-    input = null;
-    int stage = stagesStarted++;
+    List<Parcel> parcels = input;
+    if (parcels != null && (before == null || before.stagesStarted > stagesStarted)) {
+      input = null;
+      runRound(stagesStarted++, false, parcels);
+    }
+  }
+
+  private void runRound(int stage, boolean second, List<Parcel> parcels) {
+    onLanes = true;
     long startedMs = scope.millis();
-    Runnable one = Countdown.of(phase.lanes().length + 1, () -> stageDone(stage, startedMs));
+    Runnable one = Countdown.of(phase.lanes().length + 1, () -> roundDone(stage, startedMs));
     List<List<Parcel>> byLane = byLane(parcels);
     for (int index : phase.lanes()) {
       List<Parcel> its = byLane.get(index);
@@ -113,9 +130,9 @@ final class BatchRun {
           index,
           scope,
           its,
-          lane -> compute(lane, index, stage, its),
+          lane -> compute(lane, index, stage, second, its),
           part -> {
-            sums.add(stage, index, part);
+            sums.add(stage, second, index, part);
             one.run();
           },
           BatchSums.Part::release);
@@ -144,12 +161,13 @@ final class BatchRun {
   }
 
   /** Runs on the lane's thread. */
-  private BatchSums.Part compute(Lane lane, int index, int stage, List<Parcel> parcels)
-      throws IOException {
+  private BatchSums.Part compute(
+      Lane lane, int index, int stage, boolean second, List<Parcel> parcels) throws IOException {
     Loop loop = scope.world().loop();
     long startedNanos = loop.nanos();
     if (stage > 0) {
-      StageResult result = lane.run(step, stage, parcels);
+      StageResult result =
+          second ? lane.runSplit(step, stage, parcels) : lane.run(step, stage, parcels);
       return new BatchSums.Part(result, Feed.Cuts.NONE, loop.nanos() - startedNanos);
     }
     Feed.Reading input = site.feeds[index].new Reading(step.batch());
@@ -157,43 +175,73 @@ final class BatchRun {
     return new BatchSums.Part(result, input.cuts, loop.nanos() - startedNanos);
   }
 
-  private void stageDone(int stage, long startedMs) {
-    stagesDone++;
+  private void roundDone(int stage, long startedMs) {
+    onLanes = false;
     long tookMs = scope.millis() - startedMs;
     sums.took(site.holdup(Holdup.Kind.STAGE, tookMs, stage));
     stagesMs += tookMs;
     site.delays.computed(stagesMs, lateMs);
+    if (splits) {
+      splits = false;
+      shuffleAside(stage);
+    } else if (stage == stages - 1 && earlier != null && !earlier.isComputed()) {
+      awaitsEarlier = true;
+    } else {
+      stageDone();
+      return;
+    }
+    listener.advanced();
+  }
+
+  private void stageDone() {
+    int stage = stagesDone++;
+    earlier = null;
     if (stage == 0) {
       listener.read(this, sums.nextInput());
     }
     if (isComputed()) {
       finish();
     } else {
-      shuffle(stage, sums.parcels.get(stage));
+      shuffle(stage);
     }
     listener.advanced();
   }
 
-  private void shuffle(int stage, List<Parcel> parcels) {
+  private void shuffle(int stage) {
     boolean pauses = stage == 0 && sums.nextInput() > step.batch() + Progress.MAX_WINDOW;
     Shuffle.exchange(
         site.mail,
         step.batch(),
         stage + 1,
-        parcels,
+        sums.made.parcels(stage),
         pauses ? sums.nextInput() : 0,
+        sums.made.splits(stage),
         delivery -> {
           if (delivery.least() > 0) {
             listener.pausesAfter(this, delivery.least());
           }
           sums.shuffled(delivery);
+          splits = delivery.splits();
           input = delivery.parcels();
           listener.advanced();
         });
   }
 
+  private void shuffleAside(int stage) {
+    Shuffle.exchangeAside(
+        site.mail,
+        step.batch(),
+        stage,
+        sums.made.forSecondRound(stage),
+        delivery -> {
+          sums.shuffled(delivery);
+          runRound(stage, true, delivery.parcels());
+          listener.advanced();
+        });
+  }
+
   private void finish() {
-    site.keep(phase.kept(), step, new Kept.Batch(sums.parcels, sums.digests()));
+    site.keep(phase.kept(), step, sums.made);
     listener.computed(this, sums.partials(inputEnded()));
     if (site.job.spec().sink().equals(Endpoint.DISCARD)) {
       store(false);

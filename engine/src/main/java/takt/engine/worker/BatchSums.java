@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 import takt.api.connector.Cut;
 import takt.api.connector.Position;
 import takt.engine.commit.Receipt;
-import takt.engine.log.Digests;
 import takt.engine.log.Holdup;
 import takt.engine.log.Totals;
 import takt.engine.shuffle.Parcels;
@@ -25,22 +24,21 @@ final class BatchSums {
   /** One lane's part in one stage. */
   record Part(StageResult result, Feed.Cuts cuts, long busyNanos) {
     void release() {
-      Parcels.release(result.parcels());
+      Parcels.release(result.allParcels());
       result.rows().release();
     }
   }
 
-  /** By the stage that made them. */
-  final List<List<Parcel>> parcels = new ArrayList<>();
+  final Made made;
 
+  private final List<Parcel> parcels = new ArrayList<>();
   private final List<byte[]> partials = new ArrayList<>();
   private final List<ByteBuf> rows = new ArrayList<>();
   private final List<Position> cuts = new ArrayList<>();
-  private final long[] work;
   private final long[] busyNanos;
   private Totals totals = Totals.ZERO;
   private Errors errors = Errors.NONE;
-  private long inputDigest;
+  private long[] splitKeys = {};
   private long outputDigest;
   private long nextInput = Cut.ENDED;
   private long nextWork = Long.MAX_VALUE;
@@ -48,17 +46,16 @@ final class BatchSums {
   private Holdup holdup = Holdup.NONE;
 
   BatchSums(int stages, int lanes) {
-    work = new long[stages];
+    made = new Made(stages);
     busyNanos = new long[lanes];
-    for (int stage = 0; stage < stages; stage++) {
-      parcels.add(new ArrayList<>());
-    }
   }
 
-  void add(int stage, int lane, Part part) {
+  void add(int stage, boolean secondRound, int lane, Part part) {
     StageResult result = part.result();
     int rowBytes = result.rows().readableBytes();
-    parcels.get(stage).addAll(result.parcels());
+    List<Parcel> its = result.allParcels();
+    parcels.addAll(its);
+    made.add(stage, secondRound, result);
     rows.add(result.rows());
     if (result.partial().length > 0) {
       partials.add(result.partial());
@@ -74,13 +71,12 @@ final class BatchSums {
                 rowBytes,
                 0));
     errors = errors.plus(result.errors());
-    inputDigest += result.inputDigest();
-    work[stage] += result.workDigest();
+    splitKeys = Receipt.join(splitKeys, result.splitKeys());
     outputDigest += result.outputDigest();
     nextInput = Math.min(nextInput, part.cuts().nextBatch());
     nextWork = Math.min(nextWork, result.nextBatch());
     busyNanos[lane] += part.busyNanos();
-    sizeBytes += rowBytes + Parcels.sizeBytes(result.parcels());
+    sizeBytes += rowBytes + Parcels.sizeBytes(its);
   }
 
   void shuffled(Shuffle.Delivery delivery) {
@@ -111,10 +107,6 @@ final class BatchSums {
         .toList();
   }
 
-  Digests digests() {
-    return new Digests(inputDigest, work);
-  }
-
   /** Hands over all rows as one buffer, or null if there are none. */
   @Nullable ByteBuf takeRows(ByteBufAllocator allocator) {
     if (totals.outputBytes() == 0) {
@@ -137,9 +129,10 @@ final class BatchSums {
         totals,
         errors,
         outputDigest,
-        digests(),
+        made.digests(),
         blocks,
         cuts,
+        splitKeys,
         Math.min(nextInput, nextWork),
         inputEnded,
         cutAtMs,
@@ -150,6 +143,6 @@ final class BatchSums {
 
   void release() {
     releaseRows();
-    parcels.forEach(Parcels::release);
+    Parcels.release(parcels);
   }
 }

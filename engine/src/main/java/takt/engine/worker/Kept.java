@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import takt.engine.log.Digests;
 import takt.engine.plan.Control;
 import takt.runtime.Parcel;
@@ -25,13 +26,18 @@ final class Kept {
    * What some key groups did in one batch.
    *
    * @param parcels by the stage that made them
+   * @param setAside likewise
    */
-  record Batch(List<List<Parcel>> parcels, Digests digests) {}
+  record Batch(List<List<Parcel>> parcels, List<List<Parcel>> setAside, Digests digests) {}
 
-  /** A {@link Batch} as it is kept. */
-  record Held(List<KeptParcels> parcels, Digests digests) {
+  /** A {@link Batch} as it is kept. If nothing was set aside, that list is empty. */
+  record Held(List<KeptParcels> parcels, List<KeptParcels> setAside, Digests digests) {
+    Stream<KeptParcels> all() {
+      return Stream.concat(parcels.stream(), setAside.stream());
+    }
+
     long sizeBytes() {
-      return parcels.stream().mapToLong(KeptParcels::sizeBytes).sum();
+      return all().mapToLong(KeptParcels::sizeBytes).sum();
     }
   }
 
@@ -104,10 +110,10 @@ final class Kept {
       skip(run, number);
       return;
     }
+    boolean splits = batch.setAside().stream().anyMatch(some -> !some.isEmpty());
     Held held =
         new Held(
-            batch.parcels().stream().map(some -> new KeptParcels(some, allocator)).toList(),
-            batch.digests());
+            hold(batch.parcels()), splits ? hold(batch.setAside()) : List.of(), batch.digests());
     run.batches.put(number, held);
     sizeBytes += held.sizeBytes();
     if (sizeBytes > capBytes) {
@@ -117,6 +123,10 @@ final class Kept {
       keepAfter = Long.MAX_VALUE;
       runs.forEach(each -> dropThrough(each, each.batches.isEmpty() ? -1 : each.batches.lastKey()));
     }
+  }
+
+  private List<KeptParcels> hold(List<List<Parcel>> byStage) {
+    return byStage.stream().map(some -> new KeptParcels(some, allocator)).toList();
   }
 
   /**
@@ -174,7 +184,7 @@ final class Kept {
   private void drop(Map<Long, Held> batches) {
     for (Held batch : batches.values()) {
       sizeBytes -= batch.sizeBytes();
-      batch.parcels().forEach(KeptParcels::release);
+      batch.all().forEach(KeptParcels::release);
     }
     batches.clear();
   }

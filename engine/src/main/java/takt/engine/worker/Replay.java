@@ -79,7 +79,7 @@ final class Replay {
         unconfirmed.add(next);
         next.maybeStartStage(before);
       }
-    } else if (!computed && (before == null || before.isComputed())) {
+    } else if (!computed && unconfirmed.stream().allMatch(StretchRun::isComputed)) {
       computed = true;
       done.run();
     }

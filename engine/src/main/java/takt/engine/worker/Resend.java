@@ -14,26 +14,31 @@ import takt.runtime.Routing;
 
 /**
  * What a replay takes from this worker's kept parcels: those for lanes that had a group which is
- * now rebuilt. It holds its own references, so that the cap cannot take them away midway.
+ * now rebuilt, and all that were set aside. It holds its own references, so that the cap cannot
+ * take them away midway.
  */
 final class Resend {
   /** The parcels that one run made in one stage of a batch. */
-  record Item(long batch, List<Parcel> parcels) {}
+  record Item(long batch, List<Parcel> parcels, List<Parcel> setAside) {}
 
   private final NavigableMap<Long, List<Kept.Batch>> batches = new TreeMap<>();
 
   Resend(List<Kept.Run> runs, BitSet rebuilt, long checkpoint) {
     for (Kept.Run run : runs) {
       BitSet lanes = lanesOf(run.routing, rebuilt);
+      BitSet everyLane = new BitSet();
+      everyLane.set(0, run.routing.lanes());
       run.batches
           .tailMap(checkpoint, false)
           .forEach(
               (number, batch) -> {
                 List<List<Parcel>> wanted =
                     batch.parcels().stream().map(some -> some.retainFor(lanes)).toList();
+                List<List<Parcel>> setAside =
+                    batch.setAside().stream().map(some -> some.retainFor(everyLane)).toList();
                 batches
                     .computeIfAbsent(number, n -> new ArrayList<>())
-                    .add(new Kept.Batch(wanted, batch.digests()));
+                    .add(new Kept.Batch(wanted, setAside, batch.digests()));
               });
     }
   }
@@ -50,7 +55,11 @@ final class Resend {
     forEach(
         firstBatch,
         lastBatch,
-        (batch, kept) -> items.add(new Item(batch, kept.parcels().get(madeInStage))));
+        (batch, kept) -> {
+          List<Parcel> setAside =
+              kept.setAside().isEmpty() ? List.of() : kept.setAside().get(madeInStage);
+          items.add(new Item(batch, kept.parcels().get(madeInStage), setAside));
+        });
     return items;
   }
 
@@ -66,7 +75,10 @@ final class Resend {
 
   void releaseThrough(long batch) {
     Map<Long, List<Kept.Batch>> used = batches.headMap(batch, true);
-    used.values().forEach(all -> all.forEach(kept -> kept.parcels().forEach(Parcels::release)));
+    for (List<Kept.Batch> all : used.values()) {
+      all.forEach(kept -> kept.parcels().forEach(Parcels::release));
+      all.forEach(kept -> kept.setAside().forEach(Parcels::release));
+    }
     used.clear();
   }
 

@@ -16,6 +16,7 @@ import takt.engine.shuffle.Routes;
 import takt.engine.shuffle.Tree;
 import takt.runtime.Program;
 import takt.runtime.Routing;
+import takt.runtime.Splitting;
 import takt.runtime.Step;
 import takt.store.BlockId;
 
@@ -123,9 +124,16 @@ final class Site {
 
   /** See {@link takt.runtime.Lane#assign}. */
   void assign(BitSet[] groupsByLane, Routing by, boolean replaying) {
+    Splitting splitting =
+        Splitting.over(routing, job.partitions(), node.config().hotRecordsPerMs());
     for (int index = 0; index < groupsByLane.length; index++) {
       BitSet its = groupsByLane[index];
-      lanes.change(index, lane -> lane.assign(its, by, replaying));
+      lanes.change(
+          index,
+          lane -> {
+            lane.assign(its, by, replaying);
+            lane.allow(splitting);
+          });
     }
   }
 
@@ -143,9 +151,9 @@ final class Site {
   }
 
   /** A job that runs flat out has no deadline to recover by, and would keep gigabytes a second. */
-  void keep(Kept.Run run, Step step, Kept.Batch made) {
-    if (job.traits().paced() && program.readsSource(step.carry())) {
-      holdings.kept().add(run, step.batch(), made);
+  void keep(Kept.Run run, Step step, Made made) {
+    if (job.traits().paced() && program.readsSource(step.carry()) && made.canBeKept()) {
+      holdings.kept().add(run, step.batch(), made.toKeep());
     } else {
       holdings.kept().skip(run, step.batch());
     }

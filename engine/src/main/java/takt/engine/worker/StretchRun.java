@@ -1,15 +1,18 @@
 package takt.engine.worker;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Position;
 import takt.engine.commit.Replayed;
-import takt.engine.log.Digests;
 import takt.engine.meta.Countdown;
 import takt.engine.meta.Scope;
 import takt.engine.plan.Start;
@@ -27,11 +30,28 @@ import takt.runtime.Step;
  * batch.
  */
 final class StretchRun {
-  /** What a lane made in one stage: a result for each step if it rebuilds anything, and bundles. */
-  private record Part(List<StageResult> results, List<Parcel> bundles) {
+  /**
+   * What a lane made in one round of a stage: a result for each step, if it ran any, and bundles.
+   *
+   * @param setAside bundles for the next stage's second round
+   * @param handedOut bundles for this stage's
+   */
+  private record Part(
+      boolean secondRound,
+      Map<Long, StageResult> results,
+      List<Parcel> bundles,
+      List<Parcel> setAside,
+      List<Parcel> handedOut) {
+    List<Parcel> allParcels() {
+      List<Parcel> all = new ArrayList<>(bundles);
+      all.addAll(setAside);
+      all.addAll(handedOut);
+      results.values().forEach(result -> all.addAll(result.allParcels()));
+      return all;
+    }
+
     void release() {
-      results.forEach(result -> Parcels.release(result.parcels()));
-      Parcels.release(bundles);
+      Parcels.release(allParcels());
     }
   }
 
@@ -46,6 +66,10 @@ final class StretchRun {
 
   private @Nullable List<Parcel> input = List.of();
   private int stagesDone;
+
+  /** Whether the stage under way has a second round to come. */
+  private boolean splits;
+
   private long sizeBytes;
 
   StretchRun(Replay replay, Start.Stretch stretch, List<Step> steps) {
@@ -88,21 +112,26 @@ final class StretchRun {
     }
     input = null;
     parts.add(new ArrayList<>());
-    Runnable one = Countdown.of(site.lanes.count(), () -> stageDone(stage));
+    runRound(stage, false, bundles);
+  }
+
+  private void runRound(int stage, boolean second, List<Parcel> bundles) {
+    Runnable one = Countdown.of(site.lanes.count(), () -> roundDone(stage));
     for (int i = 0; i < site.lanes.count(); i++) {
       int index = i;
       List<Parcel> its = bundles.stream().filter(b -> site.local(b.lane()) == index).toList();
-      List<Resend.Item> kept = keptShare(stage, index);
+      List<Resend.Item> kept = second ? List.of() : keptShare(stage, index);
+      List<Parcel> lent = new ArrayList<>(its);
+      kept.forEach(item -> lent.addAll(item.parcels()));
+      kept.forEach(item -> lent.addAll(item.setAside()));
       site.lanes.run(
           index,
           scope,
-          Stream.concat(its.stream(), kept.stream().flatMap(item -> item.parcels().stream()))
-              .toList(),
-          lane -> compute(lane, index, stage, its, kept),
+          lent,
+          lane -> compute(lane, index, stage, second, its, kept),
           part -> {
             parts.get(stage).add(part);
-            sizeBytes += Parcels.sizeBytes(part.bundles());
-            part.results().forEach(result -> sizeBytes += Parcels.sizeBytes(result.parcels()));
+            sizeBytes += Parcels.sizeBytes(part.allParcels());
             one.run();
           },
           Part::release);
@@ -122,37 +151,75 @@ final class StretchRun {
   }
 
   /** Runs on the lane's thread. */
-  private Part compute(Lane lane, int index, int stage, List<Parcel> input, List<Resend.Item> kept)
+  private Part compute(
+      Lane lane, int index, int stage, boolean second, List<Parcel> input, List<Resend.Item> kept)
       throws IOException {
     ByteBufAllocator allocator = scope.world().allocator();
-    List<StageResult> results = new ArrayList<>();
+    Map<Long, StageResult> results = new TreeMap<>();
     List<Parcel> lent = new ArrayList<>();
     Bundles bundles = new Bundles();
+    Bundles setAside = new Bundles();
+    Bundles handedOut = new Bundles();
     try {
       Map<Long, List<Parcel>> arrived = Bundles.open(input);
-      for (int i = 0; i < steps.size() && !replay.groups[index].isEmpty() && scope.isOpen(); i++) {
-        Step step = steps.get(i);
-        List<Position> cuts = stretch.batches().get(i).cuts();
+      for (Step step : second ? stepsOf(arrived.keySet()) : ownSteps(index)) {
+        if (!scope.isOpen()) {
+          break;
+        }
+        List<Parcel> its = arrived.getOrDefault(step.batch(), List.of());
         StageResult result =
-            stage == 0
-                ? lane.runFirst(step, sinks -> site.feeds[index].reread(cuts, sinks))
-                : lane.run(step, stage, arrived.getOrDefault(step.batch(), List.of()));
+            second ? lane.runSplit(step, stage, its) : runOwn(lane, index, stage, step, its);
         result.rows().release();
-        results.add(result);
-        lent.addAll(result.parcels());
+        results.put(step.batch(), result);
+        lent.addAll(result.allParcels());
         addForRebuilt(step.batch(), result.parcels(), bundles);
+        addAll(step.batch(), result.setAside(), setAside);
+        addAll(step.batch(), result.handedOut(), handedOut);
       }
       for (Resend.Item item : kept) {
         List<Parcel> sifted = lane.reroute(item.parcels(), replay.sifting);
         lent.addAll(sifted);
         addForRebuilt(item.batch(), sifted, bundles);
+        List<Parcel> aside = lane.rerouteAside(item.setAside());
+        lent.addAll(aside);
+        addAll(item.batch(), aside, setAside);
       }
-      Part part = new Part(results, bundles.pack(allocator));
-      results.forEach(result -> Parcels.retain(result.parcels()));
+      Part part =
+          new Part(
+              second,
+              results,
+              bundles.pack(allocator),
+              setAside.pack(allocator),
+              handedOut.pack(allocator));
+      results.values().forEach(result -> Parcels.retain(result.allParcels()));
       return part;
     } finally {
       Parcels.release(lent);
     }
+  }
+
+  private List<Step> ownSteps(int lane) {
+    return replay.groups[lane].isEmpty() ? List.of() : steps;
+  }
+
+  /** A helper that rebuilds nothing has no lineage, unless the job has a carry. */
+  private List<Step> stepsOf(Set<Long> batches) {
+    return steps.isEmpty()
+        ? batches.stream().sorted().map(b -> site.step(b, site.program.firstCarry())).toList()
+        : steps.stream().filter(step -> batches.contains(step.batch())).toList();
+  }
+
+  private StageResult runOwn(Lane lane, int index, int stage, Step step, List<Parcel> parcels)
+      throws IOException {
+    if (stage > 0) {
+      return lane.run(step, stage, parcels);
+    }
+    List<Position> cuts = stretch.batches().get(steps.indexOf(step)).cuts();
+    return lane.runFirst(step, sinks -> site.feeds[index].reread(cuts, sinks));
+  }
+
+  private static void addAll(long batch, List<Parcel> parcels, Bundles into) {
+    parcels.forEach(parcel -> into.add(parcel.lane(), batch, parcel.bytes()));
   }
 
   private void addForRebuilt(long batch, List<Parcel> parcels, Bundles into) {
@@ -164,7 +231,19 @@ final class StretchRun {
     }
   }
 
-  private void stageDone(int stage) {
+  private List<Parcel> bundles(int stage, Function<Part, List<Parcel>> kind) {
+    return parts.get(stage).stream().flatMap(part -> kind.apply(part).stream()).toList();
+  }
+
+  private void roundDone(int stage) {
+    if (splits) {
+      splits = false;
+      List<Parcel> aside = new ArrayList<>(bundles(stage - 1, Part::setAside));
+      aside.addAll(bundles(stage, Part::handedOut));
+      Shuffle.exchangeAside(
+          site.mail, lastBatch(), stage, aside, got -> runRound(stage, true, got.parcels()));
+      return;
+    }
     stagesDone++;
     if (isComputed()) {
       finish();
@@ -173,9 +252,11 @@ final class StretchRun {
           site.mail,
           lastBatch(),
           stage + 1,
-          parts.get(stage).stream().flatMap(part -> part.bundles().stream()).toList(),
+          bundles(stage, Part::bundles),
           0,
+          !bundles(stage, Part::setAside).isEmpty(),
           delivery -> {
+            splits = delivery.splits();
             input = delivery.parcels();
             replay.proceed();
           });
@@ -185,10 +266,10 @@ final class StretchRun {
 
   private void finish() {
     List<Replayed.Batch> shares = replay.resend.digests(stretch.firstBatch(), lastBatch());
-    for (int i = 0; i < steps.size() && replay.kept.groups.length > 0; i++) {
-      Kept.Batch made = made(i);
-      site.keep(replay.kept, steps.get(i), made);
-      shares.add(new Replayed.Batch(steps.get(i).batch(), made.digests()));
+    Map<Long, Made> made = made();
+    made.forEach((batch, its) -> shares.add(new Replayed.Batch(batch, its.digests())));
+    if (replay.kept.groups.length > 0) {
+      steps.forEach(step -> site.keep(replay.kept, step, requireNonNull(made.get(step.batch()))));
     }
     site.tree.gather(
         Keys.receipt(lastBatch()),
@@ -199,21 +280,17 @@ final class StretchRun {
     site.tree.expectNews();
   }
 
-  private Kept.Batch made(int step) {
-    List<List<Parcel>> parcels = new ArrayList<>();
-    long inputDigest = 0;
-    long[] work = new long[parts.size()];
-    for (int stage = 0; stage < work.length; stage++) {
-      parcels.add(new ArrayList<>());
+  /** By batch. */
+  private Map<Long, Made> made() {
+    Map<Long, Made> made = new TreeMap<>();
+    for (int stage = 0; stage < parts.size(); stage++) {
       for (Part part : parts.get(stage)) {
-        if (!part.results().isEmpty()) {
-          StageResult result = part.results().get(step);
-          parcels.get(stage).addAll(result.parcels());
-          inputDigest += result.inputDigest();
-          work[stage] += result.workDigest();
+        for (Map.Entry<Long, StageResult> result : part.results().entrySet()) {
+          made.computeIfAbsent(result.getKey(), batch -> new Made(parts.size()))
+              .add(stage, part.secondRound(), result.getValue());
         }
       }
     }
-    return new Kept.Batch(parcels, new Digests(inputDigest, work));
+    return made;
   }
 }

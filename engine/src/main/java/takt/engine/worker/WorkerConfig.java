@@ -1,6 +1,7 @@
 package takt.engine.worker;
 
 import takt.engine.plan.Machine;
+import takt.runtime.Splitting;
 
 /**
  * A worker's own settings.
@@ -9,8 +10,14 @@ import takt.engine.plan.Machine;
  * @param host workers with the same host fail together
  * @param lanes threads that compute, for each job
  * @param keptBytes the most that a job keeps of sent parcels, off the heap, for a quick recovery
+ * @param hotRecordsPerMs see {@link Splitting}
  */
-public record WorkerConfig(String id, String host, int lanes, long keptBytes, Machine machine) {
+public record WorkerConfig(
+    String id, String host, int lanes, long keptBytes, Machine machine, int hotRecordsPerMs) {
+  public WorkerConfig(String id, String host, int lanes, long keptBytes, Machine machine) {
+    this(id, host, lanes, keptBytes, machine, Splitting.USUAL_RECORDS_PER_MS);
+  }
+
   public WorkerConfig(String id, String host, int lanes, long keptBytes) {
     this(id, host, lanes, keptBytes, Machine.UNKNOWN);
   }

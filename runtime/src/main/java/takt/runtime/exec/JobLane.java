@@ -1,5 +1,7 @@
 package takt.runtime.exec;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
@@ -11,17 +13,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Source;
 import takt.runtime.Activity;
 import takt.runtime.Lane;
 import takt.runtime.Parcel;
 import takt.runtime.Routing;
+import takt.runtime.Splitting;
 import takt.runtime.StageResult;
 import takt.runtime.Step;
 import takt.runtime.codec.Words;
+import takt.runtime.scan.Handouts;
 import takt.runtime.shuffle.Inbox;
 import takt.runtime.shuffle.Router;
+import takt.runtime.shuffle.Router.Diversion;
 import takt.runtime.state.LaneState;
 
 /** Runs a plan on one thread. */
@@ -35,10 +41,20 @@ public final class JobLane implements Lane {
   /** That of the last batch that was begun. */
   Input input = sinks -> {};
 
+  Splitting splitting = Splitting.NEVER;
+
+  /** The parts of all partitions, and of all key groups, that are this lane's. */
+  private double partOfSource;
+
+  private double partOfKeys;
+
   private final Plan plan;
   private final LongSupplier nanoClock;
   private final Router router;
   private final List<List<Stage>> phases = new ArrayList<>();
+
+  /** By depth, the second rounds of the stages that can split hot keys. */
+  private final Map<Integer, Stage> secondRounds = new HashMap<>();
 
   /** Parcels that wait until the stage before their own has run here. */
   private final Map<Address, List<Parcel>> held = new HashMap<>();
@@ -75,6 +91,7 @@ public final class JobLane implements Lane {
       }
       phases.add(stages);
     }
+    secondRounds.putAll(SecondRounds.open(this, plan, phases.get(Feedback.SOURCE_PHASE)));
     Stage first = phases.get(Feedback.SOURCE_PHASE).get(0);
     sourceFeed = new SourceFeed(first, plan.source().apply(first), source, plan.inputType());
   }
@@ -88,6 +105,24 @@ public final class JobLane implements Lane {
     // An abandoned replay leaves parcels of batches that no undo reaches.
     releaseHeld(address -> true);
     state.assign(groups, replaying);
+    splitting = Splitting.NEVER;
+  }
+
+  @Override
+  public void allow(Splitting how) {
+    splitting = how;
+    BitSet groups = state.groups();
+    long partitions =
+        IntStream.range(0, how.partitions())
+            .filter(partition -> groups.get(Routing.groupOfPartition(partition, state.keyGroups())))
+            .count();
+    partOfSource = (double) partitions / Math.max(1, how.partitions());
+    partOfKeys = (double) groups.cardinality() / state.keyGroups();
+  }
+
+  /** The part of a stage's records that this lane is likely to get. */
+  double partOfRecords(int stage) {
+    return stage == 0 ? partOfSource : partOfKeys;
   }
 
   @Override
@@ -106,27 +141,39 @@ public final class JobLane implements Lane {
     if (!reads) {
       state.maybeDropLoadStores(step.batch() - Carries.iteration(step.carry()), step.batch());
     }
-    return runStage(step, 0, reads ? () -> feed.read(input) : () -> {}, List.of());
+    return runStage(stageOf(step, 0), step, reads ? () -> feed.read(input) : () -> {}, List.of());
   }
 
   @Override
   public StageResult run(Step step, int stage, List<Parcel> parcels) {
+    return runLater(stageOf(step, stage), step, parcels);
+  }
+
+  @Override
+  public StageResult runSplit(Step step, int stage, List<Parcel> parcels) {
+    return runLater(requireNonNull(secondRounds.get(stage)), step, parcels);
+  }
+
+  private Stage stageOf(Step step, int stage) {
+    return phases.get(plan.feedback().phase(step.carry())).get(stage);
+  }
+
+  private StageResult runLater(Stage stage, Step step, List<Parcel> parcels) {
     try {
-      return runStage(step, stage, () -> {}, parcels);
+      return runStage(stage, step, () -> {}, parcels);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private StageResult runStage(Step step, int stage, Stage.Feed feed, List<Parcel> parcels)
+  private StageResult runStage(Stage stage, Step step, Stage.Feed feed, List<Parcel> parcels)
       throws IOException {
     // What failed before may have left records there.
     router.clear();
     routedTo = null;
     try {
-      Stage its = phases.get(plan.feedback().phase(step.carry())).get(stage);
-      running = its;
-      return its.run(step, feed, parcels);
+      running = stage;
+      return stage.run(step, feed, parcels);
     } catch (Throwable failure) {
       releaseHeld(address -> address.batch() == step.batch());
       throw failure;
@@ -142,13 +189,13 @@ public final class JobLane implements Lane {
   }
 
   /** Returns the records' digest. */
-  long send(long batch, int stage, Words records) {
+  long send(long batch, int stage, Words records, Diversion diversion) {
     Address address = new Address(batch, stage);
     if (router.isFull() || !address.equals(routedTo)) {
       flushRouter();
     }
     routedTo = address;
-    return router.add(records, routing);
+    return router.add(records, routing, diversion);
   }
 
   void flushRouter() {
@@ -161,6 +208,25 @@ public final class JobLane implements Lane {
   List<Parcel> takeParcels(long batch, int stage) {
     List<Parcel> parcels = held.remove(new Address(batch, stage));
     return parcels == null ? new ArrayList<>() : parcels;
+  }
+
+  /** Takes out the parcels of diverted records, and gives them their true lanes. */
+  List<Parcel> removeDiverted(List<Parcel> parcels) {
+    int raised = routing.lanes();
+    List<Parcel> diverted = new ArrayList<>();
+    for (Parcel parcel : parcels) {
+      if (parcel.lane() >= raised) {
+        diverted.add(new Parcel(parcel.lane() - raised, parcel.bytes()));
+      }
+    }
+    if (!diverted.isEmpty()) {
+      parcels.removeIf(parcel -> parcel.lane() >= raised);
+    }
+    return diverted;
+  }
+
+  Diversion toHelpers(int below) {
+    return Handouts.toHelpers(splitting.helpers(), below);
   }
 
   private void releaseHeld(Predicate<Address> which) {
@@ -179,7 +245,12 @@ public final class JobLane implements Lane {
 
   @Override
   public List<Parcel> reroute(List<Parcel> kept, Routing by) {
-    return router.reroute(kept, by);
+    return router.reroute(kept, by, Diversion.NONE);
+  }
+
+  @Override
+  public List<Parcel> rerouteAside(List<Parcel> kept) {
+    return removeDiverted(router.reroute(kept, routing, toHelpers(0)));
   }
 
   @Override
@@ -248,6 +319,7 @@ public final class JobLane implements Lane {
   public void close() {
     releaseHeld(address -> true);
     phases.clear();
+    secondRounds.clear();
     sourceFeed = null;
     state = new LaneState(state.keyGroups(), allocator);
     inbox = new Inbox(plan.edges());

@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.function.Function;
 import takt.api.connector.Semantics;
 import takt.runtime.rows.Output;
+import takt.runtime.scan.Splittable;
 import takt.runtime.shuffle.Edge;
 import takt.runtime.state.StoreShape;
 
@@ -13,6 +14,7 @@ import takt.runtime.state.StoreShape;
  *
  * @param source makes the steps that follow the source, in stage 0 of phase 0
  * @param phases a batch runs the stages of one phase; a stage is a list of operators
+ * @param splittable the scans whose hot keys may be split
  * @param outputs the job's own, without {@code rejects}
  * @param classes the context class loader of the job's code
  */
@@ -22,6 +24,7 @@ public record Plan(
     Function<Stage, SourceLoop> source,
     List<List<List<Operator>>> phases,
     Edge[] edges,
+    List<Splittable> splittable,
     List<Setting<?>> settings,
     List<StoreShape> stores,
     List<Output> outputs,

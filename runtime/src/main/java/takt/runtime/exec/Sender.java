@@ -20,6 +20,7 @@ public class Sender {
 
   /** Writes to a tape that does not go straight to the shuffle. */
   public Sender(Stage stage, Edge edge, Tape tape) {
+    stage.willSendTo(edge.stage());
     this.frame = stage.frame;
     this.tape = tape;
     this.edge = edge.id();

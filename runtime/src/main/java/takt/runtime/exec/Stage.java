@@ -29,8 +29,11 @@ import takt.runtime.codec.Type;
 import takt.runtime.codec.Words;
 import takt.runtime.rows.Output;
 import takt.runtime.rows.RowWriter;
+import takt.runtime.scan.Handouts;
+import takt.runtime.scan.Splitter;
 import takt.runtime.shuffle.Arrivals;
 import takt.runtime.shuffle.Inbox;
+import takt.runtime.shuffle.Router.Diversion;
 import takt.runtime.state.LaneState;
 
 /** One lane's instance of a stage: its tasks, and what they have made so far in the batch. */
@@ -68,12 +71,22 @@ public final class Stage {
   private final List<Runnable> resets = new ArrayList<>();
   private final List<Runnable> endings = new ArrayList<>();
   private final List<Supplier<byte[]>> partials = new ArrayList<>();
+  private final Words splitKeys = new Words();
   private long busyNanos;
+
+  /** Whether it sends records past the next stage. */
+  boolean skipsStage;
+
+  /** Present if the next stage can split hot keys. */
+  @Nullable Splitter splitter;
 
   /** One for each operator, if the job has any gate in this stage or an earlier one. */
   private final List<Gate> entrances = new ArrayList<>();
 
   private @Nullable Gate entrance;
+
+  /** A second round has other gates than its stage, and so numbers them apart. */
+  int firstGate;
 
   /** The name of the operator that has the current record. */
   private String running = "";
@@ -132,8 +145,33 @@ public final class Stage {
 
   /** The tape of records for a later stage. */
   public Tape outbox(int stage) {
-    return outboxes.computeIfAbsent(
-        stage, to -> tape(words -> addWork(lane.send(frame.batch(), to, words))));
+    return outboxes.computeIfAbsent(stage, to -> tape(words -> send(to, words)));
+  }
+
+  private void send(int stage, Words records) {
+    Splitter hot = stage == depth + 1 ? splitter : null;
+    addWork(lane.send(frame.batch(), stage, records, hot == null ? Diversion.NONE : hot));
+    if (hot != null) {
+      sendUndigested(stage, hot.sums);
+    }
+  }
+
+  /** Sends records to this stage's second round. See {@link Handouts#toHelpers}. */
+  public void handOut(Words records, int below) {
+    lane.send(frame.batch(), depth, records, lane.toHelpers(below));
+  }
+
+  /** See {@link StageResult#splitKeys}. */
+  public void noteSplit(long key) {
+    splitKeys.add(key);
+  }
+
+  public long[] givenSplitKeys() {
+    return lane.splitting.given();
+  }
+
+  void willSendTo(int stage) {
+    skipsStage |= stage > depth + 1;
   }
 
   /** Adds a tape of records laid out for a {@link RowWriter}. */
@@ -167,7 +205,7 @@ public final class Stage {
 
   /** Sends records that depend on the placement, and so must stay out of the work digest. */
   public void sendUndigested(int stage, Words records) {
-    lane.send(frame.batch(), stage, records);
+    lane.send(frame.batch(), stage, records, Diversion.NONE);
   }
 
   /** Adds a tape that takes one word for each record that came after its window had closed. */
@@ -302,8 +340,13 @@ public final class Stage {
     byte[] part = partial(step);
     lane.flushRouter();
     busyNanos += lane.nanoTime() - startNanos;
+    List<Parcel> made = lane.takeParcels(step.batch(), depth + 1);
+    List<Parcel> setAside = lane.removeDiverted(made);
     return new StageResult(
-        lane.takeParcels(step.batch(), depth + 1),
+        made,
+        setAside,
+        lane.removeDiverted(lane.takeParcels(step.batch(), depth)),
+        Arrays.copyOf(splitKeys.array, splitKeys.size),
         rows.take(lane.allocator),
         records,
         rejects,
@@ -332,7 +375,8 @@ public final class Stage {
     for (int i = 0; i < frame.gates.size(); i++) {
       Gate gate = frame.gates.get(i);
       if (gate.passed > 0) {
-        tallies.add(new Errors.Tally(depth << Short.SIZE | i, gate.passed, gate.struck));
+        tallies.add(
+            new Errors.Tally(depth << Short.SIZE | (firstGate + i), gate.passed, gate.struck));
       }
     }
     return tallies;
@@ -348,9 +392,14 @@ public final class Stage {
 
   private void begin(Step step) {
     frame.begin(step);
+    if (splitter != null) {
+      splitter.frame.begin(step);
+      splitter.begin(lane.splitting, lane.partOfRecords(depth));
+    }
     tapes.forEach(Tape::discard);
     resets.forEach(Runnable::run);
     rows.clear();
+    splitKeys.clear();
     records = 0;
     rejects = 0;
     errors = Errors.NONE;

@@ -26,8 +26,8 @@ public abstract class StateCell implements State<Object> {
   static final int BROKEN = 3;
 
   final KeyedStore store;
-  final Words pending = new Words();
-  int address;
+  public final Words pending = new Words();
+  public int address;
   int change;
 
   private Function<CollectionSpec, @Nullable Object> collections = spec -> null;

@@ -34,6 +34,7 @@ import takt.runtime.exec.SourceLoop;
 import takt.runtime.exec.Stage;
 import takt.runtime.exec.Template;
 import takt.runtime.rows.Output;
+import takt.runtime.scan.Splittable;
 import takt.runtime.shuffle.Edge;
 import takt.runtime.shuffle.Envelope;
 import takt.runtime.state.StoreShape;
@@ -57,6 +58,7 @@ public final class Definition implements Pipeline {
 
   final Semantics semantics;
   final Codecs codecs = new Codecs();
+  final List<Scanning> scans = new ArrayList<>();
   private final List<List<List<Operator>>> phases = new ArrayList<>();
   private final List<Edge> edges = new ArrayList<>();
   private final List<Setting<?>> settings = new ArrayList<>();
@@ -225,6 +227,8 @@ public final class Definition implements Pipeline {
       throw new IllegalArgumentException("The job has no input; call Pipeline.source");
     }
     lastSteps.forEach(Runnable::run);
+    List<Splittable> splittable =
+        scans.stream().map(Scanning::finish).map(Splittable::new).toList();
     finished = true;
     var loop = new Template<>(SourceLoop.class, DecodingLoop.class);
     Plan plan =
@@ -234,6 +238,7 @@ public final class Definition implements Pipeline {
             stage -> loop.make(stage, input.open(stage)),
             phases,
             edges.toArray(Edge[]::new),
+            feedback.iterates() ? List.of() : splittable,
             settings,
             stores,
             outputs,

@@ -12,6 +12,7 @@ import takt.api.ConnectedStreams;
 import takt.api.KeyedStream;
 import takt.api.StateSpec;
 import takt.api.Stream;
+import takt.api.Tally;
 import takt.api.Timer;
 import takt.api.WindowedStream;
 import takt.api.Windows;
@@ -79,6 +80,21 @@ record KeyedFlow<K, T>(
     Flow<R> next = new Flow<>(input.job, type, input.phase, input.stage + 1, input.repeats);
     var step = Flow.copy(KeyedMapStep.class);
     addStateful(state, (lane, cell) -> step.make(function, cell, lane.frame, next.open(lane)));
+    return next;
+  }
+
+  @Override
+  public <S, R> Stream<R> scan(
+      StateSpec<S> state,
+      Tally<? super T, S> tally,
+      Class<R> type,
+      BiFunction<? super T, ? super S, ? extends R> result) {
+    Definition.require(
+        collections.isEmpty(),
+        "The scan '%s' cannot use lists or maps; they go with map, flatMap or process",
+        state.name());
+    Flow<R> next = new Flow<>(input.job, type, input.phase, input.stage + 1, input.repeats);
+    input.job.scans.add(new Scanning(this, state, tally, result, next));
     return next;
   }
 

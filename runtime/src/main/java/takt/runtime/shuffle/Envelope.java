@@ -1,5 +1,6 @@
 package takt.runtime.shuffle;
 
+import java.util.Arrays;
 import takt.runtime.DamagedDataException;
 
 /**
@@ -45,6 +46,24 @@ public final class Envelope {
 
   public static int words(long header) {
     return (int) header & 0xFFFFFF;
+  }
+
+  /** Orders the records that start at two places by (partition, offset, path, edge). */
+  public static int compare(long[] words, int a, long[] others, int b) {
+    long headerA = words[a + 1];
+    long headerB = others[b + 1];
+    if (partition(headerA) != partition(headerB)) {
+      return partition(headerA) - partition(headerB);
+    }
+    if (words[a] != others[b]) {
+      return Long.compare(words[a], others[b]);
+    }
+    int pathA = a + HEADER_WORDS;
+    int pathB = b + HEADER_WORDS;
+    int byPath =
+        Arrays.compare(
+            words, pathA, pathA + pathWords(headerA), others, pathB, pathB + pathWords(headerB));
+    return byPath != 0 ? byPath : edge(headerA) - edge(headerB);
   }
 
   /** Whether two headers differ at most in the partition. */

@@ -165,7 +165,7 @@ final class OriginSorter {
     int middle = (from + to) >>> 1;
     mergeSort(words, starts, from, middle);
     mergeSort(words, starts, middle, to);
-    if (compare(words, starts[middle - 1], starts[middle]) <= 0) {
+    if (Envelope.compare(words, starts[middle - 1], words, starts[middle]) <= 0) {
       return;
     }
     long[] left = spare.array;
@@ -174,26 +174,10 @@ final class OriginSorter {
     }
     int right = middle;
     for (int i = from, out = from; i < middle; out++) {
-      boolean takeRight = right < to && compare(words, starts[right], (int) left[i]) < 0;
+      boolean takeRight =
+          right < to && Envelope.compare(words, starts[right], words, (int) left[i]) < 0;
       starts[out] = takeRight ? starts[right++] : (int) left[i++];
     }
-  }
-
-  private static int compare(long[] words, int a, int b) {
-    long headerA = words[a + 1];
-    long headerB = words[b + 1];
-    if (Envelope.partition(headerA) != Envelope.partition(headerB)) {
-      return Envelope.partition(headerA) - Envelope.partition(headerB);
-    }
-    if (words[a] != words[b]) {
-      return Long.compare(words[a], words[b]);
-    }
-    int pathA = a + Envelope.HEADER_WORDS;
-    int pathB = b + Envelope.HEADER_WORDS;
-    int endA = pathA + Envelope.pathWords(headerA);
-    int byPath =
-        Arrays.compare(words, pathA, endA, words, pathB, pathB + Envelope.pathWords(headerB));
-    return byPath != 0 ? byPath : Envelope.edge(headerA) - Envelope.edge(headerB);
   }
 
   private static int bits(long value) {

@@ -20,6 +20,20 @@ import takt.runtime.codec.Words;
 public final class Router {
   private static final int JOINED_WORDS = 1 << 15;
 
+  /** Sends some records to other lanes than their keys'. */
+  public interface Diversion {
+    Diversion NONE = (words, starts, keyHashes, count, to) -> false;
+
+    /** Returns whether it may have diverted any. */
+    boolean divert(long[] words, int[] starts, long[] keyHashes, int count, Aside to);
+  }
+
+  /** Takes the records that are diverted. */
+  public interface Aside {
+    /** Their parcels name the lane raised by {@link Routing#lanes}, and hold no other records. */
+    void put(int record, int lane);
+  }
+
   private final Edge[] edges;
   private final Outbox outbox;
   private final SheetReader reader = new SheetReader();
@@ -43,7 +57,7 @@ public final class Router {
    * Does {@link takt.runtime.Lane#reroute}. Sheets that follow each other in order are joined,
    * since splitting each alone would leave too few records to be worth a sheet.
    */
-  public List<Parcel> reroute(List<Parcel> kept, Routing routing) {
+  public List<Parcel> reroute(List<Parcel> kept, Routing routing, Diversion diversion) {
     List<ByteBuf> sheets = new ArrayList<>();
     kept.stream()
         .sorted(Comparator.comparingInt(Parcel::lane))
@@ -54,7 +68,7 @@ public final class Router {
     for (ByteBuf sheet : sheets) {
       reader.open(sheet);
       if (rerouted.size >= JOINED_WORDS || reader.nextOrigin().compareTo(last) < 0) {
-        add(rerouted, routing);
+        add(rerouted, routing, diversion);
         rerouted.clear();
       }
       int start = rerouted.size;
@@ -62,7 +76,7 @@ public final class Router {
       int end = tightCheck(rerouted, start);
       last = Origin.of(rerouted.array[end], rerouted.array[end + 1]);
     }
-    add(rerouted, routing);
+    add(rerouted, routing, diversion);
     List<Parcel> parcels = new ArrayList<>();
     flush(parcels);
     return parcels;
@@ -94,7 +108,7 @@ public final class Router {
   }
 
   /** Takes records, and returns the digest of all, wherever they go. */
-  public long add(Words records, Routing routing) {
+  public long add(Words records, Routing routing, Diversion diversion) {
     if (records.size == 0) {
       return 0;
     }
@@ -109,7 +123,10 @@ public final class Router {
     }
     tightFindLanes(routing.laneOfGroup());
     long digest = WordLoops.of(commonLength).tightSum(hashes, words, starts, count, records.size);
-    byLane.sort(lanes, starts, count, routing.lanes() + 1);
+    int limit = routing.lanes() + 1;
+    boolean diverted =
+        diversion.divert(words, starts, hashes, count, (i, lane) -> lanes[i] = limit + lane);
+    byLane.sort(lanes, starts, count, diverted ? 2 * limit : limit);
     outbox.writer.begin(records.size, byLane.size(), commonLength, inOrder);
     for (int i = 1 - Math.min(1, byLane.key(0)); i < byLane.size(); i++) {
       outbox.add(byLane.key(i) - 1, words, byLane.numbers(), byLane.start(i), byLane.end(i));

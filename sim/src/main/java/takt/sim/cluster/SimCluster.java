@@ -67,8 +67,10 @@ public final class SimCluster {
     return node;
   }
 
-  public Node addWorker(String host, int lanes, long keptBytes, Machine machine) {
-    WorkerConfig config = new WorkerConfig("w" + workers.size(), host, lanes, keptBytes, machine);
+  public Node addWorker(
+      String host, int lanes, long keptBytes, Machine machine, int hotRecordsPerMs) {
+    WorkerConfig config =
+        new WorkerConfig("w" + workers.size(), host, lanes, keptBytes, machine, hotRecordsPerMs);
     Node node =
         add(
             config.id(),

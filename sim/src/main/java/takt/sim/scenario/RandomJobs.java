@@ -12,6 +12,7 @@ import takt.sim.input.SimLog;
 import takt.sim.input.Traffic;
 import takt.sim.workload.Fraud;
 import takt.sim.workload.Refit;
+import takt.sim.workload.Tallies;
 import takt.sim.workload.Timed;
 import takt.sim.workload.Words;
 import takt.sim.workload.Workload;
@@ -43,7 +44,8 @@ final class RandomJobs {
         switch (random.nextInt(6)) {
           case 0 -> new Refit(Pick.of(random, 3, 40, large ? 40 : 300), Pick.of(random, 1, 7));
           case 1 -> new Timed(Pick.of(random, 5L, 300L), Pick.of(random, 300L, 2_000L));
-          case 2, 3 -> new Fraud(Pick.of(random, 20, 2_000));
+          case 2 -> new Fraud(Pick.of(random, 20, 2_000));
+          case 3 -> new Tallies(Pick.of(random, 3, 30));
           default -> new Words(Pick.of(random, 30L, 3_000L), Pick.of(random, 300L, 5_000L));
         };
     long intervalMs = intervalMs(workload);

@@ -3,6 +3,7 @@ package takt.sim.scenario;
 import java.util.BitSet;
 import java.util.random.RandomGenerator;
 import takt.engine.plan.Machine;
+import takt.runtime.Splitting;
 
 /**
  * A cluster's hardware and settings.
@@ -17,22 +18,32 @@ public record Shape(
     int coordinators,
     int copies,
     long keptBytes,
-    Machine machine) {
+    Machine machine,
+    int hotRecordsPerMs) {
   private static final long AMPLE_BYTES = 256 << 20;
 
   private static final Machine TWO_CORES = new Machine(BitSet.valueOf(new long[] {0b11}), 1L << 30);
 
   /** One-core machines with all defaults. */
   public static Shape of(int workers) {
-    return new Shape(workers, 1, 1, 2, 3, AMPLE_BYTES, Machine.UNKNOWN);
+    return new Shape(
+        workers, 1, 1, 2, 3, AMPLE_BYTES, Machine.UNKNOWN, Splitting.USUAL_RECORDS_PER_MS);
   }
 
   public Shape onHostsOf(int perHost) {
-    return new Shape(workers, perHost, lanes, coordinators, copies, keptBytes, machine);
+    return new Shape(
+        workers, perHost, lanes, coordinators, copies, keptBytes, machine, hotRecordsPerMs);
   }
 
   public Shape on(Machine each) {
-    return new Shape(workers, workersPerHost, lanes, coordinators, copies, keptBytes, each);
+    return new Shape(
+        workers, workersPerHost, lanes, coordinators, copies, keptBytes, each, hotRecordsPerMs);
+  }
+
+  /** Simulated jobs have too few records for any key to be hot by the usual measure. */
+  public Shape splittingEagerly() {
+    return new Shape(
+        workers, workersPerHost, lanes, coordinators, copies, keptBytes, machine, Splitting.EAGER);
   }
 
   static Shape random(RandomGenerator random, int workers) {
@@ -43,6 +54,7 @@ public record Shape(
         Pick.of(random, 1, 2, 2, 2, 3),
         Pick.of(random, 1, 2, 3, 3, 3),
         Pick.of(random, AMPLE_BYTES, AMPLE_BYTES, AMPLE_BYTES, 20_000L, 2_000L),
-        Pick.of(random, Machine.UNKNOWN, Machine.UNKNOWN, TWO_CORES));
+        Pick.of(random, Machine.UNKNOWN, Machine.UNKNOWN, TWO_CORES),
+        Splitting.EAGER);
   }
 }

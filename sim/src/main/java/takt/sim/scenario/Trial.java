@@ -84,7 +84,8 @@ public final class Trial {
         "h" + index / shape.workersPerHost(),
         1 + index % shape.lanes(),
         shape.keptBytes(),
-        shape.machine());
+        shape.machine(),
+        shape.hotRecordsPerMs());
   }
 
   /** Has a user submit a job, and a reader follow it. */

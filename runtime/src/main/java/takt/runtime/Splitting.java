@@ -1,0 +1,50 @@
+package takt.runtime;
+
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * Lets a lane split the hot keys of a {@link takt.api.KeyedStream#scan}. All lanes that run a batch
+ * need the same helpers. See {@link Lane#runSplit} for what the caller must do in return.
+ *
+ * @param helpers the lanes that take shares of a hot key's records
+ * @param partitions how many the source has; not needed for {@link #EAGER}
+ * @param hotRecordsPerMs the rate from which a key may be split, or {@link #EAGER}
+ * @param given {@linkplain StageResult#splitKeys keys} that are split whatever their rate
+ */
+public record Splitting(int[] helpers, int partitions, int hotRecordsPerMs, long[] given) {
+  /**
+   * About a quarter of what a core can do. Below it, the second shuffle costs more than it saves.
+   */
+  public static final int USUAL_RECORDS_PER_MS = 800;
+
+  /** Splits any key that a sender sees twice, for tests. */
+  public static final int EAGER = 0;
+
+  private static final int NO_RATE = -1;
+
+  public static final Splitting NEVER = exactly(new int[0], new long[0]);
+
+  /**
+   * Splits the keys that a batch once split and no others, so that each lane makes the same rows.
+   */
+  public static Splitting exactly(int[] helpers, long[] splitKeys) {
+    return new Splitting(helpers, 0, NO_RATE, splitKeys);
+  }
+
+  /** Whether senders look for hot keys. */
+  public boolean seeksHotKeys() {
+    return helpers.length > 1 && hotRecordsPerMs != NO_RATE;
+  }
+
+  public static Splitting over(Routing routing, int partitions, int hotRecordsPerMs) {
+    return new Splitting(helpersIn(routing), partitions, hotRecordsPerMs, new long[0]);
+  }
+
+  /** Every lane that has a key group helps. */
+  public static int[] helpersIn(Routing routing) {
+    BitSet lanes = new BitSet();
+    Arrays.stream(routing.laneOfGroup()).forEach(lanes::set);
+    return lanes.stream().toArray();
+  }
+}

@@ -1,0 +1,93 @@
+package takt.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import takt.engine.job.Settings.Shuffling;
+import takt.sim.cluster.Node;
+import takt.sim.input.Traffic;
+import takt.sim.scenario.Runs.Run;
+import takt.sim.workload.Fraud;
+import takt.sim.workload.Tallies;
+import takt.sim.workload.Workload;
+import takt.sim.world.SimDisk;
+import takt.sim.world.Simulation;
+
+/** Every run is held to its plain loop. A fraud job with nine cards has one merchant. */
+class SplitKeysTest {
+  private static final Traffic TRAFFIC = Traffic.steady(40, 100, 3);
+
+  private static Trial eagerCluster(int workers) {
+    return new Trial(new Simulation(1), Shape.of(workers).splittingEagerly());
+  }
+
+  private static Run run(Trial trial, Workload workload, Shuffling shuffling) {
+    return Runs.paced(trial, workload, TRAFFIC, Runs.settings(50, 3_000, shuffling));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+  void aLossReplaysOnlyTheLostGroupsAndThoseBesideTheSplitKey(int victim) {
+    Trial trial = eagerCluster(8);
+    BitSet all = new BitSet();
+    BitSet replayed = new BitSet();
+    List<Integer> helped = new ArrayList<>();
+    Spy.onLanes(
+        trial,
+        (call, args) -> {
+          if (call.equals("assign")) {
+            ((Boolean) args[2] ? replayed : all).or((BitSet) args[0]);
+          } else if (call.equals("runSplit")) {
+            helped.add((Integer) args[1]);
+          }
+          return true;
+        });
+    Run run = run(trial, new Fraud(9), Shuffling.DIRECT).until(55);
+    replayed.clear();
+    trial.cluster().workers().get(victim).machine().kill();
+    run.finish();
+    assertThat(helped).containsOnly(2);
+    assertThat(replayed.cardinality()).isBetween(1, all.cardinality() / 4);
+  }
+
+  @Test
+  void scansInARowSurviveTwoLossesBeforeACheckpointInAGrid() {
+    Trial trial = eagerCluster(12);
+    Run run = run(trial, new Tallies(2), Shuffling.GRID).until(35);
+    trial.cluster().workers().get(3).machine().kill();
+    run.until(45);
+    trial.cluster().workers().get(8).machine().kill();
+    run.finish();
+    assertThat(run.ledger().head().ended()).isTrue();
+  }
+
+  /** Some blocks are the first ones and some are made again, so each must have the same rows. */
+  @Test
+  void lostBlocksAreMadeAgainWithTheRowsThatTheirHelpersMade() {
+    Trial trial = eagerCluster(7);
+    Run run = run(trial, new Tallies(3), Shuffling.DIRECT).finish();
+    List<Node> workers = trial.cluster().workers();
+    workers.forEach(worker -> worker.machine().kill());
+    for (Node worker : workers.subList(0, 5)) {
+      SimDisk disk = worker.machine().disk();
+      disk.names().stream().filter(name -> name.contains("OUTPUT")).forEach(disk::lose);
+    }
+    workers.forEach(Node::start);
+    trial.readAll(run.owner());
+    assertThat(run.manifests()).anyMatch(manifest -> manifest.splitKeys().length > 1);
+  }
+
+  @Test
+  void aJobWithoutAHotKeyHasNoSecondRound() {
+    Trial trial = Runs.cluster(1, 4);
+    List<String> calls = new ArrayList<>();
+    Spy.onLanes(trial, (call, args) -> calls.add(call));
+    run(trial, new Fraud(9), Shuffling.DIRECT).finish();
+    assertThat(calls).contains("run").doesNotContain("runSplit");
+  }
+}
