@@ -103,7 +103,10 @@ public final class Api {
   public record Upgrade(
       @Nullable String job, @Nullable Map<String, String> options, byte @Nullable [] jar) {}
 
-  /** Changes how long a job's output is kept. */
+  /** The value of a file parameter. */
+public record ParameterFile(byte @Nullable [] file) {}
+
+/** Changes how long a job's output is kept. */
   public record Retain(@Nullable Long retainMs) {}
 
   /** Names the refit whose weights a job is to score with. */

@@ -1,5 +1,6 @@
 package takt.client;
 
+import takt.engine.job.StoredFile;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -40,23 +41,16 @@ public final class Exporter {
     requireFree(target);
     Path parent = PrivateFiles.createFolder(target.resolveSibling(""));
     Path draft = Files.createTempDirectory(parent, ".takt-export-");
-    List<Path> files =
-        Stream.of(ExportFolder.DESCRIPTION, ExportFolder.STATE, ExportFolder.JAR)
-            .map(draft::resolve)
-            .toList();
+    
     try {
       Export export = writeLatest(client, job, draft, notices);
-      for (Path file : files) {
-        if (Files.exists(file)) {
-          PrivateFiles.sync(file);
-        }
-      }
+      for (Path file : list(draft)) { PrivateFiles.sync(file); }
       PrivateFiles.sync(draft);
       Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
       PrivateFiles.sync(parent);
       return export;
     } finally {
-      for (Path file : files) {
+      for (Path file : list(draft)) {
         Files.deleteIfExists(file);
       }
       Files.deleteIfExists(draft);
@@ -134,13 +128,27 @@ public final class Exporter {
             head.firstIteration(),
             last.cuts(),
             last.carry(),
-            Parameter.neededFrom(job.parameters(), batch + 1),
+            writeFiles(history, Parameter.neededFrom(job.parameters(), batch + 1), draft),
             chunks);
     Files.write(draft.resolve(ExportFolder.DESCRIPTION), Export.FORMAT.encode(export));
     return export;
   }
 
-  private static void requireCheckpoint(JobRecord job, Head head) {
+  /** Of a file parameter, only the latest value goes along. */
+ private static List<Parameter> writeFiles(History history, List<Parameter> needed, Path draft) throws IOException {
+ List<Parameter> exported = new ArrayList<>(needed);
+ exported.removeIf(each -> StoredFile.isReference(each.json()));
+ for (var latest : Parameter.valuesAt(needed, Long.MAX_VALUE).entrySet()) {
+   if (StoredFile.isReference(latest.getValue())) {
+     byte[] file = history.file(latest.getValue());
+     Files.write(draft.resolve(ExportFolder.fileName(latest.getKey())), file);
+     exported.add(new Parameter(latest.getKey(), ExportFolder.reference(file), 0)); } }
+ return exported; }
+
+ private static List<Path> list(Path folder) throws IOException {
+ try (Stream<Path> files = Files.exists(folder) ? Files.list(folder) : Stream.empty()) { return files.toList(); } }
+
+ private static void requireCheckpoint(JobRecord job, Head head) {
     long batch = head.checkpoint().batch();
     String name = "job '" + job.spec().name() + "'";
     if (job.state() == JobState.IMPORTING) {

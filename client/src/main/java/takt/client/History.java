@@ -1,5 +1,6 @@
 package takt.client;
 
+import takt.engine.job.StoredFile;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -117,7 +118,14 @@ public final class History implements AutoCloseable {
     return await(done, "the job's jar", now -> true);
   }
 
-  public void readCheckpoint(List<Checkpoint.Layer> layers, ChunkSink into) throws IOException {
+  /** The value of a file parameter. */
+ public byte[] file(String reference) {
+ CompletableFuture<byte[]> done = new CompletableFuture<>();
+ List<BlockRef> pieces = StoredFile.of(reference).blocks();
+ scope.execute(() -> new JarBlocks(scope, blocks).fetch(pieces, done::complete));
+ return await(done, "a parameter's file", now -> true); }
+
+ public void readCheckpoint(List<Checkpoint.Layer> layers, ChunkSink into) throws IOException {
     read(chunks(layers), into);
   }
 

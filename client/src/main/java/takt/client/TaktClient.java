@@ -196,7 +196,8 @@ public final class TaktClient implements AutoCloseable {
     try (History history = history(submission.name(), notices)) {
       history.storeCheckpoint(from);
     }
-    act(submission.name(), "imported", "", job -> job.state() != JobState.IMPORTING);
+    for (Parameter file : from.files()) { setFile(submission.name(), file.name(), from.read(file)); }
+act(submission.name(), "imported", "", job -> job.state() != JobState.IMPORTING);
   }
 
   /**
@@ -299,7 +300,13 @@ public final class TaktClient implements AutoCloseable {
     return LeaderLink.parse(answer, Api.Applied.class).fromBatch();
   }
 
-  /** Has a worker hand over its work and its copies, and returns once it may be shut down. */
+  /** Like {@link #setParameter}, for a file parameter. */
+ public long setFile(String name, String parameter, byte[] file) {
+ String path = jobPath(name) + "/parameters/" + encode(parameter) + "/file";
+ String answer = link().send("PUT", path, Json.text(new Api.ParameterFile(file)), Optional::empty);
+ return LeaderLink.parse(answer, Api.Applied.class).fromBatch(); }
+
+ /** Has a worker hand over its work and its copies, and returns once it may be shut down. */
   public void retire(String worker) {
     change(
         "POST",

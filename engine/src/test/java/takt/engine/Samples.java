@@ -1,5 +1,6 @@
 package takt.engine;
 
+import takt.engine.job.StoredFile;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -45,7 +46,7 @@ final class Samples {
           Checkpoint.Index.FORMAT,
           Published.FORMAT,
           Appended.FORMAT,
-          Export.FORMAT);
+          Export.FORMAT, StoredFile.FORMAT);
 
   private Samples() {}
 

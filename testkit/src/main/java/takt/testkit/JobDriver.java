@@ -139,7 +139,10 @@ public final class JobDriver<T extends Record> {
     return this;
   }
 
-  /** What {@link takt.api.Context#clockMs} will be in the next batch. It starts at 0. */
+  /** Sets a file parameter from the next batch on. */
+ public JobDriver<T> setFile(String name, byte[] file) { runner.setFile(name, file); return this; }
+
+ /** What {@link takt.api.Context#clockMs} will be in the next batch. It starts at 0. */
   public long clockMs() {
     return runner.nextBatch() * intervalMs;
   }

@@ -49,6 +49,9 @@ public interface Admin {
   /** Sets a job's parameter, and gives the first batch that has the value. */
   CompletableFuture<Long> setParameter(String job, String name, String json);
 
+/** Likewise for a file parameter. */
+CompletableFuture<Long> setFile(String job, String name, byte[] file);
+
   /**
    * Has a worker hand over its work and its copies; it is {@code GONE} in the roster after that.
    * One that is down is gone at once.

@@ -1,5 +1,8 @@
 package takt.engine.coordinator;
 
+import takt.store.Blocks;
+import takt.engine.job.FileLoader;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -38,18 +41,17 @@ public final class Coordinator {
     Post post = new Post(world);
     Scope scope = new Scope(world);
     ClusterClock clock = new ClusterClock(world, post);
-    office =
-        new Office(
+    Blocks blocks = new BlockClient(world, post);
+office = new Office(
             scope,
             config,
             post,
             clock,
-            new BlockClient(world, post),
-            loader,
+            blocks, new FileLoader(loader, world, post, blocks),
             new Sightings(scope),
             new Events(clock),
             new Reasons(clock::millis),
-            new TreeMap<>());
+            new TreeMap<>(), new TreeMap<>());
     lease =
         new Lease(
             scope,
@@ -77,7 +79,8 @@ public final class Coordinator {
     post.on(
         Control.HeldUp.class,
         (from, m) -> inTerm(now -> now.withJob(m.job(), job -> job.heldUp(m))));
-    post.on(Control.Suspect.class, (from, m) -> inTerm(now -> now.suspect(m)));
+    post.on(FileLoader.Opened.class, (from, m) -> office.fileOpeners().getOrDefault(m.reference(), new HashSet<>()).add(m.address()));
+post.on(Control.Suspect.class, (from, m) -> inTerm(now -> now.suspect(m)));
     post.on(
         Control.StandstillsAsked.class,
         (from, m) ->

@@ -1,5 +1,6 @@
 package takt.engine.coordinator;
 
+import java.util.Set;
 import java.util.Map;
 import takt.base.Post;
 import takt.base.Space;
@@ -9,7 +10,11 @@ import takt.engine.plan.ClusterClock;
 import takt.engine.plan.Reasons;
 import takt.store.Blocks;
 
-/** The parts of a coordinator that outlast its terms as leader. */
+/**
+ * The parts of a coordinator that outlast its terms as leader.
+ *
+ * @param fileOpeners for each parameter's file that is being set, the addresses that have opened it
+ */
 record Office(
     Scope scope,
     CoordinatorConfig config,
@@ -20,4 +25,4 @@ record Office(
     Sightings sightings,
     Events events,
     Reasons reasons,
-    Map<String, Space> metastoreDisks) {}
+    Map<String, Space> metastoreDisks, Map<String, Set<String>> fileOpeners) {}

@@ -1,5 +1,6 @@
 package takt.engine.worker;
 
+import takt.engine.job.FileLoader;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -39,10 +40,11 @@ public final class Worker {
 
   private long unloadedAtMs = Long.MIN_VALUE;
 
-  public Worker(World world, WorkerConfig config, JobLoader loader, Followers followers) {
+  public Worker(World world, WorkerConfig config, JobLoader plain, Followers followers) {
     Post post = new Post(world);
     ClusterClock clock = new ClusterClock(world, post);
     Blocks blocks = new BlockClient(world, post);
+JobLoader loader = new FileLoader(plain, world, post, blocks);
     CoordinatorLink link =
         new CoordinatorLink(
             world,

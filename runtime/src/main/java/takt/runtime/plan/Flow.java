@@ -1,5 +1,8 @@
 package takt.runtime.plan;
 
+import takt.runtime.exec.CacheFill;
+import takt.runtime.exec.BlockLoop;
+import java.util.List;
 import static takt.runtime.plan.Definition.require;
 
 import java.time.Duration;
@@ -49,7 +52,9 @@ import takt.runtime.rows.RowWriter;
 final class Flow<T> implements Stream<T> {
   private static final int MAX_SUMS = Program.MAX_CARRY_BYTES / Long.BYTES;
 
-  final Definition job;
+  private static final int MAX_BLOCK_RECORDS = 1 << 16;
+
+final Definition job;
   final Class<T> type;
   final int phase;
   final int stage;
@@ -121,7 +126,15 @@ final class Flow<T> implements Stream<T> {
   }
 
   @Override
-  public Stream<T> filter(Predicate<? super T> keep) {
+@SuppressWarnings("unchecked")
+ public <R> Stream<R> mapBlocks(int maxRecords, Class<R> result, BiFunction<List<T>, Context, List<? extends R>> function) {
+ require(maxRecords >= 1 && maxRecords <= MAX_BLOCK_RECORDS, "A block has 1 to %d records, not %d", MAX_BLOCK_RECORDS, maxRecords);
+ Flow<R> next = new Flow<>(job, result, phase, stage + 1, repeats);
+ Codec codec = codec();
+ keyByLong(lane -> record -> CacheFill.spread(lane.frame)).addOperator("blocks", (lane, edge) -> new BlockLoop(lane, edge, codec, maxRecords, (block, context) -> function.apply((List<T>) block, context), next.open(lane)));
+ return next; }
+
+ @Override public Stream<T> filter(Predicate<? super T> keep) {
     Flow<T> next = next(type, false);
     var step = copy(FilterStep.class);
     use(lane -> step.make(keep, lane.frame, next.open(lane)));

@@ -1,5 +1,6 @@
 package takt.runtime.plan;
 
+import takt.runtime.ParameterFiles;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,8 @@ import takt.runtime.rows.Output;
 final class PlannedProgram implements Program {
   private final Plan plan;
   private final Map<String, JsonParameter> parameters;
-  private final List<Resource<?>> resources;
+  private final Map<String, FileParameter> files;
+private final List<Resource<?>> resources;
   private final LongSupplier nanoClock;
   private final List<OutputSchema> outputs;
   private final List<List<String>> stageNames;
@@ -33,9 +35,9 @@ final class PlannedProgram implements Program {
   PlannedProgram(
       Plan plan,
       Map<String, JsonParameter> parameters,
-      List<Resource<?>> resources,
-      LongSupplier nanoClock) {
-    this.resources = resources;
+      Map<String, FileParameter> files, List<Resource<?>> resources, LongSupplier nanoClock) {
+    this.files = files;
+this.resources = resources;
     this.plan = plan;
     this.parameters = parameters;
     this.nanoClock = nanoClock;
@@ -111,16 +113,31 @@ final class PlannedProgram implements Program {
 
   @Override
   public void checkParameter(String name, String json) {
-    JsonParameter parameter = parameters.get(name);
+    if (files.containsKey(name)) {
+ Definition.require(json.startsWith(ParameterFiles.PREFIX), "Parameter '%s' is a file; set it with --file", name);
+ return; }
+ JsonParameter parameter = parameters.get(name);
     if (parameter == null) {
       throw new IllegalArgumentException(
-          "The job has no parameter '" + name + "'; it has " + parameters.keySet());
+          "The job has no parameter '" + name + "'; it has " + Stream.concat(parameters.keySet().stream(), files.keySet().stream()).toList());
     }
     var unused = parameter.parse(json);
   }
 
-  @Override
-  public String shape() {
+  @Override public void checkFile(String name, byte[] file) {
+ try (var unused = new ContextLoader(plan.classes())) { fileParameter(name).check(file); } }
+
+ @Override public void readFilesFrom(ParameterFiles source) { files.values().forEach(file -> file.readFrom(source)); }
+
+ @Override public void prepareFile(String name, String reference) {
+ fileParameter(name).prepare(reference); }
+
+ private FileParameter fileParameter(String name) {
+ FileParameter file = files.get(name);
+ if (file == null) { throw new IllegalArgumentException("The job has no file parameter '" + name + "'; it has " + files.keySet()); }
+ return file; }
+
+ @Override public String shape() {
     return jobShape().toJson();
   }
 
@@ -146,7 +163,7 @@ final class PlannedProgram implements Program {
   @Override
   public void closeResources() {
     try (var unused = new ContextLoader(plan.classes())) {
-      closeFrom(0);
+      try { files.values().forEach(FileParameter::close); } finally { closeFrom(0); }
     }
   }
 

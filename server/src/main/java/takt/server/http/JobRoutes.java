@@ -48,7 +48,8 @@ final class JobRoutes {
     routes.add("POST", "/v1/jobs/{name}/retain", this::retain);
     routes.add("DELETE", "/v1/jobs/{name}", request -> act(request, admin::delete));
     routes.add("PUT", "/v1/jobs/{name}/parameters/{parameter}", this::setParameter);
-    routes.add("POST", "/v1/jobs/{name}/weights", this::weights);
+    routes.add("PUT", "/v1/jobs/{name}/parameters/{parameter}/file", withJar(this::setFile));
+routes.add("POST", "/v1/jobs/{name}/weights", this::weights);
     routes.add(
         "POST",
         "/v1/workers/{id}/retire",
@@ -89,7 +90,11 @@ final class JobRoutes {
     set(request, request.path("parameter"), new String(request.body(MAX_JSON_BYTES), UTF_8));
   }
 
-  private void weights(Request request) throws IOException {
+  private void setFile(Request request) throws IOException {
+ byte[] file = Api.required(request.json(Api.ParameterFile.class, MAX_WITH_JAR_BYTES).file(), "file");
+ request.reply(200, new Api.Applied(Answers.toChange(admin.setFile(existing(request), request.path("parameter"), file)))); }
+
+ private void weights(Request request) throws IOException {
     String refit = Api.required(request.json(Api.Weights.class, MAX_JSON_BYTES).refit(), "refit");
     set(request, FraudJob.WEIGHTS, RefitWeights.of(client, refit));
   }

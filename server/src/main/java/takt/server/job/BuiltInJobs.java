@@ -1,5 +1,6 @@
 package takt.server.job;
 
+import takt.jobs.TreesJob;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -18,7 +19,8 @@ public final class BuiltInJobs {
   static {
     JOBS.put("fraud", FraudJob::new);
     JOBS.put("refit", RefitJob::new);
-    JOBS.put("kmeans", KMeansJob::new);
+    JOBS.put("trees", TreesJob::new);
+JOBS.put("kmeans", KMeansJob::new);
     JOBS.put("ad-campaigns", AdCampaignJob::new);
     JOBS.put("empty-iteration", EmptyIterationJob::new);
   }

@@ -1,5 +1,6 @@
 package takt.server.replay;
 
+import takt.engine.job.LoadedJob;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -98,7 +99,7 @@ public final class Replay {
    */
   public void run(Path scratch, Listener listener, LongConsumer progress) throws IOException {
     Loader loader = new Loader(scratch);
-    Rerun.Revisions revisions = code -> loader.load(job.spec().with(code), history.jar(code));
+    Rerun.Revisions revisions = code -> { LoadedJob loaded = loader.load(job.spec().with(code), history.jar(code)); loaded.program().readFilesFrom(history::file); return loaded; };
     try (Rerun rerun = new Rerun(job, revisions, System::currentTimeMillis)) {
       if (base != EMPTY_START) {
         rerun.startAfter(
