@@ -43,13 +43,19 @@ public interface Pipeline {
     return parameter(name, type, initial, value -> {});
   }
 
-/**
- * Declares a parameter that is set as a file of up to 64 MiB, such as a model. Each worker opens a new file before the batch from which it applies, and shares the value among its threads. A value that is {@link AutoCloseable} is closed once it is no longer used.
- *
- * @param initial makes the value that applies until a file is set
- */
- <P> Parameter<P> fileParameter(String name, Callable<? extends P> initial, Opener<? extends P> opener);
+  /**
+   * Declares a parameter that is set as a file of up to 64 MiB, such as a model. Each worker opens
+   * a new file before the batch from which it applies, and shares the value among its threads. A
+   * value that is {@link AutoCloseable} is closed once it is no longer used.
+   *
+   * @param initial makes the value that applies until a file is set
+   */
+  <P> Parameter<P> fileParameter(
+      String name, Callable<? extends P> initial, Opener<? extends P> opener);
 
- /** Makes a parameter's value, or throws to refuse the file. */
- @FunctionalInterface interface Opener<P> { P open(byte[] file) throws Exception; }
+  /** Makes a parameter's value, or throws to refuse the file. */
+  @FunctionalInterface
+  interface Opener<P> {
+    P open(byte[] file) throws Exception;
+  }
 }

@@ -1,7 +1,7 @@
 package takt.api;
 
-import java.util.List;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
@@ -23,13 +23,17 @@ public interface Stream<T> {
   <R> Stream<R> map(Class<R> type, BiFunction<? super T, Context, ? extends R> function);
 
   /**
- * Turns blocks of records into as many results, in the same order, as libraries for models want. The records are first shuffled evenly over all cores. Blocks differ from one run to the next, so a result must depend on its own record alone. If the function throws, the block's records are tried one by one.
- *
- * @param function its context has no partition or offset
- */
- <R> Stream<R> mapBlocks(int maxRecords, Class<R> type, BiFunction<List<T>, Context, List<? extends R>> function);
+   * Turns blocks of records into as many results, in the same order, as libraries for models want.
+   * The records are first shuffled evenly over all cores. Blocks differ from one run to the next,
+   * so a result must depend on its own record alone. If the function throws, the block's records
+   * are tried one by one.
+   *
+   * @param function its context has no partition or offset
+   */
+  <R> Stream<R> mapBlocks(
+      int maxRecords, Class<R> type, BiFunction<List<T>, Context, List<? extends R>> function);
 
- Stream<T> filter(Predicate<? super T> keep);
+  Stream<T> filter(Predicate<? super T> keep);
 
   /** Turns each record into any number of others, which keep the order they were emitted in. */
   <R> Stream<R> flatMap(Class<R> type, BiConsumer<? super T, Emitter<R>> function);

@@ -30,6 +30,7 @@ import takt.cli.jobs.ReadCommand;
 import takt.cli.jobs.ReplayCommand;
 import takt.cli.jobs.RetainCommand;
 import takt.cli.jobs.RetireCommand;
+import takt.cli.jobs.RollbackCommand;
 import takt.cli.jobs.SetCommand;
 import takt.cli.jobs.StateCommand;
 import takt.cli.jobs.StatusCommand;
@@ -64,6 +65,7 @@ public final class Main {
           Steering.Stop.class,
           Steering.Resume.class,
           Steering.Upgrade.class,
+          RollbackCommand.class,
           Steering.Delete.class,
           SetCommand.class,
           StateCommand.class,

@@ -104,9 +104,9 @@ public final class Api {
       @Nullable String job, @Nullable Map<String, String> options, byte @Nullable [] jar) {}
 
   /** The value of a file parameter. */
-public record ParameterFile(byte @Nullable [] file) {}
+  public record ParameterFile(byte @Nullable [] file) {}
 
-/** Changes how long a job's output is kept. */
+  /** Changes how long a job's output is kept. */
   public record Retain(@Nullable Long retainMs) {}
 
   /** Names the refit whose weights a job is to score with. */

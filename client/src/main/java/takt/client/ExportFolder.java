@@ -1,18 +1,18 @@
 package takt.client;
 
-import takt.runtime.ParameterFiles;
-import takt.engine.job.StoredFile;
-import takt.engine.job.Parameter;
-import java.util.List;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.zip.CRC32;
 import takt.base.DamagedException;
 import takt.engine.job.Export;
+import takt.engine.job.Parameter;
+import takt.engine.job.StoredFile;
 import takt.engine.job.Submission;
+import takt.runtime.ParameterFiles;
 
 /** An export on disk, as docs/formats/export.md describes it. */
 public record ExportFolder(Path folder, Export export) {
@@ -43,7 +43,9 @@ public record ExportFolder(Path folder, Export export) {
       throw new TaktException(file + " cannot be read: " + e.getMessage(), e);
     }
     opened.jar();
-for (Parameter each : opened.files()) { opened.read(each); }
+    for (Parameter each : opened.files()) {
+      opened.read(each);
+    }
     opened.readState((group, bytes) -> {});
     return opened;
   }
@@ -63,20 +65,32 @@ for (Parameter each : opened.files()) { opened.read(each); }
     return jar;
   }
 
-  /** The file parameters that were set. In an export, a reference holds its file's size and checksum. */
- List<Parameter> files() { return export.parameters().stream().filter(p -> StoredFile.isReference(p.json())).toList(); }
+  /**
+   * The file parameters that were set. In an export, a reference holds its file's size and
+   * checksum.
+   */
+  List<Parameter> files() {
+    return export.parameters().stream().filter(p -> StoredFile.isReference(p.json())).toList();
+  }
 
- byte[] read(Parameter file) throws IOException {
- Path path = sized(fileName(file.name()), Long.parseLong(file.json().split(":", -1)[1]));
- byte[] bytes = Files.readAllBytes(path);
- if (!reference(bytes).equals(file.json())) { throw damaged(path, "its checksum is wrong"); }
- return bytes; }
+  byte[] read(Parameter file) throws IOException {
+    Path path = sized(fileName(file.name()), Long.parseLong(file.json().split(":", -1)[1]));
+    byte[] bytes = Files.readAllBytes(path);
+    if (!reference(bytes).equals(file.json())) {
+      throw damaged(path, "its checksum is wrong");
+    }
+    return bytes;
+  }
 
- static String fileName(String parameter) { return "parameter-" + parameter; }
+  static String fileName(String parameter) {
+    return "parameter-" + parameter;
+  }
 
- static String reference(byte[] file) { return ParameterFiles.PREFIX + file.length + ":" + checksum(file); }
+  static String reference(byte[] file) {
+    return ParameterFiles.PREFIX + file.length + ":" + checksum(file);
+  }
 
- public void readState(History.ChunkSink into) throws IOException {
+  public void readState(History.ChunkSink into) throws IOException {
     Path file = sized(STATE, export.stateBytes());
     try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
       long position = 0;

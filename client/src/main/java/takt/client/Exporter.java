@@ -1,6 +1,5 @@
 package takt.client;
 
-import takt.engine.job.StoredFile;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -18,6 +17,7 @@ import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
 import takt.engine.job.JobState;
 import takt.engine.job.Parameter;
+import takt.engine.job.StoredFile;
 import takt.engine.log.Head;
 import takt.engine.log.Manifest;
 import takt.platform.PrivateFiles;
@@ -41,10 +41,12 @@ public final class Exporter {
     requireFree(target);
     Path parent = PrivateFiles.createFolder(target.resolveSibling(""));
     Path draft = Files.createTempDirectory(parent, ".takt-export-");
-    
+
     try {
       Export export = writeLatest(client, job, draft, notices);
-      for (Path file : list(draft)) { PrivateFiles.sync(file); }
+      for (Path file : list(draft)) {
+        PrivateFiles.sync(file);
+      }
       PrivateFiles.sync(draft);
       Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
       PrivateFiles.sync(parent);
@@ -135,20 +137,27 @@ public final class Exporter {
   }
 
   /** Of a file parameter, only the latest value goes along. */
- private static List<Parameter> writeFiles(History history, List<Parameter> needed, Path draft) throws IOException {
- List<Parameter> exported = new ArrayList<>(needed);
- exported.removeIf(each -> StoredFile.isReference(each.json()));
- for (var latest : Parameter.valuesAt(needed, Long.MAX_VALUE).entrySet()) {
-   if (StoredFile.isReference(latest.getValue())) {
-     byte[] file = history.file(latest.getValue());
-     Files.write(draft.resolve(ExportFolder.fileName(latest.getKey())), file);
-     exported.add(new Parameter(latest.getKey(), ExportFolder.reference(file), 0)); } }
- return exported; }
+  private static List<Parameter> writeFiles(History history, List<Parameter> needed, Path draft)
+      throws IOException {
+    List<Parameter> exported = new ArrayList<>(needed);
+    exported.removeIf(each -> StoredFile.isReference(each.json()));
+    for (var latest : Parameter.valuesAt(needed, Long.MAX_VALUE).entrySet()) {
+      if (StoredFile.isReference(latest.getValue())) {
+        byte[] file = history.file(latest.getValue());
+        Files.write(draft.resolve(ExportFolder.fileName(latest.getKey())), file);
+        exported.add(new Parameter(latest.getKey(), ExportFolder.reference(file), 0));
+      }
+    }
+    return exported;
+  }
 
- private static List<Path> list(Path folder) throws IOException {
- try (Stream<Path> files = Files.exists(folder) ? Files.list(folder) : Stream.empty()) { return files.toList(); } }
+  private static List<Path> list(Path folder) throws IOException {
+    try (Stream<Path> files = Files.exists(folder) ? Files.list(folder) : Stream.empty()) {
+      return files.toList();
+    }
+  }
 
- private static void requireCheckpoint(JobRecord job, Head head) {
+  private static void requireCheckpoint(JobRecord job, Head head) {
     long batch = head.checkpoint().batch();
     String name = "job '" + job.spec().name() + "'";
     if (job.state() == JobState.IMPORTING) {

@@ -1,6 +1,5 @@
 package takt.client;
 
-import takt.engine.job.StoredFile;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -19,6 +18,7 @@ import takt.engine.job.Code;
 import takt.engine.job.JarBlocks;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
+import takt.engine.job.StoredFile;
 import takt.engine.log.Checkpoint;
 import takt.engine.log.Head;
 import takt.engine.log.LogReader;
@@ -119,13 +119,14 @@ public final class History implements AutoCloseable {
   }
 
   /** The value of a file parameter. */
- public byte[] file(String reference) {
- CompletableFuture<byte[]> done = new CompletableFuture<>();
- List<BlockRef> pieces = StoredFile.of(reference).blocks();
- scope.execute(() -> new JarBlocks(scope, blocks).fetch(pieces, done::complete));
- return await(done, "a parameter's file", now -> true); }
+  public byte[] file(String reference) {
+    CompletableFuture<byte[]> done = new CompletableFuture<>();
+    List<BlockRef> pieces = StoredFile.of(reference).blocks();
+    scope.execute(() -> new JarBlocks(scope, blocks).fetch(pieces, done::complete));
+    return await(done, "a parameter's file", now -> true);
+  }
 
- public void readCheckpoint(List<Checkpoint.Layer> layers, ChunkSink into) throws IOException {
+  public void readCheckpoint(List<Checkpoint.Layer> layers, ChunkSink into) throws IOException {
     read(chunks(layers), into);
   }
 

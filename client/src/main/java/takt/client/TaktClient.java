@@ -196,8 +196,10 @@ public final class TaktClient implements AutoCloseable {
     try (History history = history(submission.name(), notices)) {
       history.storeCheckpoint(from);
     }
-    for (Parameter file : from.files()) { setFile(submission.name(), file.name(), from.read(file)); }
-act(submission.name(), "imported", "", job -> job.state() != JobState.IMPORTING);
+    for (Parameter file : from.files()) {
+      setFile(submission.name(), file.name(), from.read(file));
+    }
+    act(submission.name(), "imported", "", job -> job.state() != JobState.IMPORTING);
   }
 
   /**
@@ -301,12 +303,14 @@ act(submission.name(), "imported", "", job -> job.state() != JobState.IMPORTING)
   }
 
   /** Like {@link #setParameter}, for a file parameter. */
- public long setFile(String name, String parameter, byte[] file) {
- String path = jobPath(name) + "/parameters/" + encode(parameter) + "/file";
- String answer = link().send("PUT", path, Json.text(new Api.ParameterFile(file)), Optional::empty);
- return LeaderLink.parse(answer, Api.Applied.class).fromBatch(); }
+  public long setFile(String name, String parameter, byte[] file) {
+    String path = jobPath(name) + "/parameters/" + encode(parameter) + "/file";
+    String answer =
+        link().send("PUT", path, Json.text(new Api.ParameterFile(file)), Optional::empty);
+    return LeaderLink.parse(answer, Api.Applied.class).fromBatch();
+  }
 
- /** Has a worker hand over its work and its copies, and returns once it may be shut down. */
+  /** Has a worker hand over its work and its copies, and returns once it may be shut down. */
   public void retire(String worker) {
     change(
         "POST",

@@ -1,6 +1,5 @@
 package takt.engine;
 
-import takt.engine.job.StoredFile;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,6 +21,7 @@ import java.util.stream.Stream;
 import takt.base.StoredFormat;
 import takt.engine.job.Export;
 import takt.engine.job.JobRecord;
+import takt.engine.job.StoredFile;
 import takt.engine.log.Checkpoint;
 import takt.engine.log.Head;
 import takt.engine.log.Published;
@@ -46,7 +46,8 @@ final class Samples {
           Checkpoint.Index.FORMAT,
           Published.FORMAT,
           Appended.FORMAT,
-          Export.FORMAT, StoredFile.FORMAT);
+          Export.FORMAT,
+          StoredFile.FORMAT);
 
   private Samples() {}
 

@@ -7,7 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import org.junit.jupiter.api.Test;
 
 class ForestTest {
-  private static final String DUMP = """
+  private static final String DUMP =
+      """
       booster[0]:
       0:[f1<2.5] yes=1,no=2,missing=1,gain=9,cover=4
       \t1:leaf=0.25,cover=2
@@ -21,12 +22,14 @@ class ForestTest {
   @Test
   void aRowsMarginIsTheSumOfItsLeaves() {
     Forest forest = new Forest(DUMP.getBytes(UTF_8), 2);
-    assertThat(forest.margins(new float[][] {{0, 2}, {-1, 2.5f}, {0, 3}})).containsExactly(0.75f, -0.5f, 2.5f);
+    assertThat(forest.margins(new float[][] {{0, 2}, {-1, 2.5f}, {0, 3}}))
+        .containsExactly(0.75f, -0.5f, 2.5f);
   }
 
   @Test
   void aDumpThatIsCutOffOrHasOtherFeaturesIsRefused() {
     assertThatThrownBy(() -> new Forest(DUMP.getBytes(UTF_8), 1)).hasMessageContaining("line 2");
-    assertThatThrownBy(() -> new Forest(DUMP.replace("6:leaf=2", "").getBytes(UTF_8), 2)).hasMessage("tree 0 lacks its node 6");
+    assertThatThrownBy(() -> new Forest(DUMP.replace("6:leaf=2", "").getBytes(UTF_8), 2))
+        .hasMessage("tree 0 lacks its node 6");
   }
 }

@@ -108,6 +108,9 @@ public interface Lane extends AutoCloseable {
    */
   void restore(int group, ByteBuf chunk);
 
+  /** Says, before a checkpoint's chunks are loaded, which batch it follows. */
+  void restoresAfter(long batch, long intervalMs);
+
   /** Forgets a group, and its part in a checkpoint under way. */
   void drop(int group);
 

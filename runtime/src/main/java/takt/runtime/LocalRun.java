@@ -286,6 +286,7 @@ public final class LocalRun implements AutoCloseable {
 
   /** Goes on from a checkpoint with as many key groups. Call it before anything else. */
   public void restore(Checkpoint checkpoint) {
+    lanes.forEach(lane -> lane.restoresAfter(checkpoint.batch(), intervalMs));
     checkpoint.chunks().forEach(this::restore);
     carry = checkpoint.carry();
     parameters = checkpoint.parameters();

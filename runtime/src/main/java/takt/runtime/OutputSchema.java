@@ -1,6 +1,8 @@
 package takt.runtime;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import takt.api.connector.SinkContext;
 
 /**
@@ -17,6 +19,27 @@ public record OutputSchema(String name, List<Column> columns) {
     BOOLEAN,
     TEXT,
     JSON
+  }
+
+  /** Of two revisions of one output, the one that has all the other's columns, and then its own. */
+  public OutputSchema widest(OutputSchema other) {
+    int common = Math.min(columns.size(), other.columns.size());
+    if (!columns.subList(0, common).equals(other.columns.subList(0, common))) {
+      throw new IllegalArgumentException(
+          "Output '%s' has had the columns %s, and can only gain others after those; add a new output instead"
+              .formatted(
+                  name,
+                  other.columns.stream().map(column -> column.name + " " + column.type).toList()));
+    }
+    return common == other.columns.size() ? this : other;
+  }
+
+  /** A job's outputs for its readers, who can still ask for what earlier revisions wrote. */
+  public static List<OutputSchema> afterUpgrade(List<OutputSchema> before, List<OutputSchema> now) {
+    Map<String, OutputSchema> byName = new LinkedHashMap<>();
+    now.subList(0, now.size() - 1).forEach(output -> byName.put(output.name, output));
+    before.forEach(output -> byName.merge(output.name, output, OutputSchema::widest));
+    return List.copyOf(byName.values());
   }
 
   /** The same, in the types of the connectors' API. */

@@ -2,7 +2,10 @@ package takt.runtime;
 
 import java.io.IOException;
 
-/** Gives the bytes of file parameters. In a {@link Step}, such a parameter has a <em>reference</em> in place of JSON. */
+/**
+ * Gives the bytes of file parameters. In a {@link Step}, such a parameter has a <em>reference</em>
+ * in place of JSON.
+ */
 public interface ParameterFiles {
   /** Starts every reference, and no JSON. */
   String PREFIX = "file:";

@@ -59,14 +59,16 @@ public interface Program {
    */
   void checkParameter(String name, String json);
 
- /** Like {@link #checkParameter}, for a file parameter. It opens the file, so it may take long. */
- void checkFile(String name, byte[] file);
+  /** Like {@link #checkParameter}, for a file parameter. It opens the file, so it may take long. */
+  void checkFile(String name, byte[] file);
 
- /** Says where the references of file parameters lead. Call it before any batch runs. */
- void readFilesFrom(ParameterFiles files);
+  /** Says where the references of file parameters lead. Call it before any batch runs. */
+  void readFilesFrom(ParameterFiles files);
 
- /** Opens a file that batches will soon need. Blocks. Does nothing once the resources are closed. */
- void prepareFile(String name, String reference);
+  /**
+   * Opens a file that batches will soon need. Blocks. Does nothing once the resources are closed.
+   */
+  void prepareFile(String name, String reference);
 
   /**
    * Describes the job's state, cache, carry and outputs, to be stored and given to a later {@link

@@ -1,7 +1,9 @@
 package takt.runtime;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import takt.api.Job;
 import takt.api.connector.GivenOptions;
@@ -34,7 +36,9 @@ public final class Programs {
   public static Program compile(
       Job job, Map<String, String> options, Semantics semantics, LongSupplier nanoClock) {
     Definition definition = new Definition(semantics);
-    GivenOptions given = new GivenOptions(options);
+    Map<String, String> ofJob = new HashMap<>(options);
+    Drops drops = Drops.parse(Objects.requireNonNullElse(ofJob.remove(Drops.OPTION), ""));
+    GivenOptions given = new GivenOptions(ofJob);
     ClassLoader classes = job.getClass().getClassLoader();
     try (var unused = new ContextLoader(classes)) {
       job.define(definition, given);
@@ -44,7 +48,7 @@ public final class Programs {
       throw new IllegalArgumentException("The job's define method failed: " + e, e);
     }
     given.requireAllAsked("job");
-    return definition.finish(classes, nanoClock);
+    return definition.finish(classes, drops, nanoClock);
   }
 
   /**

@@ -137,9 +137,13 @@ public final class RowReader {
     }
     int count = block.getCount(RowFormat.MAX_ROWS);
     for (int i = 0; i < columns.length; i++) {
-      columns[i].read(schema.columns().get(i).type(), count);
+      // The block's revision of the job may have had fewer columns than the reader knows, or more.
+      if (i > 0 && block.remaining() == 0) {
+        columns[i].readNulls(count);
+      } else {
+        columns[i].read(schema.columns().get(i).type(), count);
+      }
     }
-    block.expectEnd();
     rows = count;
   }
 
@@ -149,16 +153,27 @@ public final class RowReader {
     byte[][] dictionary = {};
     boolean hasNulls;
 
+    void readNulls(int count) {
+      reserve(count);
+      hasNulls = true;
+      Arrays.fill(nulls, 0, count, 1);
+      Arrays.fill(values, 0, count, 0);
+    }
+
+    private void reserve(int count) {
+      if (values.length < count) {
+        values = new long[count];
+        nulls = new long[count];
+      }
+    }
+
     void read(OutputSchema.Type type, int count) {
       boolean text = type == OutputSchema.Type.TEXT || type == OutputSchema.Type.JSON;
       int flags = block.getByte();
       if ((flags & ~RowFormat.HAS_NULLS) != (text ? RowFormat.HAS_DICTIONARY : 0)) {
         throw block.damaged("a column is not of type " + type);
       }
-      if (values.length < count) {
-        values = new long[count];
-        nulls = new long[count];
-      }
+      reserve(count);
       hasNulls = (flags & RowFormat.HAS_NULLS) != 0;
       if (hasNulls) {
         packer.unpack(block, nulls, 0, 1, count);

@@ -88,17 +88,23 @@ class UpgradeTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> next.program.checkUpgrade(old.program.shape()))
         .withMessageContaining(message);
-    assertThatThrownBy(() -> next.local.restore(old.local.checkpoint()))
-        .isInstanceOf(JobFailedException.class)
-        .hasMessageContaining("levels");
   }
 
   @Test
   void aChangeThatWouldLoseStateIsRefusedByName() {
-    assertRefused("levels", Shrunk.class, 1, "levels.level was removed");
+    assertRefused(
+        "levels",
+        Shrunk.class,
+        1,
+        "levels.level was removed; keep it, or lose its values with --drop levels.level");
     assertRefused("levels", Retyped.class, 1, "levels.count changed from \"int\" to \"text\"");
     assertRefused("renamed", Old.class, 1, "'levels' was removed or renamed");
-    assertRefused("levels", Old.class, StateSpec.NEVER, "may only shorten");
+    Lines.Run old = old();
+    old.batch("a");
+    Lines.Run retyped = start(new StateSpec<>("levels", Retyped.class, 1), before -> before);
+    assertThatThrownBy(() -> retyped.local.restore(old.local.checkpoint()))
+        .isInstanceOf(JobFailedException.class)
+        .hasMessageContaining("levels");
   }
 
   /** Loaded apart, as a user's jar is. */

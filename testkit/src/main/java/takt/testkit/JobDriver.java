@@ -140,9 +140,12 @@ public final class JobDriver<T extends Record> {
   }
 
   /** Sets a file parameter from the next batch on. */
- public JobDriver<T> setFile(String name, byte[] file) { runner.setFile(name, file); return this; }
+  public JobDriver<T> setFile(String name, byte[] file) {
+    runner.setFile(name, file);
+    return this;
+  }
 
- /** What {@link takt.api.Context#clockMs} will be in the next batch. It starts at 0. */
+  /** What {@link takt.api.Context#clockMs} will be in the next batch. It starts at 0. */
   public long clockMs() {
     return runner.nextBatch() * intervalMs;
   }

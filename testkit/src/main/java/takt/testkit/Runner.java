@@ -3,10 +3,13 @@ package takt.testkit;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import takt.runtime.LocalRun;
 import takt.runtime.LocalRun.Checkpoint;
+import takt.runtime.ParameterFiles;
 import takt.runtime.Program;
 
 /** Runs batches, and if asked to, each one again after a crash. */
@@ -21,6 +24,7 @@ final class Runner {
   private final long intervalMs;
   private final long originMs;
   private final boolean crashes;
+  private final Map<String, byte[]> files = new HashMap<>();
   private Program program;
   private LocalRun run;
   private Checkpoint saved;
@@ -54,6 +58,13 @@ final class Runner {
 
   void setParameter(String name, String json) {
     run.setParameter(name, json);
+  }
+
+  void setFile(String name, byte[] file) {
+    program.checkFile(name, file.clone());
+    String reference = ParameterFiles.PREFIX + files.size();
+    files.put(reference, file.clone());
+    run.setParameter(name, reference);
   }
 
   void upgrade(Program next) {
@@ -99,6 +110,7 @@ final class Runner {
   }
 
   private LocalRun newRun(int lanes) {
+    program.readFilesFrom(reference -> Objects.requireNonNull(files.get(reference)).clone());
     LocalRun fresh = new LocalRun(program, input, intervalMs, KEY_GROUPS, lanes);
     fresh.setOrigin(originMs);
     fresh.splitEagerly();

@@ -3,6 +3,8 @@ package takt.cli.jobs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,7 @@ import picocli.CommandLine.Spec;
 import takt.client.TaktException;
 import takt.connectors.LocalPaths;
 import takt.engine.job.Submission;
+import takt.runtime.Drops;
 
 /** Which program to run, and its options. */
 @SuppressWarnings("NullAway.Init")
@@ -38,6 +41,13 @@ final class CodeOptions {
 
   @Option(names = "--slices", paramLabel = "N", description = "Short for --option slices=N.")
   @Nullable String slices;
+
+  @Option(
+      names = "--drop",
+      paramLabel = "NAME",
+      description =
+          "A STATE, STATE.FIELD or OUTPUT of the earlier code that this code lacks. May be repeated.")
+  List<String> drops = new ArrayList<>();
 
   @Spec(Spec.Target.MIXEE)
   CommandSpec spec;
@@ -68,6 +78,7 @@ final class CodeOptions {
     Map<String, String> all = new TreeMap<>(options);
     putOnce(all, "iterations", iterations);
     putOnce(all, "slices", slices);
+    putOnce(all, Drops.OPTION, drops.isEmpty() ? null : String.join(",", drops));
     return all;
   }
 

@@ -49,8 +49,8 @@ public interface Admin {
   /** Sets a job's parameter, and gives the first batch that has the value. */
   CompletableFuture<Long> setParameter(String job, String name, String json);
 
-/** Likewise for a file parameter. */
-CompletableFuture<Long> setFile(String job, String name, byte[] file);
+  /** Likewise for a file parameter. */
+  CompletableFuture<Long> setFile(String job, String name, byte[] file);
 
   /**
    * Has a worker hand over its work and its copies; it is {@code GONE} in the roster after that.

@@ -1,7 +1,5 @@
 package takt.engine.coordinator;
 
-import takt.store.Blocks;
-import takt.engine.job.FileLoader;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.TreeMap;
@@ -11,6 +9,7 @@ import takt.base.Post;
 import takt.base.Space;
 import takt.base.Wire;
 import takt.base.World;
+import takt.engine.job.FileLoader;
 import takt.engine.job.JobLoader;
 import takt.engine.job.JobRecord;
 import takt.engine.log.Checkpoint;
@@ -26,6 +25,7 @@ import takt.engine.plan.Layout;
 import takt.engine.plan.Reasons;
 import takt.engine.plan.Start;
 import takt.store.BlockClient;
+import takt.store.Blocks;
 
 /**
  * A coordinator process. As a standby it only listens to the workers; while it leads, a {@link
@@ -42,16 +42,19 @@ public final class Coordinator {
     Scope scope = new Scope(world);
     ClusterClock clock = new ClusterClock(world, post);
     Blocks blocks = new BlockClient(world, post);
-office = new Office(
+    office =
+        new Office(
             scope,
             config,
             post,
             clock,
-            blocks, new FileLoader(loader, world, post, blocks),
+            blocks,
+            new FileLoader(loader, world, post, blocks),
             new Sightings(scope),
             new Events(clock),
             new Reasons(clock::millis),
-            new TreeMap<>(), new TreeMap<>());
+            new TreeMap<>(),
+            new TreeMap<>());
     lease =
         new Lease(
             scope,
@@ -79,8 +82,11 @@ office = new Office(
     post.on(
         Control.HeldUp.class,
         (from, m) -> inTerm(now -> now.withJob(m.job(), job -> job.heldUp(m))));
-    post.on(FileLoader.Opened.class, (from, m) -> office.fileOpeners().getOrDefault(m.reference(), new HashSet<>()).add(m.address()));
-post.on(Control.Suspect.class, (from, m) -> inTerm(now -> now.suspect(m)));
+    post.on(
+        FileLoader.Opened.class,
+        (from, m) ->
+            office.fileOpeners().getOrDefault(m.reference(), new HashSet<>()).add(m.address()));
+    post.on(Control.Suspect.class, (from, m) -> inTerm(now -> now.suspect(m)));
     post.on(
         Control.StandstillsAsked.class,
         (from, m) ->

@@ -20,7 +20,10 @@ import takt.engine.meta.Scope;
 import takt.store.BlockId;
 import takt.store.Shelves;
 
-/** Checks and stores a parameter's file, and has the workers open it while the job runs on. Only then is it set like any value. */
+/**
+ * Checks and stores a parameter's file, and has the workers open it while the job runs on. Only
+ * then is it set like any value.
+ */
 final class FileSetting {
   private static final long ASK_MS = 100;
 
@@ -39,14 +42,34 @@ final class FileSetting {
     this.done = done;
   }
 
-  /** @param set takes the file's reference */
+  /**
+   * @param set takes the file's reference
+   */
   void apply(byte[] file, Consumer<String> set) {
     JobRecord seen = job.record();
     JarBlocks blocks = new JarBlocks(term.scope(), term.office().blocks());
     RandomGenerator random = term.scope().world().random();
-    BlockId first = new BlockId(seen.id(), new Fence(term.epoch(), 0), BlockId.Kind.CODE, seen.latestCode().revision(), Shelves.wide(random.nextInt(256)), random.nextInt(1 << 30));
-    blocks.fetch(seen.latestCode(), jar -> Errand.run(term, () -> check(seen, jar, file), () -> null,
-        checked -> blocks.store(file, first, stored -> openEverywhere(new StoredFile(stored).reference(), set)), done::completeExceptionally));
+    BlockId first =
+        new BlockId(
+            seen.id(),
+            new Fence(term.epoch(), 0),
+            BlockId.Kind.CODE,
+            seen.latestCode().revision(),
+            Shelves.wide(random.nextInt(256)),
+            random.nextInt(1 << 30));
+    blocks.fetch(
+        seen.latestCode(),
+        jar ->
+            Errand.run(
+                term,
+                () -> check(seen, jar, file),
+                () -> null,
+                checked ->
+                    blocks.store(
+                        file,
+                        first,
+                        stored -> openEverywhere(new StoredFile(stored).reference(), set)),
+                done::completeExceptionally));
   }
 
   private JobRecord check(JobRecord seen, byte[] jar, byte[] file) throws IOException {
@@ -61,16 +84,29 @@ final class FileSetting {
     term.office().fileOpeners().put(reference, ready);
     Scope asking = term.scope().child();
     long endMs = asking.millis() + PATIENCE_MS;
-    asking.every(ASK_MS, () -> {
-      Roster roster = term.roster();
-      List<Integer> awaited = Arrays.stream(roster.seats(Roster.Standing::answers)).filter(seat -> !ready.contains(roster.member(seat).address())).boxed().toList();
-      if (!awaited.isEmpty() && job.record().state() == JobState.RUNNING && asking.millis() < endMs) {
-        awaited.forEach(seat -> term.send(seat, new FileLoader.Open(job.record().id(), name, reference)));
-        return;
-      }
-      asking.close();
-      term.office().fileOpeners().remove(reference);
-      try { set.accept(reference); } catch (IllegalArgumentException e) { done.completeExceptionally(e); }
-    });
+    asking.every(
+        ASK_MS,
+        () -> {
+          Roster roster = term.roster();
+          List<Integer> awaited =
+              Arrays.stream(roster.seats(Roster.Standing::answers))
+                  .filter(seat -> !ready.contains(roster.member(seat).address()))
+                  .boxed()
+                  .toList();
+          if (!awaited.isEmpty()
+              && job.record().state() == JobState.RUNNING
+              && asking.millis() < endMs) {
+            awaited.forEach(
+                seat -> term.send(seat, new FileLoader.Open(job.record().id(), name, reference)));
+            return;
+          }
+          asking.close();
+          term.office().fileOpeners().remove(reference);
+          try {
+            set.accept(reference);
+          } catch (IllegalArgumentException e) {
+            done.completeExceptionally(e);
+          }
+        });
   }
 }

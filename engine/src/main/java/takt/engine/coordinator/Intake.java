@@ -29,6 +29,7 @@ import takt.engine.job.Submission;
 import takt.engine.log.Head;
 import takt.engine.meta.Paths;
 import takt.runtime.Activity;
+import takt.runtime.OutputSchema;
 import takt.runtime.Program;
 import takt.store.BlockId;
 import takt.store.Shelves;
@@ -132,10 +133,11 @@ record Intake(Term term) {
                 loaded -> {
                   Program program = loaded.program();
                   program.checkUpgrade(from.shape());
+                  var unused = OutputSchema.afterUpgrade(old.traits().outputs(), program.outputs());
                   if (old.spec().sink().isOutside()
                       && !program.outputs().equals(old.traits().outputs())) {
                     throw new IllegalArgumentException(
-                        "the new code adds or reorders outputs, and those of "
+                        "the new code changes its outputs, and those of "
                             + old.spec().sink().label()
                             + " were fixed at submit; stop and export the job, and submit the new code with --from");
                   }
@@ -161,7 +163,9 @@ record Intake(Term term) {
             throw new IllegalArgumentException("the job was upgraded meanwhile; try again");
           }
           Code code = tried.spec().code();
-          JobRecord wider = record.withOutputs(tried.traits().outputs());
+          JobRecord wider =
+              record.withOutputs(
+                  OutputSchema.afterUpgrade(record.traits().outputs(), tried.traits().outputs()));
           if (record.state() == JobState.RUNNING) {
             return wider.withCode(record.spec().code(), code).withState(JobState.STOPPING, "");
           }

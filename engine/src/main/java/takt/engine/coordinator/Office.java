@@ -1,7 +1,7 @@
 package takt.engine.coordinator;
 
-import java.util.Set;
 import java.util.Map;
+import java.util.Set;
 import takt.base.Post;
 import takt.base.Space;
 import takt.engine.job.JobLoader;
@@ -25,4 +25,5 @@ record Office(
     Sightings sightings,
     Events events,
     Reasons reasons,
-    Map<String, Space> metastoreDisks, Map<String, Set<String>> fileOpeners) {}
+    Map<String, Space> metastoreDisks,
+    Map<String, Set<String>> fileOpeners) {}

@@ -1,7 +1,5 @@
 package takt.engine.coordinator;
 
-import takt.runtime.ParameterFiles;
-import takt.engine.job.StoredFile;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
@@ -14,7 +12,9 @@ import takt.base.Loop;
 import takt.engine.job.Code;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
+import takt.engine.job.StoredFile;
 import takt.engine.job.Submission;
+import takt.runtime.ParameterFiles;
 
 /** Checks operators' requests on the loop, and hands them to the current term. */
 final class Requests implements Admin {
@@ -137,22 +137,47 @@ final class Requests implements Admin {
                     + " characters; the limit is "
                     + MAX_PARAMETER_BYTES);
           }
-if (StoredFile.isReference(json)) { throw new IllegalArgumentException("the value is not JSON; give a file with --file"); }
- set(term, job, name, json, done); }); }
+          if (StoredFile.isReference(json)) {
+            throw new IllegalArgumentException("the value is not JSON; give a file with --file");
+          }
+          set(term, job, name, json, done);
+        });
+  }
 
- @Override public CompletableFuture<Long> setFile(String job, String name, byte[] file) {
- return inTerm((term, done) -> {
-   if (file.length > ParameterFiles.MAX_BYTES) { throw new IllegalArgumentException("the file has " + file.length + " bytes; the limit is 64 MiB"); }
-   new FileSetting(term, settable(term, job), name, done).apply(file, reference -> set(term, job, name, reference, done)); }); }
+  @Override
+  public CompletableFuture<Long> setFile(String job, String name, byte[] file) {
+    return inTerm(
+        (term, done) -> {
+          if (file.length > ParameterFiles.MAX_BYTES) {
+            throw new IllegalArgumentException(
+                "the file has " + file.length + " bytes; the limit is 64 MiB");
+          }
+          new FileSetting(term, settable(term, job), name, done)
+              .apply(file, reference -> set(term, job, name, reference, done));
+        });
+  }
 
- private static void set(Term term, String job, String name, String value, CompletableFuture<Long> done) {
-   JobDriver driver = settable(term, job);
-   if (driver.record().state() == JobState.RUNNING) { driver.setParameter(name, value, done); } else { new IdleSetting(term, driver, name, value, done).apply(); } }
+  private static void set(
+      Term term, String job, String name, String value, CompletableFuture<Long> done) {
+    JobDriver driver = settable(term, job);
+    if (driver.record().state() == JobState.RUNNING) {
+      driver.setParameter(name, value, done);
+    } else {
+      new IdleSetting(term, driver, name, value, done).apply();
+    }
+  }
 
- private static JobDriver settable(Term term, String job) {
-   JobDriver driver = find(term, job);
-   requireState(driver.record(), JobState.RUNNING, JobState.STOPPED, JobState.FAILED, JobState.CANCELLED, JobState.IMPORTING);
-   return driver; }
+  private static JobDriver settable(Term term, String job) {
+    JobDriver driver = find(term, job);
+    requireState(
+        driver.record(),
+        JobState.RUNNING,
+        JobState.STOPPED,
+        JobState.FAILED,
+        JobState.CANCELLED,
+        JobState.IMPORTING);
+    return driver;
+  }
 
   @Override
   public CompletableFuture<Void> retire(String worker) {

@@ -23,7 +23,10 @@ import takt.engine.meta.Scope;
 import takt.runtime.Program;
 import takt.store.Blocks;
 
-/** Loads jobs so that they read their file parameters from the store, and has them open a new file ahead of its first batch. Make it on the loop. */
+/**
+ * Loads jobs so that they read their file parameters from the store, and has them open a new file
+ * ahead of its first batch. Make it on the loop.
+ */
 public final class FileLoader implements JobLoader {
   private static final Logger LOG = LoggerFactory.getLogger(FileLoader.class);
 
@@ -57,7 +60,9 @@ public final class FileLoader implements JobLoader {
   }
 
   @Override
-  public Pinned pin(long jobId, Submission submission) throws IOException { return loader.pin(jobId, submission); }
+  public Pinned pin(long jobId, Submission submission) throws IOException {
+    return loader.pin(jobId, submission);
+  }
 
   @Override
   public LoadedJob load(JobSpec spec, byte[] jar) throws IOException {
@@ -70,8 +75,11 @@ public final class FileLoader implements JobLoader {
   private byte[] read(String reference) throws IOException {
     StoredFile file = StoredFile.of(reference);
     CompletableFuture<byte[]> fresh = new CompletableFuture<>();
-    CompletableFuture<byte[]> fetch = requireNonNullElse(fetches.putIfAbsent(reference, fresh), fresh);
-    if (fetch.equals(fresh)) { fetch(reference, file); }
+    CompletableFuture<byte[]> running = fetches.putIfAbsent(reference, fresh);
+    CompletableFuture<byte[]> fetch = requireNonNullElse(running, fresh);
+    if (running == null) {
+      fetch(reference, file);
+    }
     try {
       byte[] bytes = fetch.get(WAIT_MS, TimeUnit.MILLISECONDS);
       // The bytes go to one reader, who may change them.
@@ -85,29 +93,44 @@ public final class FileLoader implements JobLoader {
   }
 
   private void fetch(String reference, StoredFile file) {
-    world.loop().execute(() -> {
-      Scope scope = new Scope(world);
-      new JarBlocks(scope, blocks).fetch(file.blocks(), bytes -> complete(reference, bytes));
-      scope.after(FETCH_MS, () -> { scope.close(); fetches.remove(reference); });
-    });
+    world
+        .loop()
+        .execute(
+            () -> {
+              Scope scope = new Scope(world);
+              new JarBlocks(scope, blocks)
+                  .fetch(file.blocks(), bytes -> complete(reference, bytes));
+              scope.after(
+                  FETCH_MS,
+                  () -> {
+                    scope.close();
+                    fetches.remove(reference);
+                  });
+            });
   }
 
   private void complete(String reference, byte[] bytes) {
     CompletableFuture<byte[]> fetch = fetches.get(reference);
-    if (fetch != null) { fetch.complete(bytes); }
+    if (fetch != null) {
+      fetch.complete(bytes);
+    }
   }
 
   private void open(Post.Route from, Open request) {
     Boolean done = opening.putIfAbsent(request, false);
     if (done == null) {
       Strand strand = world.strand("parameter");
-      strand.execute(() -> {
-        openInAll(request);
-        world.loop().execute(() -> {
-          opening.put(request, true);
-          new Scope(world).after(FETCH_MS, () -> opening.remove(request));
-        });
-      });
+      strand.execute(
+          () -> {
+            openInAll(request);
+            world
+                .loop()
+                .execute(
+                    () -> {
+                      opening.put(request, true);
+                      new Scope(world).after(FETCH_MS, () -> opening.remove(request));
+                    });
+          });
       strand.close();
     } else if (done) {
       post.send(from, new Opened(request.reference, post.address()));
@@ -118,7 +141,11 @@ public final class FileLoader implements JobLoader {
   private void openInAll(Open request) {
     List<Program> programs;
     synchronized (jobOfProgram) {
-      programs = jobOfProgram.entrySet().stream().filter(entry -> entry.getValue() == request.job).map(Map.Entry::getKey).toList();
+      programs =
+          jobOfProgram.entrySet().stream()
+              .filter(entry -> entry.getValue() == request.job)
+              .map(Map.Entry::getKey)
+              .toList();
     }
     for (Program program : programs) {
       try {

@@ -30,10 +30,11 @@ public record JarBlocks(Scope scope, Blocks blocks) {
 
   /** Waits for as long as it takes. A built-in job's jar is empty. */
   public void fetch(Code code, Consumer<byte[]> found) {
-    fetch(code.jarBlocks(), found); }
+    fetch(code.jarBlocks(), found);
+  }
 
- /** Also serves for a parameter's file. */
- public void fetch(List<BlockRef> pieces, Consumer<byte[]> found) {
+  /** Also serves for a parameter's file. */
+  public void fetch(List<BlockRef> pieces, Consumer<byte[]> found) {
     if (pieces.isEmpty()) {
       found.accept(new byte[0]);
     } else if (pieces.size() == 1) {

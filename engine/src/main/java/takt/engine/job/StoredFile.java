@@ -8,19 +8,29 @@ import takt.runtime.JobFailedException;
 import takt.runtime.ParameterFiles;
 import takt.store.BlockRef;
 
-/** The blocks of a file parameter's value. Its reference stands in the place of the parameter's JSON. */
+/**
+ * The blocks of a file parameter's value. Its reference stands in the place of the parameter's
+ * JSON.
+ */
 public record StoredFile(List<BlockRef> blocks) {
-  public static final StoredFormat<StoredFile> FORMAT = new StoredFormat<>("parameter file", 1, StoredFile.class);
+  public static final StoredFormat<StoredFile> FORMAT =
+      new StoredFormat<>("parameter file", 1, StoredFile.class);
 
-  public static boolean isReference(String value) { return value.startsWith(ParameterFiles.PREFIX); }
+  public static boolean isReference(String value) {
+    return value.startsWith(ParameterFiles.PREFIX);
+  }
 
   public static StoredFile of(String reference) {
     try {
-      return FORMAT.decode(Base64.getDecoder().decode(reference.substring(ParameterFiles.PREFIX.length())));
+      return FORMAT.decode(
+          Base64.getDecoder().decode(reference.substring(ParameterFiles.PREFIX.length())));
     } catch (IllegalArgumentException | DamagedException e) {
-      throw new JobFailedException("The job lacks a parameter's file; give it with 'takt set --file', and resume", e);
+      throw new JobFailedException(
+          "The job lacks a parameter's file; give it with 'takt set --file', and resume", e);
     }
   }
 
-  public String reference() { return ParameterFiles.PREFIX + Base64.getEncoder().encodeToString(FORMAT.encode(this)); }
+  public String reference() {
+    return ParameterFiles.PREFIX + Base64.getEncoder().encodeToString(FORMAT.encode(this));
+  }
 }

@@ -252,7 +252,7 @@ final class Remake {
             rest();
           });
     } else if (manifest.isRun()) {
-      trying.execute(() -> passed(manifest));
+      onStrand(() -> requireNonNull(rerun).passOver(manifest), () -> passed(manifest));
     } else {
       withJar(manifest.revision(), () -> run(manifest));
     }

@@ -102,6 +102,13 @@ public final class Rerun implements Closeable {
     return run(manifest, name).rows();
   }
 
+  /** Notes a run of empty batches, since state expires up to the one at which an upgrade comes. */
+  public void passOver(Manifest run) {
+    if (current != null && current.number == run.revision()) {
+      current.run.skipTo(run.lastBatch() + 1);
+    }
+  }
+
   private LocalRun.Batch run(Manifest manifest, String name) throws IOException {
     Revision revision = use(manifest.revision());
     LocalRun run = revision.run;

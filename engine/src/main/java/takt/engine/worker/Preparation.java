@@ -170,6 +170,11 @@ final class Preparation {
         site.scope,
         List.of(chunk),
         lane -> {
+          if (site.start.rebuild() != null) {
+            lane.restoresAfter(
+                site.start.rebuild().checkpoint().batch(),
+                site.start.job().spec().settings().intervalMs());
+          }
           lane.restore(group, chunk.bytes().duplicate());
           return true;
         },

@@ -1,6 +1,5 @@
 package takt.engine.worker;
 
-import takt.engine.job.FileLoader;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -10,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import takt.base.Post;
 import takt.base.World;
+import takt.engine.job.FileLoader;
 import takt.engine.job.JobLoader;
 import takt.engine.job.JobSpec;
 import takt.engine.meta.Scope;
@@ -44,7 +44,7 @@ public final class Worker {
     Post post = new Post(world);
     ClusterClock clock = new ClusterClock(world, post);
     Blocks blocks = new BlockClient(world, post);
-JobLoader loader = new FileLoader(plain, world, post, blocks);
+    JobLoader loader = new FileLoader(plain, world, post, blocks);
     CoordinatorLink link =
         new CoordinatorLink(
             world,

@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import takt.runtime.DamagedDataException;
+import takt.runtime.Drops;
 
 /** Writes a type as JSON, reads it back, and tells whether one type may replace another. */
 public final class Shapes {
@@ -80,24 +82,32 @@ public final class Shapes {
    * Throws {@link IllegalArgumentException} unless every value of the older type is one of the
    * newer, once new fields are zero or null. Fields and enum constants match by name.
    *
-   * @param place names the value in the message
+   * @param state names the value in the message
+   * @param drops the fields that may go, by their own names at any depth
    */
-  public static void checkGrowth(String place, Type older, Type newer) {
+  public static void checkGrowth(String state, Type older, Type newer, Drops drops) {
+    checkGrowth("State " + state, older, newer, state, drops);
+  }
+
+  private static void checkGrowth(String place, Type older, Type newer, String state, Drops drops) {
     if (older instanceof Type.Struct from && newer instanceof Type.Struct to) {
       for (Type.Field field : from.fields()) {
         String inner = place + "." + field.name();
-        Type.Field same =
-            to.fields().stream()
-                .filter(other -> other.name().equals(field.name()))
-                .findAny()
-                .orElseThrow(() -> new IllegalArgumentException(inner + " was removed; keep it"));
-        checkGrowth(inner, field.type(), same.type());
+        Optional<Type.Field> same =
+            to.fields().stream().filter(other -> other.name().equals(field.name())).findAny();
+        if (same.isPresent()) {
+          checkGrowth(inner, field.type(), same.get().type(), state, drops);
+        } else if (!drops.has(state + "." + field.name())) {
+          throw new IllegalArgumentException(
+              "%s was removed; keep it, or lose its values with --drop %s.%s"
+                  .formatted(inner, state, field.name()));
+        }
       }
     } else if (older instanceof Type.Sequence from && newer instanceof Type.Sequence to) {
-      checkGrowth(place + "[]", from.element(), to.element());
+      checkGrowth(place + "[]", from.element(), to.element(), state, drops);
     } else if (older instanceof Type.Mapping from && newer instanceof Type.Mapping to) {
-      checkGrowth(place + "'s key", from.key(), to.key());
-      checkGrowth(place + "[]", from.value(), to.value());
+      checkGrowth(place + "'s key", from.key(), to.key(), state, drops);
+      checkGrowth(place + "[]", from.value(), to.value(), state, drops);
     } else if (older instanceof Type.Choice from && newer instanceof Type.Choice to) {
       for (String name : from.names()) {
         if (!to.names().contains(name)) {

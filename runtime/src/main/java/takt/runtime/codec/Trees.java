@@ -234,7 +234,7 @@ public final class Trees {
         out.array[head + field.word()] |= bits(inner, field.type(), value) << field.shift();
       }
     }
-    if (fields.size() > struct.fields().size()) {
+    if (!fillMissing && fields.size() > struct.fields().size()) {
       throw mismatch(place, struct, fields);
     }
   }

@@ -15,23 +15,40 @@ import takt.runtime.shuffle.Edge;
 import takt.runtime.shuffle.Envelope;
 
 /**
- * Passes shuffled records to a function in blocks, and its results on one by one. Blocks depend on the placement, so one that throws is run again a record at a time, and only those outcomes count.
+ * Passes shuffled records to a function in blocks, and its results on one by one. Blocks depend on
+ * the placement, so one that throws is run again a record at a time, and only those outcomes count.
  */
 public final class BlockLoop implements Operator.Task {
   /** A block has no one origin. */
   private record BatchContext(Frame frame) implements Context {
-    @Override public long batch() { return frame.batch(); }
+    @Override
+    public long batch() {
+      return frame.batch();
+    }
 
-    @Override public long clockMs() { return frame.clockMs(); }
+    @Override
+    public long clockMs() {
+      return frame.clockMs();
+    }
 
-    @Override public <P> P get(Parameter<P> parameter) { return frame.get(parameter); }
+    @Override
+    public <P> P get(Parameter<P> parameter) {
+      return frame.get(parameter);
+    }
 
-    @Override public int partition() { throw noOrigin(); }
+    @Override
+    public int partition() {
+      throw noOrigin();
+    }
 
-    @Override public long offset() { throw noOrigin(); }
+    @Override
+    public long offset() {
+      throw noOrigin();
+    }
 
     private static JobFailedException noOrigin() {
-      return new JobFailedException("A block has no partition or offset; put them in its records before mapBlocks");
+      return new JobFailedException(
+          "A block has no partition or offset; put them in its records before mapBlocks");
     }
   }
 
@@ -43,7 +60,13 @@ public final class BlockLoop implements Operator.Task {
   private final Receiver next;
   private final Context context;
 
-  public BlockLoop(Stage stage, Edge edge, Codec codec, int maxRecords, BiFunction<List<Object>, Context, List<?>> function, Receiver next) {
+  public BlockLoop(
+      Stage stage,
+      Edge edge,
+      Codec codec,
+      int maxRecords,
+      BiFunction<List<Object>, Context, List<?>> function,
+      Receiver next) {
     this.stage = stage;
     this.edge = edge;
     this.codec = codec;
@@ -72,7 +95,9 @@ public final class BlockLoop implements Operator.Task {
       stage.admit(Hashes.ofKey(words, edge.keyAt(start, words[start + 1]), 1));
       stage.frame.enter(words, start);
       try {
-        next.accept(UserCode.result(results != null ? results.get(i - from) : apply(arrivals, i, i + 1).get(0)));
+        next.accept(
+            UserCode.result(
+                results != null ? results.get(i - from) : apply(arrivals, i, i + 1).get(0)));
       } catch (Throwable failure) {
         stage.reject(failure, codec.type, value(words, start));
       }
@@ -82,16 +107,23 @@ public final class BlockLoop implements Operator.Task {
   private @Nullable List<?> tryBlock(Arrivals arrivals, int from, int to) {
     try {
       return apply(arrivals, from, to);
-    } catch (JobFailedException e) { throw e; } catch (Throwable thrownAgainByItsRecord) { return null;
+    } catch (JobFailedException e) {
+      throw e;
+    } catch (Throwable thrownAgainByItsRecord) {
+      return null;
     }
   }
 
   private List<?> apply(Arrivals arrivals, int from, int to) {
     List<Object> block = new ArrayList<>(to - from);
-    for (int i = from; i < to; i++) { block.add(codec.read(value(arrivals.words(), arrivals.start(i)))); }
+    for (int i = from; i < to; i++) {
+      block.add(codec.read(value(arrivals.words(), arrivals.start(i))));
+    }
     List<?> results = (List<?>) UserCode.result(function.apply(block, context));
     if (results.size() != to - from) {
-      throw new JobFailedException("mapBlocks gave %d results for %d records; give one for each".formatted(results.size(), to - from));
+      throw new JobFailedException(
+          "mapBlocks gave %d results for %d records; give one for each"
+              .formatted(results.size(), to - from));
     }
     return results;
   }

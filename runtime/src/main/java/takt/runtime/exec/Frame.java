@@ -23,7 +23,7 @@ public final class Frame implements Context {
   private final List<Setting<?>> settings;
   private final Object[] sources;
   private final Object[] values;
-private final Step[] madeFor;
+  private final Step[] madeFor;
   private Step step = new Step(-1, 1, new byte[0], Map.of());
   private long serial;
   private int partition;
@@ -33,7 +33,7 @@ private final Step[] madeFor;
     this.settings = settings;
     sources = new Object[settings.size()];
     values = new Object[settings.size()];
-madeFor = new Step[settings.size()];
+    madeFor = new Step[settings.size()];
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -44,9 +44,11 @@ madeFor = new Step[settings.size()];
       Object source = setting.source().apply(next);
       if (source != sources[setting.index()]) {
         values[setting.index()] = setting.value().apply(next);
- Step before = madeFor[setting.index()];
- madeFor[setting.index()] = next;
- if (before != null) { setting.release().accept(before); }
+        Step before = madeFor[setting.index()];
+        madeFor[setting.index()] = next;
+        if (before != null) {
+          setting.release().accept(before);
+        }
         sources[setting.index()] = source;
       }
     }

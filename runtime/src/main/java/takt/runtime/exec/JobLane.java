@@ -301,6 +301,11 @@ public final class JobLane implements Lane {
   }
 
   @Override
+  public void restoresAfter(long batch, long intervalMs) {
+    state.restoresAfter(batch, intervalMs);
+  }
+
+  @Override
   public void drop(int group) {
     state.drop(group);
   }

@@ -14,5 +14,9 @@ import takt.runtime.Step;
  * @param release hears of a step whose value is no longer used
  */
 public record Setting<P>(
-    String name, int index, Function<Step, Object> source, Function<Step, Object> value, Consumer<Step> release)
+    String name,
+    int index,
+    Function<Step, Object> source,
+    Function<Step, Object> value,
+    Consumer<Step> release)
     implements Parameter<P> {}

@@ -20,6 +20,7 @@ import takt.api.Pipeline;
 import takt.api.StateSpec;
 import takt.api.Stream;
 import takt.api.connector.Semantics;
+import takt.runtime.Drops;
 import takt.runtime.OutputSchema;
 import takt.runtime.Program;
 import takt.runtime.Step;
@@ -63,6 +64,7 @@ public final class Definition implements Pipeline {
   private final List<Edge> edges = new ArrayList<>();
   private final List<Setting<?>> settings = new ArrayList<>();
   private final Map<String, JsonParameter> parameters = new LinkedHashMap<>();
+  private final Map<String, FileParameter> files = new LinkedHashMap<>();
   private final List<StoreShape> stores = new ArrayList<>();
   private final List<Resource<?>> resources = new ArrayList<>();
   private final List<Output> outputs = new ArrayList<>();
@@ -118,9 +120,21 @@ public final class Definition implements Pipeline {
     return resource;
   }
 
+  @Override
+  public <P> Parameter<P> fileParameter(
+      String name, Callable<? extends P> initial, Opener<? extends P> opener) {
+    claim("parameter", name);
+    FileParameter file = new FileParameter(name, initial, opener);
+    files.put(name, file);
+    Setting<P> setting =
+        new Setting<>(name, settings.size(), Step::parameters, file::acquire, file::release);
+    settings.add(setting);
+    return setting;
+  }
+
   <P> Setting<P> addSetting(
       String name, Function<Step, Object> sourceInStep, Function<Step, Object> value) {
-    Setting<P> setting = new Setting<>(name, settings.size(), sourceInStep, value);
+    Setting<P> setting = new Setting<>(name, settings.size(), sourceInStep, value, step -> {});
     settings.add(setting);
     return setting;
   }
@@ -221,7 +235,7 @@ public final class Definition implements Pipeline {
   /**
    * @param nanoClock measures the load of key groups
    */
-  public Program finish(ClassLoader classes, LongSupplier nanoClock) {
+  public Program finish(ClassLoader classes, Drops drops, LongSupplier nanoClock) {
     Flow<?> input = source;
     if (input == null) {
       throw new IllegalArgumentException("The job has no input; call Pipeline.source");
@@ -246,6 +260,6 @@ public final class Definition implements Pipeline {
             feedback,
             semantics,
             classes);
-    return new PlannedProgram(plan, parameters, resources, nanoClock);
+    return new PlannedProgram(plan, parameters, files, resources, drops, nanoClock);
   }
 }

@@ -1,18 +1,21 @@
 package takt.runtime.plan;
 
-import takt.runtime.ContextLoader;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import takt.api.Pipeline.Opener;
+import takt.runtime.ContextLoader;
 import takt.runtime.JobFailedException;
 import takt.runtime.ParameterFiles;
 import takt.runtime.Step;
 import takt.runtime.exec.UserCode;
 
-/** A parameter whose value is made from a file. A process makes each value once, and closes it when no stage uses it any more. Thread-safe. */
+/**
+ * A parameter whose value is made from a file. A process makes each value once, and closes it when
+ * no stage uses it any more. Thread-safe.
+ */
 final class FileParameter {
   private static final String INITIAL = "";
 
@@ -21,14 +24,18 @@ final class FileParameter {
     final Resource<Closing> value;
     int holders;
 
-    Held(Resource<Closing> value) { this.value = value; }
+    Held(Resource<Closing> value) {
+      this.value = value;
+    }
   }
 
   @SuppressWarnings("try") // The user's close may throw anything.
   private record Closing(Object value) implements AutoCloseable {
     @Override
     public void close() throws Exception {
-      if (value instanceof AutoCloseable closeable) { closeable.close(); }
+      if (value instanceof AutoCloseable closeable) {
+        closeable.close();
+      }
     }
   }
 
@@ -36,11 +43,14 @@ final class FileParameter {
   private final Callable<?> initial;
   private final Opener<?> opener;
   private final Map<String, Held> byReference = new HashMap<>();
-  private volatile ParameterFiles files = reference -> { throw new JobFailedException("The files of parameters cannot be read here"); };
+  private volatile ParameterFiles files =
+      reference -> {
+        throw new JobFailedException("The files of parameters cannot be read here");
+      };
 
   private volatile boolean closed;
 
-/** Held for the stages that will soon use it. */
+  /** Held for the stages that will soon use it. */
   private @Nullable String prepared;
 
   FileParameter(String name, Callable<?> initial, Opener<?> opener) {
@@ -49,20 +59,37 @@ final class FileParameter {
     this.opener = opener;
   }
 
-  void readFrom(ParameterFiles source) { files = source; }
+  void readFrom(ParameterFiles source) {
+    files = source;
+  }
 
   /** The caller must {@link #release} it. */
-  Object acquire(Step step) { return acquire(step.parameters().getOrDefault(name, INITIAL)); }
+  Object acquire(Step step) {
+    return acquire(step.parameters().getOrDefault(name, INITIAL));
+  }
 
-  void release(Step step) { release(step.parameters().getOrDefault(name, INITIAL)); }
+  void release(Step step) {
+    release(step.parameters().getOrDefault(name, INITIAL));
+  }
 
   /** Makes a value ahead of its first batch. */
-  void prepare(String reference) { if (closed) { return; } acquire(reference);
- // The job may have ended meanwhile.
- if (closed) { close(); }
+  void prepare(String reference) {
+    if (closed) {
+      return;
+    }
+    acquire(reference);
+    // The job may have ended meanwhile.
+    if (closed) {
+      close();
+    }
     String before;
-    synchronized (this) { before = prepared; prepared = reference; }
-    if (before != null) { release(before); }
+    synchronized (this) {
+      before = prepared;
+      prepared = reference;
+    }
+    if (before != null) {
+      release(before);
+    }
   }
 
   /** Throws {@link IllegalArgumentException} unless the job can open the file. */
@@ -70,19 +97,30 @@ final class FileParameter {
     try {
       new Closing(UserCode.result(opener.open(file))).close();
     } catch (Exception | LinkageError | VirtualMachineError e) {
-      throw new IllegalArgumentException("Bad file for parameter '" + name + "': " + (e instanceof IllegalArgumentException ? e.getMessage() : e), e);
+      throw new IllegalArgumentException(
+          "Bad file for parameter '"
+              + name
+              + "': "
+              + (e instanceof IllegalArgumentException ? e.getMessage() : e),
+          e);
     }
   }
 
-  void close() { closed = true; List<Held> all;
-    synchronized (this) { all = List.copyOf(byReference.values()); }
+  void close() {
+    closed = true;
+    List<Held> all;
+    synchronized (this) {
+      all = List.copyOf(byReference.values());
+    }
     all.forEach(held -> held.value.close());
   }
 
   private Object acquire(String reference) {
     Held held;
     synchronized (this) {
-      held = byReference.computeIfAbsent(reference, its -> new Held(new Resource<>(name, () -> open(its))));
+      held =
+          byReference.computeIfAbsent(
+              reference, its -> new Held(new Resource<>(name, () -> open(its))));
       held.holders++;
     }
     try {
@@ -94,14 +132,20 @@ final class FileParameter {
   }
 
   private Closing open(String reference) throws Exception {
-    try (var unused = new ContextLoader(opener.getClass().getClassLoader())) { return new Closing(UserCode.result(reference.equals(INITIAL) ? initial.call() : opener.open(files.read(reference)))); }
+    try (var unused = new ContextLoader(opener.getClass().getClassLoader())) {
+      return new Closing(
+          UserCode.result(
+              reference.equals(INITIAL) ? initial.call() : opener.open(files.read(reference))));
+    }
   }
 
   private void release(String reference) {
     Held held;
     synchronized (this) {
       held = byReference.get(reference);
-      if (held == null || --held.holders > 0) { return; }
+      if (held == null || --held.holders > 0) {
+        return;
+      }
       byReference.remove(reference);
     }
     held.value.close();

@@ -1,11 +1,9 @@
 package takt.runtime.plan;
 
-import takt.runtime.exec.CacheFill;
-import takt.runtime.exec.BlockLoop;
-import java.util.List;
 import static takt.runtime.plan.Definition.require;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
@@ -26,7 +24,9 @@ import takt.runtime.aggregate.ValueKeyWriter;
 import takt.runtime.codec.Codec;
 import takt.runtime.codec.KeyCodec;
 import takt.runtime.exec.Addition;
+import takt.runtime.exec.BlockLoop;
 import takt.runtime.exec.BranchStep;
+import takt.runtime.exec.CacheFill;
 import takt.runtime.exec.ContextMapStep;
 import takt.runtime.exec.Fanout;
 import takt.runtime.exec.FanoutTo;
@@ -54,7 +54,7 @@ final class Flow<T> implements Stream<T> {
 
   private static final int MAX_BLOCK_RECORDS = 1 << 16;
 
-final Definition job;
+  final Definition job;
   final Class<T> type;
   final int phase;
   final int stage;
@@ -126,15 +126,32 @@ final Definition job;
   }
 
   @Override
-@SuppressWarnings("unchecked")
- public <R> Stream<R> mapBlocks(int maxRecords, Class<R> result, BiFunction<List<T>, Context, List<? extends R>> function) {
- require(maxRecords >= 1 && maxRecords <= MAX_BLOCK_RECORDS, "A block has 1 to %d records, not %d", MAX_BLOCK_RECORDS, maxRecords);
- Flow<R> next = new Flow<>(job, result, phase, stage + 1, repeats);
- Codec codec = codec();
- keyByLong(lane -> record -> CacheFill.spread(lane.frame)).addOperator("blocks", (lane, edge) -> new BlockLoop(lane, edge, codec, maxRecords, (block, context) -> function.apply((List<T>) block, context), next.open(lane)));
- return next; }
+  @SuppressWarnings("unchecked")
+  public <R> Stream<R> mapBlocks(
+      int maxRecords, Class<R> result, BiFunction<List<T>, Context, List<? extends R>> function) {
+    require(
+        maxRecords >= 1 && maxRecords <= MAX_BLOCK_RECORDS,
+        "A block has 1 to %d records, not %d",
+        MAX_BLOCK_RECORDS,
+        maxRecords);
+    Flow<R> next = new Flow<>(job, result, phase, stage + 1, repeats);
+    Codec codec = codec();
+    keyByLong(lane -> record -> CacheFill.spread(lane.frame))
+        .addOperator(
+            "blocks",
+            (lane, edge) ->
+                new BlockLoop(
+                    lane,
+                    edge,
+                    codec,
+                    maxRecords,
+                    (block, context) -> function.apply((List<T>) block, context),
+                    next.open(lane)));
+    return next;
+  }
 
- @Override public Stream<T> filter(Predicate<? super T> keep) {
+  @Override
+  public Stream<T> filter(Predicate<? super T> keep) {
     Flow<T> next = next(type, false);
     var step = copy(FilterStep.class);
     use(lane -> step.make(keep, lane.frame, next.open(lane)));

@@ -5,10 +5,13 @@ import static takt.runtime.plan.Definition.require;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.util.List;
+import takt.runtime.Drops;
 import takt.runtime.OutputSchema;
 import takt.runtime.codec.Shapes;
+import takt.runtime.exec.Feedback;
 import takt.runtime.state.KeyLookup;
 import takt.runtime.state.StoreShape;
+import takt.runtime.time.TimeFeedback;
 
 /**
  * All of a job that outlasts an upgrade. Stored as JSON.
@@ -66,16 +69,21 @@ public record JobShape(
   }
 
   /** Throws {@link IllegalArgumentException} unless a job of this shape can take over. */
-  void checkReplaces(JobShape older) {
+  void checkReplaces(JobShape older, Drops drops) {
+    List<String> streaming = List.of(Feedback.NONE.shape(), TimeFeedback.INSTANCE.shape());
     require(
-        carry.equals(older.carry),
+        carry.equals(older.carry) || streaming.containsAll(List.of(carry, older.carry)),
         "Batches handed on %s, and would now hand on %s; submit this as a new job",
         older.carry,
         carry);
     for (StoreShape old : older.stores) {
       List<StoreShape> same = stores.stream().filter(s -> s.name().equals(old.name())).toList();
-      require(!same.isEmpty(), "State '%s' was removed or renamed; keep it", old.name());
-      same.get(0).checkReplaces(old);
+      require(
+          !same.isEmpty() || drops.has(old.owner()),
+          "State '%s' was removed or renamed; keep it, or lose it with --drop %s",
+          old.name(),
+          old.owner());
+      same.forEach(store -> store.checkReplaces(old, drops));
     }
     for (Typed old : older.parameters) {
       require(
@@ -85,9 +93,13 @@ public record JobShape(
           old.type());
     }
     for (OutputSchema old : older.outputs) {
+      boolean kept =
+          outputs.stream()
+              .anyMatch(each -> each.name().equals(old.name()) && each.widest(old).equals(each));
       require(
-          outputs.contains(old),
-          "Output '%s' was removed, or its columns changed; keep it, and add a new output",
+          kept || drops.has(old.name()),
+          "Output '%s' was removed, or lost columns; keep it, or stop filling them with --drop %s",
+          old.name(),
           old.name());
     }
   }

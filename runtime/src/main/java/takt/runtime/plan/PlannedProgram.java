@@ -1,6 +1,5 @@
 package takt.runtime.plan;
 
-import takt.runtime.ParameterFiles;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.List;
 import java.util.Map;
@@ -11,8 +10,10 @@ import java.util.stream.Stream;
 import takt.api.connector.Source;
 import takt.runtime.Advance;
 import takt.runtime.ContextLoader;
+import takt.runtime.Drops;
 import takt.runtime.Lane;
 import takt.runtime.OutputSchema;
+import takt.runtime.ParameterFiles;
 import takt.runtime.Program;
 import takt.runtime.Step;
 import takt.runtime.codec.Shapes;
@@ -27,7 +28,8 @@ final class PlannedProgram implements Program {
   private final Plan plan;
   private final Map<String, JsonParameter> parameters;
   private final Map<String, FileParameter> files;
-private final List<Resource<?>> resources;
+  private final List<Resource<?>> resources;
+  private final Drops drops;
   private final LongSupplier nanoClock;
   private final List<OutputSchema> outputs;
   private final List<List<String>> stageNames;
@@ -35,9 +37,13 @@ private final List<Resource<?>> resources;
   PlannedProgram(
       Plan plan,
       Map<String, JsonParameter> parameters,
-      Map<String, FileParameter> files, List<Resource<?>> resources, LongSupplier nanoClock) {
+      Map<String, FileParameter> files,
+      List<Resource<?>> resources,
+      Drops drops,
+      LongSupplier nanoClock) {
+    this.drops = drops;
     this.files = files;
-this.resources = resources;
+    this.resources = resources;
     this.plan = plan;
     this.parameters = parameters;
     this.nanoClock = nanoClock;
@@ -114,36 +120,57 @@ this.resources = resources;
   @Override
   public void checkParameter(String name, String json) {
     if (files.containsKey(name)) {
- Definition.require(json.startsWith(ParameterFiles.PREFIX), "Parameter '%s' is a file; set it with --file", name);
- return; }
- JsonParameter parameter = parameters.get(name);
+      Definition.require(
+          json.startsWith(ParameterFiles.PREFIX),
+          "Parameter '%s' is a file; set it with --file",
+          name);
+      return;
+    }
+    JsonParameter parameter = parameters.get(name);
     if (parameter == null) {
       throw new IllegalArgumentException(
-          "The job has no parameter '" + name + "'; it has " + Stream.concat(parameters.keySet().stream(), files.keySet().stream()).toList());
+          "The job has no parameter '"
+              + name
+              + "'; it has "
+              + Stream.concat(parameters.keySet().stream(), files.keySet().stream()).toList());
     }
     var unused = parameter.parse(json);
   }
 
-  @Override public void checkFile(String name, byte[] file) {
- try (var unused = new ContextLoader(plan.classes())) { fileParameter(name).check(file); } }
+  @Override
+  public void checkFile(String name, byte[] file) {
+    try (var unused = new ContextLoader(plan.classes())) {
+      fileParameter(name).check(file);
+    }
+  }
 
- @Override public void readFilesFrom(ParameterFiles source) { files.values().forEach(file -> file.readFrom(source)); }
+  @Override
+  public void readFilesFrom(ParameterFiles source) {
+    files.values().forEach(file -> file.readFrom(source));
+  }
 
- @Override public void prepareFile(String name, String reference) {
- fileParameter(name).prepare(reference); }
+  @Override
+  public void prepareFile(String name, String reference) {
+    fileParameter(name).prepare(reference);
+  }
 
- private FileParameter fileParameter(String name) {
- FileParameter file = files.get(name);
- if (file == null) { throw new IllegalArgumentException("The job has no file parameter '" + name + "'; it has " + files.keySet()); }
- return file; }
+  private FileParameter fileParameter(String name) {
+    FileParameter file = files.get(name);
+    if (file == null) {
+      throw new IllegalArgumentException(
+          "The job has no file parameter '" + name + "'; it has " + files.keySet());
+    }
+    return file;
+  }
 
- @Override public String shape() {
+  @Override
+  public String shape() {
     return jobShape().toJson();
   }
 
   @Override
   public void checkUpgrade(String olderShape) {
-    jobShape().checkReplaces(JobShape.parse(olderShape));
+    jobShape().checkReplaces(JobShape.parse(olderShape), drops);
   }
 
   private JobShape jobShape() {
@@ -163,7 +190,11 @@ this.resources = resources;
   @Override
   public void closeResources() {
     try (var unused = new ContextLoader(plan.classes())) {
-      try { files.values().forEach(FileParameter::close); } finally { closeFrom(0); }
+      try {
+        files.values().forEach(FileParameter::close);
+      } finally {
+        closeFrom(0);
+      }
     }
   }
 

@@ -108,7 +108,7 @@ public final class KeyLookup {
    * if the key has no value.
    */
   public @Nullable Object result(long batch, long intervalMs) {
-    long expiredBatch = batch - ((shape.expiryMs() - 1) / intervalMs + 1);
+    long expiredBatch = shape.expiredAt(batch, intervalMs);
     var values =
         found.values().stream()
             .filter(each -> each.value != null && each.batch > expiredBatch)

@@ -315,6 +315,8 @@ public final class KeyedStore implements Store {
   public void restore(int group, StoreShape stored, long upTo, ByteReader chunk) {
     Table table = table(group);
     table.due = null;
+    // Expired keys are freed at no fixed time, so a longer expiry must bring none of them back.
+    long expired = stored.expiryMs() < shape.expiryMs() ? lane.expiredInChunk(stored) : -1;
     Segment.readAll(
         chunk,
         keys.fixedWords,
@@ -328,7 +330,7 @@ public final class KeyedStore implements Store {
           }
           int found = probe(hash, key.array, key.at, words);
           int address = found != ABSENT ? found : insert(hash, key.array, key.at, words);
-          replace(table, address, written, value);
+          replace(table, address, written, written <= expired ? null : value);
         });
   }
 

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import takt.runtime.Drops;
 import takt.runtime.JobFailedException;
 import takt.runtime.Lane;
 import takt.runtime.codec.Type;
@@ -31,6 +32,8 @@ public final class LaneState {
   private long checkpointBatch;
   private long committedBatch = -1;
   private long countedBatch = -1;
+  private long restoredBatch = -1;
+  private long restoredIntervalMs = 1;
 
   public LaneState(int keyGroups, ByteBufAllocator allocator) {
     this.keyGroups = keyGroups;
@@ -193,12 +196,25 @@ public final class LaneState {
     drop(group);
   }
 
+  public void restoresAfter(long batch, long intervalMs) {
+    restoredBatch = batch;
+    restoredIntervalMs = intervalMs;
+  }
+
+  long expiredInChunk(StoreShape stored) {
+    return stored.expiredAt(restoredBatch, restoredIntervalMs);
+  }
+
   public void restore(int group, ByteBuf chunk) {
     requireNotSaving(group);
     Chunks.Opened opened = Chunks.open(chunk, group);
-    Store store = store(opened.shape().name());
+    // The upgrade has checked that the user meant to drop what has no place here.
+    Store store = stores.get(opened.shape().name());
+    if (store == null) {
+      return;
+    }
     try {
-      store.shape().checkReplaces(opened.shape());
+      store.shape().checkReplaces(opened.shape(), Drops.ALL);
     } catch (IllegalArgumentException e) {
       throw new JobFailedException("The job cannot load its checkpoint. " + e.getMessage(), e);
     }

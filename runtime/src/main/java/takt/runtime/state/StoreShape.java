@@ -2,6 +2,7 @@ package takt.runtime.state;
 
 import java.util.regex.Pattern;
 import takt.api.StateSpec;
+import takt.runtime.Drops;
 import takt.runtime.codec.Shapes;
 import takt.runtime.codec.Type;
 
@@ -29,21 +30,25 @@ public record StoreShape(String name, String key, String value, long expiryMs) {
     return FLOATING.matcher(key).find();
   }
 
+  /** The user's name for the state that this store is a part of. */
+  public String owner() {
+    return name.split("/", 2)[0];
+  }
+
+  /** The last batch whose writes have expired at this one. */
+  long expiredAt(long batch, long intervalMs) {
+    return batch - ((expiryMs - 1) / intervalMs + 1);
+  }
+
   /** Throws {@link IllegalArgumentException} unless this store can load the older one's chunks. */
-  public void checkReplaces(StoreShape older) {
+  public void checkReplaces(StoreShape older, Drops drops) {
     if (!key.equals(older.key)) {
       throw new IllegalArgumentException(
           "The key of state '%s' changed from %s to %s; keep it, or use a new state"
               .formatted(name, older.key, key));
     }
-    // Expired keys are freed at no fixed time, so some would come back and others would not.
-    if (expiryMs > older.expiryMs) {
-      throw new IllegalArgumentException(
-          "State '%s' expired after %d ms, and an upgrade may only shorten that"
-              .formatted(name, older.expiryMs));
-    }
     if (!value.equals(older.value)) {
-      Shapes.checkGrowth("State " + name, Shapes.parse(older.value), Shapes.parse(value));
+      Shapes.checkGrowth(owner(), Shapes.parse(older.value), Shapes.parse(value), drops);
     }
   }
 }

@@ -22,6 +22,10 @@ public record EventTime(long closedMs, long watermarkMs) {
   private static final int BYTES = 1 + 2 * Long.BYTES;
 
   public static EventTime of(Step step) {
+    if (step.carry().length == 0) {
+      // An upgrade has given the job its first window or timer.
+      return new EventTime(NONE, NONE);
+    }
     ByteBuffer carry = ByteBuffer.wrap(step.carry()).order(ByteOrder.LITTLE_ENDIAN);
     if (carry.remaining() != BYTES || carry.get() != VERSION) {
       throw new DamagedDataException(

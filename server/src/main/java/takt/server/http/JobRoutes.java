@@ -49,7 +49,7 @@ final class JobRoutes {
     routes.add("DELETE", "/v1/jobs/{name}", request -> act(request, admin::delete));
     routes.add("PUT", "/v1/jobs/{name}/parameters/{parameter}", this::setParameter);
     routes.add("PUT", "/v1/jobs/{name}/parameters/{parameter}/file", withJar(this::setFile));
-routes.add("POST", "/v1/jobs/{name}/weights", this::weights);
+    routes.add("POST", "/v1/jobs/{name}/weights", this::weights);
     routes.add(
         "POST",
         "/v1/workers/{id}/retire",
@@ -91,10 +91,15 @@ routes.add("POST", "/v1/jobs/{name}/weights", this::weights);
   }
 
   private void setFile(Request request) throws IOException {
- byte[] file = Api.required(request.json(Api.ParameterFile.class, MAX_WITH_JAR_BYTES).file(), "file");
- request.reply(200, new Api.Applied(Answers.toChange(admin.setFile(existing(request), request.path("parameter"), file)))); }
+    byte[] file =
+        Api.required(request.json(Api.ParameterFile.class, MAX_WITH_JAR_BYTES).file(), "file");
+    request.reply(
+        200,
+        new Api.Applied(
+            Answers.toChange(admin.setFile(existing(request), request.path("parameter"), file))));
+  }
 
- private void weights(Request request) throws IOException {
+  private void weights(Request request) throws IOException {
     String refit = Api.required(request.json(Api.Weights.class, MAX_JSON_BYTES).refit(), "refit");
     set(request, FraudJob.WEIGHTS, RefitWeights.of(client, refit));
   }

@@ -1,6 +1,5 @@
 package takt.server.job;
 
-import takt.jobs.TreesJob;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -11,6 +10,7 @@ import takt.jobs.EmptyIterationJob;
 import takt.jobs.FraudJob;
 import takt.jobs.KMeansJob;
 import takt.jobs.RefitJob;
+import takt.jobs.TreesJob;
 
 /** The jobs that can be submitted by name. */
 public final class BuiltInJobs {
@@ -20,7 +20,7 @@ public final class BuiltInJobs {
     JOBS.put("fraud", FraudJob::new);
     JOBS.put("refit", RefitJob::new);
     JOBS.put("trees", TreesJob::new);
-JOBS.put("kmeans", KMeansJob::new);
+    JOBS.put("kmeans", KMeansJob::new);
     JOBS.put("ad-campaigns", AdCampaignJob::new);
     JOBS.put("empty-iteration", EmptyIterationJob::new);
   }

@@ -1,6 +1,5 @@
 package takt.server.replay;
 
-import takt.engine.job.LoadedJob;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -17,6 +16,7 @@ import takt.client.NotFoundException;
 import takt.client.TaktException;
 import takt.engine.job.Export;
 import takt.engine.job.JobRecord;
+import takt.engine.job.LoadedJob;
 import takt.engine.log.Head;
 import takt.engine.log.Manifest;
 import takt.engine.remake.Rerun;
@@ -99,7 +99,12 @@ public final class Replay {
    */
   public void run(Path scratch, Listener listener, LongConsumer progress) throws IOException {
     Loader loader = new Loader(scratch);
-    Rerun.Revisions revisions = code -> { LoadedJob loaded = loader.load(job.spec().with(code), history.jar(code)); loaded.program().readFilesFrom(history::file); return loaded; };
+    Rerun.Revisions revisions =
+        code -> {
+          LoadedJob loaded = loader.load(job.spec().with(code), history.jar(code));
+          loaded.program().readFilesFrom(history::file);
+          return loaded;
+        };
     try (Rerun rerun = new Rerun(job, revisions, System::currentTimeMillis)) {
       if (base != EMPTY_START) {
         rerun.startAfter(
@@ -113,6 +118,9 @@ public final class Replay {
         for (Manifest manifest : history.lineage(next)) {
           if (manifest.batch() > end) {
             return;
+          }
+          if (manifest.isRun()) {
+            rerun.passOver(manifest);
           }
           byte[] made =
               manifest.isRun() ? new byte[0] : rerun.confirm(manifest, nameOf(manifest.batch()));
