@@ -114,6 +114,14 @@ class ScanTest {
   }
 
   @Test
+  void aSplitKeysResultsMayGoOnInBlocks() {
+    assertThat(
+            assertScanEqualsMap(
+                5, totals -> totals.mapBlocks(64, Total.class, (block, context) -> block)))
+        .isTrue();
+  }
+
+  @Test
   void aScanWhoseResultsSkipAStageIsNotSplit() {
     assertThat(
             assertScanEqualsMap(

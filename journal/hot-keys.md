@@ -1,0 +1,61 @@
+# Hot keys
+
+**Problem.** On 600 one-core machines, one merchant with 2.4 million events a second saturated its core and made the whole job
+1.7 s late. Moving key groups only gives such a key a lane to itself. Unpaced on 16 cores, 40% on one merchant left 62% of the usual rate.
+
+The arithmetic is easy: cut the key's records into ranges of origin, and start each from the sum of those before. The hard part is
+recovery. Survivors replay nothing, so whatever decides who computes a record must either come out the same in a replay, or not matter.
+
+## Options
+
+Only the last was built. The others were given up on paper, for the reasons here, and have no numbers.
+
+| design | why not |
+| --- | --- |
+| Always split, in two stages | Every batch of every job with a scan would gain a shuffle. |
+| The coordinator names the hot keys, as it does a parameter | That starts a new attempt, which pauses 600 workers for longer than the 400 ms allow. |
+| Workers agree on the hot keys in the batch's first shuffle, from what they saw before | It needs only associativity. But the first hot batch runs unsplit, a scan right after the source has no earlier shuffle, and a replay must learn each batch's set, in which two twins may differ. |
+| Each key group decides by a fixed rule, so that a replay decides alike | With 16,384 groups a group sends about 40 records a batch, too few to judge by. Every record would pay for the counting. |
+| Each sender decides alone, and a batch with a split is not kept | Sound and small, but any loss would then rebuild the whole job. |
+| Each sender decides alone, and the digests leave out what helpers do | It weakens the check of a replay, and fails for a scan with later shuffles. |
+| **Each sender decides alone, and a helper's work counts as the owner's** | Chosen. |
+
+## The chosen design
+
+- **Senders need not agree,** so a key is split in the batch in which it turns hot, by a sample that costs a few microseconds for each
+  256 KB sent. The price is that the merge must also be commutative within a batch, since senders' records interleave.
+- **A second round, not another stage.** Stages, their names and their digests stay as they were. Records keep their envelopes and a
+  helper digests each state as if it wrote it. The fraud job's work digests equal those of 0dc1a56, split or not, and a test pins that.
+- **One byte in the frames** says that someone has split. Every worker hears from all, so all know whether the second shuffle follows.
+- **Recovery.** Senders keep what they set aside, helpers keep nothing of their help, and the owner's worker counts the batch as not kept.
+  The existing rule then rebuilds the owner with any lost worker. The coordinator did not change. On 8 simulated workers a loss
+  replays at most a quarter of the key groups.
+- **Ranges depend on nothing,** not even the number of partitions, since sums that were kept must fit those of a later attempt. They grow
+  with the logarithm of the partition's number.
+- **A wrong merge cannot give a wrong row.** The owner hands out the state after each range as well as before, and the helper must reach it.
+  By induction the rows are then one loop's.
+
+## What failed
+
+- **The first version split each range from its first sum on,** and the owner computed the records before it. All digests were right. But 2 of
+  200 simulator seeds could not make lost output again: that needs to know which block held each row, and nothing recorded it.
+  Now a notice that sorts before all records tells the owner of a split key, the owner passes on all of its records, and the manifest lists
+  the keys. That is 8 bytes a key, where listing the ranges would have been about 3 KB. The first version was squashed before it
+  reached the main branch.
+- **A batch with a second round can end after the next batch.** Checkpoints and the schedule assume the order, so the last stage waits its turn.
+- **Runs one after another on a shared machine** showed the lanes 7% slower than 0dc1a56's. That was noise: see below.
+
+## Measurements
+
+With no hot key, `LaneBenchmark` on 16 lanes with 800,000 records a batch, senders looking for hot keys. Both builds ran in one thread and took
+batches in turn, as in [the per-record path](record-path.md#how-it-was-measured-1). The time of 08a6bd6, with 0dc1a56 as 1:
+
+| Java | runs |
+| --- | --- |
+| 17 | 0.99, 0.99, 1.01, 1.04 |
+| 25 | 1.01, 1.02, 1.05; a fourth run died with an exception, which was not looked into |
+
+## Not built
+
+Taking all but the update off the hot lane of a `map`. A throw in a later step takes back the record's change of state, so the update
+cannot run ahead of those steps without changing what a job computes.
