@@ -4,33 +4,34 @@ import takt.engine.job.JobRecord;
 import takt.engine.log.Manifest;
 
 /**
- * How long the twin that trails waits for the other's commit before it stores its own output. If it
- * never waited, every row would be stored twice.
+ * How long the twin that trails waits for the other's commit before it stores its own output. Not
+ * waiting stores most rows twice, and gives each batch the better of two times. So it waits only as
+ * long as it could still commit by the target.
  */
 final class Hedge {
-  private static final long MARGIN_MS = 10;
-  private static final long LONGEST_MS = 150;
+  /** From close to commit. With a batch's own 100 ms, that is a latency of 160. */
+  private static final long TARGET_MS = 60;
+
   private static final int SMOOTHED_BATCHES = 16;
 
   private final JobRecord job;
-  private final long longestMs;
+  private final long targetMs;
 
   /** A moving average of the time from a batch's close until its commit is seen here. */
   private double usualMs;
 
   Hedge(JobRecord job) {
     this.job = job;
-    longestMs = Math.max(LONGEST_MS, job.spec().settings().intervalMs() * 3 / 2);
-    usualMs = longestMs / 2.0;
+    targetMs = TARGET_MS * Math.max(100, job.spec().settings().intervalMs()) / 100;
   }
 
   void seen(Manifest manifest, long nowMs) {
-    long delayMs = Math.min(longestMs, nowMs - job.closesAtMs(manifest.lastBatch()));
+    long delayMs = Math.min(2 * targetMs, nowMs - job.closesAtMs(manifest.lastBatch()));
     usualMs += (Math.max(0, delayMs) - usualMs) / SMOOTHED_BATCHES;
   }
 
   /** From a batch's close. */
   long waitMs() {
-    return Math.min(longestMs, (long) (1.5 * usualMs) + MARGIN_MS);
+    return Math.max(0, targetMs - (long) usualMs);
   }
 }

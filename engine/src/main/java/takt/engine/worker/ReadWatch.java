@@ -6,6 +6,8 @@ import java.util.List;
 
 /** Looks at one attempt's reading of the source, and tells the worker's {@link SourceAccess}. */
 final class ReadWatch {
+  private static final String OPENING = "the source to open";
+
   private final Site site;
   private final Schedule schedule;
 
@@ -36,7 +38,7 @@ final class ReadWatch {
       feeds.stream()
           .filter(Feed::isOpening)
           .findFirst()
-          .ifPresent(feed -> access.isStuck(nextRead(feed), "the source to open"));
+          .ifPresentOrElse(feed -> access.isStuck(nextRead(feed), OPENING), () -> access.passed(OPENING));
       return;
     }
     long batch = schedule.nextBatch();

@@ -32,6 +32,7 @@ final class SourceAccess {
   private final long job;
   private final Source source;
   private @Nullable Read stuck;
+  private @Nullable String onlyFor;
   private @Nullable Strand strand;
   private boolean trying;
 
@@ -56,6 +57,7 @@ final class SourceAccess {
   }
 
   void isStuck(Read read, String what) {
+    onlyFor = stuck == null || what.equals(onlyFor) ? what : null;
     stuck = read;
     node.reasons().cannotReach(job, TOPIC, what, REMEDY);
   }
@@ -63,6 +65,13 @@ final class SourceAccess {
   /** A source without a schedule may simply have nothing new. */
   void isIdle(String what) {
     node.reasons().waitsFor(job, TOPIC, what, REMEDY);
+  }
+
+  /** Ends the wait if it has been for this alone. After a failure, only a read can end it. */
+  void passed(String what) {
+    if (stuck != null && what.equals(onlyFor)) {
+      works();
+    }
   }
 
   void works() {
