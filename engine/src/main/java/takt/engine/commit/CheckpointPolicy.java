@@ -44,6 +44,9 @@ final class CheckpointPolicy {
   /** The older checkpoint holds input back from being released, so it is kept no longer. */
   private static final long OLDER_KEPT_MS = 300_000;
 
+  /** About the time that a new twin takes to be in step. */
+  private static final long NEW_TWIN_MS = 8000;
+
   private static final int SMOOTHED_BATCHES = 16;
   private static final int MAX_LAYERS = 8;
 
@@ -51,6 +54,7 @@ final class CheckpointPolicy {
   private final long longestGapMs;
   private final long workMicros;
   private long lastAtMs;
+  private long notBeforeMs = Long.MIN_VALUE;
   private long batchMicros;
   private int measured;
   private boolean keptHalfFull;
@@ -75,6 +79,17 @@ final class CheckpointPolicy {
     return traits.paced() ? MAX_GAP_MS : traits.iterates() ? ITERATING_GAP_MS : UNPACED_GAP_MS;
   }
 
+  /**
+   * Says that this attempt has just lost its twin. A checkpoint would slow it while nothing hides
+   * that, so the next waits for a new twin, unless the last is getting old.
+   */
+  void isAloneNow(Checkpoint last, long nowMs) {
+    if (last.batch() >= 0) {
+      lastAtMs = Math.max(lastAtMs, last.startedAtMs());
+    }
+    notBeforeMs = Math.min(nowMs + NEW_TWIN_MS, lastAtMs + 2 * longestGapMs);
+  }
+
   void ran(Receipt receipt) {
     measured = Math.min(measured + 1, SMOOTHED_BATCHES);
     batchMicros += (receipt.busyMicros() - batchMicros) / measured;
@@ -86,6 +101,9 @@ final class CheckpointPolicy {
     // A backlog needs the cores, and makes batches seem dearer than they are.
     boolean mayHurry = keptHalfFull || !job.isBehind(committed, nowMs - BACKLOG_MS);
     long gapMs = nowMs - lastAtMs;
+    if (nowMs < notBeforeMs && !lastIsDamaged) {
+      return false;
+    }
     return lastIsDamaged
         || gapMs >= longestGapMs
         || gapMs - (mayHurry ? 0 : POSTPONED_MS) >= lifeMs() - writingMs(last);

@@ -88,6 +88,11 @@ public final class Committer {
   /** Null in a second twin, which neither seals the log nor takes checkpoints. */
   private @Nullable Sealer sealer;
 
+  private boolean hasTwin;
+
+  /** A batch of which the coordinator should hear at once, so that it starts a new twin. */
+  private long reportAt = Long.MAX_VALUE;
+
   private long checkpointed;
   private long next;
   private long limit;
@@ -362,7 +367,16 @@ public final class Committer {
       sealer.written(logged, sizeBytes);
     }
     if (log.role() != Role.ALONE) {
+      hasTwin = true;
       logged.forEach(manifest -> hedge.seen(manifest, clock.millis()));
+    } else if (hasTwin) {
+      hasTwin = false;
+      policy.isAloneNow(log.head().checkpoint(), clock.millis());
+      reportAt = log.head().committed() + 3;
+    }
+    if (log.confirmed() >= reportAt) {
+      reportAt = Long.MAX_VALUE;
+      host.report();
     }
     long done = log.confirmed();
     if (!confirmed.isEmpty()) {

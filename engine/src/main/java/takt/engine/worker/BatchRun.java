@@ -262,7 +262,7 @@ final class BatchRun {
         site.blockId(
             BlockId.Kind.OUTPUT,
             step.batch(),
-            site.node.blocks().shelfOf(site.seat, step.batch()),
+            site.outputShelf(step.batch()),
             site.seat);
     site.puts.put(
         id,

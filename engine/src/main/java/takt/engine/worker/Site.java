@@ -1,5 +1,6 @@
 package takt.engine.worker;
 
+import takt.store.Blocks;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
@@ -24,6 +25,8 @@ import takt.store.BlockId;
 final class Site {
   /** Past this much in batches that are not yet committed or confirmed, no more are started. */
   private static final long OPEN_BYTES_A_LANE = 64 << 20;
+
+  private static final int SHELVES_TRIED = 4;
 
   final Node node;
   final Scope scope;
@@ -165,6 +168,23 @@ final class Site {
 
   Holdup holdup(Holdup.Kind kind, long ms, int stage) {
     return new Holdup(kind, ms, seat, -1, stage);
+  }
+
+  /**
+   * The shelf for a batch's rows. One of the other copies goes to a worker of this attempt if it can,
+   * since the rest may all be busy, as when a twin is being rebuilt.
+   */
+  int outputShelf(long batch) {
+    Blocks blocks = node.blocks();
+    for (int ahead = 0; ahead < SHELVES_TRIED; ahead++) {
+      int shelf = blocks.shelfOf(seat, batch + ahead);
+      for (int holder : blocks.holders(shelf)) {
+        if (holder != seat && Arrays.binarySearch(layout.seats(), holder) >= 0) {
+          return shelf;
+        }
+      }
+    }
+    return blocks.shelfOf(seat, batch);
   }
 
   BlockId blockId(BlockId.Kind kind, long batch, int shelf, int index) {
