@@ -17,11 +17,10 @@ import takt.store.Floors;
  * goes on as the first, and a new second one starts from the checkpoint.
  */
 final class Twins {
-  /** A second twin that has lasted this long was no failed start. */
-  private static final long LASTED_MS = 30_000;
-
+  /** The pause before a new twin doubles with each in a row that was never in step. */
   private static final long FIRST_PAUSE_MS = 250;
-  private static final long LONGEST_PAUSE_MS = 60_000;
+
+  private static final long LONGEST_PAUSE_MS = 30_000;
 
   /** How long one twin may be late while the other is on time. A new one has to load and replay. */
   private static final long FIRST_LATE_MS = 10_000;
@@ -38,6 +37,7 @@ final class Twins {
   private @Nullable Supervision second;
   private Wish wish = new Wish("a twin starts");
   private long startedAtMs;
+  private boolean wasInStep;
   private long pauseMs = FIRST_PAUSE_MS;
   private long startAtMs = Long.MIN_VALUE;
 
@@ -97,6 +97,7 @@ final class Twins {
     if (now == null) {
       return;
     }
+    wasInStep |= now.isInStep();
     if (!crew.wantsTwins(first.holders())) {
       driver.replace(now, new Wish("there is no room for twins"));
     } else if (first.isInStep() && now.lateForMs() > SECOND_LATE_MS) {
@@ -159,8 +160,8 @@ final class Twins {
   private void ended(Supervision gone, Wish why) {
     second = null;
     long nowMs = scope.millis();
-    pauseMs =
-        nowMs - startedAtMs >= LASTED_MS ? FIRST_PAUSE_MS : Math.min(LONGEST_PAUSE_MS, 2 * pauseMs);
+    pauseMs = wasInStep ? FIRST_PAUSE_MS : Math.min(LONGEST_PAUSE_MS, 2 * pauseMs);
+    wasInStep = false;
     startAtMs = nowMs + pauseMs;
     wish = new Wish("a twin starts", Map.of(), why.avoidSeat());
     Fence fence = gone.fence();

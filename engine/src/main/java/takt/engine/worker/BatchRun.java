@@ -259,11 +259,7 @@ final class BatchRun {
     }
     long startedMs = scope.millis();
     BlockId id =
-        site.blockId(
-            BlockId.Kind.OUTPUT,
-            step.batch(),
-            site.outputShelf(step.batch()),
-            site.seat);
+        site.blockId(BlockId.Kind.OUTPUT, step.batch(), site.outputShelf(step.batch()), site.seat);
     site.puts.put(
         id,
         rows,

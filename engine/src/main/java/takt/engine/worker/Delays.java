@@ -21,6 +21,8 @@ final class Delays {
 
   private static final long PULSE_FOR_MS = 3000;
 
+  private static final long SETTLING_MS = 5000;
+
   private final Scope scope;
   private final JobRecord job;
   private final int seat;
@@ -33,6 +35,7 @@ final class Delays {
   private boolean gathering;
   private boolean pulsing;
   private long pulseUntilMs;
+  private long quietUntilMs = Long.MIN_VALUE;
 
   Delays(Scope scope, JobRecord job, int seat, int workers, Consumer<Control.HeldUp> send) {
     this.scope = scope;
@@ -42,6 +45,15 @@ final class Delays {
     this.send = send;
     // Shorter ones than those that count show whether the others are nearly as badly off.
     leastMs = Control.HeldUp.harmfulMs(job) / 2;
+  }
+
+  /** Loading state and catching up make a sound worker collect garbage and lag. */
+  void rebuildBegins() {
+    quietUntilMs = Long.MAX_VALUE;
+  }
+
+  void rebuildEnds() {
+    quietUntilMs = Math.min(quietUntilMs, scope.millis() + SETTLING_MS);
   }
 
   /** A timer has fired this late. */
@@ -71,7 +83,7 @@ final class Delays {
   }
 
   private boolean gathers(long ms) {
-    if (ms < leastMs) {
+    if (ms < leastMs || scope.millis() < quietUntilMs) {
       return false;
     }
     pulseUntilMs = scope.millis() + PULSE_FOR_MS;

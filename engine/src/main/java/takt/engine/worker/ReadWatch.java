@@ -38,7 +38,8 @@ final class ReadWatch {
       feeds.stream()
           .filter(Feed::isOpening)
           .findFirst()
-          .ifPresentOrElse(feed -> access.isStuck(nextRead(feed), OPENING), () -> access.passed(OPENING));
+          .ifPresentOrElse(
+              feed -> access.isStuck(nextRead(feed), OPENING), () -> access.passed(OPENING));
       return;
     }
     long batch = schedule.nextBatch();

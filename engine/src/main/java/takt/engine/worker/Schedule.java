@@ -53,6 +53,9 @@ final class Schedule implements BatchRun.Listener {
     this.site = site;
     this.committer = committer;
     feedback = new Feedback(site, committer);
+    if (site.start.rebuild() != null && site.start.committed().batch() >= 0) {
+      site.delays.rebuildBegins();
+    }
     next = site.start.committed().batch() + 1;
     limit = site.start.committed().batch() + Progress.MIN_WINDOW;
     plannedThrough = site.start.plan().throughBatch();
@@ -60,6 +63,7 @@ final class Schedule implements BatchRun.Listener {
 
   /** Starts the first batch, now that the lanes have their state. */
   void begin() {
+    site.delays.rebuildEnds();
     phase = Phase.live(site);
     carry = site.carryAfter(site.start.committed());
     advanced();

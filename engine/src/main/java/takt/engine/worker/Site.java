@@ -1,6 +1,5 @@
 package takt.engine.worker;
 
-import takt.store.Blocks;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
@@ -20,6 +19,7 @@ import takt.runtime.Routing;
 import takt.runtime.Splitting;
 import takt.runtime.Step;
 import takt.store.BlockId;
+import takt.store.Blocks;
 
 /** All that the parts of one attempt on one worker share. */
 final class Site {
@@ -171,8 +171,8 @@ final class Site {
   }
 
   /**
-   * The shelf for a batch's rows. One of the other copies goes to a worker of this attempt if it can,
-   * since the rest may all be busy, as when a twin is being rebuilt.
+   * The shelf for a batch's rows. One of the other copies goes to a worker of this attempt if it
+   * can, since the rest may all be busy, as when a twin is being rebuilt.
    */
   int outputShelf(long batch) {
     Blocks blocks = node.blocks();
