@@ -57,7 +57,8 @@ class StatusPageTest {
         input.resolve("a.csv"),
         "txn_id,time_ms,card,merchant,amount_cents,mcc,country,channel\n1,2,3,4,5,6,7,0\n"
             + HOSTILE
-            + "\n");
+            + "x".repeat(200)
+            + "the end\n");
     takt(
             "submit",
             "--name",
@@ -81,6 +82,8 @@ class StatusPageTest {
         .as("the rate of a job that has ended")
         .isEqualTo("–");
     browser.awaitText("metastore\t");
+    browser.evaluate("document.querySelectorAll('#rejects summary').forEach(each => each.click())");
+    browser.awaitText("the end");
 
     browser.evaluate(
         "window.link = [...document.links].find(a => a.text == 'shown'); link.focus(); getSelection().selectAllChildren(document.getElementById('summary')); window.chosen = String(getSelection())");
