@@ -27,6 +27,7 @@ import org.apache.avro.io.EncoderFactory;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import takt.api.Lenient;
 import takt.api.connector.Decoder;
 import takt.api.connector.SinkContext;
@@ -35,6 +36,7 @@ import takt.api.connector.SourceContext;
 import takt.connectors.format.DecodeException;
 import takt.connectors.format.Format;
 import takt.connectors.format.FramedDecoders;
+import takt.fuzzer.Fuzzer;
 
 class FramedFormatsTest {
   enum Channel {
@@ -277,6 +279,20 @@ class FramedFormatsTest {
         .isInstanceOf(DecodeException.class);
     assertThatThrownBy(() -> decode(decoder, framed(4)))
         .hasMessage("schema 4: it is PROTOBUF, and the source has format=avro");
+  }
+
+  @Test
+  @Timeout(600)
+  void aMangledRecordTakesLittleMemory() throws IOException {
+    Fuzzer fuzzer = new Fuzzer(Fuzzer.NUMBERS, 1 << 20, DecodeException.class);
+    for (Format format : List.of(Format.AVRO, Format.PROTOBUF)) {
+      int id = format == Format.AVRO ? addAvro() : addProtobuf();
+      byte[] record = format == Format.AVRO ? avro(id, AVRO_VALUES) : protobuf(id, PROTO_VALUES);
+      byte[] body = Arrays.copyOfRange(record, framed(id).length, record.length);
+      Decoder<Payment> decoder = decoders(format, Payment.class, false).decoder(Payment.class);
+      assertThat(fuzzer.refusals(body, Fuzzer.ROUNDS, bytes -> decode(decoder, framed(id, bytes))))
+          .isPositive();
+    }
   }
 
   @Test
