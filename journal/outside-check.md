@@ -14,6 +14,75 @@ in another language. [Guarantees](../docs/guarantees.md) has its latest result. 
 | Without one `partition.metadata`, a broker set its log aside, was elected, and the other two cut theirs to nothing: 0 of 4,000 acknowledged records were left. | `TopicIds` in `checker/forms` |
 | A closed segment that one broker lacked was passed over in silence: a job took 1,668 of 3,000 records. It had been written down as a limit. | `Segments` in `checker/forms` |
 | A reader that retention overtook printed 7 of a batch's 30 rows, and then failed without naming that batch. It showed in two runs of three, until 81fcc7e. | the frozen follower of every run |
+| A request with a key was stored twice, when its coordinator was frozen for longer than the brokers remember a producer. | `AppenderTest` |
+| On such brokers a frozen publisher wrote 1,140 rows again. They are now refused at submit. | `KafkaSinkTest` |
+| A broker's "no room" never reached a producer, since Kafka drops a storage error's message. Ingest hung where it should have answered 429. Both ends had tests, and neither had tried the other. | `RoomTest` in `broker` |
+| With every worker's disk gone, a job said for ever that its wait "ends by itself". | `LostCopiesTest` |
+| A damaged batch length near 2^31 ended a Kafka reader with the wrong exception, so that it did not try another copy. | `SourceFuzzTest` |
+| A gzip file of several members lost the later ones in silence if a header was damaged or cut. Java takes that for the end. | `FilesTest` |
+| A step behind a filter that passes under 1% of the input could throw on every record, and the job ran on. | `ErrorShareTest` |
+
+## What the first release's check excused
+
+It passed, and scripts then broke three promises. It had taken the manual's word: late records could change batches, a broker's
+older segments were spared damage, and a broker that refused to start got an empty folder. Now a backfill must equal the live run,
+any file may be damaged, and a broker must start without help. Most of the faults above came from aiming at a sentence of the
+manual that began with a condition.
+
+A whole run needs more than three cores. On three, a round of faults took 55 s, and we ended a run of ca8de87 after 22 rounds. Its Kafka
+job alone was judged, and kept promises 1 to 3 for 3.3 M records. `--short` came from that. Scripts outside the check tried twins under
+one-way cuts, a split, new partitions, a broker's full disk and three of four disks lost, and every row was right. Lossy links were
+not tried, since that machine's kernel has no `netem`. Of 32 odd files, each gave the clean file's decisions or was refused by name.
+
+## Before the first release, on 18 machines
+
+One run of bce0ac7, with seed 978160, kept all five promises. The machines were virtual, with TLS, Java 25 and a tunnelled
+network: 3 metastore members of 1 core, 2 coordinators of 2, 3 brokers of 3, 9 workers of 2, and 6 cores for the clients.
+Half a minute of another job warmed them up. The record covers 737 s: 218 s of calm, and then these faults. The side jobs
+started after the three faults of the first row.
+
+| fault | what was hit |
+| --- | --- |
+| killed, frozen and cut off, for 14 s each | one worker at a time |
+| links cut outward, inward or both ways, for 6 to 12 s | workers, the leading coordinator, each metastore member and each broker; then a split in halves |
+| power loss | one node of each role; every server at once; every server again, with an old disk in each role |
+| clocks wrong by 3 to 20 s, from then on | eight nodes, of every role |
+| machines destroyed, and empty ones started 147 s later | one of each role at once |
+| power loss on every server after the record, with an empty disk in each role | all input and output was then read again |
+
+| promise | result |
+| --- | --- |
+| 1, exactly once | Kept, for 5.6 M records of the fraud jobs and 2.0 M of the job with timers. 21,145 models equalled the plain loop's to the last bit. 45,462 batches were replayed, and 4 jobs started from exports. |
+| 2, in order | Kept, for every reader, live and at the end. |
+| 3, no input lost | Kept. Each of 2,343,930 acknowledged records was in the log once, and was answered once. Another 1,190 got an error from their Kafka producer. |
+| 4, one leader | Kept, over 9 epochs. A leader that was cut off was replaced after 2.6 to 2.9 s. All 98 confirmed changes of weights were in force. |
+| 5, latency and catch-up | Kept, with the figures below. |
+
+| path | p50, p99, p99.9 and worst in ms, over 203 s of calm | catch-up after a worker is killed, frozen, cut off |
+| --- | --- | --- |
+| to the store, each batch's oldest record | 87, 113, 154, 160 | 0.8, 2.0, 1.4 s |
+| Kafka to Kafka, from the producer's schedule | 175, 263, 302, 398 | 1.3, 1.5, 4.5 s |
+
+The other faults have no promised time, and cost more. Readers got no new batch for up to 8 s when a broker's links were cut,
+and 10 s in the split. After the first power loss on every server, output stood nearly still for 29 s. After the second,
+the Kafka job gave nothing new for 42 s; the four machines were destroyed 30 s into that wait.
+
+This run had no full or hung disks, no lossy links, and no leader whose clock was behind. Its loads are small, its faults
+were not aimed at the worst moment, and the speed of such machines varies from run to run. [Performance](../docs/performance.md)
+has the figures at full size.
+
+## Before the first release, on one machine
+
+`checker/check --calm 200 --seed 781948` at bce0ac7 kept all five promises. All nodes and clients shared 22 cores and a disk, on
+Java 17. It made 33 rounds of faults on every role: kills, freezes, old and empty disks, damaged and missing files, failing
+writes and a retired worker. The jobs took 8.8 M records.
+
+| path | p50, p99, p99.9 and worst in ms, over 185 s of calm | catch-up after a worker is killed, frozen |
+| --- | --- | --- |
+| to the store, each batch's oldest record | 113, 129, 191, 203 | no batch late, 1.0 s |
+| Kafka to Kafka | 104, 160, 189, 248 | no batch late, 1.0 s |
+
+A cluster that 16769ce began and f712c73 took over (`--made-by`) kept promises 1 to 4 through 34 rounds.
 
 ## Earlier runs
 
@@ -94,8 +163,7 @@ latency that is measured.
   models. So far all were exact.
 - **The tally's** loop takes each batch's version from its rows, since an upgrade does not say at which batch it took effect.
   `takt replay` names each batch's revision, and the two must rise together.
-- **Damage** in a run hits half of a node's files, but of a broker only the newest segments. Its other files may stop it from
-  starting, which would hide what it does with its logs, so the forms damage those one kind at a time. Our first such test
+- **Damage** in a run hits half of a node's files, and the forms damage a broker's one kind at a time. Our first such test
   passed for a wrong reason: its `cluster up` lacked an option, and it took that for the broker's refusal. A later one, after
   a crash of all, passed on the faulty build too. So each broker now gets the fault in turn.
 - **A full disk** is a limit of 0 on file size, which needs no root. It also fails writes that a full disk would take.
