@@ -53,11 +53,6 @@ final class Exclusions {
     }
   }
 
-  /** Whether a worker is out, or has lately been. */
-  boolean remembers(int seat) {
-    return bySeat.containsKey(seat);
-  }
-
   boolean isEmpty() {
     return bySeat.isEmpty();
   }

@@ -348,7 +348,7 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
   }
 
   private void review() {
-    if (record.state().isActive() && (crew.maybeExclude() || stragglers.review(isCold()))) {
+    if (record.state().isActive() && (crew.maybeExclude() || stragglers.review(isCold(), attempt != null && attempt.isOnTime()))) {
       rosterChanged();
     }
     if (attempt != null) {

@@ -43,7 +43,7 @@ final class Stragglers {
   private final Evidence evidence = new Evidence();
   private final Set<Integer> out = new TreeSet<>();
 
-  /** Whether the job has not yet been calm since a worker was left out. */
+  /** Whether the job has not yet been on time for a while since a worker was left out. */
   private boolean onTrial;
 
   private long troubledAtMs;
@@ -64,14 +64,14 @@ final class Stragglers {
    *
    * @param cold whether the job's code is new to most workers
    */
-  boolean review(boolean cold) {
+  boolean review(boolean cold, boolean onTime) {
     JobRecord record = job.get();
     long nowMs = scope.millis();
     evidence.keep(fence -> record.state() == JobState.RUNNING && record.names(fence), nowMs);
     out.removeIf(seat -> !crew.exclusions().has(seat));
     out.forEach(this::probe);
     List<Charge> charges = evidence.charges(Control.HeldUp.harmfulMs(record));
-    if (charges.stream().anyMatch(charge -> charge.seconds() >= PAUSED_SECONDS)) {
+    if (!onTime || charges.stream().anyMatch(charge -> charge.seconds() > 1)) {
       troubledAtMs = nowMs;
     }
     onTrial &= nowMs - troubledAtMs < Evidence.WINDOW_MS;
@@ -92,14 +92,13 @@ final class Stragglers {
    * moving.
    */
   private boolean isProved(Charge charge, boolean cold) {
-    boolean inVain = onTrial && !crew.exclusions().remembers(charge.seat());
-    if (charge.pausedSeconds() >= (cold || inVain ? DOUBTFUL_SECONDS : PAUSED_SECONDS)) {
+    if (charge.pausedSeconds() >= (cold || onTrial ? DOUBTFUL_SECONDS : PAUSED_SECONDS)) {
       return true;
     }
     // By then a heartbeat has told the load.
     long heardSeconds = Heartbeat.intervalMs(term.roster().members().size()) / 1000;
     long needed = cold ? DOUBTFUL_SECONDS : Math.min(DOUBTFUL_SECONDS, SLOW_SECONDS + heardSeconds);
-    return !inVain && charge.seconds() >= needed && !isLateByItsLoad(charge.seat());
+    return !onTrial && charge.seconds() >= needed && !isLateByItsLoad(charge.seat());
   }
 
   private boolean isLateByItsLoad(int seat) {

@@ -73,6 +73,13 @@ class StragglersTest {
   }
 
   @Test
+  void aKeyThatMakesAnyWorkerLookSlowCostsOneExclusionAtMost() {
+    Traffic traffic = Traffic.steady(4, 1500, 50);
+    Run run = Runs.paced(Runs.cluster(1, 6), new Costly(800), traffic, Runs.ONE_ATTEMPT);
+    assertThat(leftOut(run.until(1490))).hasSizeLessThanOrEqualTo(1);
+  }
+
+  @Test
   void noneIsLeftOutWhereAllStutter() {
     Run run = submit(6, 6, 400, Runs.ONE_ATTEMPT).until(30);
     SplittableRandom random = new SplittableRandom(1);
