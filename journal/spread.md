@@ -18,3 +18,25 @@ n sqrt(b / (1 - b)), and no time has to be measured.
 
 **What it did not fix.** With 100 jobs on one worker each, on 4 cores, the backlog still grew for the first 20 to 50 s. The compilers took
 1.3 cores, the workers' loops 0.8 and the block writers 0.5.
+
+## Spares on a crowded machine
+
+With 26 workers on 4 cores, four computed, and the job was on time once it was warm. But at its start all 26 loaded it and warmed it up, which
+filled the machine. Rehearsing on all of them was worse: the cluster took 38 s to start, and lost workers and its leader. Since b5f6395 a
+worker without a core of its own does neither. A loss on such a host is then repaired by warm workers, and the spare loads the job afterwards.
+
+    takt bench --workers 48 --rate 400000 --cards 1000000 --seconds 30
+
+8 vCPUs of an AMD EPYC, Java 17, with another benchmark on 16 others. Three runs each in turn, with every digest checked.
+
+| | 90a245e | b5f6395 |
+| --- | --- | --- |
+| late batches in seconds 15 to 45 | 104, 1, 34 | 0, 0, 0 |
+| p99 to the rows in those seconds | 6,500, 301, 2,515 ms | 314, 287, 336 ms |
+| late batches from the first on | 254, 112, 146 | 109, 94, 78 |
+| first output after the submit | 11.3, 7.3, 8.7 s | 4.0, 3.9, 8.4 s |
+
+**The start is still late, and p99 is far from 170 ms that early.** A cluster on one machine does not rehearse, so 4 workers on 4 cores also had 32
+late batches. With a rehearsal on the computing workers, 26 still had 31. The spares then took over a third of the CPU time, since each
+compiles the block store's code for the copies that it holds. Keeping copies on the workers that compute is the next thing to try. In one run of
+the 26, no row after second 35 took over 155 ms, and a spare took 3% of a core.

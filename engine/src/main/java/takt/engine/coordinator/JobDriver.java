@@ -348,7 +348,9 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
   }
 
   private void review() {
-    if (record.state().isActive() && (crew.maybeExclude() || stragglers.review(isCold(), attempt != null && attempt.isOnTime()))) {
+    if (record.state().isActive()
+        && (crew.maybeExclude()
+            || stragglers.review(isCold(), attempt != null && attempt.isOnTime()))) {
       rosterChanged();
     }
     if (attempt != null) {
