@@ -61,6 +61,9 @@ What the simulator's tests changed in the first version:
   We let a known offender be left out again at once, and the same sound worker went twice. Now slowness counts again only once an exclusion
   has helped. The first exclusion is still in vain, and the balancer keeps moving groups in that case.
 
+**The simulator missed one case.** On 600 real machines, sound workers of a new twin stood still while they loaded and replayed, and one was evicted
+in two of three restarts. Since 7330a43 those delays do not count.
+
 The stolen-time rule stays. Its machines add tens of milliseconds, far below the 200 ms that justify a rebuild, and it knows them before a job
 starts. A slow disk is not blamed either, since a block needs only two of three.
 
