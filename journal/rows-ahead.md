@@ -45,7 +45,22 @@ is the fairer one. What is left of it, beyond the commit's way, is probably some
 - A push is cheaper for a worker than a fetch, but it comes while the job's copies and receipts are on their way, and a fetch
   comes after the commit. So pushes go out in slices, and end after 8 ms. A later one would cross the follower's fetch and be sent twice.
 - A fetch used to wait for a silent holder for 30 ms plus the time of the whole window, in which a block counts as 128 KiB at
-  least. With 256 small fetches open, that was 365 ms. It now counts real sizes, and is 55 ms.
+  least. With 256 small fetches open, that was 365 ms. It now counts real sizes, and is 55 ms. That alone would have a slow
+  reader ask all three holders for its backlog, so a holder that is still delivering other blocks gets up to a second.
+
+**A hundred followers have not been timed on a quiet machine.** On a busy one, the whole cluster of 3 workers had 2 cores and 102
+followers shared one (`OTHERS=100 benchmarks/followers 3 20000 --batch 400ms`), before that last rule.
+
+| followers | close to commit, median | its p99 | workers' cores |
+| --- | --- | --- | --- |
+| 2 | 17 | 65 | 0.22 |
+| 102 | 12, 19, 29 | 3,052, 3,441, 4,272 | 0.65, 0.84, 1.03 |
+| 102, with 16 pushes a millisecond, which reaches all | 17, 20 | 444, 1,907 | 0.65, 0.65 |
+
+In the one run whose course was kept, the cluster stalled once for 4 s, some 25 s in, and changed its leader. We suspect that the
+starved clients connected and read their backlog only then; other programs ran on those cores too. With batches of 100 ms and 50,000
+events a second, the 2 cores were full: the median rose from 9 ms to 47, or 74 with 16 pushes, and 70 batches were late. So followers do cost
+the workers CPU, and a cluster without any to spare is slowed. Relays on spare workers would end that.
 
 ## From the commit to the reader
 

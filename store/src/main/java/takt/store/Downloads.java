@@ -42,6 +42,7 @@ final class Downloads {
   /** The next holder is asked after this long, and the time that all open fetches should take. */
   private static final long HEDGE_MS = 30;
 
+  private static final long BUSY_PATIENCE_MS = 1000;
   private static final long ASSUMED_BYTES_PER_MS = 100_000;
   private static final int ASSUMED_OVERHEAD_BYTES = 8 << 10;
 
@@ -55,6 +56,9 @@ final class Downloads {
 
   /** Addresses that let a fetch wait and have not delivered since. They are tried last. */
   private final Set<String> silent = new HashSet<>();
+
+  /** When each address last delivered a block. */
+  private final Map<String, Long> deliveredAtMs = new HashMap<>();
 
   /** The gets that search, in the order in which they began to. */
   private final Set<Download> searching = new LinkedHashSet<>();
@@ -105,6 +109,7 @@ final class Downloads {
   void use(Placement next) {
     placement = next;
     silent.clear();
+    deliveredAtMs.clear();
     for (Download download : List.copyOf(byTicket.values())) {
       download.rosterChanged();
     }
@@ -177,6 +182,7 @@ final class Downloads {
 
     private @Nullable Route awaited;
     private Loop.Timer timer = Loop.Timer.NONE;
+    private long askedAtMs;
     private long costBytes;
     private int rounds;
     private long nextRoundMs = Long.MIN_VALUE;
@@ -244,6 +250,7 @@ final class Downloads {
         return;
       }
       silent.remove(from.address());
+      deliveredAtMs.put(from.address(), loop.millis());
       routes.heard(from, rounds > 0);
       cancel();
       found.accept(bytes.retain());
@@ -282,6 +289,7 @@ final class Downloads {
       awaited = sources.poll();
       if (awaited != null) {
         post.send(awaited, new Fetch(ticket, ref));
+        askedAtMs = loop.millis();
         long hedgeMs = HEDGE_MS + Math.max(movingBytes, ref.sizeBytes()) / ASSUMED_BYTES_PER_MS;
         advanceIn(hedgeMs << Math.min(rounds, 5));
         return;
@@ -292,12 +300,24 @@ final class Downloads {
       advanceIn(nextRoundMs - loop.millis());
     }
 
+    /** A holder that delivers other blocks is not silent, and asking more would add to the load. */
+    private boolean awaitsBusyHolder() {
+      Long lastMs = awaited == null ? null : deliveredAtMs.get(awaited.address());
+      return lastMs != null
+          && loop.millis() - lastMs < HEDGE_MS
+          && loop.millis() - askedAtMs < BUSY_PATIENCE_MS;
+    }
+
     private void advanceIn(long delayMs) {
       timer.cancel();
       timer =
           loop.schedule(
               delayMs,
               () -> {
+                if (awaitsBusyHolder()) {
+                  advanceIn(HEDGE_MS);
+                  return;
+                }
                 if (awaited != null && !awaited.address().equals(post.address())) {
                   silent.add(awaited.address());
                 }
