@@ -55,6 +55,22 @@ batches in turn, as in [the per-record path](record-path.md#how-it-was-measured-
 | 17 | 0.99, 0.99, 1.01, 1.04 |
 | 25 | 1.01, 1.02, 1.05; a fourth run died with an exception, which was not looked into |
 
+With a hot key, the fraud job's lanes ran in turn on one thread with no engine and no network, on Java 17 with a million cards. Each figure is
+the CPU time in ms of the slowest lane in a batch's merchant stage, and after the plus sign in its second round. Whole and split runs took turns,
+and their work digests were equal. The driver is not in the repository.
+
+| lanes and partitions | records a batch | on one merchant | whole | split |
+| --- | --- | --- | --- | --- |
+| 600 and 600 | 700,000 | 50% | 71, 60, 72 | 4.8 + 2.8, 5.6 + 3.0, 5.4 + 3.0 |
+| the same, in the first hot batch | | | 71, 56, 69 | 8.4 + 5.7, 6.9 + 3.4, 8.7 + 3.5 |
+| 16 and 64 | 800,000 | 40% | 53, 43, 42 | 8.3 + 2.1, 7.8 + 1.9, 8.5 + 2.2 |
+
+On 16 lanes the first hot batch also took the slowest sender 22 to 30 ms in place of 10, since the code was cold.
+
+**A sender can be wrong.** In two of the three runs on 600 lanes, most batches had a small second round before any merchant was hot. With 20
+million cards at 4 million a second, most had none. The likely cause is a lane with one very busy card, which sends much to that card's usual merchant
+and takes all lanes to do likewise. That costs a shuffle, and is not mended.
+
 ## Not built
 
 Taking all but the update off the hot lane of a `map`. A throw in a later step takes back the record's change of state, so the update
