@@ -57,7 +57,8 @@ followers shared one (`OTHERS=100 benchmarks/followers 3 20000 --batch 400ms`), 
 | 102 | 12, 19, 29 | 3,052, 3,441, 4,272 | 0.65, 0.84, 1.03 |
 | 102, with 16 pushes a millisecond, which reaches all | 17, 20 | 444, 1,907 | 0.65, 0.65 |
 
-In the one run whose course was kept, the cluster stalled once for 4 s, some 25 s in, and changed its leader. We suspect that the
+With that rule, one more run gave 27, 4,033 and 1.06, so it is no cure. In both runs whose course was kept, the cluster
+stalled for 4 s about 30 s in and was then on time again; in one it changed its leader. The cause is not known. We suspect that the
 starved clients connected and read their backlog only then; other programs ran on those cores too. With batches of 100 ms and 50,000
 events a second, the 2 cores were full: the median rose from 9 ms to 47, or 74 with 16 pushes, and 70 batches were late. So followers do cost
 the workers CPU, and a cluster without any to spare is slowed. Relays on spare workers would end that.
