@@ -1,5 +1,9 @@
 package takt.engine.coordinator;
 
+import takt.engine.job.JobRecord;
+import takt.engine.job.JobState;
+import takt.engine.plan.Heartbeat;
+
 /**
  * What the coordinator sees a job wait for.
  *
@@ -21,4 +25,28 @@ record Cause(String what, String remedy) {
 
   static final Cause FIRST_RECORD =
       new Cause("the source's first record", "It starts by itself when one comes.");
+
+  /**
+   * What a running attempt waits for, by its committer's word.
+   *
+   * @param ending whether it has nothing left to run
+   */
+  static Cause of(JobRecord job, Heartbeat.Commits commits, boolean ending) {
+    if (commits.metastoreStalledMs() >= METASTORE_SLOW_MS) {
+      return METASTORE;
+    }
+    if (ending) {
+      return job.spec().sink().isOutside() ? Standstill.SINK : METASTORE;
+    }
+    if (commits.rebuilding()) {
+      return new Cause(
+          "key groups to be rebuilt from batch " + (commits.checkpointed() + 1),
+          "That ends by itself, and sooner with a shorter --checkpoint.");
+    }
+    return job.state() == JobState.STOPPING
+        ? new Cause("its last checkpoint to be stored", "Check the workers' disks.")
+        : new Cause(
+            "the workers to finish and store its next batch",
+            "If batches are not meant to take so long, check the workers' load, disks and logs.");
+  }
 }

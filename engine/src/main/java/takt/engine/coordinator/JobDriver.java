@@ -2,9 +2,7 @@ package takt.engine.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -20,32 +18,25 @@ import takt.base.Roster;
 import takt.engine.job.Descent;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
-import takt.engine.job.Parameter;
 import takt.engine.log.Head;
-import takt.engine.meta.Meta;
-import takt.engine.meta.Paths;
 import takt.engine.meta.Scope;
 import takt.engine.plan.Control;
 import takt.engine.plan.Heartbeat;
 import takt.runtime.JobFailedException;
-import takt.store.Floors;
 
 /**
  * Leads one job. Whatever happens to it, a lost worker, a new leader, a move or an operator's
  * request, the answer is the same: write its record under a higher fence, read where its log
  * stands, and start a new attempt from there.
  */
-final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job {
+final class JobDriver implements SourceWatch.Job, AttemptOwner, Expiry.Job {
   static final int MAX_RECORD_BYTES = 600_000;
 
   private static final long CHECK_MS = 50;
   private static final long REVIEW_MS = 250;
-  private static final int SPENT_KEPT = 8;
   private static final long COLD_MS = 60_000;
 
   private record Edit(UnaryOperator<JobRecord> change, CompletableFuture<Void> done) {}
-
-  private record Setting(String name, String json, CompletableFuture<Long> done) {}
 
   private final Term term;
   private final Scope scope;
@@ -57,19 +48,12 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
   private final Expiry expiry;
   private final Standstill standstill;
   private final List<Edit> edits = new ArrayList<>();
-  private final List<Setting> settings = new ArrayList<>();
-  private final Deque<Floors.Spent> spent = new ArrayDeque<>();
-  private JobRecord record;
-  private int version;
-
-  /** The highest count that a fence has had. */
-  private long attempts;
-
+  private final JobEntry entry;
+  private final ParameterChanges parameters;
   private boolean writing;
   private boolean checking;
   private @Nullable SourceWatch source;
   private long loadingSinceMs;
-  private long storedFromMs;
   private boolean cold;
 
   /** Why a new attempt is wanted; null if none is. */
@@ -78,20 +62,18 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
   private @Nullable Supervision attempt;
   private @Nullable Supervision previous;
 
-  JobDriver(Term term, JobRecord record, int version) {
+  JobDriver(Term term, JobRecord stored, int version) {
     this.term = term;
-    this.record = record;
-    this.version = version;
     scope = term.scope().child();
+    entry = new JobEntry(term, scope, stored, version);
+    parameters = new ParameterChanges(entry);
     crew = Crew.of(term, this::record);
     twins = new Twins(term, scope, crew, this);
     stragglers = new Stragglers(term, scope, crew, this::record);
-    attempts =
-        Math.max(record.fence().attempt(), record.twin() == null ? 0 : record.twin().attempt());
     standstill = new Standstill(term, scope, crew, this::record, this::cause);
     scope.every(REVIEW_MS, this::review);
-    fallback = new Fallback(term, scope, record.id(), this::restart);
-    afterlife = new Afterlife(term, scope, record.id());
+    fallback = new Fallback(term, scope, record().id(), this::restart);
+    afterlife = new Afterlife(term, scope, record().id());
     expiry = new Expiry(term, scope, this);
     fitToState();
     scope.execute(this::takeOn);
@@ -99,7 +81,7 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
 
   @Override
   public JobRecord record() {
-    return record;
+    return entry.record();
   }
 
   String waitingFor() {
@@ -112,12 +94,12 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
     return attempt != null
         ? attempt.insight(
             waitingFor, second == null ? 0 : second.seats().cardinality(), twins.isInStep())
-        : new Insight.Job(record, waitingFor, "", 0, 0, 0, -1, 0, false);
+        : new Insight.Job(record(), waitingFor, "", 0, 0, 0, -1, 0, false);
   }
 
   /** Whether a worker may still have state that only it has. */
   boolean mayNeed(int seat) {
-    return record.state().isActive()
+    return record().state().isActive()
         && (attempt == null
             ? previous != null
             : running().stream().anyMatch(one -> one.mayNeed(seat)));
@@ -128,7 +110,7 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
    * when it is first on time.
    */
   boolean isCold() {
-    return cold && record.state().isActive() && scope.millis() - loadingSinceMs < COLD_MS;
+    return cold && record().state().isActive() && scope.millis() - loadingSinceMs < COLD_MS;
   }
 
   /**
@@ -141,7 +123,7 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
   }
 
   void setParameter(String name, String json, CompletableFuture<Long> done) {
-    Requests.requireState(record, JobState.RUNNING);
+    Requests.requireState(record(), JobState.RUNNING);
     requireNonNull(source)
         .withProgram(
             program -> {
@@ -150,7 +132,7 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
                   throw new IllegalArgumentException("the job stopped or was upgraded meanwhile");
                 }
                 program.checkParameter(name, json);
-                settings.add(new Setting(name, json, done));
+                parameters.add(name, json, done);
                 restart(new Wish("parameter " + name + " is set"));
               } catch (IllegalArgumentException | JobFailedException e) {
                 done.completeExceptionally(new IllegalArgumentException(e.getMessage(), e));
@@ -166,23 +148,17 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
   @Override
   public void shortenLog(
       JobRecord seen, Head head, List<Metastore.Change> changes, Consumer<Boolean> done) {
-    if (writing || !record.equals(seen)) {
+    if (writing || !record().equals(seen)) {
       done.accept(false);
       return;
     }
     writing = true;
-    List<Metastore.Change> all = new ArrayList<>(changes);
-    all.add(
-        new Metastore.Update(
-            Paths.job(record.spec().name()), version, JobRecord.FORMAT.encode(record)));
-    term.write(
-        all,
-        Paths.head(record.id()),
-        Head.FORMAT.encode(head),
+    entry.storeLog(
+        changes,
+        head,
         () -> {
-          version = Metastore.versionAfter(version);
           writing = false;
-          afterlife.floorsAre(head.floors(record.id(), List.copyOf(spent)));
+          afterlife.floorsAre(head.floors(record().id(), entry.spent()));
           done.accept(true);
           proceed();
         });
@@ -190,7 +166,7 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
 
   /** A pause is an attempt that runs no batch. */
   void roomChanged() {
-    if (record.state() == JobState.RUNNING) {
+    if (record().state() == JobState.RUNNING) {
       restart(Room.wish(term.room().pausesJobs()));
     }
   }
@@ -201,14 +177,14 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
     } else if (writing) {
       // In the term's scope, since another request may delete the job meanwhile.
       term.scope().after(CHECK_MS, () -> delete(done));
-    } else if (record.state().isActive()) {
+    } else if (record().state().isActive()) {
       done.completeExceptionally(
           new IllegalArgumentException(
-              "job " + record.spec().name() + " is running; cancel it first"));
+              "job " + record().spec().name() + " is running; cancel it first"));
     } else {
       writing = true;
       afterlife.delete(
-          record,
+          record(),
           () -> {
             term.remove(this);
             done.complete(null);
@@ -217,7 +193,7 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
   }
 
   void heard(int seat, Heartbeat heartbeat) {
-    if (!record.state().isActive()) {
+    if (!record().state().isActive()) {
       afterlife.heard(seat, heartbeat);
       return;
     }
@@ -230,8 +206,8 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
       term.send(seat, new Control.StandBy(term.epoch()));
     } else if (state == null) {
       boolean hasRun = previous != null || (attempt != null && attempt.hasRun());
-      boolean warmUp = hasRun && record.traits().onSchedule() && crew.mostTakePart();
-      term.send(seat, new Control.Load(term.epoch(), record.spec(), record.originMs(), warmUp));
+      boolean warmUp = hasRun && record().traits().onSchedule() && crew.mostTakePart();
+      term.send(seat, new Control.Load(term.epoch(), record().spec(), record().originMs(), warmUp));
       if (scope.millis() - loadingSinceMs > Membership.HEARD_WITHIN_MS) {
         term.membership().doubt(seat);
       }
@@ -282,9 +258,9 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
 
   @Override
   public void inputIs(long sourceOriginMs, int partitions) {
-    Descent descent = record.spec().descent();
+    Descent descent = record().spec().descent();
     long originMs = descent == null ? sourceOriginMs : descent.originMs();
-    if (record.originMs() == JobRecord.NO_ORIGIN || partitions > record.partitions()) {
+    if (record().originMs() == JobRecord.NO_ORIGIN || partitions > record().partitions()) {
       change(
           now ->
               now.withInput(
@@ -348,7 +324,7 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
   }
 
   private void review() {
-    if (record.state().isActive()
+    if (record().state().isActive()
         && (crew.maybeExclude()
             || stragglers.review(isCold(), attempt != null && attempt.isOnTime()))) {
       rosterChanged();
@@ -364,9 +340,9 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
     Cause own =
         attempt != null
             ? attempt.cause()
-            : writing && scope.millis() - storedFromMs >= Cause.METASTORE_SLOW_MS
+            : writing && entry.storingMs() >= Cause.METASTORE_SLOW_MS
                 ? Cause.METASTORE
-                : record.originMs() == JobRecord.NO_ORIGIN && workersReady()
+                : record().originMs() == JobRecord.NO_ORIGIN && workersReady()
                     ? Cause.FIRST_RECORD
                     : crew.isWarmingUp()
                         ? Cause.WARM_UP
@@ -380,9 +356,9 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
 
   private void takeOn() {
     Wish anew = new Wish("epoch " + term.epoch() + " takes the job on");
-    if (record.state().isActive() && !writing && attempt == null) {
-      attempt = new Supervision(term, scope.child(), this, crew, record, null);
-      twins.adopt(record);
+    if (record().state().isActive() && !writing && attempt == null) {
+      attempt = new Supervision(term, scope.child(), this, crew, record(), null);
+      twins.adopt(record());
       attempt.adopt(anew);
     }
   }
@@ -391,7 +367,7 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
     if (writing) {
       return;
     }
-    JobRecord next = record;
+    JobRecord next = record();
     List<CompletableFuture<Void>> accepted = new ArrayList<>();
     for (Edit edit : edits) {
       try {
@@ -403,11 +379,11 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
     }
     edits.clear();
     Runnable stored = () -> accepted.forEach(done -> done.complete(null));
-    if (!next.equals(record)) {
+    if (!next.equals(record())) {
       endAttempt();
       wish =
           new Wish(
-              next.partitions() != record.partitions()
+              next.partitions() != record().partitions()
                   ? "the source has " + next.partitions() + " partitions"
                   : "the job is " + Requests.word(next.state()));
       raiseFence(next, stored);
@@ -418,7 +394,7 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
       raiseFence(next, () -> {});
     } else if (attempt != null) {
       maybeRenameTwins(attempt);
-    } else if (wish != null && record.state().isActive() && !checking) {
+    } else if (wish != null && record().state().isActive() && !checking) {
       checking = true;
       scope.after(
           CHECK_MS / 5,
@@ -430,21 +406,26 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
   }
 
   private boolean mayStart() {
-    return record.state().isActive() && record.originMs() != JobRecord.NO_ORIGIN && workersReady();
+    return record().state().isActive()
+        && record().originMs() != JobRecord.NO_ORIGIN
+        && workersReady();
   }
 
   /** Once this is stored, no earlier attempt can commit, so the head that is read next is final. */
   private void raiseFence(JobRecord next, Runnable stored) {
     writing = true;
-    JobRecord before = record;
-    store(
-        next.withAttempts(newFence(), null),
+    JobRecord before = record();
+    entry.store(
+        next.withAttempts(entry.newFence(), null),
         () -> {
-          if (record.state() != before.state()) {
-            String why = record.failure().isEmpty() ? "" : ": " + record.failure();
+          if (record().state() != before.state()) {
+            String why = record().failure().isEmpty() ? "" : ": " + record().failure();
             term.office()
                 .events()
-                .add(Insight.Kind.JOB, record.spec().name(), Requests.word(record.state()) + why);
+                .add(
+                    Insight.Kind.JOB,
+                    record().spec().name(),
+                    Requests.word(record().state()) + why);
           }
           fitToState();
           stored.run();
@@ -457,80 +438,56 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
    */
   private void maybeRenameTwins(Supervision first) {
     Supervision second = twins.second();
-    JobRecord before = record;
-    JobRecord named = record.withAttempts(first.fence(), second == null ? null : second.fence());
-    boolean starts = named.equals(record) && !twins.team(record, first).isEmpty();
-    if (named.equals(record) && !starts) {
+    JobRecord before = record();
+    JobRecord named = record().withAttempts(first.fence(), second == null ? null : second.fence());
+    boolean starts = named.equals(record()) && !twins.team(record(), first).isEmpty();
+    if (named.equals(record()) && !starts) {
       return;
     }
     writing = true;
-    store(
-        starts ? record.withAttempts(first.fence(), newFence()) : named,
+    entry.store(
+        starts ? record().withAttempts(first.fence(), entry.newFence()) : named,
         () ->
             readHead(
                 before,
                 (head, headVersion) -> {
                   writing = false;
                   if (!starts) {
-                    first.outlives(newFence(), head.committed());
+                    first.outlives(entry.newFence(), head.committed());
                   } else if (first == attempt) {
-                    twins.start(record, version, head, headVersion, List.copyOf(spent), first);
+                    twins.start(record(), entry.version(), head, headVersion, entry.spent(), first);
                   }
                   proceed();
                 }));
   }
 
-  private Fence newFence() {
-    return new Fence(term.epoch(), ++attempts);
-  }
-
-  /**
-   * Reads how far the attempts have come that the record named before its last write and no longer
-   * does.
-   */
   private void readHead(JobRecord before, ObjIntConsumer<Head> withVersion) {
-    new Meta(scope)
-        .latest(
-            Paths.head(record.id()),
-            found -> {
-              // A missing head was deleted by a later leader, and this term is about to end.
-              if (found != null) {
-                Head head = Head.FORMAT.decode(found.data());
-                Stream.of(before.fence(), before.twin())
-                    .filter(fence -> fence != null && !record.names(fence))
-                    .forEach(over -> spend(over, head));
-                standstill.committed(head.committed());
-                withVersion.accept(head, found.version());
-              }
-            });
-  }
-
-  private void spend(Fence over, Head head) {
-    // A later attempt may finish the checkpoint of any batch that is committed.
-    spent.add(new Floors.Spent(over, head.committed(), head.committed()));
-    if (spent.size() > SPENT_KEPT) {
-      spent.remove();
-    }
+    entry.readHead(
+        before,
+        (head, headVersion) -> {
+          standstill.committed(head.committed());
+          withVersion.accept(head, headVersion);
+        });
   }
 
   private void fenced(Head head, int headVersion) {
-    afterlife.floorsAre(head.floors(record.id(), List.copyOf(spent)));
-    storeSettings(
+    afterlife.floorsAre(head.floors(record().id(), entry.spent()));
+    parameters.store(
         head,
         () -> {
           writing = false;
           Wish why = wish;
-          if (edits.isEmpty() && settings.isEmpty() && why != null && mayStart()) {
+          if (edits.isEmpty() && parameters.isEmpty() && why != null && mayStart()) {
             wish = null;
-            attempt = new Supervision(term, scope.child(), this, crew, record, previous);
+            attempt = new Supervision(term, scope.child(), this, crew, record(), previous);
             attempt.recover(
                 new Footing(
-                    record,
-                    version,
+                    record(),
+                    entry.version(),
                     head,
                     headVersion,
-                    List.copyOf(spent),
-                    fallback.choose(record, head),
+                    entry.spent(),
+                    fallback.choose(record(), head),
                     fallback),
                 why);
           }
@@ -538,54 +495,10 @@ final class JobDriver implements SourceWatch.Job, Supervision.Driver, Expiry.Job
         });
   }
 
-  /** A parameter applies from the first batch that no attempt has committed. */
-  private void storeSettings(Head head, Runnable done) {
-    List<Setting> taken = List.copyOf(settings);
-    settings.clear();
-    long from = head.committed() + 1;
-    List<Parameter> history = Parameter.neededFrom(record.parameters(), head.firstKept());
-    for (Setting setting : taken) {
-      history = new Parameter(setting.name(), setting.json(), from).addedTo(history);
-    }
-    JobRecord next = record.withParameters(history);
-    if (taken.isEmpty()) {
-      done.run();
-    } else if (head.ended() || JobRecord.FORMAT.encode(next).length > MAX_RECORD_BYTES) {
-      String why = head.ended() ? "the job has ended" : IdleSetting.HISTORY_FULL;
-      taken.forEach(
-          setting -> setting.done().completeExceptionally(new IllegalArgumentException(why)));
-      done.run();
-    } else {
-      store(
-          next,
-          () -> {
-            taken.forEach(
-                setting ->
-                    setting.done().complete(head.shownCommitted(record.traits().iterates()) + 1));
-            done.run();
-          });
-    }
-  }
-
-  private void store(JobRecord next, Runnable done) {
-    storedFromMs = scope.millis();
-    String path = Paths.job(next.spec().name());
-    byte[] bytes = JobRecord.FORMAT.encode(next);
-    term.write(
-        List.of(new Metastore.Update(path, version, bytes)),
-        path,
-        bytes,
-        () -> {
-          record = next;
-          version = Metastore.versionAfter(version);
-          done.run();
-        });
-  }
-
   /** Has the job's code loaded, here and on the workers, or unloaded. */
   private void fitToState() {
-    boolean active = record.state().isActive();
-    if (source != null && (!active || source.revision() != record.spec().code().revision())) {
+    boolean active = record().state().isActive();
+    if (source != null && (!active || source.revision() != record().spec().code().revision())) {
       closeSource();
       fallback.rebuildIsOver();
       previous = null;

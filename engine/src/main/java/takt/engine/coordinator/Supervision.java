@@ -7,15 +7,11 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import takt.base.Fence;
 import takt.base.Wire;
-import takt.engine.job.Code;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
-import takt.engine.log.Published;
-import takt.engine.meta.Meta;
 import takt.engine.meta.Scope;
 import takt.engine.plan.Control;
 import takt.engine.plan.Heartbeat;
@@ -39,25 +35,6 @@ final class Supervision {
 
   private static final long ADOPT_MS = 1000;
 
-  /** What an attempt asks of its job. */
-  interface Driver {
-    /** Ends all of the job's attempts, and starts a new one. */
-    void restart(Wish why);
-
-    /** Ends one attempt. If its twin can, that goes on; if not, a new attempt starts. */
-    void replace(Supervision attempt, Wish why);
-
-    /** Whether an attempt may ask to be replaced only for a better placement. */
-    boolean mayRearrange();
-
-    /** Whether a twin would go on meanwhile, so that no batch would be late by it. */
-    boolean hasTwin();
-
-    void change(UnaryOperator<JobRecord> change);
-
-    void fail(String why);
-  }
-
   /**
    * An attempt that is under way.
    *
@@ -72,7 +49,7 @@ final class Supervision {
 
   private final Term term;
   private final Scope scope;
-  private final Driver driver;
+  private final AttemptOwner driver;
   private final Crew crew;
   private final JobRecord job;
   private final Map<Integer, Long> sessions;
@@ -101,7 +78,7 @@ final class Supervision {
   Supervision(
       Term term,
       Scope scope,
-      Driver driver,
+      AttemptOwner driver,
       Crew crew,
       JobRecord job,
       @Nullable Supervision previous) {
@@ -111,7 +88,7 @@ final class Supervision {
   private Supervision(
       Term term,
       Scope scope,
-      Driver driver,
+      AttemptOwner driver,
       Crew crew,
       JobRecord job,
       Map<Integer, Long> sessions,
@@ -133,7 +110,7 @@ final class Supervision {
   static Supervision second(
       Term term,
       Scope scope,
-      Driver driver,
+      AttemptOwner driver,
       Crew crew,
       JobRecord record,
       Map<Integer, Long> sessions,
@@ -227,22 +204,7 @@ final class Supervision {
           running == null && recovery != null ? recovery.waitingFor() : "the workers to start",
           Cause.CHECK_WORKERS);
     }
-    if (commits.metastoreStalledMs() >= Cause.METASTORE_SLOW_MS) {
-      return Cause.METASTORE;
-    }
-    if (ending) {
-      return job.spec().sink().isOutside() ? Standstill.SINK : Cause.METASTORE;
-    }
-    if (commits.rebuilding()) {
-      return new Cause(
-          "key groups to be rebuilt from batch " + (checkpointed + 1),
-          "That ends by itself, and sooner with a shorter --checkpoint.");
-    }
-    return job.state() == JobState.STOPPING
-        ? new Cause("its last checkpoint to be stored", "Check the workers' disks.")
-        : new Cause(
-            "the workers to finish and store its next batch",
-            "If batches are not meant to take so long, check the workers' load, disks and logs.");
+    return Cause.of(job, commits, ending);
   }
 
   Insight.Job insight(String waitingFor, int twinWorkers, boolean twinInStep) {
@@ -485,36 +447,7 @@ final class Supervision {
       return;
     }
     ending = true;
-    Code upgrade = job.upgrade();
-    if (upgrade != null && !last.ended()) {
-      endAs(now -> now.withCode(upgrade, null).withState(JobState.RUNNING, ""));
-    } else {
-      whenPublished(
-          last.committed(),
-          () ->
-              endAs(
-                  now ->
-                      now.withCode(now.spec().code(), null)
-                          .withState(last.ended() ? JobState.FINISHED : JobState.STOPPED, "")));
-    }
-  }
-
-  /** Unless something else has happened to the job meanwhile. */
-  private void endAs(UnaryOperator<JobRecord> change) {
-    driver.change(now -> now.names(job.fence()) ? change.apply(now) : now);
-  }
-
-  private void whenPublished(long batch, Runnable done) {
-    Published.readSettled(
-        new Meta(scope),
-        job,
-        through -> {
-          if (through >= batch) {
-            done.run();
-          } else {
-            scope.after(REVIEW_MS, () -> whenPublished(batch, done));
-          }
-        });
+    new Ending(scope, job, driver::change).begin(last);
   }
 
   private void review() {

@@ -3,6 +3,7 @@ package takt.engine.coordinator;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import takt.base.Fence;
 import takt.engine.job.JobRecord;
@@ -33,7 +34,7 @@ final class Twins {
   private final Term term;
   private final Scope scope;
   private final Crew crew;
-  private final Supervision.Driver driver;
+  private final AttemptOwner driver;
   private @Nullable Supervision second;
   private Wish wish = new Wish("a twin starts");
   private long startedAtMs;
@@ -41,7 +42,7 @@ final class Twins {
   private long pauseMs = FIRST_PAUSE_MS;
   private long startAtMs = Long.MIN_VALUE;
 
-  Twins(Term term, Scope scope, Crew crew, Supervision.Driver driver) {
+  Twins(Term term, Scope scope, Crew crew, AttemptOwner driver) {
     this.term = term;
     this.scope = scope;
     this.crew = crew;
@@ -84,7 +85,7 @@ final class Twins {
 
   /** Ends the first twin, and returns the second, which takes its place. */
   Supervision promote(Supervision first, Wish why) {
-    Supervision heir = java.util.Objects.requireNonNull(second);
+    Supervision heir = Objects.requireNonNull(second);
     first.close();
     heir.becomeFirst();
     ended(first, why);

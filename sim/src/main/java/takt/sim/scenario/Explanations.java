@@ -24,6 +24,17 @@ final class Explanations {
   Explanations(SimCluster cluster, Ledger ledger) {
     this.cluster = cluster;
     this.ledger = ledger;
+    // A job may be cancelled and resumed between two looks, and waits for nothing meanwhile.
+    cluster
+        .sim()
+        .metastore()
+        .observe(
+            (writer, changes) -> {
+              JobRecord job = ledger.record();
+              if (job != null && !job.state().isActive()) {
+                silentAnswers = 0;
+              }
+            });
   }
 
   void watch() {
