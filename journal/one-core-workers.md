@@ -71,4 +71,4 @@ slowest path](starved-machines.md) later showed what does. Why the refit got slo
 
 ## Not tried
 
-Warming the compiler up before a job comes. A second copy of the hottest key group that is kept up to date.
+Warming the compiler up before a job comes ([done later](warm-up.md)). A second copy of the hottest key group that is kept up to date.

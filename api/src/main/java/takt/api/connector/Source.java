@@ -17,6 +17,8 @@ public interface Source extends Closeable {
   /**
    * The Unix time at which batch 0 opens, or empty while that is not known. The coordinator asks
    * until it has an answer, and stores that.
+   *
+   * @param nowMs when the job can begin, which after a warm-up is a few seconds ahead
    */
   default OptionalLong origin(long nowMs) throws IOException {
     return OptionalLong.of(nowMs);

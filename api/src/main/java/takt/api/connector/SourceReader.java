@@ -25,7 +25,9 @@ public interface SourceReader extends Closeable {
 
   /**
    * Whether {@link #ready} would always say true. An unpaced job then need not ask it, and keeps
-   * its cores busier by queuing several batches at once. Called from another thread.
+   * its cores busier by queuing several batches at once. A paced and bounded source may then have
+   * its first batches read ahead of their time, by a reader that is used only for a warm-up. Called
+   * from another thread.
    */
   default boolean isAlwaysReady() {
     return false;
