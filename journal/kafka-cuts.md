@@ -49,15 +49,55 @@ average 56 to 89), one run each; median ms from a batch's close to its commit, 5
 | 64 | 58 | 82 |
 | 600 | 55 | **524** |
 
-600 partitions ask 18,000 fsyncs a second of that one disk, and a broker syncs one request's partitions in turn. Sharing 32
-partitions of cuts would divide that by three or more. But a reader would then have to hold, or read twice, the seals of one partition while it
-looks for another's, such as for weeks before a partition was added. That is not built. Neither is running a batch while its seal is
-under way, which would hide the round: a lost race would then cost a recovery.
+600 partitions asked 18,000 fsyncs a second of that one disk, and a broker syncs one request's partitions in turn. Idle, they also
+wrote 54 GB a day to each broker.
+
+## Fewer appends
+
+The design above, with a log for each partition, ends at the commit before "Store the cuts of many partitions in one append". Only
+the last of these was built; the others fell to the argument beside them.
+
+| option | flaw |
+| --- | --- |
+| Store nothing where a later record closes the batch | A rival that closed it by the clock a moment sooner has stored another cut. To see that there is none needs a read that a deposed leader cannot answer wrongly, and in Kafka only a write is that. |
+| A lease, stored ahead, under which only records close a partition | A partition that goes quiet waits out the lease, so it must be about as short as a batch. |
+| Seal an idle partition some way ahead | Its next record waits that long. |
+| Run the batch while its seal is under way | It hides the round, but a lost race costs a recovery. Twins race in every batch, and differ whenever a record surfaces between their two looks. |
+| One worker seals all partitions, from the brokers' end offsets | One append a batch, at any size. But it cannot see records close a batch, so a busy job always waits the whole grace. And one log must then wake 600 fetches. |
+| No fsync for cuts | After a loss of power, a backfill differs from rows that were published. |
+| **Partitions share a few logs, and a process writes one entry to each for all its lanes** | The round stays. Each reader reads the seals of its logs' other partitions too. |
+
+An entry waits until every partition that holds up the batch has a seal to offer. The batch would wait for the last of them anyway.
+
+I feared that a reader would have to hold weeks of one partition's seals while it looks for another's. That happens only for a partition
+that was added later. An entry now says how many partitions its writer reads, and so seals the others where they stand. The same number
+mends new partitions: a job that meets an entry with more partitions than its own stops until it has started over with them.
+
+The right number of logs depends on the number of workers, which changes, while the map from partitions to logs may not. Three workers
+want one log; 600 want about 40, since a leader fsyncs one log's appends in turn. The number of brokers stands in for it. With one
+partition for each worker there are still 600 appends a batch, and only the followers' fsyncs are shared. That has not been timed.
+
+`benchmarks/kafka-cuts`: 3 workers and 3 brokers that fsync to one disk, 32 AMD EPYC cores, 20,000 records a second when busy. Three runs
+of each in turn, every answer checked. Median ms from a batch's close to its commit, and late records of 100,000:
+
+| partitions | | idle | busy | late | idle MB a day and copy |
+| --- | --- | --- | --- | --- | --- |
+| 8 | 0dc1a56 | 60, 59, 59 | 38, 39, 36 | 680, 1,112, 820 | |
+| | 906e232 | 71, 69, 70 | 47, 47, 40 | 1,370, 400, 640 | 270 |
+| 64 | 0dc1a56 | 58, 59, 59 | 120, 122, 111 | 2,241, 3,235, 2,698 | |
+| | 906e232 | 70, 69, 69 | 131, 138, 122 | 7,361, 6,453, 7,190 | 830 |
+| 600 | 0dc1a56 | 62, 59, 61 | 75, 72, 68 | 96,894, 97,904, 95,338 | |
+| | 906e232 | 69, 73 | 123, 90 | 97,361, 97,285 | 1,260 |
+
+The cost is now one round of replication, 10 to 12 ms when idle, at any number of partitions. The aim was 10 ms. At 600 partitions that one
+disk cannot take the input itself in time, so nearly all is late in both, and the cuts' fsyncs queue behind the input's. At 64 the producer
+lags by about the 150 ms that a batch waits, and over twice as many records are late as at 0dc1a56; the added fsyncs are the likely cause.
+The first run of 906e232 ended with an error in its part with 600 partitions, and the script had discarded the message.
 
 ## What the first version got wrong
 
 - A reader took the time at which it started as a seal, without storing it. After the topic of cuts was deleted, a backfill put a
-  late record a batch earlier. A reader that starts after batch 0 and finds no seal now writes one, which also covers new partitions.
+  late record a batch earlier. A reader that starts after batch 0 and finds no seal now writes one, which also covers a job of 0dc1a56 at its upgrade.
 - The promise of the next batch with input seemed to be only a hint. But the watermark asks whether that lies in the backlog, and the
   answer depended on how many seals had been read. A cut now waits until that is known.
 - A cut ended where the fetches had come to, which differs between readers where markers follow the last record. It now ends at a
@@ -92,11 +132,12 @@ submit that was refused. Afterwards it is not: that history was late for the liv
 
 ## Quiet partitions
 
-A fetch says where the partition ends, and its wait is set to end with the grace, so no timer and no admin client is needed. 0dc1a56 gave a busy
-partition three times the grace, to have fewer late records. That went, since a late record no longer changes a backfill,
-and the last batch of every burst paid 100 ms for it. More records are late where producers are slow: of 400,000 on an overloaded machine with a
-cold cluster, 93,163 and 197,908 in two runs against 34,976 in one of 0dc1a56. The seals' fsyncs may share the blame. With log-append time, which
-leaves the producers' delay out, under 100 were, even with a frozen broker.
+A fetch says where the partition ends, and its wait is set to end with the grace, so no timer and no admin client is needed. A busy partition gets three times
+the grace, as at 0dc1a56. The first version dropped that, since a late record no longer changes a backfill and the last batch of every
+burst pays 100 ms for it. It also sealed by the clock up to the present, however far the job lagged, where 0dc1a56 closed only the
+batch that it was asked for. Of 400,000 records on an overloaded machine with a cold cluster, 93,163 and 197,908 were then late,
+against 34,976 in one run of 0dc1a56. Both rules are back. Only a partition that has been silent for 5 s is sealed up to the present, so that
+idle weeks still take one commit. A producer that lags by more than three graces is late in every version.
 
 A partition without a leader is waited for. Closing it would let a backfill race through weeks, and make all of that
 partition's history late.
