@@ -92,7 +92,8 @@ of each in turn, every answer checked. Median ms from a batch's close to its com
 The cost is now one round of replication, 10 to 12 ms when idle, at any number of partitions. The aim was 10 ms. At 600 partitions that one
 disk cannot take the input itself in time, so nearly all is late in both, and the cuts' fsyncs queue behind the input's. At 64 the producer
 lags by about the 150 ms that a batch waits, and over twice as many records are late as at 0dc1a56; the added fsyncs are the likely cause.
-The first run of 906e232 ended with an error in its part with 600 partitions, and the script had discarded the message.
+The first run of 906e232 ended with an error in its part with 600 partitions, and the script had discarded the message. A rerun failed at the
+submit: brokers that were still making the input's 600 folders did not list the new topic of cuts in time. A submit now waits 30 s for that.
 
 ## What the first version got wrong
 

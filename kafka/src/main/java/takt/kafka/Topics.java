@@ -27,6 +27,8 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /** What the connectors ask a cluster about its topics. Thread-safe; every call blocks. */
 public final class Topics implements Closeable {
+  private static final Duration LISTED_WITHIN = Duration.ofSeconds(30);
+
   /** The id of a cluster that Takt runs, which says how many copies it keeps. */
   private static final Pattern OUR_CLUSTER = Pattern.compile("takt([123])-[0-9a-f]{16}");
 
@@ -125,7 +127,13 @@ public final class Topics implements Closeable {
     if (!exists(topic)) {
       new TopicMaker(this, topic, partitions, more).make();
     }
-    return describe(topic).orElseThrow(() -> new IOException(missing(topic)));
+    // A broker lists a new topic only once it has made the folders of all earlier ones.
+    long startNanos = System.nanoTime();
+    Optional<TopicDescription> found;
+    do {
+      found = describe(topic);
+    } while (found.isEmpty() && System.nanoTime() - startNanos < LISTED_WITHIN.toNanos());
+    return found.orElseThrow(() -> new IOException(missing(topic)));
   }
 
   /** Throws a message for the user unless this client may do all these things to a topic. */
