@@ -40,3 +40,10 @@ worker without a core of its own does neither. A loss on such a host is then rep
 late batches. With a rehearsal on the computing workers, 26 still had 31. The spares then took over a third of the CPU time, since each
 compiles the block store's code for the copies that it holds. Keeping copies on the workers that compute is the next thing to try. In one run of
 the 26, no row after second 35 took over 155 ms, and a spare took 3% of a core.
+
+## The refit on 500 machines
+
+Narrowing was not enough. The refit still needed 23 to 50 ms an iteration, and did 1,435 in 70 s, where 2,000 should take 30 s. The job keeps
+the 16,384 key groups that it was given for the whole cluster. On 4 local workers that count cost 27 ms an iteration, and 256 cost 8.7 ms, in one run
+each on a busy machine. So some work is done for each key group in each iteration. Next we would find that work, or give an iterative job
+fewer key groups.

@@ -1,0 +1,54 @@
+# Twins
+
+**Problem.** At 0dc1a56 a frozen worker held up every decision for 2.8 s. Noticing it took 1.2 s, and no detector can be quick enough
+for 400 ms without evicting workers that only paused. [The rival design](quicker-recovery.md) got a freeze down to about 1.8 s.
+
+**Kept: both.** Twins run where there is room, and the quicker single attempt elsewhere. That page has the two side by side on 12 workers,
+with what twins cost. [The architecture](../docs/architecture.md#twins) has today's rules.
+
+## Replace a twin, do not repair it
+
+The first sketch had each twin recover from lineage while the other went on. That needs two recoveries in flight, each with its own survivors and
+parcels. We fence the struck twin and start a new one from the checkpoint, which is the path that a job's start takes anyway. A move, a join
+and a retirement are then the same act. The price is a whole half loading its state: 2 to 5 s on 600 machines, during which
+a second fault is not hidden. We did not build the repair, so the two were not compared.
+
+## Who stores the rows
+
+| rule | p99 on 600 machines, s 50 to 180 | close to commit, p50 and p99 | cost |
+| --- | --- | --- | --- |
+| one attempt, 0dc1a56 | 267 ms | 46, 96 ms | |
+| the trailing twin waits 1.5 times its usual delay plus 10 ms (66c87a0, run at b5f6395) | 238 ms | 38, 150 ms | few rows stored twice |
+| **it waits 60 ms less its usual delay** (88821ed, run at 7330a43) | 179 ms | 35, 92 ms | most rows stored twice on a large cluster |
+
+One run each, on the same machines. The last two builds also differ in the fixes below, and the first row's gap to the second is mostly
+[rows that travel ahead](rows-ahead.md).
+
+We had guessed that twins only hide faults, and that storing twice was waste. But on one-core machines some worker of 299 is slow in many
+batches, and seldom in both halves at once. A twin that waits longer than the usual delay gives up the better of those two times. A small,
+quick cluster commits in well under 60 ms, so there the trailing twin still stores nothing.
+
+Under the first rule the twin that happened to lead kept the lead, even when it was the slower one. So both race for one batch in 32 (b7810f7).
+
+## What 600 machines showed
+
+The simulator's drills had no late batch. The first run on machines had many.
+
+| seen | cause | change |
+| --- | --- | --- |
+| Later faults met no twin, and cost up to 2.5 s. | The pause before a new twin doubled with every loss. | It doubles only for twins that were never in step (7330a43). |
+| A new twin was ended again as it started. | Loading state made sound workers pause, and they were left out as slow. | Delays during a rebuild do not count (7330a43). |
+| The surviving twin slowed while the new one loaded. | Both other holders of a block could be busy in the new twin, and a checkpoint could start just then. | One holder is in the writer's own half, and the checkpoint waits up to 8 s (2f5c902). |
+
+After those changes seven faults at peak made no batch late ([figures](../docs/performance.md#many-machines)).
+
+## Still open
+
+- **Ten workers at once strike both halves.** Before those changes that took 12 s to work off, and the last late batch came after 26 s. One attempt
+  at 0dc1a56 needed 2.7 s. It has not been run since. Half as many workers replay, and each has twice the state.
+- Three times a worker that was loading its state missed its pings and was declared down, which cost another new twin. About 15 were declared down
+  for a moment during their rehearsal. Loading should yield to the event loop.
+- The loser's blocks stay until their retention ends. They could go as soon as the manifest names the winner's.
+- Only the first twin publishes, so twins do not hide a Kafka publisher's loss.
+- The halves know hosts, but not zones.
+- The simulator ran about 700 seeds with defaults and 2,000 with twins forced on, not 100,000.
