@@ -192,3 +192,11 @@ own disk, and logged no mismatch. So we take it for writes applied over a snapsh
 themselves were not compared.
 
 Until 7531c2a, `--busy-machine` printed "kept" above a list of misses.
+
+## A cluster that 0dc1a56 began
+
+The run of 8c191e2 with `--made-by` reported 19 breaches of promise 1, all in the side jobs; both fraud jobs were exact. Three are of
+revisions: each side job had one more than its confirmed upgrades. The others are batches of the job with timers that differ from a run
+without faults. The likely cause of both is in the judges. A job of 0dc1a56 is moved to today's rules by an upgrade of its own, and the run without
+faults has today's watermark from its first batch. The judges have not been changed, so that run stands as failed. They need to
+allow that one revision, and to make the calm run with the build that made each batch.
