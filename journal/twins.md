@@ -21,7 +21,7 @@ a second fault is not hidden. We did not build the repair, so the two were not c
 | the trailing twin waits 1.5 times its usual delay plus 10 ms (66c87a0, run at b5f6395) | 238 ms | 38, 150 ms | few rows stored twice |
 | **it waits 60 ms less its usual delay** (88821ed, run at 7330a43) | 179 ms | 35, 92 ms | most rows stored twice on a large cluster |
 
-One run each, on the same machines. The last two builds also differ in the fixes below, and the first row's gap to the second is mostly
+One run each, on the same machines, with every digest checked. The last two builds also differ in the fixes below, and the first row's gap to the second is mostly
 [rows that travel ahead](rows-ahead.md).
 
 We had guessed that twins only hide faults, and that storing twice was waste. But on one-core machines some worker of 299 is slow in many

@@ -122,7 +122,9 @@ public final class Ledger {
           }
         });
     try {
-      committed(now, Head.FORMAT.decode(nextHead), manifests, nextRecord != null);
+      Head next = Head.FORMAT.decode(nextHead);
+      fenced(now, next, changes, manifests.isEmpty(), nextRecord != null);
+      committed(now, next, manifests);
     } catch (Violation e) {
       throw new Violation(job.name() + ", after batch " + head.committed() + ": " + e.getMessage());
     }
@@ -146,12 +148,27 @@ public final class Ledger {
     record = next;
   }
 
-  private void committed(JobRecord now, Head next, List<Manifest> manifests, boolean withRecord) {
+  /**
+   * A twin's write that commits nothing may keep the name of the head's last writer, which may be
+   * fenced by now. Such a write must itself depend on the job's current record.
+   */
+  private void fenced(
+      JobRecord now,
+      Head next,
+      List<Metastore.Change> changes,
+      boolean commitsNothing,
+      boolean withRecord) {
+    String path = Paths.job(job.name());
+    Metastore.Found current = cluster.sim().metastore().peek(path);
+    boolean checksRecord =
+        current != null && changes.contains(new Metastore.Check(path, current.version()));
+    boolean keepsWriter = hadTwin && checksRecord && next.writtenBy().equals(head.writtenBy());
     Violation.unless(
-        (manifests.isEmpty()
-                && (withRecord || (hadTwin && next.writtenBy().equals(head.writtenBy()))))
-            || now.names(next.writtenBy()),
+        (commitsNothing && (withRecord || keepsWriter)) || now.names(next.writtenBy()),
         () -> "a commit under the stale fence " + next.writtenBy() + "; it is " + now.fence());
+  }
+
+  private void committed(JobRecord now, Head next, List<Manifest> manifests) {
     Violation.unless(
         manifests.isEmpty() || (now.state().isActive() && !head.ended()),
         () -> "a commit after the job's end");
