@@ -38,8 +38,7 @@ final class ReadWatch {
       feeds.stream()
           .filter(Feed::isOpening)
           .findFirst()
-          .ifPresentOrElse(
-              feed -> access.isStuck(nextRead(feed), OPENING), () -> access.passed(OPENING));
+          .ifPresentOrElse(feed -> access.isStuck(nextRead(feed), OPENING), () -> allOpen(access));
       return;
     }
     long batch = schedule.nextBatch();
@@ -57,6 +56,14 @@ final class ReadWatch {
     if (isActive()) {
       noteProgress(access);
       access.isStuck(nextRead(slowest()), "the source, which failed with: " + message);
+    }
+  }
+
+  /** An attempt that runs no batch makes no read that could end an earlier attempt's wait. */
+  private void allOpen(SourceAccess access) {
+    access.passed(OPENING);
+    if (site.start.runsNoBatch()) {
+      access.isUnused();
     }
   }
 

@@ -47,6 +47,26 @@ class PublishingTest {
   }
 
   @Test
+  void aStoppingJobForgetsAnOutageOfItsSourceAndGoesOnWithoutAWorkerThatCannotPublish() {
+    submit(6, 900);
+    run.until(10);
+    sink.setCutOff(workers.get(2).machine().address(), true);
+    run.sim().runFor(500);
+    var log = run.owner().job().log();
+    List<Runnable> mends = workers.stream().map(worker -> log.cutOff(worker.machine())).toList();
+    run.sim().runFor(2000);
+    run.owner().wish(Owner.Wish.STOP);
+    run.sim().runFor(2000);
+    assertThat(run.ledger().record().state()).isEqualTo(JobState.STOPPING);
+
+    mends.forEach(Runnable::run);
+    trial.await(
+        () -> run.ledger().record().state() == JobState.STOPPED,
+        10_000,
+        () -> "the job is still stopping");
+  }
+
+  @Test
   void aSinkThatNobodyReachesIsNamedAndCostsNoWorker() {
     submit(1, 100);
     run.until(10);
