@@ -35,3 +35,16 @@ where many complain, and at least half of the workers always stay.
 
 **Wrong guesses.** The simulator found that a resumed job waited 4 s for the excluded worker to "load". And a job of one worker
 whose committer could not reach the metastore chose that same worker for ever; it is now excluded in the same way.
+
+## What 13,500 seeds left
+
+One earlier seed had a job that never finished stopping. A stopping attempt reads nothing, so a worker's old complaint about the source was never
+cleared. With one real complaint more, over half of the workers complained, and nobody was left out. Such an attempt now probes the source.
+
+With that fix, seeds 10,000 to 21,999 had nine failures. Seeds 5,000 to 6,499 had none just before it. None of the nine was a wrong row, and all are open.
+
+| seeds | what happens | cause |
+| --- | --- | --- |
+| 11387, 14412 | The sink stands still for as long as one publisher is cut off from all workers. | The job runs no more batches, so no shuffle notices the cut, and a publisher does not complain of silent partners. It should use the shuffle's verdict. |
+| 18185, 19024, 20060 | Lost output is not all read within 60 s. | It is being made again, but each stretch tries the lost checkpoints and then starts at batch 0. A remake should go on from its last state. |
+| 11575, 13306, 15499, 21008 | The sink is not caught up 10 s after the storm. | Not found. In the first three a worker stays dead or without its source. |

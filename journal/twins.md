@@ -51,4 +51,4 @@ After those changes seven faults at peak made no batch late ([figures](../docs/p
 - The loser's blocks stay until their retention ends. They could go as soon as the manifest names the winner's.
 - Only the first twin publishes, so twins do not hide a Kafka publisher's loss.
 - The halves know hosts, but not zones.
-- The simulator ran about 700 seeds with defaults and 2,000 with twins forced on, not 100,000.
+- The simulator ran 13,500 seeds with defaults and 2,000 with twins forced on, not 100,000. [Nine failed](standstills.md#what-13500-seeds-left).

@@ -150,7 +150,7 @@ public final class Ledger {
 
   /**
    * A twin's write that commits nothing may keep the name of the head's last writer, which may be
-   * fenced by now. Such a write must itself depend on the job's current record.
+   * fenced by now. So each write of an attempt must also depend on the job's current record.
    */
   private void fenced(
       JobRecord now,
@@ -162,9 +162,10 @@ public final class Ledger {
     Metastore.Found current = cluster.sim().metastore().peek(path);
     boolean checksRecord =
         current != null && changes.contains(new Metastore.Check(path, current.version()));
-    boolean keepsWriter = hadTwin && checksRecord && next.writtenBy().equals(head.writtenBy());
+    boolean keepsWriter = commitsNothing && hadTwin && next.writtenBy().equals(head.writtenBy());
     Violation.unless(
-        (commitsNothing && (withRecord || keepsWriter)) || now.names(next.writtenBy()),
+        (commitsNothing && withRecord)
+            || (checksRecord && (keepsWriter || now.names(next.writtenBy()))),
         () -> "a commit under the stale fence " + next.writtenBy() + "; it is " + now.fence());
   }
 
