@@ -115,7 +115,7 @@ class FetchesTest {
     Brokers(Errors... errors) throws IOException {
       this.errors = Arrays.asList(errors);
       while (servers.size() < COPIES.size()) {
-        servers.add(new ServerSocket(0, 0, InetAddress.getByName("127.0.0.1")));
+        servers.add(new ServerSocket(0, 0, InetAddress.getLoopbackAddress()));
       }
       COPIES.forEach(id -> Connection.daemon("broker-" + id, () -> accept(id)).start());
     }
