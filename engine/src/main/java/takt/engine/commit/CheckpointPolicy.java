@@ -101,12 +101,10 @@ final class CheckpointPolicy {
     // A backlog needs the cores, and makes batches seem dearer than they are.
     boolean mayHurry = keptHalfFull || !job.isBehind(committed, nowMs - BACKLOG_MS);
     long gapMs = nowMs - lastAtMs;
-    if (nowMs < notBeforeMs && !lastIsDamaged) {
-      return false;
-    }
-    return lastIsDamaged
-        || gapMs >= longestGapMs
-        || gapMs - (mayHurry ? 0 : POSTPONED_MS) >= lifeMs() - writingMs(last);
+    boolean isOld =
+        gapMs >= longestGapMs
+            || gapMs - (mayHurry ? 0 : POSTPONED_MS) >= lifeMs() - writingMs(last);
+    return lastIsDamaged || (isOld && nowMs >= notBeforeMs);
   }
 
   /** Orders a checkpoint after a batch. One that the job waits for is written flat out. */

@@ -220,14 +220,7 @@ record Intake(Term term) {
                 + spec.source().label()
                 + " never ends; give it a bounded source");
       }
-      if (spec.settings().twin() == Settings.Twin.ON
-          && (program.iterates() || !source.paced() || !source.cutsRepeatably())) {
-        throw new IllegalArgumentException(
-            "--twin on needs a job that runs by the clock, on a source that always cuts its batches alike; use --twin auto");
-      }
-      Code code = spec.code();
-      return new Tried(
-          spec.with(code.withShape(program.shape(), program.stages(program.firstCarry()))),
+      JobRecord.Traits traits =
           new JobRecord.Traits(
               program.outputs(),
               program.iterates(),
@@ -236,7 +229,14 @@ record Intake(Term term) {
               term.office().clock().millis(),
               token,
               source.identity(),
-              source.cutsRepeatably()));
+              source.cutsRepeatably());
+      if (spec.settings().twin() == Settings.Twin.ON && !traits.allowsTwins()) {
+        throw new IllegalArgumentException(
+            "--twin on needs a job that runs by the clock, on a source that always cuts its batches alike; use --twin auto");
+      }
+      Code code = spec.code();
+      return new Tried(
+          spec.with(code.withShape(program.shape(), program.stages(program.firstCarry()))), traits);
     }
   }
 

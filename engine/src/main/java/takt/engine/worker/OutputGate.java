@@ -11,7 +11,8 @@ import takt.engine.plan.ClusterClock;
 
 /**
  * Decides whether a batch's rows are stored. An attempt that runs alone stores all at once. A twin
- * that trails stores only those that the other has not committed in its usual time.
+ * that trails stores only those that the other has not committed by the time that its committer
+ * gives.
  */
 final class OutputGate {
   /** Both twins store one batch in so many at once, so that the quicker one comes to lead. */

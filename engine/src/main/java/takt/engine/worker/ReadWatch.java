@@ -28,10 +28,8 @@ final class ReadWatch {
     return !feeds.isEmpty() && site.scope.isOpen() && !site.start.ended();
   }
 
+  /** Call only while {@link #isActive}. */
   void review(SourceAccess access) {
-    if (!isActive()) {
-      return;
-    }
     noteProgress(access);
     Feed unready = schedule.unreadyFeed();
     if (unready == null) {
