@@ -12,8 +12,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends records between nodes, directly or through a third one, and hands them to the handler of
- * their type. Used on the loop. Delivery is as unreliable as the {@link Network}'s.
+ * Sends {@link Message}s between nodes, directly or through a third one, and hands them to the
+ * handler of their type. Used on the loop. Delivery is as unreliable as the {@link Network}'s.
  *
  * <p>A {@link ByteBuf} in a message is only lent: the sender still owns its reference after {@link
  * #send}, and a handler retains what it keeps.
@@ -36,17 +36,19 @@ public final class Post implements Network.Receiver {
     void broken(String address, boolean refused);
   }
 
+  @Message(tag = 1)
   record PassOn(String to, ByteBuf message) {}
 
+  @Message(tag = 2)
   record PassedOn(String from, ByteBuf message) {}
 
-  private record Handler<M extends Record>(Wire<M> wire, BiConsumer<Route, M> action) {
+  private record Handler<M extends Record>(MessageCodec<M> codec, BiConsumer<Route, M> action) {
     void handle(Route from, ByteBuf bytes) {
       M message;
       try {
-        message = wire.read(bytes);
+        message = codec.readAfterTag(bytes);
       } catch (DamagedException e) {
-        LOG.warn("Dropped a message from {}: {}", from.address(), e.getMessage());
+        warnOfDamage(from, e);
         return;
       }
       action.accept(from, message);
@@ -78,9 +80,13 @@ public final class Post implements Network.Receiver {
     return network.address();
   }
 
-  /** Sets the one handler of a type. Messages of a type with no handler are dropped. */
+  /**
+   * Sets the one handler of a type. Messages with no handler, such as a later release's, are
+   * dropped.
+   */
   public <M extends Record> void on(Class<M> type, BiConsumer<Route, M> handler) {
-    if (handlers.put(tag(type), new Handler<>(Wire.of(type), handler)) != null) {
+    MessageCodec<M> codec = MessageCodec.of(type);
+    if (handlers.put(codec.tag(), new Handler<>(codec, handler)) != null) {
       throw new IllegalStateException("two handlers for " + type);
     }
   }
@@ -137,7 +143,13 @@ public final class Post implements Network.Receiver {
   }
 
   private void dispatch(Route from, ByteBuf bytes) {
-    Handler<?> handler = bytes.isReadable(Integer.BYTES) ? handlers.get(bytes.readInt()) : null;
+    Handler<?> handler;
+    try {
+      handler = handlers.get(MessageCodec.readTag(bytes));
+    } catch (DamagedException e) {
+      warnOfDamage(from, e);
+      return;
+    }
     if (handler != null) {
       handler.handle(from, bytes);
     }
@@ -145,12 +157,11 @@ public final class Post implements Network.Receiver {
 
   private ByteBuf encode(Record message) {
     WireWriter out = new WireWriter(allocator);
-    out.bytes().writeInt(tag(message.getClass()));
-    Wire.write(message, out);
+    MessageCodec.write(message, out);
     return out.finish();
   }
 
-  private static int tag(Class<?> type) {
-    return type.getName().hashCode();
+  private static void warnOfDamage(Route from, DamagedException damage) {
+    LOG.warn("Dropped a message from {}: {}", from.address(), damage.getMessage());
   }
 }

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
  * @param version rises with every change
  * @param copies how many copies of stored data the user asked for
  */
+@Message(tag = 3)
 public record Roster(long version, int copies, List<Member> members) {
   public static final Roster EMPTY = new Roster(0, 1, List.of());
 

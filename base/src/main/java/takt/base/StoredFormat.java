@@ -2,19 +2,34 @@ package takt.base;
 
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /**
  * A record type that outlives a release. Its bytes are a version byte, the {@link Wire} form, and a
  * CRC-32C of both. Earlier versions lack the components that are marked {@link Since}.
+ *
+ * @param version the one that is written
+ * @param newestRead nodes of two releases share what is stored, so one release learns to read a
+ *     version, and the next one writes it
  */
-public record StoredFormat<M extends Record>(String name, int version, Class<M> type) {
+public record StoredFormat<M extends Record>(
+    String name, int version, int newestRead, Class<M> type) {
   public StoredFormat {
     Wire.of(type);
   }
 
+  public StoredFormat(String name, int version, Class<M> type) {
+    this(name, version, version, type);
+  }
+
+  /** Looks into some formats ahead of their first use. */
+  public static void prepare(StoredFormat<?>... formats) {
+    Arrays.stream(formats).forEach(format -> format.wire(format.version));
+  }
+
   public byte[] encode(M value) {
-    byte[] body = Wire.encode(value);
+    byte[] body = WireWriter.bytesOf(out -> wire(version).writeFields(value, out));
     ByteBuffer bytes =
         ByteBuffer.allocate(1 + body.length + Integer.BYTES).put((byte) version).put(body);
     return bytes.putInt(checksum(bytes.array(), bytes.position())).array();
@@ -26,18 +41,21 @@ public record StoredFormat<M extends Record>(String name, int version, Class<M> 
     if (end < 1 || ByteBuffer.wrap(bytes).getInt(end) != checksum(bytes, end)) {
       throw new DamagedException("a stored " + name + " is damaged: its checksum is wrong");
     }
-    if (bytes[0] < 1 || bytes[0] > version) {
+    if (bytes[0] < 1 || bytes[0] > newestRead) {
       throw new DamagedException(
           "a stored "
               + name
               + " has format version "
               + bytes[0]
               + ", and this release reads version "
-              + version
+              + newestRead
               + "; run the release that wrote it, or a later one");
     }
-    return (bytes[0] == version ? Wire.of(type) : Wire.of(type).asOf(bytes[0]))
-        .readWhole(Unpooled.wrappedBuffer(bytes, 1, end - 1));
+    return wire(bytes[0]).readWhole(Unpooled.wrappedBuffer(bytes, 1, end - 1));
+  }
+
+  private Wire<M> wire(int ofVersion) {
+    return Wire.of(type).in(Wire.Form.stored(ofVersion));
   }
 
   private static int checksum(byte[] bytes, int length) {

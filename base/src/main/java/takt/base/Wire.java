@@ -1,9 +1,7 @@
 package takt.base;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -16,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The binary form of the engine's own records: their components in order, with nothing between.
@@ -27,27 +26,53 @@ import java.util.zip.InflaterInputStream;
  */
 public final class Wire<M extends Record> {
   private static final int MAX_UNPACKED_BYTES = 16 << 20;
-  private static final int LATEST = Integer.MAX_VALUE;
+
+  /**
+   * One of the ways to write a record and all that it holds.
+   *
+   * @param version components that are marked {@link Since} a later one are left out
+   * @param open whether each record ends with the number of its {@link Added} components, and each
+   *     of those starts with its size, so that a reader can skip those that it does not know
+   */
+  record Form(int version, boolean open) {
+    static final Form LATEST = stored(Integer.MAX_VALUE);
+    static final Form MESSAGE = new Form(Integer.MAX_VALUE, true);
+
+    static Form stored(int version) {
+      return new Form(version, false);
+    }
+  }
 
   private static final ClassValue<Wire<?>> ALL =
       new ClassValue<>() {
         @Override
         protected Wire<?> computeValue(Class<?> type) {
-          return new Wire<>(type.asSubclass(Record.class), LATEST);
+          return new Wire<>(type.asSubclass(Record.class), Form.LATEST);
         }
       };
 
   private final Class<M> type;
+  private final Form form;
   private final Constructor<M> constructor;
   private final Method[] accessors;
   private final WireField[] fields;
-  private final Map<Integer, Wire<M>> older = new ConcurrentHashMap<>();
 
-  private Wire(Class<M> type, int version) {
+  /** How many components, from the first, every reader knows. */
+  private final int known;
+
+  private final Map<Form, Wire<M>> otherForms = new ConcurrentHashMap<>();
+
+  private Wire(Class<M> type, Form form) {
     this.type = type;
+    this.form = form;
     RecordComponent[] components = type.getRecordComponents();
     accessors = Arrays.stream(components).map(RecordComponent::getAccessor).toArray(Method[]::new);
-    fields = Arrays.stream(components).map(c -> WireField.of(c, version)).toArray(WireField[]::new);
+    fields = Arrays.stream(components).map(c -> WireField.of(c, form)).toArray(WireField[]::new);
+    known =
+        (int)
+            Arrays.stream(components)
+                .takeWhile(c -> !form.open || !c.isAnnotationPresent(Added.class))
+                .count();
     try {
       constructor =
           type.getDeclaredConstructor(
@@ -64,33 +89,20 @@ public final class Wire<M extends Record> {
     return (Wire<M>) ALL.get(type);
   }
 
-  /** The form that this type had in a version of a stored format. It is only for reading. */
-  Wire<M> asOf(int version) {
-    return version == LATEST ? this : older.computeIfAbsent(version, v -> new Wire<>(type, v));
+  Wire<M> in(Form other) {
+    return other.equals(form) ? this : otherForms.computeIfAbsent(other, f -> new Wire<>(type, f));
   }
 
-  /** Looks into some record types ahead of their first use. */
-  public static void prepare(Class<?>... types) {
-    Arrays.stream(types).forEach(ALL::get);
-  }
-
+  /**
+   * The latest stored form, with no version. What goes to another node needs {@link MessageCodec}.
+   */
   public static byte[] encode(Record value) {
-    WireWriter out = new WireWriter(new UnpooledByteBufAllocator(false, true));
-    write(value, out);
-    ByteBuf bytes = out.finish();
-    byte[] result = ByteBufUtil.getBytes(bytes);
-    bytes.release();
-    return result;
+    return WireWriter.bytesOf(out -> of(value.getClass()).writeFields(value, out));
   }
 
   /** Reads what {@link #encode} wrote, or throws {@link DamagedException}. */
   public static <M extends Record> M decode(Class<M> type, byte[] bytes) {
-    return decode(type, Unpooled.wrappedBuffer(bytes));
-  }
-
-  /** Reads a record that fills the buffer, or throws {@link DamagedException}. */
-  public static <M extends Record> M decode(Class<M> type, ByteBuf bytes) {
-    return of(type).readWhole(bytes);
+    return of(type).readWhole(Unpooled.wrappedBuffer(bytes));
   }
 
   M readWhole(ByteBuf bytes) {
@@ -102,34 +114,44 @@ public final class Wire<M extends Record> {
     return value;
   }
 
-  /** Encodes and deflates a large, regular record that goes to many nodes. */
+  /** Encodes and deflates a large, regular record. */
   public static byte[] pack(Record value) {
+    return deflate(encode(value));
+  }
+
+  /** Reads what {@link #pack} wrote, or throws {@link DamagedException}. */
+  public static <M extends Record> M unpack(Class<M> type, byte[] packed) {
+    return decode(type, inflate(type, packed));
+  }
+
+  static byte[] deflate(byte[] bytes) {
     var packed = new ByteArrayOutputStream();
     try (var out = new DeflaterOutputStream(packed)) {
-      out.write(encode(value));
+      out.write(bytes);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     return packed.toByteArray();
   }
 
-  /** Reads what {@link #pack} wrote, or throws {@link DamagedException}. */
-  public static <M extends Record> M unpack(Class<M> type, byte[] packed) {
+  static byte[] inflate(Class<?> type, byte[] packed) {
     try (var in = new InflaterInputStream(new ByteArrayInputStream(packed))) {
-      return decode(type, in.readNBytes(MAX_UNPACKED_BYTES));
+      return in.readNBytes(MAX_UNPACKED_BYTES);
     } catch (IOException e) {
       throw new DamagedException(type.getSimpleName() + " cannot be unpacked", e);
     }
   }
 
-  static void write(Record value, WireWriter out) {
-    of(value.getClass()).writeFields(value, out);
-  }
-
   void writeFields(Object value, WireWriter out) {
     try {
-      for (int i = 0; i < fields.length; i++) {
+      for (int i = 0; i < known; i++) {
         fields[i].writer().accept(accessors[i].invoke(value), out);
+      }
+      if (form.open) {
+        out.number(fields.length - known);
+        for (int i = known; i < fields.length; i++) {
+          fields[i].writeSized(accessors[i].invoke(value), out);
+        }
       }
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException(e);
@@ -139,13 +161,30 @@ public final class Wire<M extends Record> {
   M read(ByteBuf in) {
     try {
       Object[] values = new Object[fields.length];
-      for (int i = 0; i < fields.length; i++) {
+      for (int i = 0; i < known; i++) {
         values[i] = fields[i].reader().apply(in);
+      }
+      if (form.open) {
+        readAdded(in, values);
       }
       return constructor.newInstance(values);
     } catch (IndexOutOfBoundsException | ReflectiveOperationException e) {
       throw new DamagedException(
           type.getSimpleName() + " is cut short or holds an impossible value", e);
+    }
+  }
+
+  /** The writer may have had fewer components than this build has, or more. */
+  private void readAdded(ByteBuf in, @Nullable Object[] values) {
+    int written = known + WireField.length(in);
+    for (int i = known; i < written; i++) {
+      ByteBuf bytes = in.readSlice(WireField.length(in));
+      if (i < fields.length) {
+        values[i] = fields[i].reader().apply(bytes);
+      }
+    }
+    for (int i = written; i < fields.length; i++) {
+      values[i] = fields[i].zero();
     }
   }
 }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** How {@link Wire} writes and reads a value of one type. */
 record WireField(
     BiConsumer<Object, WireWriter> writer, Function<ByteBuf, @Nullable Object> reader) {
-  /** What a component is read from if the bytes are older than it. */
+
   private static final byte[] ZEROS = new byte[256];
 
   private static final WireField BYTES =
@@ -76,17 +76,26 @@ record WireField(
                     return values;
                   }));
 
-  static WireField of(RecordComponent component, int version) {
-    WireField plain = of(component.getGenericType(), version);
+  static WireField of(RecordComponent component, Wire.Form form) {
+    WireField plain = of(component.getGenericType(), form);
     WireField field =
         component.getAnnotatedType().isAnnotationPresent(Nullable.class) ? nullable(plain) : plain;
     Since since = component.getAnnotation(Since.class);
-    return since == null || since.value() <= version
+    return since == null || since.value() <= form.version()
         ? field
-        : new WireField(field.writer, in -> field.reader.apply(Unpooled.wrappedBuffer(ZEROS)));
+        : new WireField((v, out) -> {}, in -> field.zero());
   }
 
-  private static WireField of(Type type, int version) {
+  /** The value of a component that the bytes are older than. */
+  @Nullable Object zero() {
+    return reader.apply(Unpooled.wrappedBuffer(ZEROS));
+  }
+
+  void writeSized(Object value, WireWriter out) {
+    out.sized(part -> writer.accept(value, part));
+  }
+
+  private static WireField of(Type type, Wire.Form form) {
     WireField plain = PLAIN.get(type);
     if (plain != null) {
       return plain;
@@ -94,20 +103,38 @@ record WireField(
     if (type instanceof ParameterizedType generic) {
       Type[] arguments = generic.getActualTypeArguments();
       if (generic.getRawType() == List.class) {
-        return list(of(arguments[0], version));
+        return list(of(arguments[0], form));
       }
       if (generic.getRawType() == Map.class) {
-        return map(of(arguments[0], version), of(arguments[1], version));
+        return map(of(arguments[0], form), of(arguments[1], form));
       }
     } else if (type instanceof Class<?> named && named.isEnum()) {
-      Object[] constants = named.getEnumConstants();
-      return new WireField(
-          (v, out) -> out.number(((Enum<?>) v).ordinal()), in -> constants[integer(in)]);
+      return constant(named);
     } else if (type instanceof Class<?> named && named.isRecord()) {
-      Wire<?> wire = Wire.of(named.asSubclass(Record.class)).asOf(version);
+      Wire<?> wire = Wire.of(named.asSubclass(Record.class)).in(form);
       return new WireField(wire::writeFields, wire::read);
     }
     throw new IllegalArgumentException("no wire form for " + type);
+  }
+
+  private static WireField constant(Class<?> type) {
+    Object[] constants = type.getEnumConstants();
+    long knownToAll =
+        constants.length
+            - Arrays.stream(type.getDeclaredFields())
+                .map(field -> field.getAnnotation(Added.class))
+                .filter(added -> added != null && added.value() > Protocol.OLDEST)
+                .count();
+    return new WireField(
+        (v, out) -> {
+          int ordinal = ((Enum<?>) v).ordinal();
+          if (ordinal >= knownToAll) {
+            throw new IllegalStateException(
+                v + " is written, but nodes of version " + Protocol.OLDEST + " cannot read it");
+          }
+          out.number(ordinal);
+        },
+        in -> constants[integer(in)]);
   }
 
   private static WireField nullable(WireField field) {
@@ -165,7 +192,7 @@ record WireField(
     return bytes;
   }
 
-  private static int length(ByteBuf in) {
+  static int length(ByteBuf in) {
     long length = number(in);
     if (length < 0 || length > in.readableBytes()) {
       throw new DamagedException(
@@ -174,7 +201,7 @@ record WireField(
     return (int) length;
   }
 
-  private static int integer(ByteBuf in) {
+  static int integer(ByteBuf in) {
     long value = number(in);
     if (value != (int) value) {
       throw new DamagedException(value + " does not fit in 32 bits");

@@ -2,7 +2,10 @@ package takt.base;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.CompositeByteBuf;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Builds one encoded message. Small buffers are copied into it, and large ones attached. */
@@ -16,6 +19,15 @@ final class WireWriter {
   WireWriter(ByteBufAllocator allocator) {
     this.allocator = allocator;
     tail = allocator.buffer(256);
+  }
+
+  static byte[] bytesOf(Consumer<WireWriter> content) {
+    WireWriter out = new WireWriter(new UnpooledByteBufAllocator(false, true));
+    content.accept(out);
+    ByteBuf bytes = out.finish();
+    byte[] result = ByteBufUtil.getBytes(bytes);
+    bytes.release();
+    return result;
   }
 
   ByteBuf bytes() {
@@ -43,6 +55,15 @@ final class WireWriter {
     }
     whole.addComponent(true, tail).addComponent(true, buffer.retainedSlice());
     tail = allocator.buffer(32);
+  }
+
+  /** Writes something after its size in bytes. */
+  void sized(Consumer<WireWriter> content) {
+    WireWriter part = new WireWriter(allocator);
+    content.accept(part);
+    ByteBuf bytes = part.finish();
+    buffer(bytes);
+    bytes.release();
   }
 
   ByteBuf finish() {

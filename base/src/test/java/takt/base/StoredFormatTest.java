@@ -30,6 +30,17 @@ class StoredFormatTest {
     }
   }
 
+  record Growing(long epoch, long count, @Since(2) String note) {}
+
+  @Test
+  void aVersionCanBeReadBeforeItIsWritten() {
+    Growing value = new Growing(3, 1000, "new");
+    var reading = new StoredFormat<>("fence", 1, 2, Growing.class);
+    var writing = new StoredFormat<>("fence", 2, Growing.class);
+    assertThat(FORMAT.decode(reading.encode(value))).isEqualTo(VALUE);
+    assertThat(reading.decode(writing.encode(value))).isEqualTo(value);
+  }
+
   @Test
   void aLaterVersionIsRefusedWithBothNumbers() {
     byte[] later = new StoredFormat<>("fence", 2, Fence.class).encode(VALUE);

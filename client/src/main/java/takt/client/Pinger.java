@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import takt.base.Message;
 import takt.base.Post;
 import takt.base.World;
 import takt.engine.meta.Scope;
@@ -22,6 +23,7 @@ final class Pinger {
 
   private static final long RESEND_MS = 250;
 
+  @Message(tag = 400)
   record Echo(long round) {}
 
   private final class Round {

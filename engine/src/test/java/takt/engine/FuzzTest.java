@@ -7,6 +7,8 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -14,6 +16,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.platform.commons.support.ReflectionSupport;
 import takt.base.DamagedException;
+import takt.base.Message;
+import takt.base.MessageCodec;
 import takt.base.StoredFormat;
 import takt.base.Wire;
 import takt.engine.commit.Progress;
@@ -77,19 +81,22 @@ class FuzzTest {
   @ParameterizedTest
   @MethodSource("records")
   <M extends Record> void mangledFieldsGiveAValueOrDamageInBoundedMemory(Class<M> type) {
+    boolean isMessage = type.isAnnotationPresent(Message.class);
+    Function<M, byte[]> encode = isMessage ? MessageCodec::encode : Wire::encode;
+    BiFunction<Class<M>, byte[], M> decode = isMessage ? MessageCodec::decode : Wire::decode;
     int refused = 0;
     for (int sample = 0; sample < SAMPLES; sample++) {
-      byte[] whole = Wire.encode(Samples.of(type, random));
-      assertThat(Wire.encode(Wire.decode(type, whole))).isEqualTo(whole);
-      refused += fuzzer.refusals(whole, ROUNDS / SAMPLES, bytes -> Wire.decode(type, bytes));
+      byte[] whole = encode.apply(Samples.of(type, random));
+      assertThat(encode.apply(decode.apply(type, whole))).isEqualTo(whole);
+      refused += fuzzer.refusals(whole, ROUNDS / SAMPLES, bytes -> decode.apply(type, bytes));
     }
     assertThat(refused).isPositive();
   }
 
   @Test
   void aPackedRecordThatSwellsIsRefused() {
-    byte[] packed = Wire.pack(new Control.RosterIs(1, 1, new byte[20 << 20]));
-    assertThatThrownBy(() -> Wire.unpack(Control.RosterIs.class, packed))
+    byte[] packed = MessageCodec.pack(new Control.RosterIs(1, 1, new byte[20 << 20]));
+    assertThatThrownBy(() -> MessageCodec.unpack(Control.RosterIs.class, packed))
         .isInstanceOf(DamagedException.class);
   }
 }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.base.Loop;
+import takt.base.Protocol;
 
 /** One socket, from its handshake to its end. Lives on the loop. */
 final class Connection extends ChannelInboundHandlerAdapter implements Handshake.Listener {
@@ -36,6 +37,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Handshake
   private boolean named;
   private boolean proven;
   private boolean tlsFailed;
+  private boolean incompatible;
   private boolean flushDue;
   private String ending = "it was closed by the peer";
 
@@ -53,7 +55,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements Handshake
       handler.setCloseNotifyFlushTimeoutMillis(100);
       channel.pipeline().addLast(handler);
     }
-    channel.pipeline().addLast(new Handshake(network.secret(), dialed, network.address(), this));
+    channel
+        .pipeline()
+        .addLast(
+            new Handshake(network.secret(), network.protocol(), dialed, network.address(), this));
     channel.pipeline().addLast(this);
     deadline = network.loop().schedule(HANDSHAKE_TIMEOUT_MS, () -> close("it did not answer"));
   }
@@ -70,14 +75,36 @@ final class Connection extends ChannelInboundHandlerAdapter implements Handshake
   }
 
   @Override
-  public void proven(String dialer) {
+  public void proven(String dialer, Protocol peer) {
     deadline.cancel();
+    if (network.protocol().agreedWith(peer).isEmpty()) {
+      refuse(link == null ? dialer + " at " + channel.remoteAddress() : link.address(), peer);
+      return;
+    }
     proven = true;
     ending = "it was closed by the peer";
     if (link == null) {
       link = network.link(dialer);
     }
     link.opened(this, dialed);
+  }
+
+  private void refuse(String name, Protocol peer) {
+    Protocol own = network.protocol();
+    incompatible = true;
+    if (!dialed && peer.equals(FirstRelease.PROTOCOL)) {
+      send(FirstRelease.refusal());
+      flush();
+    }
+    String reason =
+        "it runs %s release of Takt, with protocol %s, and this one has %s; upgrade %s"
+            .formatted(
+                peer.newest() < own.newest() ? "an earlier" : "a later",
+                peer,
+                own,
+                peer.newest() < own.newest() ? "it" : "this node or client");
+    network.warnOfRefusal(name, reason);
+    close(reason);
   }
 
   /** Takes over the message. Returns false if it had to be dropped. */
@@ -176,8 +203,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements Handshake
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    if (dialed && !proven && (named || tlsFailed)) {
-      network.denied();
+    if (dialed && incompatible) {
+      network.denied("cannot be used: " + ending);
+    } else if (dialed && !proven && (named || tlsFailed)) {
+      network.denied("refuses this secret or certificate; use those in that cluster's folder");
     }
     if (link != null) {
       link.ended(this, ending, false);

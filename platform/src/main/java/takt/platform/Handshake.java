@@ -7,21 +7,26 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
+import takt.base.Protocol;
 
 /**
  * Makes both ends of a new connection prove that they know the secret, then leaves the pipeline.
  *
  * <pre>
- * acceptor: "TAKT" version(1) nonce(16)
+ * acceptor: "TAKT" 1 nonce(16)
  * dialer:   nonce(16) HMAC("dial", both nonces, name)(32) length(1) name
  * acceptor: HMAC("accept", both nonces, name)(32)
+ * nonce:    "vers" oldest(1) newest(1) random(10)
  * </pre>
  *
- * A stranger gets a random number, and can make the node hold about 300 bytes.
+ * The versions of the {@link Protocol} stand in the nonces, where the proofs cover them. The first
+ * release's nonces are random throughout. A stranger gets the versions and a random number, and can
+ * make the node hold about 300 bytes.
  */
 final class Handshake extends ByteToMessageDecoder {
   /** Hears on the loop how far a handshake has come. */
@@ -30,12 +35,13 @@ final class Handshake extends ByteToMessageDecoder {
     void proving();
 
     /** The peer knows the secret. {@code dialer} is the name of the side that dialed. */
-    void proven(String dialer);
+    void proven(String dialer, Protocol peer);
   }
 
   static final int MAX_NAME_BYTES = 255;
 
-  private static final byte[] PROTOCOL = {'T', 'A', 'K', 'T', 1};
+  private static final byte[] GREETING = {'T', 'A', 'K', 'T', 1};
+  private static final int VERSIONS_FOLLOW = 0x76657273;
   private static final int NONCE_BYTES = 16;
   private static final int PROOF_BYTES = 32;
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -46,19 +52,24 @@ final class Handshake extends ByteToMessageDecoder {
   private final Listener listener;
   private final byte[] nonce = new byte[NONCE_BYTES];
   private byte[] expectedAnswer = {};
+  private byte[] challenge = {};
 
-  Handshake(Secret secret, boolean dialing, String ownName, Listener listener) {
+  Handshake(Secret secret, Protocol own, boolean dialing, String ownName, Listener listener) {
     this.secret = secret;
     this.dialing = dialing;
     this.ownName = ownName;
     this.listener = listener;
     RANDOM.nextBytes(nonce);
+    ByteBuffer.wrap(nonce)
+        .putInt(VERSIONS_FOLLOW)
+        .put((byte) own.oldest())
+        .put((byte) own.newest());
   }
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
     if (!dialing) {
-      send(context, PROTOCOL, nonce);
+      send(context, GREETING, nonce);
     }
     context.fireChannelActive();
   }
@@ -79,13 +90,13 @@ final class Handshake extends ByteToMessageDecoder {
   }
 
   private void answerChallenge(ChannelHandlerContext context, ByteBuf in) throws IOException {
-    if (!in.isReadable(PROTOCOL.length + NONCE_BYTES)) {
+    if (!in.isReadable(GREETING.length + NONCE_BYTES)) {
       return;
     }
-    if (!Arrays.equals(take(in, PROTOCOL.length), PROTOCOL)) {
-      throw new IOException("the peer is not a node of this release of Takt");
+    if (!Arrays.equals(take(in, GREETING.length), GREETING)) {
+      throw new IOException("the peer is not a node of Takt");
     }
-    byte[] challenge = take(in, NONCE_BYTES);
+    challenge = take(in, NONCE_BYTES);
     byte[] name = ownName.getBytes(UTF_8);
     expectedAnswer = secret.sign("accept", challenge, nonce, name);
     listener.proving();
@@ -99,7 +110,7 @@ final class Handshake extends ByteToMessageDecoder {
         || !in.isReadable(fixed + in.getUnsignedByte(in.readerIndex() + fixed - 1))) {
       return;
     }
-    byte[] challenge = take(in, NONCE_BYTES);
+    challenge = take(in, NONCE_BYTES);
     byte[] proof = take(in, PROOF_BYTES);
     byte[] name = take(in, in.readUnsignedByte());
     require(secret.sign("dial", nonce, challenge, name), proof);
@@ -108,7 +119,12 @@ final class Handshake extends ByteToMessageDecoder {
   }
 
   private void finish(ChannelHandlerContext context, String dialer) {
-    listener.proven(dialer);
+    ByteBuffer peer = ByteBuffer.wrap(challenge);
+    listener.proven(
+        dialer,
+        peer.getInt() == VERSIONS_FOLLOW
+            ? new Protocol(Byte.toUnsignedInt(peer.get()), Byte.toUnsignedInt(peer.get()))
+            : FirstRelease.PROTOCOL);
     context.pipeline().remove(this);
   }
 

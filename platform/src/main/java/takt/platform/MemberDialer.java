@@ -70,13 +70,12 @@ final class MemberDialer implements Dialer {
         });
   }
 
-  /** A member hung up on our proof. One that dies just then looks the same, so once is no proof. */
-  void denied() {
+  /**
+   * A member hung up after the proofs. One that dies just then looks the same, so once is no proof.
+   */
+  void denied(String reason) {
     if (lastNumber == 0 && ++denials >= 2 * members.size()) {
-      throw new SetupException(
-          "the metastore at "
-              + members
-              + " refuses this secret or certificate; use those in that cluster's folder");
+      throw new SetupException("the metastore at " + members + " " + reason);
     }
   }
 

@@ -25,12 +25,18 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import takt.base.Network;
+import takt.base.Protocol;
 
 /** The network: a TCP connection to each peer, all served by the node's loop. */
 final class NettyNetwork implements Network {
+  private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
   private static final String CLIENT_PREFIX = "client/";
+  private static final long WARNING_GAP_MS = 10_000;
 
   /** A new dial, from a new port, gets through sooner than TCP's own slowing retries. */
   private static final int CONNECT_TIMEOUT_MS = 1_200;
@@ -46,15 +52,23 @@ final class NettyNetwork implements Network {
   private final ByteBufAllocator allocator;
   private final Executor lookups;
   private final Secret secret;
+  private final Protocol protocol;
   private final @Nullable Tls tls;
   private final @Nullable SslContext dialerTls;
   private final Map<String, Link> links = new HashMap<>();
   private volatile String address = CLIENT_PREFIX + UUID.randomUUID();
   private @Nullable Channel listener;
   private @Nullable Receiver receiver;
-  private Runnable onDenial = () -> {};
+  private Consumer<String> onDenial = reason -> {};
+  private long nextWarningMs = Long.MIN_VALUE;
 
-  NettyNetwork(NettyLoop loop, ByteBufAllocator allocator, Executor lookups, Access access) {
+  NettyNetwork(
+      NettyLoop loop,
+      ByteBufAllocator allocator,
+      Executor lookups,
+      Access access,
+      Protocol protocol) {
+    this.protocol = protocol;
     this.loop = loop;
     this.allocator = allocator;
     this.lookups = lookups;
@@ -139,6 +153,10 @@ final class NettyNetwork implements Network {
     return secret;
   }
 
+  Protocol protocol() {
+    return protocol;
+  }
+
   Link link(String peer) {
     return links.computeIfAbsent(peer, key -> new Link(this, key));
   }
@@ -161,13 +179,22 @@ final class NettyNetwork implements Network {
     }
   }
 
-  /** Sets what to do whenever a peer that was dialed turns out to be of another cluster. */
-  void onDenial(Runnable action) {
+  /**
+   * Sets what to do whenever a peer that was dialed turns out to be of another cluster or protocol.
+   */
+  void onDenial(Consumer<String> action) {
     onDenial = action;
   }
 
-  void denied() {
-    loop.guarded(onDenial);
+  void denied(String reason) {
+    loop.guarded(() -> onDenial.accept(reason));
+  }
+
+  void warnOfRefusal(String peer, String reason) {
+    if (loop.millis() >= nextWarningMs) {
+      nextWarningMs = loop.millis() + WARNING_GAP_MS;
+      LOG.warn("Refused {}: {}", peer, reason);
+    }
   }
 
   /** Starts one dial. The link hears of the result later, never inside this call. */

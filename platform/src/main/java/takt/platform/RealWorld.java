@@ -25,6 +25,7 @@ import takt.base.Loop;
 import takt.base.Metastore;
 import takt.base.Network;
 import takt.base.Post;
+import takt.base.Protocol;
 import takt.base.Strand;
 import takt.base.World;
 
@@ -68,7 +69,7 @@ public final class RealWorld implements World, AutoCloseable {
               onFailure.accept(cause);
               ended.completeExceptionally(cause);
             });
-    network = new NettyNetwork(loop, ALLOCATOR, blocking, access);
+    network = new NettyNetwork(loop, ALLOCATOR, blocking, access, Protocol.OF_THIS_BUILD);
     metastore =
         access.settings().ownZooKeeper()
             ? onZooKeeper(access, access.settings().members())
@@ -82,7 +83,8 @@ public final class RealWorld implements World, AutoCloseable {
 
   /** The members are reached over links of their own, which the node's receiver never hears of. */
   private SessionMetastore onMembers(Access access) {
-    NettyNetwork links = new NettyNetwork(loop, ALLOCATOR, blocking, access);
+    NettyNetwork links =
+        new NettyNetwork(loop, ALLOCATOR, blocking, access, Protocol.OF_THIS_BUILD);
     Post post = new Post(loop, links, ALLOCATOR);
     return new SessionMetastore(
         loop,

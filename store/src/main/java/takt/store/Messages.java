@@ -3,6 +3,7 @@ package takt.store;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import takt.base.Message;
 
 /**
  * What block clients and servers say to each other.
@@ -28,19 +29,25 @@ final class Messages {
     TRIMMED
   }
 
+  @Message(tag = 30)
   record Put(String worker, long ticket, BlockRef ref, ByteBuf bytes) {}
 
   /** Asks what became of puts. */
+  @Message(tag = 31)
   record Ask(String worker, long[] tickets, List<BlockRef> refs) {}
 
   /** Answers an {@link Ask} if {@code asked}, and otherwise some {@link Put}s. */
+  @Message(tag = 32)
   record Receipts(boolean asked, long[] tickets, List<Status> statuses) {}
 
   /** Answered by {@link Fetched} or {@link NotHere}. */
+  @Message(tag = 33)
   record Fetch(long ticket, BlockRef ref) {}
 
+  @Message(tag = 34)
   record Fetched(long ticket, @Nullable BlockRef substitute, ByteBuf bytes) {}
 
+  @Message(tag = 35)
   record NotHere(long ticket) {}
 
   /**
@@ -48,9 +55,11 @@ final class Messages {
    *
    * @param receivedBytes the {@code sentBytes} of the last push that came, or 0
    */
+  @Message(tag = 36)
   record Follow(long job, long receivedBytes) {}
 
   /** Answers a push that is no longer wanted. */
+  @Message(tag = 37)
   record Unfollow(long job) {}
 
   /**
@@ -58,11 +67,14 @@ final class Messages {
    *
    * @param sentBytes a running count of the job's pushes to this follower
    */
+  @Message(tag = 38)
   record Pushed(BlockId id, long sentBytes, ByteBuf bytes) {}
 
   /** Answered by {@link Here}, or not at all. */
+  @Message(tag = 39)
   record Seek(long ticket, BlockRef ref) {}
 
+  @Message(tag = 40)
   record Here(long ticket) {}
 
   /**
@@ -70,6 +82,7 @@ final class Messages {
    *
    * @param generation changes whenever the sender may have lost a block that it had confirmed
    */
+  @Message(tag = 41)
   record Offer(String worker, long ticket, String from, long generation, List<BlockRef> refs) {}
 
   /**
@@ -77,6 +90,7 @@ final class Messages {
    *
    * @param floors those by which some of the blocks are trimmed
    */
+  @Message(tag = 42)
   record Reply(
       String from,
       long ticket,
@@ -86,6 +100,7 @@ final class Messages {
       List<Floors> floors) {}
 
   /** Blocks that a {@link Reply} asked for. The next offer finds out whether they were stored. */
+  @Message(tag = 43)
   record Copies(List<Block> blocks) {}
 
   record Block(BlockRef ref, ByteBuf bytes) {}

@@ -1,7 +1,8 @@
 package takt.engine.commit;
 
 import java.util.List;
-import takt.base.Wire;
+import takt.base.Message;
+import takt.base.MessageCodec;
 import takt.engine.log.Checkpoint;
 import takt.store.BlockRef;
 
@@ -11,10 +12,11 @@ import takt.store.BlockRef;
  *
  * @param sizeBytes of all the chunks that they name
  */
+@Message(tag = 18)
 public record IndexParts(List<byte[]> encoded, long sizeBytes) {
   public static IndexParts of(List<BlockRef> chunks) {
     return new IndexParts(
-        List.of(Wire.encode(new Checkpoint.Index(chunks))),
+        List.of(MessageCodec.encode(new Checkpoint.Index(chunks))),
         chunks.stream().mapToLong(BlockRef::sizeBytes).sum());
   }
 
@@ -27,7 +29,7 @@ public record IndexParts(List<byte[]> encoded, long sizeBytes) {
   Checkpoint.Index whole() {
     return new Checkpoint.Index(
         encoded.stream()
-            .flatMap(part -> Wire.decode(Checkpoint.Index.class, part).chunks().stream())
+            .flatMap(part -> MessageCodec.decode(Checkpoint.Index.class, part).chunks().stream())
             .toList());
   }
 }

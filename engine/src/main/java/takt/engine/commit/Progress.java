@@ -2,6 +2,7 @@ package takt.engine.commit;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import takt.base.Message;
 import takt.engine.plan.CheckpointOrder;
 import takt.store.Floors;
 
@@ -16,6 +17,7 @@ import takt.store.Floors;
  * @param order a checkpoint that is to be taken
  * @param checkpointed the batch of the checkpoint that counts, or that a replay started from
  */
+@Message(tag = 14)
 public record Progress(
     long sequence,
     long done,

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import takt.api.connector.Position;
+import takt.base.Message;
 import takt.engine.log.Digests;
 import takt.engine.log.Holdup;
 import takt.engine.log.Totals;
@@ -19,6 +20,7 @@ import takt.store.BlockRef;
  * @param busyMicros the time of their busiest lane
  * @param keptHalfFull whether one of them has used half of its room for kept parcels
  */
+@Message(tag = 13)
 public record Receipt(
     Totals totals,
     Errors errors,

@@ -3,9 +3,11 @@ package takt.engine.commit;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import takt.base.Message;
 import takt.engine.log.Digests;
 
 /** Some workers' share in the digests of a stretch of a replay. */
+@Message(tag = 17)
 public record Replayed(long lastBatch, List<Batch> batches) {
   /** One batch may have several. */
   public record Batch(long batch, Digests digests) {}

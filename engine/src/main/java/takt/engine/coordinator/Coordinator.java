@@ -5,9 +5,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import takt.base.MessageCodec;
 import takt.base.Post;
 import takt.base.Space;
-import takt.base.Wire;
+import takt.base.StoredFormat;
 import takt.base.World;
 import takt.engine.job.FileLoader;
 import takt.engine.job.JobLoader;
@@ -99,16 +100,9 @@ public final class Coordinator {
           inTerm(now -> now.membership().linkBroke(address, refused));
         });
     // Spares the first recovery the time that these take.
-    Wire.prepare(
-        Start.class,
-        Layout.class,
-        Control.Stop.class,
-        Control.Plan.class,
-        Control.RosterIs.class,
-        JobRecord.class,
-        Head.class,
-        Segment.class,
-        Checkpoint.Index.class);
+    MessageCodec.prepare(
+        Start.class, Layout.class, Control.Stop.class, Control.Plan.class, Control.RosterIs.class);
+    StoredFormat.prepare(JobRecord.FORMAT, Head.FORMAT, Segment.FORMAT, Checkpoint.Index.FORMAT);
   }
 
   public Admin admin() {

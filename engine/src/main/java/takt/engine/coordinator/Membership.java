@@ -8,11 +8,11 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import takt.base.Grid;
+import takt.base.MessageCodec;
 import takt.base.Metastore;
 import takt.base.Roster;
 import takt.base.Roster.Member;
 import takt.base.Roster.Standing;
-import takt.base.Wire;
 import takt.engine.meta.Paths;
 import takt.engine.meta.Scope;
 import takt.engine.meta.Tenure;
@@ -356,7 +356,7 @@ final class Membership {
   }
 
   private Control.RosterIs announcement() {
-    return new Control.RosterIs(term.epoch(), roster.version(), Wire.pack(roster));
+    return new Control.RosterIs(term.epoch(), roster.version(), MessageCodec.pack(roster));
   }
 
   /** Sends a worker the latest roster, unless it has been sent already. */

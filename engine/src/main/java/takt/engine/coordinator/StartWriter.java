@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Position;
 import takt.base.Fence;
-import takt.base.Wire;
+import takt.base.MessageCodec;
 import takt.engine.log.Checkpoint;
 import takt.engine.log.Digests;
 import takt.engine.log.Manifest;
@@ -122,7 +122,7 @@ final class StartWriter {
         packedLayouts.computeIfAbsent(
             relativeTo,
             fence ->
-                Wire.pack(
+                MessageCodec.pack(
                     fence.equals(Fence.NONE)
                         ? layout
                         : layout.differenceFrom(requireNonNull(earlier).layout())));

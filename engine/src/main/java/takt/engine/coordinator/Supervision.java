@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import takt.base.Fence;
-import takt.base.Wire;
+import takt.base.MessageCodec;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
 import takt.engine.meta.Scope;
@@ -171,7 +171,7 @@ final class Supervision {
     if (recovery != null || running != null || !answer.fence().equals(job.fence())) {
       return;
     }
-    Layout layout = Wire.unpack(Layout.class, answer.layout());
+    Layout layout = MessageCodec.unpack(Layout.class, answer.layout());
     OptionalInt missing =
         Arrays.stream(layout.seats())
             .filter(seat -> !sessions.containsKey(seat) || !runs(seat))

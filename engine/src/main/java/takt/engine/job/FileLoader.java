@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import takt.base.Message;
 import takt.base.Post;
 import takt.base.Strand;
 import takt.base.World;
@@ -36,9 +37,11 @@ public final class FileLoader implements JobLoader {
   private static final long FETCH_MS = 120_000;
 
   /** A coordinator asks a worker to open a file, again and again until it hears {@link Opened}. */
+  @Message(tag = 126)
   public record Open(long job, String parameter, String reference) {}
 
   /** The worker has done what it could. */
+  @Message(tag = 127)
   public record Opened(String reference, String address) {}
 
   private final JobLoader loader;

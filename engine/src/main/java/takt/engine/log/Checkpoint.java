@@ -1,6 +1,7 @@
 package takt.engine.log;
 
 import java.util.List;
+import takt.base.Message;
 import takt.base.StoredFormat;
 import takt.store.BlockRef;
 
@@ -26,6 +27,7 @@ public record Checkpoint(long batch, int revision, long startedAtMs, List<Layer>
    * A layer's chunks. A chunk's shelf {@link takt.store.Shelves#groupOf names} its key group, and a
    * group's chunks are listed in order.
    */
+  @Message(tag = 19)
   public record Index(List<BlockRef> chunks) {
     public static final StoredFormat<Index> FORMAT =
         new StoredFormat<>("checkpoint index", 2, Index.class);

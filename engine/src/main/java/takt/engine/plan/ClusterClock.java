@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import takt.base.Loop;
+import takt.base.Message;
 import takt.base.Post;
 import takt.base.World;
 
@@ -27,8 +28,10 @@ public final class ClusterClock {
    * The asker tells an answer to its own question from one to an earlier process's, whose clock had
    * another origin.
    */
+  @Message(tag = 124)
   record TimeAsked(long asker, long sentMicros) {}
 
+  @Message(tag = 125)
   record TimeIs(long asker, long sentMicros, long clusterMicros) {}
 
   private record Sample(long roundTripMicros, long offsetMicros) {}

@@ -3,6 +3,7 @@ package takt.engine.plan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import takt.base.Fence;
+import takt.base.Message;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
 import takt.store.Floors;
@@ -15,6 +16,7 @@ public final class Control {
   private Control() {}
 
   /** A packed {@link Roster}, from the coordinator that leads this epoch. */
+  @Message(tag = 100)
   public record RosterIs(long epoch, long version, byte[] roster) {}
 
   /**
@@ -23,15 +25,19 @@ public final class Control {
    * @param warmUp whether the job runs by the clock without this worker, and can wait until its
    *     code is compiled there
    */
+  @Message(tag = 101)
   public record Load(long epoch, JobSpec spec, long originMs, boolean warmUp) {}
 
   /** A job needs the cores of your machine, and not you. */
+  @Message(tag = 102)
   public record StandBy(long epoch) {}
 
   /** Forget a job. */
+  @Message(tag = 103)
   public record Unload(long epoch, long job) {}
 
   /** Trim the blocks of a job that does not run. */
+  @Message(tag = 104)
   public record Trim(long epoch, Floors floors) {}
 
   /**
@@ -40,6 +46,7 @@ public final class Control {
    * @param writtenBy the attempt that last wrote the commit log
    * @param stopping whether the next attempt only takes a checkpoint
    */
+  @Message(tag = 105)
   public record Stop(long job, Fence fence, long committed, Fence writtenBy, boolean stopping) {
     public Stop(long job, Fence fence, long committed, Fence writtenBy) {
       this(job, fence, committed, writtenBy, false);
@@ -53,6 +60,7 @@ public final class Control {
    * @param groups the key groups whose state it holds at the committed batch
    * @param lanes its lane for each of them
    */
+  @Message(tag = 106)
   public record Stopped(
       long job,
       Fence fence,
@@ -85,26 +93,32 @@ public final class Control {
    * @param groupEnd the batch after whose commit the coordinator wants to plan again
    * @param throughBatch the last batch that may run, which is groups ahead of that
    */
+  @Message(tag = 107)
   public record Plan(long epoch, long job, Fence fence, long groupEnd, long throughBatch) {}
 
   /**
    * A new leader asks a committer for the layout of its attempt, to lead that without stopping it.
    */
+  @Message(tag = 108)
   public record LayoutAsked(long epoch, long job) {}
 
   /** A packed {@link Layout}. */
+  @Message(tag = 109)
   public record LayoutIs(long job, Fence fence, byte[] layout) {}
 
   /** A client asks why jobs stand still. Only a leader answers. */
+  @Message(tag = 110)
   public record StandstillsAsked(long question) {}
 
   /** The jobs that stand still. */
+  @Message(tag = 111)
   public record StandstillsAre(long question, List<Job> jobs) {
     /** One of them, with a sentence for its user. */
     public record Job(String name, String why) {}
   }
 
   /** Send a heartbeat now, with this number in it. Numbers rise within an epoch. */
+  @Message(tag = 112)
   public record Ping(long epoch, long number) {}
 
   /**
@@ -113,6 +127,7 @@ public final class Control {
    * @param silent whether it has not answered on any path; if not, a link to it broke, or its
    *     answer is overdue
    */
+  @Message(tag = 113)
   public record Suspect(long job, Fence fence, int reporterSeat, int seat, boolean silent) {}
 
   /**
@@ -124,6 +139,7 @@ public final class Control {
    *     senders
    * @param senderSeat the one sender whose frames came late, or -1
    */
+  @Message(tag = 114)
   public record HeldUp(
       long job,
       Fence fence,

@@ -3,6 +3,7 @@ package takt.engine.plan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import takt.base.Fence;
+import takt.base.Message;
 import takt.base.Roster;
 import takt.store.BlockId;
 
@@ -19,6 +20,7 @@ import takt.store.BlockId;
  * @param missingBlocks blocks that it waits for and no worker in reach has
  * @param reasons what its parts have long been waiting for
  */
+@Message(tag = 120)
 public record Heartbeat(
     Roster.Member self,
     Machine machine,

@@ -2,6 +2,7 @@ package takt.engine.plan;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import takt.base.Message;
 import takt.runtime.Routing;
 
 /**
@@ -13,6 +14,7 @@ import takt.runtime.Routing;
  *     it outlasts other workers' coming and going
  * @param rebuilt the key groups that are loaded from the checkpoint and replayed
  */
+@Message(tag = 122)
 public record Layout(
     int[] seats,
     int[] places,

@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Position;
 import takt.base.Fence;
+import takt.base.Message;
 import takt.engine.job.JobRecord;
 import takt.engine.log.Digests;
 import takt.engine.log.Head;
@@ -22,6 +23,7 @@ import takt.store.Floors;
  * @param checkpoint one that an earlier attempt began, and this one finishes
  * @param root present for the committer
  */
+@Message(tag = 121)
 public record Start(
     JobRecord job,
     long session,

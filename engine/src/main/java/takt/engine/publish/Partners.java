@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import takt.base.Message;
 import takt.base.Metastore;
 import takt.base.Post;
 import takt.base.Post.Route;
@@ -28,6 +29,7 @@ final class Partners {
    * @param tips of its logs; only publisher 0 is told, since it stores them
    * @param asks whether the sender wants news in return
    */
+  @Message(tag = 200)
   record News(
       long job, int shares, int share, long nextBatch, List<Tails.End> tips, boolean asks) {}
 

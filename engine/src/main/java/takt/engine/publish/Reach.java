@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import takt.api.connector.LogException;
 import takt.api.connector.LogSink;
+import takt.base.Message;
 import takt.base.Post.Route;
 import takt.base.Strand;
 import takt.engine.job.JobRecord;
@@ -26,6 +27,7 @@ final class Reach {
   /**
    * Asks a worker whether it reaches a job's sink. The answer is the same, with {@code reached}.
    */
+  @Message(tag = 201)
   record Question(long job, long outage, boolean reached) {}
 
   private final Scope scope;

@@ -2,6 +2,7 @@ package takt.engine.shuffle;
 
 import java.util.List;
 import takt.base.Fence;
+import takt.base.Message;
 import takt.runtime.Parcel;
 
 /**
@@ -13,6 +14,7 @@ import takt.runtime.Parcel;
  * @param sentAtMs when it was first sent, by the cluster's clock
  * @param detoured whether this copy goes through a third worker
  */
+@Message(tag = 10)
 public record Frame(
     long job,
     Fence fence,
@@ -28,6 +30,7 @@ public record Frame(
    * @param atMs by the cluster's clock
    * @param needsAnswer whether to answer even without a frame, to show that the sender lives
    */
+  @Message(tag = 11)
   public record Ask(
       long job,
       Fence fence,
@@ -38,6 +41,7 @@ public record Frame(
       boolean needsAnswer) {}
 
   /** The answer of a worker that has none of the frames yet. */
+  @Message(tag = 12)
   public record NotYet(long job, Fence fence, int seat) {}
 
   Frame forDetour() {

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import takt.base.Wire;
+import takt.base.MessageCodec;
 import takt.engine.log.Holdup;
 
 /** Merges records up to the committer, and spreads its own down, in at most two hops. */
@@ -51,20 +51,20 @@ public final class Tree {
         routes.children(),
         arrived -> {
           List<M> all = new ArrayList<>(own);
-          arrived.frames().forEach(frame -> all.add(Wire.decode(type, frame.body())));
+          arrived.frames().forEach(frame -> all.add(MessageCodec.decode(type, frame.body())));
           done.accept(all, arrived.slowest());
         });
   }
 
   /** Sends a record to this worker's parent. Not for the root. */
   public void passUp(long key, Record value) {
-    mail.send(routes.parent(), key, List.of(), Wire.encode(value));
+    mail.send(routes.parent(), key, List.of(), MessageCodec.encode(value));
   }
 
   /** Sends a record to this worker's children. */
   public void spread(long key, Record value) {
     if (routes.children().length > 0) {
-      byte[] body = Wire.encode(value);
+      byte[] body = MessageCodec.encode(value);
       for (int child : routes.children()) {
         mail.send(child, key, List.of(), body);
       }
@@ -77,7 +77,7 @@ public final class Tree {
         key,
         new int[] {routes.parent()},
         arrived -> {
-          M value = Wire.decode(type, arrived.frames().iterator().next().body());
+          M value = MessageCodec.decode(type, arrived.frames().iterator().next().body());
           spread(key, value);
           done.accept(value);
         });
@@ -85,7 +85,7 @@ public final class Tree {
 
   /** Sets the handler of news, which may come twice or out of order. */
   public <M extends Record> void onNews(Class<M> type, Consumer<M> handler) {
-    mail.onNews(body -> handler.accept(Wire.decode(type, body)));
+    mail.onNews(body -> handler.accept(MessageCodec.decode(type, body)));
   }
 
   /** Passes on news that replaces all before it, and ends the wait for it. */

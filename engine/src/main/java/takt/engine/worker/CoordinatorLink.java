@@ -7,9 +7,9 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import takt.base.MessageCodec;
 import takt.base.Post;
 import takt.base.Roster;
-import takt.base.Wire;
 import takt.base.World;
 import takt.engine.meta.Coordinators;
 import takt.engine.meta.Meta;
@@ -232,7 +232,7 @@ final class CoordinatorLink {
 
   private void use(Control.RosterIs message) {
     if (message.version() > roster.version()) {
-      roster = Wire.unpack(Roster.class, message.roster());
+      roster = MessageCodec.unpack(Roster.class, message.roster());
       seat = roster.seatOf(self.id());
       blocks.use(roster);
       store.use(roster);

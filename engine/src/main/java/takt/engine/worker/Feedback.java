@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import takt.base.Message;
 import takt.engine.commit.Committer;
 import takt.engine.shuffle.Keys;
 import takt.runtime.Advance;
@@ -27,8 +28,10 @@ final class Feedback {
   /** The batch that runs next and what it starts with, unless there is none. */
   record Carry(byte[] value, boolean last, long batch) {}
 
+  @Message(tag = 15)
   record Up(Partial partial, long loadsThrough) {}
 
+  @Message(tag = 16)
   record Down(Carry carry, long loadsThrough) {}
 
   /**

@@ -11,8 +11,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.api.connector.InputLostException;
 import takt.base.Fence;
+import takt.base.MessageCodec;
 import takt.base.Post;
-import takt.base.Wire;
 import takt.engine.commit.Puts;
 import takt.engine.job.JobCode;
 import takt.engine.job.JobSpec;
@@ -173,7 +173,7 @@ final class JobHost {
     if (expected
         && holdings != null
         && node.coordinators().roster().version() >= start.rosterVersion()) {
-      Layout sent = Wire.unpack(Layout.class, start.layout());
+      Layout sent = MessageCodec.unpack(Layout.class, start.layout());
       layout =
           start.relativeTo().equals(Fence.NONE)
               ? sent
@@ -189,7 +189,8 @@ final class JobHost {
 
   void tellLayout() {
     if (layout != null) {
-      node.coordinators().tellLeader(new Control.LayoutIs(spec.id(), layoutOf, Wire.pack(layout)));
+      node.coordinators()
+          .tellLeader(new Control.LayoutIs(spec.id(), layoutOf, MessageCodec.pack(layout)));
     }
   }
 

@@ -5,8 +5,8 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import takt.base.Fence;
+import takt.base.MessageCodec;
 import takt.base.Post;
-import takt.base.Wire;
 import takt.base.World;
 import takt.engine.job.JobSpec;
 import takt.engine.meta.Scope;
@@ -84,7 +84,7 @@ public final class StandIn {
 
   private void start(Start message) {
     start = message;
-    Layout layout = Wire.unpack(Layout.class, message.layout());
+    Layout layout = MessageCodec.unpack(Layout.class, message.layout());
     framesAShuffle = new Routes(layout, link.seat()).framesAShuffle();
     int[] groups =
         IntStream.range(0, layout.laneOfGroup().length)

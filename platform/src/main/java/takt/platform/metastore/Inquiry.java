@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import takt.base.Loop;
+import takt.base.Message;
 import takt.base.Post;
 import takt.base.Space;
 import takt.platform.Endpoint;
@@ -15,6 +16,7 @@ import takt.platform.RealWorld;
 
 /** Asks members about themselves, over the cluster's own authenticated network. */
 final class Inquiry {
+  @Message(tag = 320)
   record Question(long number) {}
 
   /** The steps of a member's life, in order. Only a restart goes back to the first three. */
@@ -42,6 +44,7 @@ final class Inquiry {
   /** {@code acceptedEpoch} is the highest that the member has promised to any would-be leader. */
   record Report(Phase phase, Progress progress, long acceptedEpoch, long pid, String dir) {}
 
+  @Message(tag = 321)
   record Answer(long number, Report report, Space space) {}
 
   private final RealWorld world;

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import takt.base.Message;
 import takt.base.Network;
 import takt.base.Post;
 import takt.base.Post.Route;
@@ -20,8 +21,10 @@ import takt.sim.world.SimProcess;
 import takt.sim.world.Simulation;
 
 class PostTest {
+  @Message(tag = 9001)
   record Question(String text, ByteBuf bytes) {}
 
+  @Message(tag = 9002)
   record Answer(String text) {}
 
   /**

@@ -3,12 +3,11 @@ package takt.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static takt.engine.job.Settings.AUTOMATIC;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import takt.base.Post;
+import takt.base.Message;
 import takt.engine.job.Settings;
 import takt.engine.job.Settings.Shuffling;
 import takt.engine.shuffle.Frame;
@@ -21,6 +20,8 @@ import takt.sim.world.Simulation;
 
 /** What the shuffle does about links that are dead or new, and machines that messages keep busy. */
 class LinksTest {
+  private static final int PASS_ON_TAG = 1;
+  private static final int FRAME_TAG = Frame.class.getAnnotation(Message.class).tag();
   private static final Settings GRID = Runs.settings(AUTOMATIC, AUTOMATIC, Shuffling.GRID);
 
   @Test
@@ -67,9 +68,7 @@ class LinksTest {
         .network()
         .tap(
             (from, to, message) -> {
-              if (from.equals(committer)
-                  && is(Frame.class.getName(), message)
-                  && cutOff.isEmpty()) {
+              if (from.equals(committer) && is(FRAME_TAG, message) && cutOff.isEmpty()) {
                 cutOff.addAll(
                     trial.sim().machines().stream()
                         .filter(m -> m.address().equals(to) || m.address().startsWith("r-"))
@@ -116,11 +115,7 @@ class LinksTest {
     log.setCost(2_000_000);
     Run run = Runs.submit(trial, new Fraud(500), log, GRID).until(9);
     long[] detours = {0};
-    run.sim()
-        .network()
-        .tap(
-            (from, to, message) ->
-                detours[0] += is(Post.class.getName() + "$PassOn", message) ? 1 : 0);
+    run.sim().network().tap((from, to, message) -> detours[0] += is(PASS_ON_TAG, message) ? 1 : 0);
     run.finish();
     assertThat(run.commits().subList(10, 40))
         .allSatisfy(commit -> assertThat(Run.latencyMs(commit)).isGreaterThan(140));
@@ -138,7 +133,7 @@ class LinksTest {
         .network()
         .tap(
             (from, to, message) -> {
-              if (is(Frame.class.getName(), message)) {
+              if (is(FRAME_TAG, message)) {
                 frames.add(from + " to " + to + " at " + trial.sim().nanos());
               }
             });
@@ -153,8 +148,8 @@ class LinksTest {
     return writers.stream().filter(m -> m.address().startsWith("w")).findFirst().orElseThrow();
   }
 
-  private static boolean is(String type, byte[] message) {
-    return ByteBuffer.wrap(message).getInt() == type.hashCode();
+  private static boolean is(int tag, byte[] message) {
+    return message[0] == 2 * tag;
   }
 
   private static SimMachine worker(Trial trial, int index) {

@@ -14,10 +14,12 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import takt.base.Disk;
+import takt.base.Message;
 import takt.base.Metastore;
 import takt.base.Post;
 
 class SimulationTest {
+  @Message(tag = 9003)
   record Note(int number) {}
 
   private final Simulation sim = new Simulation(1);

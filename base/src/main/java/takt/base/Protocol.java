@@ -1,0 +1,29 @@
+package takt.base;
+
+import java.util.OptionalInt;
+
+/**
+ * The versions of the protocol that a build can work with. The protocol is all that nodes must
+ * agree on: the messages, the stored formats that they share, and what each works out alike, such
+ * as routes. {@code docs/protocol.md} says how to change it.
+ */
+public record Protocol(int oldest, int newest) {
+  /** Rises with the first change to the protocol after a release. */
+  public static final int VERSION = 2;
+
+  /** Not above the last release's {@link #VERSION}, so that nodes can be upgraded one by one. */
+  public static final int OLDEST = 2;
+
+  public static final Protocol OF_THIS_BUILD = new Protocol(OLDEST, VERSION);
+
+  /** The newest version that both know. */
+  public OptionalInt agreedWith(Protocol peer) {
+    int version = Math.min(newest, peer.newest);
+    return version < Math.max(oldest, peer.oldest) ? OptionalInt.empty() : OptionalInt.of(version);
+  }
+
+  @Override
+  public String toString() {
+    return oldest == newest ? "version " + newest : "versions " + oldest + " to " + newest;
+  }
+}
