@@ -195,8 +195,12 @@ Until 7531c2a, `--busy-machine` printed "kept" above a list of misses.
 
 ## A cluster that 0dc1a56 began
 
-The run of 8c191e2 with `--made-by` reported 19 breaches of promise 1, all in the side jobs; both fraud jobs were exact. Three are of
-revisions: each side job had one more than its confirmed upgrades. The others are batches of the job with timers that differ from a run
-without faults. The likely cause of both is in the judges. A job of 0dc1a56 is moved to today's rules by an upgrade of its own, and the run without
-faults has today's watermark from its first batch. The judges have not been changed, so that run stands as failed. They need to
-allow that one revision, and to make the calm run with the build that made each batch.
+The run of 8c191e2 with `--made-by` reported 19 breaches of promise 1, all in the side jobs. Both causes were in the judges.
+
+| breaches | cause | the judge now |
+| --- | --- | --- |
+| 3, of revisions | A job of 0dc1a56 upgrades itself once. | Each job may have one revision more. The tally may keep its version only in the first revision after the earlier build's. |
+| 16, of batches 1, 2, 4 to 8 and 10 of the job with timers, in the store and in Kafka | 0dc1a56 had a watermark from its first batch, and today's waits a second. The run without faults was today's. | A batch must equal the run without faults of the build that made its revision. |
+
+A run without faults by 0dc1a56 gave the recorded digests of all 535 batches that had its rules, and today's gave those of the other 2,275.
+So the same record, judged again with that run added, keeps promises 1 to 4. The extra revision is allowed even if the earlier build has today's rules.

@@ -2,6 +2,7 @@
 
 import argparse
 import gc
+import json
 import random
 import shutil
 import sys
@@ -105,6 +106,8 @@ def change_build(faults: LocalFaults, ledger: Ledger, recorder: Recorder, takt: 
     time.sleep(30)
     with recorder.side_jobs.turn, recorder.side_jobs.tally_turn:
         recorder.side_jobs.command(TIMED_JOB, "stop")
+        revisions = {job["name"]: job["revision"] for job in recorder.cluster.status()["jobs"]}
+        (recorder.folder / "made-by.json").write_text(json.dumps({"takt": faults.takt, "revisions": revisions}))
         faults.change_build(ledger, takt)
         recorder.change_build(replace(recorder.cluster, takt=takt))
         recorder.side_jobs.command(TIMED_JOB, "resume")

@@ -61,6 +61,18 @@ def job_of(folder: Path, name: str) -> Entry:
     return next(job for job in jobs if job["name"] == name)
 
 
+def made_by(folder: Path) -> Entry | None:
+    """If an earlier build began the run: its `takt`, and the `revisions` at which it left the jobs."""
+    path = folder / "made-by.json"
+    return json.loads(path.read_text()) if path.exists() else None
+
+
+def first_new_revision(folder: Path, job: str) -> int | None:
+    """The first that the earlier build did not make. The job may have got it by upgrading itself."""
+    earlier = made_by(folder)
+    return earlier["revisions"][job] + 1 if earlier else None
+
+
 def log_of(folder: Path, profile: str) -> str:
     return "synthetic:" + (folder / f"{profile}.json").read_text()
 

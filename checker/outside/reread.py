@@ -1,13 +1,15 @@
 """Reads everything once more, with new clients, makes batches again, and fetches the input that the judges need."""
 
 import subprocess
+import tempfile
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 
 from .cluster import Cluster
 from .record import (BACKFILL_JOB, BRIEF_JOB, EXPORTED_JOBS, FIT_JOB, HEIR_BATCHES, INPUT_TOPIC, JOBS, KAFKA_JOB,
                      REPLAYED_JOBS, SHARDED_TOPICS, SIDE_VIEWS, SINK_TOPICS, STORE_JOB, TALLY_JOB, TIMED_JOB, VIEWS,
-                     Entry, Ledger, entries, job_of, log_of)
+                     Entry, Ledger, entries, job_of, log_of, made_by)
 from .side_jobs import PATIENCE_SECONDS, REFIT, source_of
 
 CALM_JOB = "check-calm"
@@ -30,6 +32,7 @@ def reread(cluster: Cluster, folder: Path) -> None:
                      *(pool.submit(_replay, cluster, folder, job) for job in REPLAYED_JOBS),
                      *(pool.submit(_try_out, cluster, folder, export) for export in _some_exports(folder))]:
             task.result()
+    _run_earlier_build_without_faults(cluster, folder)
 
 
 def _dump_logs(cluster: Cluster, folder: Path) -> None:
@@ -38,8 +41,21 @@ def _dump_logs(cluster: Cluster, folder: Path) -> None:
                       [cluster.takt, "log", "dump", log_of(folder, profile)], folder / f"{name}.input")
 
 
-def _run_without_faults(cluster: Cluster, folder: Path) -> None:
-    _run_through(cluster, CALM_JOB, job_of(folder, TIMED_JOB)["committed_batch"], folder / f"{TIMED_JOB}.calm",
+def _run_earlier_build_without_faults(cluster: Cluster, folder: Path) -> None:
+    """That build's watermark may differ, so it says itself what its batches should be, on a cluster of its own."""
+    if earlier := made_by(folder):
+        with tempfile.TemporaryDirectory(prefix="takt-calm-") as scratch:
+            own = replace(cluster, takt=earlier["takt"], folder=Path(scratch) / "cluster", twin=None)
+            place = ("--dir", str(own.folder))
+            try:
+                subprocess.run([own.takt, "cluster", "up", *place, "--workers", "1", "--replicas", "1"], check=True)
+                _run_without_faults(own, folder, "calm-before")
+            finally:
+                subprocess.run([own.takt, "cluster", "down", *place], check=True)
+
+
+def _run_without_faults(cluster: Cluster, folder: Path, view: str = "calm") -> None:
+    _run_through(cluster, CALM_JOB, job_of(folder, TIMED_JOB)["committed_batch"], folder / f"{TIMED_JOB}.{view}",
                  str(folder.resolve() / "timed.jar"), "--source", log_of(folder, "profile") + "?paced=false")
 
 

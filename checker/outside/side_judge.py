@@ -4,7 +4,7 @@ from collections import Counter
 from pathlib import Path
 
 from . import inputs, outputs, refit, tally, timed
-from .record import FIT_JOB, SIDE_VIEWS, STORE_JOB, TALLY_JOB, TIMED_JOB, entries, job_of, lines
+from .record import FIT_JOB, SIDE_VIEWS, STORE_JOB, TALLY_JOB, TIMED_JOB, entries, first_new_revision, job_of, lines
 from .verdict import Verdict
 
 
@@ -17,15 +17,31 @@ def judge_timed_job(folder: Path) -> Verdict:
     outputs.judge_rows(verdict, "the sharded sink", timed.rows_of_shards(verdict, folder / "shards.bursts.final"),
                        bursts)
     timed.judge_windows(verdict, records, _rows(folder, TIMED_JOB, "sales"), _rows(folder, TIMED_JOB, "windows-late"))
-    calm = outputs.Expected()
-    for batch in outputs.batches_of(folder / f"{TIMED_JOB}.calm"):
-        calm.records[batch.number], calm.digests[batch.number] = batch.records, int(batch.digest, 16)
+    calm = _without_faults(folder)
     for batch in outputs.batches_of(folder / f"{TIMED_JOB}.batches.final"):
         if (batch.records, batch.digest) != (calm.records[batch.number], calm.digest(batch.number)):
             verdict.breach(1, f"{TIMED_JOB}: {batch} is not that of a run without faults")
     outputs.judge_markers(verdict, folder / "shards.batches.final", last_batch, calm)
     verdict.note(1, f"{TIMED_JOB}: {len(records):,} records in {last_batch + 1:,} batches")
     return verdict
+
+
+def _without_faults(folder: Path) -> outputs.Expected:
+    """Each batch as the build that made its revision gives it."""
+    batches = {batch.number: batch for batch in outputs.batches_of(folder / f"{TIMED_JOB}.calm")}
+    if first_new := first_new_revision(folder, TIMED_JOB):
+        revisions = _revisions(folder, TIMED_JOB)
+        batches |= {batch.number: batch for batch in outputs.batches_of(folder / f"{TIMED_JOB}.calm-before")
+                    if revisions.get(batch.number, first_new) < first_new}
+    calm = outputs.Expected()
+    for number, batch in batches.items():
+        calm.records[number], calm.digests[number] = batch.records, int(batch.digest, 16)
+    return calm
+
+
+def _revisions(folder: Path, job: str) -> dict[int, int]:
+    replayed = [line.split(b",") for line in lines(folder / f"{job}.replay")][1:]
+    return {int(cells[0]): int(cells[3]) for cells in replayed}
 
 
 def judge_fit_job(folder: Path) -> Verdict:
@@ -37,8 +53,7 @@ def judge_fit_job(folder: Path) -> Verdict:
 
 def judge_tally_job(folder: Path) -> Verdict:
     verdict, rows = _judge_steering_and_readers(folder, TALLY_JOB), _rows(folder, TALLY_JOB, "tallies")
-    replayed = [line.split(b",") for line in lines(folder / f"{TALLY_JOB}.replay")][1:]
-    versions = tally.versions(verdict, rows, {int(cells[0]): int(cells[3]) for cells in replayed})
+    versions = tally.versions(verdict, rows, _revisions(folder, TALLY_JOB), first_new_revision(folder, TALLY_JOB))
     outputs.judge_rows(verdict, "tallies", rows, tally.tallies(
         inputs.read_dump(folder / "small.input"), versions, job_of(folder, TALLY_JOB)["committed_batch"]))
     upgraded = False
@@ -67,6 +82,7 @@ def _judge_steering_and_readers(folder: Path, name: str) -> Verdict:
     commands = [command for command in entries(folder / "steering") if command["job"] == name]
     done = Counter(command["verb"] for command in commands if not command["status"])
     upgrades = sum(command["verb"] == "upgrade" for command in commands) + done["downgrade"]
+    upgrades += first_new_revision(folder, name) is not None
     if job["state"] != "stopped" or not done["upgrade"] <= job["revision"] <= upgrades:
         verdict.breach(1, f"{name} is {job['state']} at revision {job['revision']}, after {dict(done)}")
     verdict.note(1, f"{name}: confirmed {dict(done)}; {len(commands) - done.total()} commands failed or were refused")

@@ -10,12 +10,16 @@ EXPIRY_BATCHES = 400
 FIRST_VERSION_WITH_SALES = 2
 
 
-def versions(verdict: Verdict, rows: Iterable[str], revisions: dict[int, int]) -> dict[int, int]:
-    """Gives each batch the version that its rows name. Each revision must be one version, and a higher one."""
+def versions(verdict: Verdict, rows: Iterable[str], revisions: dict[int, int],
+             self_upgrade: int | None) -> dict[int, int]:
+    """Gives each batch the version that its rows name. Each revision must be one version, and a higher one.
+
+    Only the revision `self_upgrade`, with which a job of an earlier build gets today's rules, may keep the version.
+    """
     by_batch = {int(cells[0]): int(cells[3]) for cells in (row.split(",") for row in rows)}
     pairs = list(dict.fromkeys((revisions.get(batch, -1), version) for batch, version in sorted(by_batch.items())))
     for before, after in zip(pairs, pairs[1:]):
-        if after[0] <= before[0] or after[1] <= before[1]:
+        if after[0] <= before[0] or after[1] < before[1] + (after[0] != self_upgrade):
             verdict.breach(1, f"the tally's revision and version went from {before} to {after}")
     if list(by_batch.values()) != sorted(by_batch.values()):
         verdict.breach(1, "the tally went back to older code")

@@ -1,6 +1,8 @@
 """A check that cannot fail shows nothing: each test doctors an honest record in one way."""
 
+import json
 import re
+import shutil
 import tempfile
 import unittest
 from pathlib import Path
@@ -155,6 +157,24 @@ class DoctoredRecords(unittest.TestCase):
 
     def test_a_batch_unlike_that_of_a_run_without_faults_is_found(self) -> None:
         self.expect(1, ["check-timed.calm"], replace(b"00000014,", b"00000015,"))
+
+    def test_each_build_answers_for_its_own_batches_and_may_add_one_revision(self) -> None:
+        def broken(revision: int, doctored: str) -> set[int]:
+            with tempfile.TemporaryDirectory() as name:
+                folder = Path(name)
+                honest.write(folder)
+                revisions = {"check-timed": 0, "check-fit": 0, "check-tally": 0}
+                (folder / "made-by.json").write_text(json.dumps({"takt": "old", "revisions": revisions}))
+                shutil.copy(folder / "check-timed.calm", folder / "check-timed.calm-before")
+                for file, edit in (("status.json", replace(b'"revision": 1', b'"revision": %d' % revision)),
+                                   (f"check-timed.{doctored}", replace(b"00000014,", b"00000015,"))):
+                    (folder / file).write_bytes(b"".join(edit([(folder / file).read_bytes()])))
+                return set(judge(folder, timing_binds=True).breaches)
+
+        self.assertEqual(set(), broken(2, "calm"))
+        self.assertEqual({1}, broken(2, "calm-before"))
+        self.assertEqual({1}, broken(3, "calm"))
+        self.assertEqual({1}, broken(0, "calm"))
 
     def test_a_wrong_or_missing_model_is_found(self) -> None:
         self.expect(1, ["check-fit.model.*[el]"], replace(rb"(\n30,1,-?\d\.\d{5})\d*", rb"\1"))
