@@ -35,6 +35,20 @@ The constants are judgement, not measurement. The unit tests hold the cases that
 (so records not ahead of the front have no vote), a wrong time zone in a quiet live stream (so the future waits longer), and
 daily records read at once (so a usual step waits least).
 
+Waits alone left a hole: three times a minute ahead, in a stream that was then quiet for six seconds, still won. Content cannot
+tell that from a gap, but arrival can, and the batch's Unix time is an arrival time that is already lineage. So the wall clock came back,
+as a ceiling: the watermark stays the lag behind the present. The objection to it is met by exempting a job whose partitions all
+begin in the future. A stream that starts now and runs faster than real time does wait for the clock. We took that delay over lost records.
+
+| option for what the ceiling leaves open | why not, or why |
+| --- | --- |
+| only after a partition has kept time for a while | It spares the fast stream, but the promise would have a hole at every start. |
+| the delay between time and arrival as each partition's own ceiling | A replay that skips a night would lag by that night for ever. |
+| fall back to the last time at which anything fired | No window would repeat, but three wrong times in different windows defeat it. |
+| **in files, 100 votes before any leap** | Waiting costs only memory there, since the end closes all. A filter can make a file as sparse as any stream. |
+
+Old data that is sent live has neither an end nor a useful arrival time, so there the waits remain the only guard.
+
 ### Partitions that show no time
 
 The least front ignored a partition without one. In a full topic whose second partition began a second after the first, all its

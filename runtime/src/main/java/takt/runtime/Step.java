@@ -20,6 +20,11 @@ public record Step(
     this(batch, intervalMs, carry, parameters, UNDATED);
   }
 
+  /** The Unix time at which a batch opens. */
+  public long unixMs(long of) {
+    return originMs + of * intervalMs;
+  }
+
   /** How many batches the clock needs to pass a time that is above zero. */
   public long batchesIn(long timeMs) {
     return (timeMs - 1) / intervalMs + 1;

@@ -103,6 +103,11 @@ final class SentRecords implements Source, LocalRun.Input {
   }
 
   @Override
+  public boolean hasArrivalTimes() {
+    return true;
+  }
+
+  @Override
   public boolean bounded() {
     return true;
   }

@@ -8,6 +8,7 @@ import static takt.testkit.Jobs.at;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -117,6 +118,46 @@ class WatermarksTest {
     long nowMs = START.toEpochMilli();
     job.send(at(nowMs, nowMs)).advance(SECOND).send(run(nowMs + HOUR_MS, 1, 3));
     assertThat(after(Duration.ofMinutes(1))).isEqualTo(nowMs - 1000);
+  }
+
+  @Test
+  void noWrongTimesPutALiveStreamsWatermarkPastThePresentLessTheLag() {
+    Random random = new Random(1);
+    long nowMs = START.toEpochMilli();
+    job.send(at(nowMs, nowMs));
+    for (int round = 0; round < 40; round++) {
+      long aheadMs = 1L << random.nextInt(36);
+      int count = random.nextBoolean() ? 3 : 300;
+      job.sendTo(random.nextInt(3), run(nowMs + aheadMs, 1L << random.nextInt(18), count));
+      long quietMs = 100L * random.nextInt(1, 150);
+      // Two more batches run than the time needs, and the last fires by the one before it.
+      nowMs += quietMs + 200;
+      assertThat(after(Duration.ofMillis(quietMs))).isLessThanOrEqualTo(nowMs - 1100);
+    }
+  }
+
+  @Test
+  void aWrongStartOfOnePartitionDoesNotDateTheJob() {
+    long nowMs = START.toEpochMilli();
+    job.sendTo(0, at(nowMs)).sendTo(1, run(nowMs + HOUR_MS, 1, 3)).advance(SECOND.dividedBy(2));
+    job.sendTo(0, at(nowMs + 500));
+    assertThat(after(Duration.ofMinutes(1))).isLessThanOrEqualTo(nowMs + 60_000);
+  }
+
+  @Test
+  void aSparseLiveStreamMovesItAtOnceAfterWrongTimes() {
+    long nowMs = START.toEpochMilli();
+    job.send(at(nowMs, nowMs)).advance(SECOND).send(run(nowMs + 90_000, 1, 3));
+    assertThat(after(Duration.ofMillis(58_700))).isEqualTo(nowMs - 1000);
+    job.send(at(nowMs + 60_000));
+    assertThat(after(Duration.ofMillis(100))).isEqualTo(nowMs + 59_000);
+  }
+
+  @Test
+  void aStreamThatIsDatedInTheFutureFromItsStartHasOne() {
+    long firstMs = START.toEpochMilli() + 8 * HOUR_MS;
+    job.send(at(firstMs, firstMs)).advance(SECOND).send(at(firstMs + 60_000));
+    assertThat(after(SECOND)).isEqualTo(firstMs + 59_000);
   }
 
   @Test

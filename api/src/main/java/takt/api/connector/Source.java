@@ -48,6 +48,14 @@ public interface Source extends Closeable {
   boolean bounded();
 
   /**
+   * Whether a record's batch tells when it arrived. If not, as in files, batches without records
+   * say nothing about event time, so only records can confirm a leap. Does not block.
+   */
+  default boolean hasArrivalTimes() {
+    return paced() || !bounded();
+  }
+
+  /**
    * Names what decides the log's records, positions and cuts, wherever the log is kept. A job goes
    * on from an export only if these are the same as the exported job's. They are shown to users, so
    * they must be short and hold no password. Does not block.

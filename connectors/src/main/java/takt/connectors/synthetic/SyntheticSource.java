@@ -48,6 +48,11 @@ public final class SyntheticSource implements Source {
   }
 
   @Override
+  public boolean hasArrivalTimes() {
+    return true;
+  }
+
+  @Override
   public boolean bounded() {
     return true;
   }

@@ -93,6 +93,7 @@ public final class JobLane implements Lane {
     }
     secondRounds.putAll(SecondRounds.open(this, plan, phases.get(Feedback.SOURCE_PHASE)));
     Stage first = phases.get(Feedback.SOURCE_PHASE).get(0);
+    first.hasArrivalTimes = source.hasArrivalTimes();
     sourceFeed = new SourceFeed(first, plan.source().apply(first), source, plan.inputType());
   }
 

@@ -56,6 +56,9 @@ public final class Stage {
   /** In stage 0, those that had any record in the batch, even one that was dropped. */
   public final BitSet partitionsWithInput = new BitSet();
 
+  /** See {@link takt.api.connector.Source#hasArrivalTimes}. Set in the stage that reads it. */
+  public boolean hasArrivalTimes;
+
   private final JobLane lane;
   private final Feedback feedback;
   private final Semantics semantics;

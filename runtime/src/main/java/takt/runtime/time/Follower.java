@@ -13,6 +13,9 @@ import takt.runtime.Step;
  * <p>A record moves the front to its own time if that is plausible: at most the lag, and the time
  * that has passed on the batch clock, ahead. One that lies further ahead is a {@link Leap}. The
  * front comes back if a batch's last three records all lie more than the lag behind it.
+ *
+ * <p>Nothing happens after it has arrived, so the watermark stays the lag behind the present
+ * whatever the front is. Only a stream that is dated in the future from its start is exempt.
  */
 class Follower {
   /** At this bound, the smallest leap becomes part of the one before it. */
@@ -23,6 +26,7 @@ class Follower {
 
   private final Step step;
   private final long lagMs;
+  private final boolean hasArrivalTimes;
   private final Front before;
   private final List<Leap> leaps = new ArrayList<>();
   private long usualStepMs;
@@ -33,7 +37,8 @@ class Follower {
   long secondMs;
   long thirdMs;
 
-  Follower(Front before, Step step, long lagMs) {
+  Follower(Front before, Step step, long lagMs, boolean hasArrivalTimes) {
+    this.hasArrivalTimes = hasArrivalTimes;
     this.step = step;
     this.lagMs = lagMs;
     this.before = before;
@@ -152,18 +157,37 @@ class Follower {
       return Long.MAX_VALUE;
     }
     Leap leap = leaps.get(0);
-    long unixMs = step.originMs() + leap.batch() * step.intervalMs();
-    long waitMs = leap.waitMs(frontMs, usualStepMs, unixMs);
+    long waitMs = leap.waitMs(frontMs, usualStepMs, step.unixMs(leap.batch()));
     boolean inDoubt = isBehind(leap) && lastMs + lagMs >= frontMs;
-    if (waitMs == Leap.NEVER || inDoubt) {
+    if (waitMs == Leap.NEVER || inDoubt || !(hasArrivalTimes || leap.hasAllVotes())) {
       return Long.MAX_VALUE;
     }
     // Its own batch is part of the wait, but never all of it.
     return leap.batch() + Math.max(1, step.batchesIn(waitMs) - 1);
   }
 
+  /**
+   * Whether the front shows, before there is a watermark, that the job is dated by the calendar.
+   */
+  boolean setsCalendar() {
+    return EventTime.of(step).watermarkMs() == EventTime.NONE
+        && frontMs != UNKNOWN
+        && frontMs <= presentMs() + Leap.MOST_SKEW_MS;
+  }
+
+  /** Whether the front has to wait for the present. */
+  boolean isEarly() {
+    long watermarkMs = EventTime.of(step).watermarkMs();
+    long datedMs = watermarkMs == EventTime.NONE ? frontMs : watermarkMs;
+    return frontMs > presentMs() && datedMs <= presentMs() + Leap.MOST_SKEW_MS;
+  }
+
+  private long presentMs() {
+    return step.unixMs(step.batch() + 1);
+  }
+
   /** The watermark that the front allows. */
   final long allowedMs() {
-    return frontMs == UNKNOWN ? EventTime.NONE : frontMs - lagMs;
+    return frontMs == UNKNOWN ? EventTime.NONE : (isEarly() ? presentMs() : frontMs) - lagMs;
   }
 }

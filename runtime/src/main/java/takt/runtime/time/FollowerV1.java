@@ -16,7 +16,7 @@ public final class FollowerV1 extends Follower {
   private final long beforeMs;
 
   FollowerV1(Front before, Step step, long lagMs) {
-    super(before, step, lagMs);
+    super(before, step, lagMs, true);
     batch = step.batch();
     beforeMs = before.timeMs();
   }
@@ -24,6 +24,16 @@ public final class FollowerV1 extends Follower {
   @Override
   void leap() {
     frontMs = Math.max(frontMs, Math.min(lastMs, Math.min(secondMs, thirdMs)));
+  }
+
+  @Override
+  boolean setsCalendar() {
+    return false;
+  }
+
+  @Override
+  boolean isEarly() {
+    return false;
   }
 
   @Override

@@ -85,14 +85,16 @@ public final class Fronts implements Operator.Task {
 
   private Follower openPartition(long next) {
     closePartition();
-    Step step = stage.frame.step();
     partition = next;
-    Front before = seek(next);
-    follower =
-        stage.semantics() == Semantics.V1
-            ? new FollowerV1(before, step, lagMs)
-            : new Follower(before, step, lagMs);
+    follower = follow(seek(next));
     return follower;
+  }
+
+  private Follower follow(Front front) {
+    Step step = stage.frame.step();
+    return stage.semantics() == Semantics.V1
+        ? new FollowerV1(front, step, lagMs)
+        : new Follower(front, step, lagMs, stage.hasArrivalTimes);
   }
 
   private Front seek(long number) {
@@ -142,7 +144,7 @@ public final class Fronts implements Operator.Task {
     long waitedBatches = step.batch() - front.firstBatch();
     if (front.lastMs() == Front.UNKNOWN
         && waitedBatches / IDLE_TIMES_OF_DROPPED_RECORDS < step.batchesIn(idleMs)) {
-      follower = new Follower(front, step, lagMs);
+      follower = follow(front);
       closePartition();
     }
   }
@@ -153,12 +155,17 @@ public final class Fronts implements Operator.Task {
   private void include(@Nullable Remainder remainder) {
     Step step = stage.frame.step();
     Front front = read(requireNonNull(fronts.value()));
-    Follower now = new Follower(front, step, lagMs);
+    Follower now = follow(front);
     now.followLeaps(step.batch(), front.heardBatch());
     long idleBatch = front.heardBatch() + step.batchesIn(idleMs);
     long patientBefore = front.firstBatch() + step.batchesIn(idleMs);
     boolean holds =
         remainder == Remainder.BACKLOG || (remainder != Remainder.NONE && step.batch() < idleBatch);
+    // Even an idle front is heard first, so that another's wrong start cannot date the job.
+    holds |= now.setsCalendar();
+    if (now.setsCalendar() || now.isEarly()) {
+      nextBatch = step.batch() + 1;
+    }
     long allowedMs = now.allowedMs();
     reach =
         reach.and(new Reach(holds ? allowedMs : Long.MAX_VALUE, allowedMs, patientBefore, false));

@@ -16,22 +16,26 @@ import java.time.Duration;
 public record Leap(long startMs, long reachMs, long stepMs, long batch, int votes) {
   static final long NEVER = Long.MAX_VALUE;
 
+  /** A stream that begins further ahead of the clock than this is not dated by the calendar. */
+  static final long MOST_SKEW_MS = 60_000;
+
   private static final int MAX_VOTES = 100;
   private static final int VOTES_AGAINST = 10;
   private static final long LEAST_WAIT_MS = 1_000;
   private static final long WAIT_WITH_ALL_VOTES_MS = 10_000;
 
-  /** A leap of an hour waits ten seconds, or six minutes if that hour has not come yet. */
+  /** A leap of an hour waits ten seconds. */
   private static final long STEP_PER_WAIT = 360;
-
-  private static final long FUTURE_PER_WAIT = 10;
-  private static final long DAY_MS = Duration.ofDays(1).toMillis();
 
   /** A stream may be dated this far in the future from its first record on. */
   private static final long FIRST_FUTURE_MS = Duration.ofDays(3_650).toMillis();
 
+  boolean hasAllVotes() {
+    return votes == MAX_VOTES;
+  }
+
   Leap seconded() {
-    return votes == MAX_VOTES ? this : new Leap(startMs, reachMs, stepMs, batch, votes + 1);
+    return hasAllVotes() ? this : new Leap(startMs, reachMs, stepMs, batch, votes + 1);
   }
 
   Leap opposed() {
@@ -49,19 +53,12 @@ public record Leap(long startMs, long reachMs, long stepMs, long batch, int vote
    */
   long waitMs(long frontMs, long usualStepMs, long unixMs) {
     if (stepMs == 0) {
-      return votes < 2 ? NEVER : waitMs(startMs - unixMs - FIRST_FUTURE_MS);
+      return votes < 2 ? NEVER : Math.max(LEAST_WAIT_MS, startMs - unixMs - FIRST_FUTURE_MS);
     }
-    if (stepMs / 2 <= usualStepMs) {
-      return LEAST_WAIT_MS;
-    }
-    boolean ignoresCalendar = frontMs > unixMs + DAY_MS;
+    boolean ignoresCalendar = frontMs > unixMs + MOST_SKEW_MS;
     long futureMs = ignoresCalendar ? 0 : Math.min(stepMs, startMs - unixMs);
-    return futureMs > DAY_MS ? futureMs : waitMs(futureMs);
-  }
-
-  private long waitMs(long futureMs) {
-    long byHarmMs = Math.max(stepMs / STEP_PER_WAIT, futureMs / FUTURE_PER_WAIT);
-    long mostMs = votes == MAX_VOTES ? WAIT_WITH_ALL_VOTES_MS : NEVER;
-    return Math.max(LEAST_WAIT_MS, Math.min(byHarmMs, mostMs));
+    long byHarmMs = stepMs / 2 <= usualStepMs ? 0 : stepMs / STEP_PER_WAIT;
+    long mostMs = hasAllVotes() ? WAIT_WITH_ALL_VOTES_MS : NEVER;
+    return Math.max(Math.max(LEAST_WAIT_MS, futureMs), Math.min(byHarmMs, mostMs));
   }
 }

@@ -43,6 +43,11 @@ record SimSource(SimLog log, LongFunction<? extends Record> decode) implements S
   }
 
   @Override
+  public boolean hasArrivalTimes() {
+    return true;
+  }
+
+  @Override
   public boolean bounded() {
     return log.kind() != SimLog.Kind.LIVE;
   }

@@ -12,6 +12,7 @@ import takt.sim.workload.Workload.Left;
 final class PlainWatermark {
   private static final long NONE = Long.MIN_VALUE;
   private static final long DAY_MS = 86_400_000;
+  private static final long SKEW_MS = 60_000;
 
   private static final class Leap {
     long startMs;
@@ -58,15 +59,32 @@ final class PlainWatermark {
     long frontMs =
         left.keySet().stream()
             .filter(number -> holdsBack(number, clockMs))
-            .mapToLong(number -> partitions.getOrDefault(number, new Partition()).frontMs)
+            .mapToLong(
+                number -> allowedMs(partitions.getOrDefault(number, new Partition()), clockMs))
             .min()
-            .orElse(partitions.values().stream().mapToLong(p -> p.frontMs).max().orElse(NONE));
+            .orElse(
+                partitions.values().stream()
+                    .mapToLong(partition -> allowedMs(partition, clockMs))
+                    .max()
+                    .orElse(NONE));
     closedMs = nowMs;
     nowMs = frontMs == NONE ? nowMs : Math.max(nowMs, frontMs - lagMs);
   }
 
+  private long allowedMs(Partition partition, long clockMs) {
+    long presentMs = originMs + clockMs + intervalMs;
+    boolean dated = (nowMs == NONE ? partition.frontMs : nowMs) <= presentMs + SKEW_MS;
+    return dated ? Math.min(partition.frontMs, presentMs) : partition.frontMs;
+  }
+
   private boolean holdsBack(int number, long clockMs) {
     Partition partition = partitions.get(number);
+    if (nowMs == NONE
+        && partition != null
+        && partition.frontMs != NONE
+        && partition.frontMs <= originMs + clockMs + intervalMs + SKEW_MS) {
+      return true;
+    }
     long silentMs = clockMs - (partition == null ? firstHeardAtMs : partition.heardAtMs);
     return left.get(number) == Left.BACKLOG
         || (left.get(number) == Left.WHATEVER_COMES && silentMs < idleMs);
@@ -145,20 +163,14 @@ final class PlainWatermark {
 
   private long waitMs(Partition partition, Leap leap) {
     long unixMs = originMs + leap.atMs;
-    long futureMs = leap.startMs - unixMs - 3_650 * DAY_MS;
-    if (leap.stepMs > 0) {
-      futureMs =
-          partition.frontMs > unixMs + DAY_MS ? 0 : Math.min(leap.stepMs, leap.startMs - unixMs);
-      if (leap.stepMs / 2 <= partition.usualStepMs) {
-        return 1_000;
-      }
-      if (futureMs > DAY_MS) {
-        return futureMs;
-      }
-    } else if (leap.votes < 2) {
-      return Long.MAX_VALUE;
+    if (leap.stepMs == 0) {
+      long beyondMs = leap.startMs - unixMs - 3_650 * DAY_MS;
+      return leap.votes < 2 ? Long.MAX_VALUE : Math.max(1_000, beyondMs);
     }
-    long waitMs = Math.max(1_000, Math.max(leap.stepMs / 360, futureMs / 10));
-    return leap.votes == 100 ? Math.min(waitMs, 10_000) : waitMs;
+    long waitMs = leap.stepMs / 2 <= partition.usualStepMs ? 0 : leap.stepMs / 360;
+    waitMs = Math.max(1_000, leap.votes == 100 ? Math.min(waitMs, 10_000) : waitMs);
+    return partition.frontMs > unixMs + SKEW_MS
+        ? waitMs
+        : Math.max(waitMs, Math.min(leap.stepMs, leap.startMs - unixMs));
   }
 }
