@@ -18,9 +18,10 @@ import takt.platform.Daemons;
 import takt.store.BlockRef;
 
 /**
- * Decodes or encodes a follower's rows while their commit is still on its way. The work must have
- * no other effect than its result, since it also gets rows that are never committed. A result is
- * given out only for the very bytes that a committed batch names.
+ * Decodes or encodes a follower's rows on several threads: while their commit is still on its way,
+ * or in a backlog as they are fetched. The work must have no other effect than its result, since it
+ * also gets rows that are never committed. A result is given out only for the very bytes that a
+ * committed batch names.
  *
  * <pre>{@code
  * for (byte[] rows = reader.nextRows(); rows != null; rows = reader.nextRows()) {
@@ -34,6 +35,9 @@ import takt.store.BlockRef;
 public final class EarlyWork<T> implements AutoCloseable {
   /** No work is taken on or begun while the rows and results that wait weigh this much. */
   private static final long MAX_BYTES = 64 << 20;
+
+  /** Pushes leave room for fetched blocks, which a follower that is behind needs sooner. */
+  private static final long MAX_BYTES_FOR_PUSHES = MAX_BYTES / 2;
 
   private static final int MAX_THREADS = 8;
 
@@ -69,13 +73,13 @@ public final class EarlyWork<T> implements AutoCloseable {
     threads =
         Executors.newFixedThreadPool(
             Math.max(1, Math.min(MAX_THREADS, cores - 1)), Daemons.named("early"));
-    stopListening = reader.onPush(this::add);
+    stopListening = reader.onBlocks(this::pushed, this::fetched);
   }
 
   /**
    * What was made of the rows that {@link JobReader#nextRows} gave last. For the reader's thread.
    *
-   * @return null if they did not come early, there was no room, or the work threw
+   * @return null if the reader does not follow, there was no room, or the work threw
    */
   public @Nullable T take() {
     BlockRef block = reader.lastBlock();
@@ -94,13 +98,24 @@ public final class EarlyWork<T> implements AutoCloseable {
     threads.shutdownNow();
   }
 
-  private synchronized void add(BlockRef block, byte[] rows) {
+  private synchronized void pushed(BlockRef block, byte[] rows) {
+    if (heldBytes < MAX_BYTES_FOR_PUSHES) {
+      add(block, rows, rows.length);
+    }
+  }
+
+  /** The reader holds these rows anyway, within its own bound. */
+  private void fetched(BlockRef block, byte[] rows) {
+    add(block, rows, 0);
+  }
+
+  private synchronized void add(BlockRef block, byte[] rows, long rowsWeightBytes) {
     long batch = block.id().batch();
     Task task = new Task(rows);
     if (batch >= oldestBatch
         && heldBytes < MAX_BYTES
         && byBatch.computeIfAbsent(batch, b -> new HashMap<>()).putIfAbsent(block, task) == null) {
-      task.weigh(Item.OVERHEAD_BYTES + (long) rows.length);
+      task.weigh(Item.OVERHEAD_BYTES + rowsWeightBytes);
       bundle.add(task);
       bundleBytes += rows.length;
       if (bundleBytes >= BUNDLE_BYTES) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -45,6 +46,8 @@ public final class JobReader implements AutoCloseable {
   /** Bounded by the prefetcher. */
   private final BlockingQueue<Item> items = new LinkedBlockingQueue<>();
 
+  private final List<BiConsumer<BlockRef, byte[]>> fetchListeners = new CopyOnWriteArrayList<>();
+
   /** Used on the loop. */
   private @Nullable Prefetcher prefetcher;
 
@@ -68,7 +71,8 @@ public final class JobReader implements AutoCloseable {
     this.job = job;
     follows = reading.follow();
     scope = new Scope(world);
-    scope.execute(() -> prefetcher = new Prefetcher(scope, blocks, job, reading, items::add));
+    scope.execute(
+        () -> prefetcher = new Prefetcher(scope, blocks, job, reading, this::fetched, items::add));
   }
 
   /** The job as it stood when the reader was opened. */
@@ -157,17 +161,26 @@ public final class JobReader implements AutoCloseable {
   }
 
   /**
-   * Has a listener hear, on the loop, of the blocks that come ahead of their commit.
+   * Has listeners hear, on the loop, of a follower's blocks before their turn: those that are
+   * pushed ahead of their commit, and those that it fetches.
    *
    * @return what ends that, on any thread
    */
-  Runnable onPush(BiConsumer<BlockRef, byte[]> listener) {
+  Runnable onBlocks(BiConsumer<BlockRef, byte[]> pushed, BiConsumer<BlockRef, byte[]> fetched) {
     if (!follows) {
       return () -> {};
     }
+    fetchListeners.add(fetched);
     CompletableFuture<Blocks.Request> listening =
-        CompletableFuture.supplyAsync(() -> blocks.onPush(job.id(), listener), world.loop());
-    return () -> world.loop().execute(() -> listening.join().cancel());
+        CompletableFuture.supplyAsync(() -> blocks.onPush(job.id(), pushed), world.loop());
+    return () -> {
+      fetchListeners.remove(fetched);
+      world.loop().execute(() -> listening.join().cancel());
+    };
+  }
+
+  private void fetched(BlockRef block, byte[] rows) {
+    fetchListeners.forEach(listener -> listener.accept(block, rows));
   }
 
   /** Moves a cursor over those rows of the current batch that belong to its output. */

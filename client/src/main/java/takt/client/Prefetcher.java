@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import takt.engine.job.JobRecord;
@@ -15,6 +16,7 @@ import takt.engine.meta.Meta;
 import takt.engine.meta.Paths;
 import takt.engine.meta.Scope;
 import takt.store.BlockId;
+import takt.store.BlockRef;
 import takt.store.Blocks;
 
 /**
@@ -44,6 +46,7 @@ final class Prefetcher {
   private final Blocks blocks;
   private final JobRecord job;
   private final Consumer<String> notices;
+  private final BiConsumer<BlockRef, byte[]> onFetched;
   private final Consumer<Item> out;
   private final LogFollower follower;
   private final Deque<Item> waiting = new ArrayDeque<>();
@@ -57,7 +60,17 @@ final class Prefetcher {
   private long movedAtMs;
   private boolean inquiring;
 
-  Prefetcher(Scope scope, Blocks blocks, JobRecord job, Reading reading, Consumer<Item> out) {
+  /**
+   * @param onFetched hears of each block as it comes, in any order
+   */
+  Prefetcher(
+      Scope scope,
+      Blocks blocks,
+      JobRecord job,
+      Reading reading,
+      BiConsumer<BlockRef, byte[]> onFetched,
+      Consumer<Item> out) {
+    this.onFetched = onFetched;
     this.scope = scope;
     this.blocks = blocks;
     this.job = job;
@@ -145,8 +158,10 @@ final class Prefetcher {
           blocks.get(
               stored.block(),
               bytes -> {
-                slot.item = new Item.Rows(ByteBufUtil.getBytes(bytes), stored.block());
+                byte[] rows = ByteBufUtil.getBytes(bytes);
                 bytes.release();
+                onFetched.accept(stored.block(), rows);
+                slot.item = new Item.Rows(rows, stored.block());
                 slot.request = null;
                 requests--;
                 advance();

@@ -63,9 +63,10 @@ class EarlyWorkTest {
     for (int checksum = 1; checksum <= 8; checksum++) {
       push(FakeLog.ref(0, 0, 8 << 20, checksum), 1);
     }
-    push(FakeLog.ref(1, 0, 2, 0), 1);
+    push(FakeLog.ref(1, 0, 2, 0), 2);
     commitAndTake(2);
-    assertThat(commitAndTake(2)).containsOnlyNulls();
+    // The push found no room, so this is made of the fetched block, whose first byte is its batch.
+    assertThat(commitAndTake(2)).containsExactly(100);
     push(FakeLog.ref(2, 0, 2, 0), 1);
     assertThat(commitAndTake(2)).containsExactly(100);
   }

@@ -30,7 +30,13 @@ class ReadingTest {
     scope.execute(
         () ->
             prefetcher =
-                new Prefetcher(scope, log, log.job, reading.noticing(notices::add), this::take));
+                new Prefetcher(
+                    scope,
+                    log,
+                    log.job,
+                    reading.noticing(notices::add),
+                    (block, rows) -> {},
+                    this::take));
     sim.runFor(500);
   }
 
