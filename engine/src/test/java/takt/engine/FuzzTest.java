@@ -55,7 +55,11 @@ class FuzzTest {
                 Progress.class,
                 Heartbeat.class,
                 Layout.class),
-            Stream.of(Remaking.Progress.class, hidden("Partners$News"), hidden("Reach$Question")),
+            Stream.of(
+                Remaking.Progress.class,
+                hidden("Partners$News"),
+                hidden("Reach$Question"),
+                hidden("RollCall$Call")),
             Stream.of(Control.class.getClasses()).filter(Class::isRecord))
         .flatMap(types -> types);
   }
@@ -88,7 +92,9 @@ class FuzzTest {
     for (int sample = 0; sample < SAMPLES; sample++) {
       byte[] whole = encode.apply(Samples.of(type, random));
       assertThat(encode.apply(decode.apply(type, whole))).isEqualTo(whole);
-      refused += fuzzer.refusals(whole, ROUNDS / SAMPLES, bytes -> decode.apply(type, bytes));
+      refused +=
+          fuzzer.refusals(
+              whole, ROUNDS / SAMPLES, bytes -> assertThat(decode.apply(type, bytes)).isNotNull());
     }
     assertThat(refused).isPositive();
   }

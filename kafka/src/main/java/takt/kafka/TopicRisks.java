@@ -8,11 +8,11 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.common.Node;
 
 /** The settings with which a topic could lose what it has acknowledged, or change a replay. */
 public final class TopicRisks {
   private static final Duration LEAST_RETENTION = Duration.ofDays(1);
+  private static final Duration LEAST_EXPIRY = Duration.ofHours(2);
 
   private final String topic;
   private final Map<String, String> settings;
@@ -59,16 +59,41 @@ public final class TopicRisks {
     return this;
   }
 
-  /** Adds the risk that the brokers forget a producer while its stale writes are still taken. */
-  public void addForOutput(Topics topics, Node broker, Duration oldestWrite) throws IOException {
+  /**
+   * Adds the risk that a broker forgets a producer while it still takes a stalled worker's write.
+   * It refuses one by its timestamp, or has closed the idle connection.
+   *
+   * @param broker its settings, as far as it shows them
+   */
+  public void addForOutput(Map<String, String> broker) {
     String name = "producer.id.expiration.ms";
-    topics.brokerSetting(broker.id(), name).ifPresent(value -> settings.put(name, value));
-    long leastMs = oldestWrite.multipliedBy(2).toMillis();
-    check(
-        name,
-        number(name) >= 0 && number(name) < leastMs,
-        "a broker that has forgotten the job takes a stalled worker's rows again; set it to %d or more on the brokers"
-            .formatted(leastMs));
+    // Brokers before 3.4 have one setting for both.
+    String expiry = broker.getOrDefault(name, broker.get("transactional.id.expiration.ms"));
+    String danger = "a broker that has forgotten the job takes a stalled worker's rows again; ";
+    if (expiry == null) {
+      settings.put(name, "unknown");
+      risks.put(name, danger + "allow DescribeConfigs on the cluster, so that Takt can check it");
+      return;
+    }
+    long idleMs = Long.parseLong(broker.getOrDefault("connections.max.idle.ms", "-1"));
+    long staleMs = Math.min(oldestWriteMs(), idleMs > 0 ? idleMs : Long.MAX_VALUE);
+    if (Long.parseLong(expiry) / 2 < Math.max(LEAST_EXPIRY.toMillis() / 2, staleMs)) {
+      settings.put(name, expiry);
+      risks.put(
+          name,
+          danger
+              + "set it on the brokers to at least 2 hours, and twice their connections.max.idle.ms");
+    }
+  }
+
+  private long oldestWriteMs() {
+    // Brokers before 3.6 know the bound by the second name.
+    String bound =
+        settings.getOrDefault(
+            "message.timestamp.before.max.ms", settings.get("message.timestamp.difference.max.ms"));
+    return bound != null && "CreateTime".equals(settings.get("message.timestamp.type"))
+        ? Long.parseLong(bound)
+        : Long.MAX_VALUE;
   }
 
   public boolean isCompacted() {

@@ -16,13 +16,14 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /** What the connectors ask a cluster about its topics. Thread-safe; every call blocks. */
@@ -73,33 +74,40 @@ public final class Topics implements Closeable {
   /** A topic's settings, with the broker's defaults filled in. A service may hide some. */
   public Map<String, String> settings(String topic) throws IOException {
     ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    return valuesOf(
+        onceKnown(
+                () ->
+                    connection.await(
+                        "read the settings of topic '" + topic + "'",
+                        admin
+                            .describeConfigs(List.of(resource))
+                            .all()
+                            .thenApply(m -> m.get(resource))))
+            .orElseThrow(() -> new IOException(missing(topic))));
+  }
+
+  /** Empty for a login without DescribeConfigs on the cluster. */
+  public Map<String, String> brokerSettings(int broker) throws IOException {
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.BROKER, "" + broker);
+    try {
+      return valuesOf(
+          connection.await(
+              "read a broker's settings",
+              admin.describeConfigs(List.of(resource)).all().thenApply(m -> m.get(resource))));
+    } catch (KafkaFailure e) {
+      if (e.is(AuthorizationException.class)) {
+        return Map.of();
+      }
+      throw e;
+    }
+  }
+
+  private static Map<String, String> valuesOf(Config config) {
     Map<String, String> settings = new TreeMap<>();
-    onceKnown(
-            () ->
-                connection.await(
-                    "read the settings of topic '" + topic + "'",
-                    admin.describeConfigs(List.of(resource)).all().thenApply(m -> m.get(resource))))
-        .orElseThrow(() -> new IOException(missing(topic)))
-        .entries()
-        .stream()
+    config.entries().stream()
         .filter(entry -> entry.value() != null)
         .forEach(entry -> settings.put(entry.name(), entry.value()));
     return settings;
-  }
-
-  /** Empty if the broker does not tell it, as to a login without DescribeConfigs on the cluster. */
-  public Optional<String> brokerSetting(int broker, String name) throws IOException {
-    ConfigResource resource = new ConfigResource(ConfigResource.Type.BROKER, "" + broker);
-    try {
-      var all =
-          connection.await(
-              "read a broker's settings", admin.describeConfigs(List.of(resource)).all());
-      return Optional.ofNullable(all.get(resource))
-          .map(its -> its.get(name))
-          .map(ConfigEntry::value);
-    } catch (KafkaFailure refused) {
-      return Optional.empty();
-    }
   }
 
   /** The most that one write to a topic may hold, within what a producer's buffer allows. */

@@ -153,6 +153,11 @@ public final class Wire implements Closeable {
     return ready;
   }
 
+  /** Whether the last connection to a broker has ended. A poll never both ends and renews one. */
+  public boolean isDisconnected(Node broker) {
+    return client.connectionFailed(broker);
+  }
+
   /**
    * Sends a request to a broker that {@link #isReady}.
    *

@@ -19,8 +19,14 @@ public interface Logs extends AutoCloseable {
    * @param entries how many of this job's lie before it
    * @param offset the sink's own position, which also counts what others have written
    * @param identity tells the log from a later one of the same name
+   * @param expired how many of the entries, at least, the log has removed on purpose. If that is
+   *     all of them, it may take any later index as its next.
    */
-  record Tip(long entries, long offset, long identity) {}
+  record Tip(long entries, long offset, long identity, long expired) {
+    public Tip(long entries, long offset, long identity) {
+      this(entries, offset, identity, 0);
+    }
+  }
 
   /**
    * An encoded row.
@@ -103,7 +109,8 @@ public interface Logs extends AutoCloseable {
 
   /**
    * Finds out how far a log is durable. The answer may be stale, and is lower than the known tip if
-   * the log has lost its end.
+   * the log has lost its end. Expired entries are never taken for lost, so a log without entries
+   * confirms a tip whose entries have all expired.
    */
   CompletableFuture<Tip> find(int log, Tip known);
 

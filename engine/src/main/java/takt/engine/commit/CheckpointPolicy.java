@@ -96,6 +96,11 @@ final class CheckpointPolicy {
     keptHalfFull = receipt.keptHalfFull();
   }
 
+  /** How many batches the busiest lanes lately compute in this time. */
+  long batchesIn(long workMs) {
+    return 1000 * workMs / Math.max(1, batchMicros);
+  }
+
   /** Whether to order a checkpoint, now that this batch is committed. */
   boolean isDue(long committed, Checkpoint last, long nowMs) {
     // A backlog needs the cores, and makes batches seem dearer than they are.

@@ -42,6 +42,9 @@ public final class Committer {
   private static final long EXPIRY_MS = 1000;
   private static final int MAX_LEAPS_AHEAD = 4;
 
+  /** A checkpoint is taken at the far end of the window, so a wide one may hold little work. */
+  private static final long WINDOW_WORK_MS = 300;
+
   /** What the committer needs of its worker. */
   public interface Host {
     /** Passes news to this worker and down the tree. */
@@ -421,9 +424,21 @@ public final class Committer {
     owners.checkpointOrdered(batch);
   }
 
-  /** An unpaced job queues most of the usual window on its lanes, and commits lag behind those. */
+  /**
+   * An unpaced job queues most of the usual window on its lanes, and commits lag behind those. In a
+   * deep backlog of light batches, lanes would be idle while the usual window crosses the network.
+   */
   private int leastWindow() {
-    return job.traits().paced() ? Progress.MIN_WINDOW : 2 * Progress.MIN_WINDOW;
+    if (!job.traits().paced()) {
+      return 2 * Progress.MIN_WINDOW;
+    }
+    long shallow = log.confirmed() + 2 * Progress.MIN_WINDOW;
+    if (!job.isBehind(shallow, clock.millis())) {
+      return Progress.MIN_WINDOW;
+    }
+    long deep = (clock.millis() - job.closesAtMs(shallow)) / job.spec().settings().intervalMs();
+    long light = Math.min(Progress.MAX_WINDOW, policy.batchesIn(WINDOW_WORK_MS));
+    return (int) Math.max(Progress.MIN_WINDOW, Math.min(deep, light));
   }
 
   /**

@@ -4,14 +4,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import takt.base.Message;
-import takt.base.Metastore;
 import takt.base.Post;
 import takt.base.Post.Route;
-import takt.base.Roster;
-import takt.engine.meta.Meta;
-import takt.engine.meta.Paths;
 import takt.engine.meta.Scope;
 
 /**
@@ -43,8 +38,7 @@ final class Partners {
   private final Supplier<List<String>> workers;
   private final Supplier<List<Tails.End>> ownTips;
   private final Map<Integer, Detour> detours = new TreeMap<>();
-  private List<String> relays = List.of();
-  private long readRosterAtMs = Long.MIN_VALUE;
+  private final Relays relays;
 
   Partners(
       Scope scope,
@@ -58,6 +52,7 @@ final class Partners {
     this.job = job;
     this.workers = workers;
     this.ownTips = ownTips;
+    relays = new Relays(scope, post);
     self = seat.share();
     nextBatches = new long[seat.shares()];
   }
@@ -85,32 +80,7 @@ final class Partners {
   }
 
   void ask(int share) {
-    String partner = workers.get().get(share);
-    post.send(partner, news(share, true));
-    List<String> thirds =
-        relays.stream()
-            .filter(each -> !each.equals(partner) && !each.equals(post.address()))
-            .toList();
-    if (!thirds.isEmpty()) {
-      post.send(
-          new Route(partner, thirds.get(scope.world().random().nextInt(thirds.size()))),
-          news(share, true));
-    }
-    if (scope.millis() >= readRosterAtMs) {
-      readRosterAtMs = scope.millis() + DETOUR_MS;
-      new Meta(scope).recent(Paths.ROSTER, this::rosterRead);
-    }
-  }
-
-  /** An attempt may have no third worker of its own. */
-  private void rosterRead(Metastore.@Nullable Found found) {
-    if (found != null) {
-      relays =
-          Paths.ROSTER_FORMAT.decode(found.data()).members().stream()
-              .filter(member -> member.standing().answers())
-              .map(Roster.Member::address)
-              .toList();
-    }
+    relays.sendBothWays(workers.get().get(share), news(share, true));
   }
 
   /** False if the sender splits the logs otherwise, so that its news says nothing here. */

@@ -2,6 +2,7 @@ package takt.engine.publish;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -44,12 +45,14 @@ public final class Publisher {
   private final Strand strand;
 
   private final Reach reach;
+  private final Relays relays;
   private Place place;
   private Scope attempt;
 
   /** The lifetime of the share, or of the steps that lead to one. */
   private Scope run;
 
+  private @Nullable RollCall rollCall;
   private @Nullable Workshop shop;
   private @Nullable OutputLog log;
   private @Nullable Seat seat;
@@ -66,6 +69,7 @@ public final class Publisher {
     run = scope.child();
     strand = world.strand("sink-" + job.spec().name());
     reach = new Reach(scope, host, job, outlet.sink(), strand);
+    relays = new Relays(scope, host.post());
     place(place);
   }
 
@@ -75,6 +79,9 @@ public final class Publisher {
     attempt.close();
     attempt = scope.child();
     reach.askAmong(attempt, next.workers());
+    rollCall =
+        new RollCall(
+            attempt, relays, job.id(), next, () -> share == null ? Set.of() : share.holdups());
     attempt.every(
         CHECK_EVERY_MS,
         () -> {
@@ -99,6 +106,12 @@ public final class Publisher {
 
   void heard(Route from, Reach.Question question) {
     reach.heard(from, question);
+  }
+
+  void answeredBy(String address) {
+    if (rollCall != null) {
+      rollCall.answeredBy(address);
+    }
   }
 
   /** Calls back, on any thread, once the sink is no longer in use. */
@@ -282,7 +295,21 @@ public final class Publisher {
       reach.waitsFor(
           "the sink, which has lost rows, to get them again", "This ends by itself.", false);
       OutputLog outputs = openLog(now);
-      Rewind.run(site(at), outputs, now, shrunk, earlier -> start(at, earlier));
+      Rewind.run(
+          site(at),
+          outputs,
+          now,
+          shrunk,
+          earlier -> {
+            if (earlier.tips().get(shrunk).entries() > now.tips().get(shrunk).entries()) {
+              LOG.error(
+                  "Log {} of the sink of job '{}' has lost all its rows. Those before batch {} are past the job's retention, and are not published again",
+                  shrunk,
+                  job.spec().name(),
+                  earlier.mark().nextBatch());
+            }
+            start(at, earlier);
+          });
     }
 
     @Override

@@ -3,6 +3,7 @@ package takt.engine.publish;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import takt.base.Post.Route;
 import takt.base.World;
 import takt.engine.job.JobRecord;
 import takt.engine.worker.Followers.Host;
@@ -21,6 +22,7 @@ public final class Publishing {
         .on(Partners.News.class, (from, m) -> of(m.job()).forEach(each -> each.heard(from, m)));
     host.post()
         .on(Reach.Question.class, (from, m) -> of(m.job()).forEach(each -> each.heard(from, m)));
+    host.post().on(RollCall.Call.class, this::called);
   }
 
   public Publisher start(JobRecord job, Outlet outlet, Place place) {
@@ -33,6 +35,14 @@ public final class Publishing {
   public void end(Publisher publisher, Runnable done) {
     publishers.remove(publisher);
     publisher.close(done);
+  }
+
+  private void called(Route from, RollCall.Call call) {
+    if (call.answered()) {
+      of(call.job()).forEach(each -> each.answeredBy(from.address()));
+    } else {
+      host.post().send(from, new RollCall.Call(call.job(), true));
+    }
   }
 
   private Stream<Publisher> of(long job) {

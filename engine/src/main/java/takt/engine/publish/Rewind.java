@@ -1,26 +1,33 @@
 package takt.engine.publish;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import takt.api.connector.LogException;
+import takt.api.connector.Logs.Tip;
 
 /**
  * Finds the mark from which a log that has lost its end can be filled again, by counting the rows
- * of earlier batches.
+ * of earlier batches. One that has lost all starts again with the oldest batch that is kept.
  */
 final class Rewind {
   private Rewind() {}
 
   static void run(
       Pass.Site site, OutputLog outputs, Appended from, int log, Consumer<Appended> found) {
-    long have = from.tips().get(log).entries();
+    Tip tip = from.tips().get(log);
     long batch = from.mark().nextBatch() - 1;
-    if (from.mark().entries()[log] <= have) {
+    if (from.mark().entries()[log] <= tip.entries()) {
       found.accept(from);
       return;
     }
     outputs.read(
         batch,
         read -> {
+          if (read.isEmpty() && tip.expired() == tip.entries()) {
+            found.accept(skippingToMark(from, log));
+            return;
+          }
           if (read.isEmpty()) {
             site.failed()
                 .accept(
@@ -40,5 +47,12 @@ final class Rewind {
               step ->
                   run(site, outputs, from.with(from.mark().before(step), from.tips()), log, found));
         });
+  }
+
+  private static Appended skippingToMark(Appended from, int log) {
+    List<Tip> tips = new ArrayList<>(from.tips());
+    long entries = from.mark().entries()[log];
+    tips.set(log, new Tip(entries, tips.get(log).offset(), tips.get(log).identity(), entries));
+    return from.with(from.mark(), tips);
   }
 }

@@ -2,11 +2,14 @@ package takt.engine.publish;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import takt.api.connector.Logs.Loose;
 import takt.api.connector.Logs.Tip;
 import takt.base.Post.Route;
@@ -25,6 +28,7 @@ import takt.store.BlockRef;
  */
 final class Share {
   private static final long TICK_MS = 50;
+  private static final long HELD_UP_MS = 500;
   private static final long STORE_EVERY_MS = 500;
   private static final long TELL_EVERY_MS = 5_000;
   private static final long BLOCK_PATIENCE_MS = 4_000;
@@ -114,6 +118,16 @@ final class Share {
       news.tips().forEach(end -> tips.set(end.log(), end.tip()));
       advance();
     }
+  }
+
+  /** The shares that this one has waited for a while; itself, if it lacks a block. */
+  Set<Integer> holdups() {
+    Set<Integer> shares = new TreeSet<>();
+    Arrays.stream(awaitedFor(HELD_UP_MS)).forEach(shares::add);
+    if (steps.missingFor(HELD_UP_MS) != null) {
+      shares.add(seat.share());
+    }
+    return shares;
   }
 
   private void advance() {
@@ -207,12 +221,16 @@ final class Share {
         .toArray();
   }
 
-  private void lookForHoldups() {
+  private int[] awaitedFor(long limitMs) {
     Released first = released.peekFirst();
-    if (first != null && isDurableHere(first) && scope.millis() - movedAtMs >= TICK_MS) {
-      for (int share : awaitedShares(first)) {
-        partners.ask(share);
-      }
+    return first != null && isDurableHere(first) && scope.millis() - movedAtMs >= limitMs
+        ? awaitedShares(first)
+        : new int[0];
+  }
+
+  private void lookForHoldups() {
+    for (int share : awaitedFor(TICK_MS)) {
+      partners.ask(share);
     }
     BlockRef missing = steps.missingFor(BLOCK_PATIENCE_MS);
     if (missing != null) {

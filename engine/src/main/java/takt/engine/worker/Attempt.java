@@ -202,7 +202,10 @@ final class Attempt implements Committer.Host {
     site.node
         .followers()
         .follow(
-            site.job, site.holdings.code(), new Followers.Place(routes.self(), workers, onFailure));
+            site.job,
+            site.holdings.code(),
+            new Followers.Place(
+                routes.self(), workers, onFailure, rank -> suspect(routes.seat(rank), true)));
   }
 
   private void prepare() {

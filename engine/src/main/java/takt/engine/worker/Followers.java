@@ -2,6 +2,7 @@ package takt.engine.worker;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import takt.base.Post;
 import takt.engine.job.JobRecord;
 import takt.engine.job.LoadedJob;
@@ -36,8 +37,9 @@ public interface Followers {
    *
    * @param workers their addresses, by rank
    * @param failJob stops the job with the exception's message
+   * @param accuse tells the coordinator that the worker of a rank is silent on every path
    */
-  record Place(int rank, List<String> workers, Consumer<Exception> failJob) {}
+  record Place(int rank, List<String> workers, Consumer<Exception> failJob, IntConsumer accuse) {}
 
   /** Called once, as the worker starts. */
   void join(Host host);

@@ -36,6 +36,7 @@ final class Schedule implements BatchRun.Listener {
   private long next;
   private byte @Nullable [] carry;
   private long limit;
+  private long window;
   private long plannedThrough;
   private boolean ended;
   private long timerFor = -1;
@@ -88,6 +89,7 @@ final class Schedule implements BatchRun.Listener {
 
   void progress(Progress news) {
     limit = news.limit();
+    window = limit - news.done();
     ended |= news.ended();
     drop(uncommitted.headMap(news.done(), true));
     for (Progress.Leap leap : news.leaps()) {
@@ -196,7 +198,7 @@ final class Schedule implements BatchRun.Listener {
         || ended
         || its == null
         || next > Math.min(limit, plannedThrough)
-        || computing.size() >= (travelsInConvoy() ? CONVOY_OVERLAP : LIVE_OVERLAP)
+        || computing.size() >= overlap()
         || !(lastHasRead || mayReadAhead())
         || isFull()) {
       return;
@@ -233,6 +235,14 @@ final class Schedule implements BatchRun.Listener {
     if (site.program.feedsBack()) {
       carry = null;
     }
+  }
+
+  /** In a deep backlog, the committer widens the window as far as batches are light. */
+  private long overlap() {
+    int usual = travelsInConvoy() ? CONVOY_OVERLAP : LIVE_OVERLAP;
+    return site.job.isBehind(limit - window + 3 * Progress.MIN_WINDOW, site.node.clock().millis())
+        ? Math.max(usual, window - Progress.MIN_WINDOW)
+        : usual;
   }
 
   /**

@@ -7,8 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.acl.AclOperation;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.LogSink;
@@ -174,9 +175,13 @@ public final class KafkaSinkProvider implements SinkProvider {
           "topic '%s' has cleanup.policy=compact, which would remove rows; use delete"
               .formatted(topic.name()));
     }
-    Node leader = topic.partitions().get(0).leader();
-    if (leader != null) {
-      risks.addForOutput(topics, leader, OLDEST_WRITE);
+    Set<Integer> leaders = new TreeSet<>();
+    topic.partitions().stream()
+        .map(TopicPartitionInfo::leader)
+        .filter(leader -> leader != null && !leader.isEmpty())
+        .forEach(leader -> leaders.add(leader.id()));
+    for (int leader : leaders) {
+      risks.addForOutput(topics.brokerSettings(leader));
     }
     risks.refuseUnless(address.accepted());
   }

@@ -14,6 +14,7 @@ import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.DescribeProducersResponseData.ProducerState;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.requests.AbstractRequest;
@@ -56,11 +57,17 @@ record Partition(TopicLink link, String topic, int index) {
 
   /** The high watermark, below which all is on every copy in sync. */
   CompletableFuture<Long> end() {
-    return offset(ListOffsetsRequest.LATEST_TIMESTAMP);
+    TopicLink.Call call = offsetCall(ListOffsetsRequest.LATEST_TIMESTAMP);
+    return offset(call)
+        .thenApply(
+            end -> {
+              link.confirm(call, end);
+              return end;
+            });
   }
 
   CompletableFuture<Long> start() {
-    return offset(ListOffsetsRequest.EARLIEST_TIMESTAMP);
+    return offset(offsetCall(ListOffsetsRequest.EARLIEST_TIMESTAMP));
   }
 
   /** Some record batches below the high watermark, from the one that holds an offset. */
@@ -96,8 +103,8 @@ record Partition(TopicLink link, String topic, int index) {
             });
   }
 
-  /** The offset at which a write has become durable. */
-  long baseOffset(AbstractResponse answer) {
+  /** Where a write has become durable. */
+  PartitionProduceResponse stored(AbstractResponse answer) {
     var found =
         ((ProduceResponse) answer)
             .data().responses().iterator().next().partitionResponses().stream()
@@ -105,7 +112,7 @@ record Partition(TopicLink link, String topic, int index) {
                 .findFirst()
                 .orElseThrow();
     check(found.errorCode(), found.errorMessage());
-    return found.baseOffset();
+    return found;
   }
 
   /** To be thrown in a stage of a future. */
@@ -118,16 +125,20 @@ record Partition(TopicLink link, String topic, int index) {
     return "partition " + index + " of the sink's topic '" + topic + "'";
   }
 
-  private CompletableFuture<Long> offset(long which) {
+  private TopicLink.Call offsetCall(long which) {
     var wanted =
         new ListOffsetsTopic()
             .setName(topic)
             .setPartitions(
                 List.of(new ListOffsetsPartition().setPartitionIndex(index).setTimestamp(which)));
-    return ask(
-            ListOffsetsRequest.Builder.forConsumer(false, IsolationLevel.READ_UNCOMMITTED)
-                .setTargetTimes(List.of(wanted)),
-            ListOffsetsResponse.class)
+    return new TopicLink.Call(
+        index,
+        ListOffsetsRequest.Builder.forConsumer(false, IsolationLevel.READ_UNCOMMITTED)
+            .setTargetTimes(List.of(wanted)));
+  }
+
+  private CompletableFuture<Long> offset(TopicLink.Call call) {
+    return ask(call, ListOffsetsResponse.class)
         .thenApply(
             answer -> {
               var found = answer.topics().get(0).partitions().get(0);
@@ -138,7 +149,11 @@ record Partition(TopicLink link, String topic, int index) {
 
   private <T extends AbstractResponse> CompletableFuture<T> ask(
       AbstractRequest.Builder<?> request, Class<T> type) {
-    TopicLink.Call call = new TopicLink.Call(index, request);
+    return ask(new TopicLink.Call(index, request), type);
+  }
+
+  private <T extends AbstractResponse> CompletableFuture<T> ask(
+      TopicLink.Call call, Class<T> type) {
     CompletableFuture<T> answer = call.answer.thenApply(type::cast);
     link.send(List.of(call));
     return answer;

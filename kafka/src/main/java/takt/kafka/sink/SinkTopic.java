@@ -95,18 +95,28 @@ final class SinkTopic implements AutoCloseable {
   private Write write(Partition partition, Tip at, int count, MemoryRecords records) {
     var call =
         new TopicLink.Call(
-            new PartitionProduceData().setIndex(partition.index()).setRecords(records));
+            new PartitionProduceData().setIndex(partition.index()).setRecords(records),
+            at.offset());
     return new Write(
         call,
         call.answer
-            .thenApply(partition::baseOffset)
+            .thenApply(partition::stored)
             .thenCompose(
-                base ->
-                    identityAfter(partition, at, base)
-                        .thenApply(id -> new Tip(at.entries() + count, base + count, id))));
+                stored -> {
+                  long end = stored.baseOffset() + count;
+                  link.confirm(call, end);
+                  return identityAfter(partition, at, stored.baseOffset())
+                      .thenApply(
+                          id ->
+                              TipSearch.tipAfter(
+                                  at, at.entries() + count, stored.logStartOffset(), end, id));
+                }));
   }
 
-  /** A broker that has none of a producer's records takes any sequence. */
+  /**
+   * A log is shorter than its leader has just said only if the topic was made anew, or if leaders
+   * have been elected that lacked records.
+   */
   private static CompletableFuture<Long> identityAfter(
       Partition partition, Tip at, long baseOffset) {
     if (baseOffset >= at.offset()) {

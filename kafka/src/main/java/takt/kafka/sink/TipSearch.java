@@ -24,18 +24,24 @@ final class TipSearch {
   private final @Nullable Header marker;
   private final Tip known;
   private final long end;
-  private long start;
+  private final long start;
   private long identity;
 
   /** The count by the last batch that has been seen; negative before there is one. */
   private long entries = -1;
 
   private TipSearch(
-      Partition partition, long producerId, @Nullable Header marker, Tip known, long end) {
+      Partition partition,
+      long producerId,
+      @Nullable Header marker,
+      Tip known,
+      long start,
+      long end) {
     this.partition = partition;
     this.producerId = producerId;
     this.marker = marker;
     this.known = known;
+    this.start = Math.min(start, end);
     this.end = end;
   }
 
@@ -44,11 +50,16 @@ final class TipSearch {
       Partition partition, long producerId, @Nullable Header marker, Tip known) {
     return partition
         .end()
-        .thenCompose(
-            end ->
-                end == known.offset()
-                    ? completedFuture(known)
-                    : new TipSearch(partition, producerId, marker, known, end).run());
+        .thenCombine(
+            partition.start(),
+            (end, start) -> new TipSearch(partition, producerId, marker, known, start, end))
+        .thenCompose(TipSearch::run);
+  }
+
+  /** The job's entries that cannot all lie between a log's start and its end have expired. */
+  static Tip tipAfter(Tip known, long entries, long start, long end, long identity) {
+    long expired = Math.max(known.expired(), entries - (end - start));
+    return new Tip(entries, end, identity, Math.min(entries, expired));
   }
 
   static int sequenceOf(long index) {
@@ -60,24 +71,34 @@ final class TipSearch {
    *
    * @param span how far the offset after that entry lies beyond the known one
    */
-  static long entriesAt(long known, int lastSequence, long span) {
-    long ahead = Math.floorMod(lastSequence + 1L - known, SEQUENCES);
-    if (span >= SEQUENCES) {
-      return span % SEQUENCES == ahead ? known + span : -1;
+  static long entriesAt(Tip known, int lastSequence, long span) {
+    long ahead = Math.floorMod(lastSequence + 1L - known.entries(), SEQUENCES);
+    if (Math.floorMod(span, SEQUENCES) == ahead) {
+      return known.entries() + span;
     }
-    return ahead <= Math.max(0, span) ? known + ahead : known + ahead - SEQUENCES;
+    if (ahead <= span) {
+      return span < SEQUENCES ? known.entries() + ahead : -1;
+    }
+    // The log has lost entries. If it lost all, it may have been filled again at lower offsets.
+    if (span > -SEQUENCES / 2 || known.entries() - known.expired() < SEQUENCES / 2) {
+      return known.entries() + (ahead < SEQUENCES / 2 ? ahead : ahead - SEQUENCES);
+    }
+    long refilled = known.expired() + known.offset() + span;
+    return sequenceOf(refilled - 1) == lastSequence ? refilled : -1;
   }
 
   private CompletableFuture<Tip> run() {
+    if (end == known.offset()) {
+      identity = known.identity();
+      return tip(known.entries());
+    }
     return partition
         .identity()
-        .thenAcceptBoth(
-            partition.start(),
-            (id, first) -> {
+        .thenCompose(
+            id -> {
               identity = id;
-              start = first;
-            })
-        .thenCompose(both -> searchBefore(end, 1));
+              return searchBefore(end, 1);
+            });
   }
 
   private boolean isSameTopic() {
@@ -118,7 +139,7 @@ final class TipSearch {
       if (batch.producerId() == producerId) {
         // A topic that was made anew started at whatever sequence came first.
         long span = isSameTopic() ? batch.nextOffset() - known.offset() : SEQUENCES / 2;
-        entries = entriesAt(known.entries(), batch.lastSequence(), span);
+        entries = entriesAt(known, batch.lastSequence(), span);
         if (entries < 0) {
           throw unknown("whose sequences do not fit what was published");
         }
@@ -148,10 +169,12 @@ final class TipSearch {
       return tip(known.entries());
     }
     if (end < known.offset()) {
-      if (start > 0 || identity == 0) {
+      if (identity == 0) {
         throw unknown("which has lost its records from offset " + end + " on");
       }
-      return tip(0);
+      // All is lost. What had been deleted before is not published again.
+      long expired = tipAfter(known, known.entries(), start, known.offset(), identity).expired();
+      return completedFuture(new Tip(expired, end, identity, expired));
     }
     // Records since the known tip are deleted. The leader may remember whether all or none were
     // ours.
@@ -160,8 +183,7 @@ final class TipSearch {
         .thenCompose(
             last -> {
               long span = start - known.offset();
-              long found =
-                  last.map(sequence -> entriesAt(known.entries(), sequence, span)).orElse(-1L);
+              long found = last.map(sequence -> entriesAt(known, sequence, span)).orElse(-1L);
               if (found != known.entries() && found != known.entries() + span) {
                 throw unknown(
                     "whose records from offset "
@@ -173,7 +195,7 @@ final class TipSearch {
   }
 
   private CompletableFuture<Tip> tip(long count) {
-    return completedFuture(new Tip(count, end, identity));
+    return completedFuture(tipAfter(known, count, start, end, identity));
   }
 
   private RuntimeException unknown(String which) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -27,6 +28,10 @@ import takt.kafka.Wire;
  * A thread that takes calls to the leaders of one topic's partitions. Each is sent at most once,
  * and fails if its leader stays silent. A partition has few calls at a time, which bounds the
  * queue.
+ *
+ * <p>A write goes only over the connection that has confirmed its offset. A broker that has lost or
+ * forgotten a producer's records takes any sequence, but by then it has been restarted, or has
+ * closed the idle connection of a stalled worker.
  */
 final class TopicLink implements AutoCloseable {
   static final String MEND_BROKERS =
@@ -42,21 +47,29 @@ final class TopicLink implements AutoCloseable {
   /** A write that has waited longer, as in a frozen process, may no longer know its place. */
   private static final long STALE_MS = 60_000;
 
+  /** A partition's end, as the connection with this number has told it. */
+  private record Confirmed(long connection, long offset) {}
+
   /** A request, or a write that may share one with the others for its broker. */
   static final class Call {
     final CompletableFuture<AbstractResponse> answer = new CompletableFuture<>();
     private final int partition;
     private final AbstractRequest.@Nullable Builder<?> request;
     private final PartitionProduceData write;
+    private final long offset;
     private final long madeNanos = System.nanoTime();
+    private volatile long connection;
 
     Call(int partition, AbstractRequest.Builder<?> request) {
       this.partition = partition;
       this.request = request;
       write = new PartitionProduceData();
+      offset = -1;
     }
 
-    Call(PartitionProduceData write) {
+    /** A write that follows the records before an offset. */
+    Call(PartitionProduceData write, long offset) {
+      this.offset = offset;
       this.write = write;
       partition = write.index();
       request = null;
@@ -66,6 +79,7 @@ final class TopicLink implements AutoCloseable {
   private final Connection connection;
   private final String topic;
   private final Queue<List<Call>> inbox = new ConcurrentLinkedQueue<>();
+  private final Map<Integer, Confirmed> ends = new ConcurrentHashMap<>();
   private volatile @Nullable Wire current;
   private volatile boolean closed;
   private boolean started;
@@ -74,6 +88,8 @@ final class TopicLink implements AutoCloseable {
   private final List<Call> waiting = new ArrayList<>();
 
   private final Map<Node, List<Call>> sent = new HashMap<>();
+  private final Map<Node, Long> connections = new HashMap<>();
+  private long lastConnection;
 
   TopicLink(Connection connection, String topic) {
     this.connection = connection;
@@ -87,6 +103,11 @@ final class TopicLink implements AutoCloseable {
       Connection.daemon("kafka-sink-" + topic, this::run).start();
     }
     wake();
+  }
+
+  /** Notes that the answer to a call has shown where its partition ends. */
+  void confirm(Call answered, long offset) {
+    ends.put(answered.partition, new Confirmed(answered.connection, offset));
   }
 
   /**
@@ -120,12 +141,14 @@ final class TopicLink implements AutoCloseable {
           takeInbox();
           dispatch(wire);
           wire.poll(waiting.isEmpty() && sent.isEmpty() ? 1_000 : 10);
+          connections.keySet().removeIf(wire::isDisconnected);
         }
       } catch (IOException | RuntimeException e) {
         current = null;
         takeInbox();
         sent.values().forEach(waiting::addAll);
         sent.clear();
+        connections.clear();
         String what =
             "the sink's brokers ("
                 + connection.failure("use topic '" + topic + "'", e).getMessage()
@@ -163,6 +186,12 @@ final class TopicLink implements AutoCloseable {
         && waitedMs < STALE_MS
         && !sent.containsKey(leader)
         && wire.isReady(leader)) {
+      call.connection = connections.computeIfAbsent(leader, broker -> ++lastConnection);
+      if (call.request == null
+          && !new Confirmed(call.connection, call.offset).equals(ends.get(call.partition))) {
+        fail(call, Kind.REFUSED, "a new connection to the brokers of topic '" + topic + "'");
+        return true;
+      }
       List<Call> calls = next.computeIfAbsent(leader, broker -> new ArrayList<>());
       return (calls.isEmpty() || mayJoin(calls, call)) && calls.add(call);
     }

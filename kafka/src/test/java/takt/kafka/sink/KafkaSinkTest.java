@@ -21,11 +21,13 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletionException;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
@@ -35,7 +37,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import takt.api.connector.LogException;
 import takt.api.connector.LogSink;
 import takt.api.connector.LogSink.Opening;
 import takt.api.connector.Logs;
@@ -45,6 +46,7 @@ import takt.api.connector.ShardProgress;
 import takt.api.connector.SinkContext;
 import takt.api.connector.WholeBatch;
 import takt.kafka.SharedBroker;
+import takt.kafka.TopicRisks;
 
 /**
  * The contract of {@link Logs} on a real broker. The simulator tests what the engine makes of it.
@@ -69,16 +71,20 @@ class KafkaSinkTest {
 
   @Test
   void aLogTakesOnlyItsNextIndexWhoeverElseWritesThere() throws Exception {
-    begin(sink(""));
-    Tip start = starts.get(0);
+    LogSink sink = sink("");
+    Logs twin = sink.open(begin(sink).plan());
+    opened.add(twin);
+    Tip start = twin.find(0, starts.get(0)).get();
     Tip two = append(0, start, "a", "b");
+    Logs first = logs;
+    logs = twin;
+    assertThatThrownBy(() -> append(0, start, "a", "b", "c")).hasMessageContaining("OUT_OF_ORDER");
     assertThat(append(0, start, "a", "b")).as("an exact repeat").isEqualTo(two);
     send(topic, 0, System.currentTimeMillis(), "stranger");
-
-    assertThatThrownBy(() -> append(0, start, "a", "b", "c")).hasMessageContaining("OUT_OF_ORDER");
+    assertThat(logs.find(0, start).get()).isEqualTo(new Tip(2, 3, two.identity()));
     assertThatThrownBy(() -> append(0, new Tip(3, 3, two.identity()), "d"))
         .hasMessageContaining("OUT_OF_ORDER");
-    assertThat(logs.find(0, start).get()).isEqualTo(new Tip(2, 3, two.identity()));
+    logs = first;
     assertThat(append(0, two, "c")).isEqualTo(new Tip(3, 4, two.identity()));
 
     assertThat(values(topic)).containsExactly("a", "b", "stranger", "c");
@@ -111,7 +117,7 @@ class KafkaSinkTest {
   }
 
   @Test
-  void aLostEndIsFoundAndAWritePastItIsDamage() throws Exception {
+  void aLostEndIsFoundAndNothingIsWrittenPastIt() throws Exception {
     begin(sink(""));
     Tip beyond = new Tip(5, 5, starts.get(0).identity());
     assertThat(logs.find(0, beyond).get().entries()).isZero();
@@ -120,9 +126,23 @@ class KafkaSinkTest {
 
     // This broker has never heard of the producer in the second log, and takes any sequence.
     assertThatThrownBy(() -> append(1, new Tip(5, 5, starts.get(1).identity()), "f"))
-        .cause()
-        .isInstanceOfSatisfying(
-            LogException.class, e -> assertThat(e.kind()).isEqualTo(LogException.Kind.LOST));
+        .hasMessageContaining("a new connection");
+    assertThat(values(topic + ".rejects")).isEmpty();
+  }
+
+  @Test
+  void whatHadExpiredIsNotPublishedAgainAfterALoss() throws Exception {
+    begin(sink(""));
+    Tip before = new Tip(50, 50, starts.get(0).identity(), 48);
+    Tip empty = logs.find(0, before).get();
+    assertThat(empty).isEqualTo(new Tip(48, 0, before.identity(), 48));
+    Tip refilled = append(0, empty, "y", "z", "new");
+    assertThat(refilled).isEqualTo(new Tip(51, 3, before.identity(), 48));
+    assertThat(logs.find(0, before).get()).as("by a worker that missed it").isEqualTo(refilled);
+
+    var upTo = Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(3));
+    ADMIN.deleteRecords(upTo).all().get();
+    assertThat(logs.find(0, refilled).get()).isEqualTo(new Tip(51, 3, before.identity(), 51));
   }
 
   @Test
@@ -140,7 +160,7 @@ class KafkaSinkTest {
         .all()
         .get();
 
-    assertThat(logs.find(0, starts.get(0)).get()).isEqualTo(two);
+    assertThat(logs.find(0, starts.get(0)).get()).isEqualTo(new Tip(2, 2, two.identity(), 2));
     assertThatThrownBy(() -> logs.find(1, starts.get(1)).join())
         .hasMessageContaining("were deleted");
   }
@@ -172,11 +192,16 @@ class KafkaSinkTest {
         .extracting(Tip::entries)
         .isEqualTo(wrap + 2);
 
-    assertThat(TipSearch.entriesAt(10, 14, wrap + 5))
+    Tip ten = new Tip(10, 10, 0);
+    assertThat(TipSearch.entriesAt(ten, 14, wrap + 5))
         .as("a whole turn behind")
         .isEqualTo(wrap + 15);
-    assertThat(TipSearch.entriesAt(10, 14, wrap + 6)).as("and others have written").isNegative();
-    assertThat(TipSearch.entriesAt(wrap + 1, (int) (wrap - 3), -3)).isEqualTo(wrap - 2);
+    assertThat(TipSearch.entriesAt(ten, 14, wrap + 6)).as("and others have written").isNegative();
+    assertThat(TipSearch.entriesAt(new Tip(wrap + 1, wrap + 1, 0), (int) (wrap - 3), -3))
+        .isEqualTo(wrap - 2);
+    Tip far = new Tip(3 * wrap, 3 * wrap, 0, wrap + 7);
+    assertThat(TipSearch.entriesAt(far, 8, 2 - 3 * wrap)).as("filled again").isEqualTo(wrap + 9);
+    assertThat(TipSearch.entriesAt(far, 9, 2 - 3 * wrap)).as("from who knows where").isNegative();
   }
 
   @Test
@@ -313,12 +338,31 @@ class KafkaSinkTest {
     }
   }
 
+  @Test
+  void brokersThatHideOrOutwaitTheirExpiryAreRefused() throws Exception {
+    TopicDescription own = TOPICS.describe(createTopic(topic, 1, Map.of())).orElseThrow();
+    String day = "86400000";
+    Map<Map<String, String>, String> refusals =
+        Map.of(
+            Map.of(),
+            "DescribeConfigs on the cluster",
+            Map.of("transactional.id.expiration.ms", day, "connections.max.idle.ms", day),
+            "twice their connections.max.idle.ms");
+    for (var broker : refusals.entrySet()) {
+      TopicRisks risks = new TopicRisks(TOPICS, own);
+      risks.addForOutput(broker.getKey());
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> risks.refuseUnless(Set.of()))
+          .withMessageContaining(broker.getValue());
+    }
+  }
+
   private static void setProducerExpiry(String ms) throws Exception {
     var entry = new ConfigEntry("producer.id.expiration.ms", ms);
     var change = new AlterConfigOp(entry, AlterConfigOp.OpType.SET);
     var brokers = new ConfigResource(ConfigResource.Type.BROKER, "");
     SharedBroker.ADMIN.incrementalAlterConfigs(Map.of(brokers, List.of(change))).all().get();
-    while (!SharedBroker.TOPICS.brokerSetting(0, entry.name()).orElseThrow().equals(ms)) {
+    while (!ms.equals(SharedBroker.TOPICS.brokerSettings(0).get(entry.name()))) {
       Thread.sleep(20);
     }
   }
@@ -388,6 +432,9 @@ class KafkaSinkTest {
     starts = opening.tips();
     logs = sink.open(opening.plan());
     opened.add(logs);
+    for (int log = 0; log < starts.size(); log++) {
+      logs.find(log, starts.get(log)).join();
+    }
     return opening;
   }
 

@@ -66,7 +66,7 @@ record SimLogs(SimSink sink, String address) implements LogSink, Logs {
 
   @Override
   public CompletableFuture<Tip> find(int log, Tip known) {
-    return sink.find(address, log);
+    return sink.find(address, log, known);
   }
 
   @Override

@@ -2,6 +2,7 @@ package takt.sim.sink;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import takt.api.connector.Logs.Entry;
@@ -16,6 +17,7 @@ final class SimPartition {
   private final Deque<Write> recent = new ArrayDeque<>();
   private int highWatermark;
   private int leaderEpoch;
+  private int skipped;
 
   /**
    * Takes the next entries, or passes over an exact repeat of a recent write, whatever it holds.
@@ -34,6 +36,23 @@ final class SimPartition {
       recent.remove();
     }
     return true;
+  }
+
+  /** A leader that has no entries takes any index as the first. */
+  void skipTo(long first, Entry filler) {
+    if (entries.isEmpty()) {
+      skipped = (int) first;
+      highWatermark = skipped;
+      entries.addAll(Collections.nCopies(skipped, filler));
+    }
+  }
+
+  boolean isEmpty() {
+    return entries.isEmpty();
+  }
+
+  int skipped() {
+    return skipped;
   }
 
   /** Returns the entries that consumers can now see for the first time since they were written. */

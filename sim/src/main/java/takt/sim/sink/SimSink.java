@@ -110,6 +110,16 @@ public final class SimSink {
         .allMatch(log -> logs.get(log).highWatermark() == check.seen(log));
   }
 
+  /** How many entries a consumer has ever seen in a log. */
+  public int seen(int log) {
+    return check.seen(log);
+  }
+
+  /** How many of a log's first entries were not written again after it had lost all. */
+  public int skipped(int log) {
+    return logs.get(log).skipped();
+  }
+
   Layout layout() {
     return layout;
   }
@@ -122,7 +132,10 @@ public final class SimSink {
     return !cutOff.contains(address);
   }
 
-  CompletableFuture<Tip> find(String from, int log) {
+  CompletableFuture<Tip> find(String from, int log, Tip known) {
+    if (logs.get(log).isEmpty() && hasExpired(known)) {
+      return call(from, answer -> answer.accept(0)).thenApply(empty -> known);
+    }
     return call(
         from,
         answer ->
@@ -144,6 +157,9 @@ public final class SimSink {
         from,
         answer -> {
           int epoch = partition.leaderEpoch();
+          if (hasExpired(append.at())) {
+            partition.skipTo(append.at().entries(), entries.get(0));
+          }
           if (!partition.append(append.at().entries(), entries)) {
             answer.accept(-1);
             return;
@@ -156,6 +172,10 @@ public final class SimSink {
                 answer.accept(partition.leaderEpoch() == epoch ? end : -1);
               });
         });
+  }
+
+  private static boolean hasExpired(Tip tip) {
+    return tip.entries() > 0 && tip.expired() == tip.entries();
   }
 
   private void replicate(int log, int end) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import takt.engine.job.JobState;
 import takt.engine.job.Settings;
 import takt.sim.cluster.Node;
@@ -110,6 +112,31 @@ class PublishingTest {
     assertThat(sink.lacksNothing()).isFalse();
     run.finish();
     assertThat(sink.lacksNothing()).isTrue();
+  }
+
+  @Test
+  void aLogThatLosesAllGetsWhatTheStoreStillHas() {
+    submit(3, 300, SETTINGS.withRetain(5_000));
+    run.until(250);
+    int before = sink.seen(1);
+    sink.elect(1, before);
+    run.finish();
+    assertThat(sink.lacksNothing()).isTrue();
+    assertThat(sink.skipped(1)).isBetween(1, before - 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 6})
+  void aPublisherThatIsCutOffAfterTheLastBatchIsReplaced(int partitions) {
+    submit(partitions, 40);
+    run.until(10);
+    workers.forEach(worker -> sink.setCutOff(worker.machine().address(), true));
+    run.until(39);
+    trial.sim().runFor(1_000);
+    workers.forEach(
+        worker -> trial.sim().network().cut(workers.get(0).machine(), worker.machine()));
+    workers.forEach(worker -> sink.setCutOff(worker.machine().address(), false));
+    trial.await(() -> sink.nextListed() == 40, 10_000, () -> "publishing stands still");
   }
 
   @Test

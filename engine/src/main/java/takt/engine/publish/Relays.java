@@ -1,0 +1,53 @@
+package takt.engine.publish;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import takt.base.Metastore;
+import takt.base.Post;
+import takt.base.Post.Route;
+import takt.base.Roster;
+import takt.engine.meta.Meta;
+import takt.engine.meta.Paths;
+import takt.engine.meta.Scope;
+
+/** Reaches a worker whose link may be dead. An attempt may have no third worker of its own. */
+final class Relays {
+  private static final long READ_EVERY_MS = 5_000;
+
+  private final Scope scope;
+  private final Post post;
+  private List<String> workers = List.of();
+  private long readAtMs = Long.MIN_VALUE;
+
+  Relays(Scope scope, Post post) {
+    this.scope = scope;
+    this.post = post;
+  }
+
+  /** Sends directly, and through a random other worker of the cluster. */
+  void sendBothWays(String address, Record message) {
+    post.send(address, message);
+    List<String> thirds =
+        workers.stream()
+            .filter(each -> !each.equals(address) && !each.equals(post.address()))
+            .toList();
+    if (!thirds.isEmpty()) {
+      post.send(
+          new Route(address, thirds.get(scope.world().random().nextInt(thirds.size()))), message);
+    }
+    if (scope.millis() >= readAtMs) {
+      readAtMs = scope.millis() + READ_EVERY_MS;
+      new Meta(scope).recent(Paths.ROSTER, this::rosterRead);
+    }
+  }
+
+  private void rosterRead(Metastore.@Nullable Found found) {
+    if (found != null) {
+      workers =
+          Paths.ROSTER_FORMAT.decode(found.data()).members().stream()
+              .filter(member -> member.standing().answers())
+              .map(Roster.Member::address)
+              .toList();
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package takt.engine.publish;
+
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import takt.base.Message;
+import takt.engine.meta.Scope;
+import takt.engine.worker.Followers.Place;
+
+/**
+ * Calls the workers that a publisher waits for, and accuses those that stay silent. The shuffle
+ * does the same, but only while batches run.
+ */
+final class RollCall {
+  private static final long ROUND_MS = 100;
+
+  /** Rounds are counted, not time, so that this worker's own pause accuses nobody. */
+  private static final int SILENT_ROUNDS = 7;
+
+  /** Two workers that accuse only each other leave it open which of them is cut off. */
+  private static final int WITNESSES = 2;
+
+  /** Any worker sends a call back, with {@code answered}. */
+  @Message(tag = 210)
+  record Call(long job, boolean answered) {}
+
+  private final Relays relays;
+  private final long job;
+  private final Place place;
+  private final Map<Integer, Integer> unanswered = new TreeMap<>();
+
+  /**
+   * @param awaited the ranks that hold the publisher up; its own, if it lacks a block
+   */
+  RollCall(Scope attempt, Relays relays, long job, Place place, Supplier<Set<Integer>> awaited) {
+    this.relays = relays;
+    this.job = job;
+    this.place = place;
+    attempt.every(ROUND_MS, () -> call(awaited.get()));
+  }
+
+  void answeredBy(String address) {
+    unanswered.remove(place.workers().indexOf(address));
+  }
+
+  private void call(Set<Integer> awaited) {
+    Set<Integer> ranks = new TreeSet<>(awaited);
+    for (int i = 1; i <= WITNESSES && !awaited.isEmpty(); i++) {
+      ranks.add((place.rank() + i) % place.workers().size());
+    }
+    ranks.remove(place.rank());
+    unanswered.keySet().retainAll(ranks);
+    for (int rank : ranks) {
+      relays.sendBothWays(place.workers().get(rank), new Call(job, false));
+      if (unanswered.merge(rank, 1, Integer::sum) > SILENT_ROUNDS) {
+        place.accuse().accept(rank);
+      }
+    }
+  }
+}
