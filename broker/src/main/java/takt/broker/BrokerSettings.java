@@ -120,6 +120,8 @@ final class BrokerSettings {
     set("socket.send.buffer.bytes", -1);
     // Small segments are trimmed sooner, and checked faster after a crash.
     set("log.segment.bytes", SEGMENT_BYTES);
+    // In Kafka's 5 minutes, what is trimmed from a busy topic would fill a small disk.
+    set("log.retention.check.interval.ms", 10_000);
     set("log.index.size.max.bytes", 512 << 10);
     // An append that adds to the indexes must sync them too.
     set("log.index.interval.bytes", 128 << 10);
