@@ -9,7 +9,8 @@ public interface Context {
 
   /**
    * The partition of the input record that this one came from, or -1 if it came from a timer, a
-   * window or an aggregate.
+   * window or an aggregate. See {@link Pipeline#source(String, Class, String...)} for its number in
+   * a job with several sources.
    */
   int partition();
 

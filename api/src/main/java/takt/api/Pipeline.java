@@ -15,12 +15,21 @@ import java.util.function.Supplier;
 public interface Pipeline {
   /**
    * The job's input, which is chosen at submit. A record that cannot be decoded goes to {@code
-   * rejects}. A job has one source.
+   * rejects}.
    *
    * @param optionalFields the fields that the input may lack, by their snake_case names; they then
    *     read as zero or null. A bad value for one rejects the record, unless it is {@link Lenient}
    */
-  <T extends Record> Stream<T> source(Class<T> type, String... optionalFields);
+  default <T extends Record> Stream<T> source(Class<T> type, String... optionalFields) {
+    return source("", type, optionalFields);
+  }
+
+  /**
+   * One of up to 32 inputs, which is chosen at submit with {@code --source NAME=ADDRESS}. Sources
+   * are counted from 0 in the order of these calls, and partition p of source s has the number
+   * {@code 10,000 * s + p}. So in each batch a key gets an earlier source's records first.
+   */
+  <T extends Record> Stream<T> source(String name, Class<T> type, String... optionalFields);
 
   /**
    * Declares a value that can be set as JSON while the job runs. A new value applies from one batch

@@ -45,7 +45,7 @@ public interface Stream<T> {
    * Lets these records move the job's watermark, which closes windows and fires timers on event
    * time. It is the time that every partition has reached, less the lag. A partition's time follows
    * a record far ahead only after a wait in which later records may contradict it. A job calls this
-   * once, before any shuffle.
+   * before any shuffle, and at most once for each source. A source without it has no say.
    *
    * @param lag how far a record may lie behind those before it without being late
    * @param idleAfter a partition that has had no record for this long on {@link Context#clockMs}
@@ -57,6 +57,33 @@ public interface Stream<T> {
   default Stream<T> watermarks(ToLongFunction<? super T> timeMs, Duration lag) {
     return watermarks(timeMs, lag, Duration.ofSeconds(10));
   }
+
+  /**
+   * Keeps each key's latest record in a table of up to 16 MiB, and copies that to every worker.
+   *
+   * @param name identifies the table in checkpoints
+   * @param removes whether a record deletes its key's row instead
+   */
+  <K> BroadcastTable<K, T> broadcast(
+      String name,
+      Class<K> keyType,
+      Function<? super T, ? extends K> key,
+      Predicate<? super T> removes);
+
+  /** Makes a table whose rows are never deleted. */
+  default <K> BroadcastTable<K, T> broadcast(
+      String name, Class<K> keyType, Function<? super T, ? extends K> key) {
+    return broadcast(name, keyType, key, record -> false);
+  }
+
+  /**
+   * Turns each record into another, with the help of a table that has all changes of the record's
+   * batch and of those before it. The records stay on their worker.
+   */
+  <K, V, R> Stream<R> lookUp(
+      BroadcastTable<K, V> table,
+      Class<R> type,
+      BiFunction<? super T, BroadcastTable.Rows<K, V>, ? extends R> function);
 
   /** Shuffles the records by a key, which may be any value but null. */
   <K> KeyedStream<K, T> keyBy(Class<K> type, Function<? super T, ? extends K> key);

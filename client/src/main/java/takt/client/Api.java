@@ -17,6 +17,8 @@ public final class Api {
    * Starts a job.
    *
    * @param job a built-in job's name, or the jar's file name
+   * @param sources addresses by the names of sources
+   * @param sinks addresses by the names of outputs
    * @param token makes the request safe to repeat
    * @param from an {@link Export} in its stored form
    */
@@ -37,7 +39,9 @@ public final class Api {
       Settings.@Nullable Twin twin,
       @Nullable String token,
       byte @Nullable [] jar,
-      byte @Nullable [] from) {
+      byte @Nullable [] from,
+      @Nullable Map<String, String> sources,
+      @Nullable Map<String, String> sinks) {
 
     static Submit of(Submission submission, String token) {
       Settings settings = submission.settings();
@@ -58,7 +62,9 @@ public final class Api {
           settings.twin(),
           token,
           submission.jar(),
-          submission.from() == null ? null : Export.FORMAT.encode(submission.from()));
+          submission.from() == null ? null : Export.FORMAT.encode(submission.from()),
+          submission.sources(),
+          submission.sinks());
     }
 
     public Submission toSubmission() {
@@ -68,7 +74,7 @@ public final class Api {
           required(job, "job"),
           requireNonNullElse(jar, new byte[0]),
           checked(options),
-          required(source, "source"),
+          sources == null ? required(source, "source") : requireNonNullElse(source, ""),
           requireNonNullElse(sink, "store"),
           new Settings(
               requireNonNullElse(batchMs, usual.intervalMs()),
@@ -81,7 +87,9 @@ public final class Api {
               Settings.parseSpread(requireNonNullElse(spread, "auto")),
               requireNonNullElse(twin, usual.twin())),
           requireNonNullElse(token, ""),
-          from == null ? null : export(from));
+          from == null ? null : export(from),
+          checked("sources", sources),
+          checked("sinks", sinks));
     }
 
     private static Export export(byte[] bytes) {
@@ -126,8 +134,12 @@ public final class Api {
   }
 
   public static Map<String, String> checked(@Nullable Map<String, String> options) {
-    Map<String, String> given = requireNonNullElse(options, Map.of());
-    given.forEach((name, value) -> required(value, "options." + name));
+    return checked("options", options);
+  }
+
+  private static Map<String, String> checked(String key, @Nullable Map<String, String> values) {
+    Map<String, String> given = requireNonNullElse(values, Map.of());
+    given.forEach((name, value) -> required(value, key + "." + name));
     return given;
   }
 }

@@ -123,7 +123,7 @@ public final class Exporter {
                 List.copyOf(code.options().keySet()),
                 code.shape()),
             new Export.SourceNote(
-                spec.source().scheme(), spec.source().label(), job.traits().input()),
+                spec.source().parts().get(0).scheme(), spec.source().label(), job.traits().input()),
             spec.sink().label(),
             spec.settings().intervalMs(),
             spec.settings().keyGroups(),

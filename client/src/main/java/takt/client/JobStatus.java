@@ -74,7 +74,7 @@ public record JobStatus(
         job.traits().outputs().stream().map(OutputSchema::name).toList(),
         job.spec().settings().intervalMs(),
         job.spec().settings().retainMs(),
-        job.partitions(),
+        job.partitionSet().size(),
         job.spec().settings().keyGroups(),
         job.fence().toString(),
         job.spec().firstBatch(),

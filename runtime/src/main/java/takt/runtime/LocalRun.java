@@ -19,6 +19,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.RecordSink;
 import takt.api.connector.Source;
+import takt.runtime.input.CombinedSource;
+import takt.runtime.input.PartitionSet;
 
 /**
  * Runs a program's lanes in turn on the calling thread, with no cluster. A batch is committed as
@@ -136,7 +138,7 @@ public final class LocalRun implements AutoCloseable {
     for (int i = 0; i < lanes.size(); i++) {
       lanes.get(i).assign(groups.get(i), routing, false);
       if (splitsEagerly) {
-        lanes.get(i).allow(Splitting.over(routing, 0, Splitting.EAGER));
+        lanes.get(i).allow(Splitting.over(routing, PartitionSet.of(0), Splitting.EAGER));
       }
     }
   }
@@ -199,11 +201,11 @@ public final class LocalRun implements AutoCloseable {
    * @param inputEnded whether no record follows this batch's
    */
   public Batch run(Input input, boolean inputEnded) throws IOException {
-    return run(source.partitions(), input, inputEnded);
+    return run(CombinedSource.partitionsOf(source).numbers().toArray(), input, inputEnded);
   }
 
-  /** Runs the next batch on the partitions that the source had at the time. */
-  public Batch run(int partitions, Input input, boolean inputEnded) throws IOException {
+  /** Runs the next batch on the partitions that the source had at the time, in rising order. */
+  public Batch run(int[] partitions, Input input, boolean inputEnded) throws IOException {
     Step step = new Step(nextBatch, intervalMs, carry, parameters, originMs);
     Sum sum = new Sum();
     try {
@@ -237,10 +239,10 @@ public final class LocalRun implements AutoCloseable {
     return parcels.stream().collect(Collectors.groupingBy(Parcel::lane));
   }
 
-  private Lane.Input share(int partitions, Input input, int lane) {
+  private Lane.Input share(int[] partitions, Input input, int lane) {
     int[] laneOfGroup = routing.laneOfGroup();
     List<Integer> own =
-        IntStream.range(0, partitions)
+        IntStream.of(partitions)
             .filter(p -> laneOfGroup[Routing.groupOfPartition(p, laneOfGroup.length)] == lane)
             .boxed()
             .toList();

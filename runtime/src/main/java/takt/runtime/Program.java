@@ -2,8 +2,8 @@ package takt.runtime;
 
 import io.netty.buffer.ByteBufAllocator;
 import java.util.List;
-import java.util.Set;
 import takt.api.connector.Source;
+import takt.runtime.input.InputSchema;
 
 /**
  * A job as the engine sees it: a straight line of stages with a shuffle between each two. Stage 0
@@ -17,11 +17,8 @@ import takt.api.connector.Source;
 public interface Program {
   int MAX_CARRY_BYTES = 128 << 10;
 
-  /** The record class that the input is decoded to. */
-  Class<?> inputType();
-
-  /** The fields of {@link #inputType} that the input may lack. */
-  Set<String> optionalInputFields();
+  /** The job's sources, in the order of their definition. Never empty. */
+  List<InputSchema> inputs();
 
   /** The job's outputs in the order of their definition, then {@code rejects}. */
   List<OutputSchema> outputs();
@@ -31,6 +28,12 @@ public interface Program {
 
   /** Whether the job loads its input and then iterates over it. */
   boolean iterates();
+
+  /**
+   * Whether some key groups can be replayed from the others' kept parcels. They cannot if the job
+   * reads a broadcast table, whose copies are made from the state of all groups.
+   */
+  boolean replaysInPart();
 
   /** The carry that batch 0 gets. */
   byte[] firstCarry();

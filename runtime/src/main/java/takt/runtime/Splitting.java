@@ -2,17 +2,18 @@ package takt.runtime;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import takt.runtime.input.PartitionSet;
 
 /**
  * Lets a lane split the hot keys of a {@link takt.api.KeyedStream#scan}. All lanes that run a batch
  * need the same helpers. See {@link Lane#runSplit} for what the caller must do in return.
  *
  * @param helpers the lanes that take shares of a hot key's records
- * @param partitions how many the source has; not needed for {@link #EAGER}
+ * @param partitions those that the job reads; not needed for {@link #EAGER}
  * @param hotRecordsPerMs the rate from which a key may be split, or {@link #EAGER}
  * @param given {@linkplain StageResult#splitKeys keys} that are split whatever their rate
  */
-public record Splitting(int[] helpers, int partitions, int hotRecordsPerMs, long[] given) {
+public record Splitting(int[] helpers, PartitionSet partitions, int hotRecordsPerMs, long[] given) {
   /**
    * About a quarter of what a core can do. Below it, the second shuffle costs more than it saves.
    */
@@ -29,7 +30,7 @@ public record Splitting(int[] helpers, int partitions, int hotRecordsPerMs, long
    * Splits the keys that a batch once split and no others, so that each lane makes the same rows.
    */
   public static Splitting exactly(int[] helpers, long[] splitKeys) {
-    return new Splitting(helpers, 0, NO_RATE, splitKeys);
+    return new Splitting(helpers, PartitionSet.of(0), NO_RATE, splitKeys);
   }
 
   /** Whether senders look for hot keys. */
@@ -37,7 +38,7 @@ public record Splitting(int[] helpers, int partitions, int hotRecordsPerMs, long
     return helpers.length > 1 && hotRecordsPerMs != NO_RATE;
   }
 
-  public static Splitting over(Routing routing, int partitions, int hotRecordsPerMs) {
+  public static Splitting over(Routing routing, PartitionSet partitions, int hotRecordsPerMs) {
     return new Splitting(helpersIn(routing), partitions, hotRecordsPerMs, new long[0]);
   }
 

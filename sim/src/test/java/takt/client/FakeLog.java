@@ -31,6 +31,7 @@ import takt.engine.log.Segment;
 import takt.engine.log.Totals;
 import takt.engine.meta.Meta;
 import takt.engine.meta.Paths;
+import takt.runtime.input.PartitionSet;
 import takt.sim.world.Simulation;
 import takt.store.BlockId;
 import takt.store.BlockRef;
@@ -82,7 +83,8 @@ final class FakeLog implements Blocks {
             1,
             List.of(),
             List.of(),
-            null);
+            null,
+            List.of());
     put(Paths.JOBS, new byte[0]);
     put(Paths.LOGS, new byte[0]);
     update(job);
@@ -128,7 +130,7 @@ final class FakeLog implements Blocks {
 
   Manifest append(Manifest manifest) {
     if (job.originMs() == JobRecord.NO_ORIGIN) {
-      update(job.withInput(ORIGIN_MS, 1));
+      update(job.withInput(ORIGIN_MS, PartitionSet.of(1)));
     }
     put(
         Paths.tail(ID, manifest.batch()),

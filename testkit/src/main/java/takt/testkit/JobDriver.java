@@ -19,7 +19,7 @@ import takt.runtime.Programs;
  * number of lanes. If the two runs differ, the driver throws {@link AssertionError}. If the job
  * would fail on a cluster, it throws {@link takt.runtime.JobFailedException}.
  *
- * @param <T> the job's input
+ * @param <T> the job's input, or that of the source which {@link #send} fills
  */
 public final class JobDriver<T extends Record> {
   /** The settings of a driver that has not started yet. */
@@ -81,7 +81,8 @@ public final class JobDriver<T extends Record> {
 
   private final Map<String, String> options;
   private final long intervalMs;
-  private final SentRecords input;
+  private final SentInputs input;
+  private final SentRecords usualSource;
   private final Outputs outputs = new Outputs();
   private final Runner runner;
   private boolean ended;
@@ -89,14 +90,11 @@ public final class JobDriver<T extends Record> {
   private JobDriver(Builder<T> settings) {
     options = Map.copyOf(settings.options);
     intervalMs = settings.intervalMs;
-    input = new SentRecords(settings.inputType);
+    Program program = Programs.compile(settings.job, options);
+    input = new SentInputs(program.inputs());
+    usualSource = input.of(settings.inputType);
     runner =
-        new Runner(
-            compile(settings.job),
-            input,
-            intervalMs,
-            settings.startTime.toEpochMilli(),
-            settings.crashes);
+        new Runner(program, input, intervalMs, settings.startTime.toEpochMilli(), settings.crashes);
   }
 
   public static <T extends Record> Builder<T> of(Job job, Class<T> inputType) {
@@ -106,15 +104,6 @@ public final class JobDriver<T extends Record> {
   /** Starts with the default settings. */
   public static <T extends Record> JobDriver<T> start(Job job, Class<T> inputType) {
     return of(job, inputType).start();
-  }
-
-  private Program compile(Job job) {
-    Program program = Programs.compile(job, options);
-    if (!program.inputType().equals(input.type())) {
-      throw new IllegalArgumentException(
-          "The job reads " + program.inputType().getName() + ", not " + input.type().getName());
-    }
-    return program;
   }
 
   /** Adds records to partition 0, for the next batch. */
@@ -128,7 +117,22 @@ public final class JobDriver<T extends Record> {
   public final JobDriver<T> sendTo(int partition, T... records) {
     requireRunning();
     for (T record : records) {
-      input.add(partition, record);
+      usualSource.add(partition, record);
+    }
+    return this;
+  }
+
+  /** Adds records to partition 0 of one of several sources, for the next batch. */
+  public JobDriver<T> send(String source, Record... records) {
+    return sendTo(source, 0, records);
+  }
+
+  /** Adds records to a partition of one of several sources, for the next batch. */
+  public JobDriver<T> sendTo(String source, int partition, Record... records) {
+    requireRunning();
+    SentRecords named = input.named(source);
+    for (Record record : records) {
+      named.add(partition, record);
     }
     return this;
   }
@@ -194,7 +198,9 @@ public final class JobDriver<T extends Record> {
    */
   public JobDriver<T> upgrade(Job job) {
     requireRunning();
-    runner.upgrade(compile(job));
+    Program next = Programs.compile(job, options);
+    input.requireSame(next.inputs());
+    runner.upgrade(next);
     return this;
   }
 

@@ -20,7 +20,7 @@ final class Runner {
   /** A restore reads all deltas since the last full checkpoint, so their number needs a bound. */
   private static final int MAX_DELTAS = 8;
 
-  private final SentRecords input;
+  private final SentInputs input;
   private final long intervalMs;
   private final long originMs;
   private final boolean crashes;
@@ -30,7 +30,7 @@ final class Runner {
   private Checkpoint saved;
   private int restarts;
 
-  Runner(Program program, SentRecords input, long intervalMs, long originMs, boolean crashes) {
+  Runner(Program program, SentInputs input, long intervalMs, long originMs, boolean crashes) {
     this.program = program;
     this.input = input;
     this.intervalMs = intervalMs;
@@ -111,7 +111,7 @@ final class Runner {
 
   private LocalRun newRun(int lanes) {
     program.readFilesFrom(reference -> Objects.requireNonNull(files.get(reference)).clone());
-    LocalRun fresh = new LocalRun(program, input, intervalMs, KEY_GROUPS, lanes);
+    LocalRun fresh = new LocalRun(program, input.source(), intervalMs, KEY_GROUPS, lanes);
     fresh.setOrigin(originMs);
     fresh.splitEagerly();
     return fresh;

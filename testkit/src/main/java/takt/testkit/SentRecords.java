@@ -18,13 +18,15 @@ import takt.runtime.codec.Codec;
 import takt.runtime.codec.Codecs;
 import takt.runtime.codec.Trees;
 import takt.runtime.codec.Words;
+import takt.runtime.input.PartitionSet;
 
 /**
- * The input of the next batch. A record's bytes are its JSON, which is what {@code rejects} shows.
- * It is decoded from a copy that is kept beside them, since JSON cannot hold every double.
+ * One source's input of the next batch. A record's bytes are its JSON, which is what {@code
+ * rejects} shows. It is decoded from a copy that is kept beside them, since JSON cannot hold every
+ * double.
  */
 final class SentRecords implements Source, LocalRun.Input {
-  private static final int MAX_PARTITIONS = 10_000;
+  private static final int MAX_PARTITIONS = PartitionSet.STRIDE;
 
   private static final class Partition {
     final List<byte[]> records = new ArrayList<>();
@@ -46,6 +48,10 @@ final class SentRecords implements Source, LocalRun.Input {
   }
 
   void add(int partition, Object record) {
+    if (!type.isInstance(record)) {
+      throw new IllegalArgumentException(
+          "The source reads %s, not %s".formatted(type.getName(), record));
+    }
     if (partition < 0 || partition >= MAX_PARTITIONS) {
       throw new IllegalArgumentException(
           "There is no partition " + partition + "; give 0 to " + (MAX_PARTITIONS - 1));

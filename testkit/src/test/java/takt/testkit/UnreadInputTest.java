@@ -58,7 +58,7 @@ class UnreadInputTest {
       if (dropsRecords) {
         records.add(1, new Event(DROPPED_KEY, 0));
       }
-      run.run(2, input, false);
+      run.run(new int[] {0, 1}, input, false);
       records.clear();
     }
     records.add(1, new Event(1, 0));

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNullElse;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,10 +31,11 @@ public final class SubmitCommand extends JobCommand {
   @Option(
       names = "--source",
       required = true,
-      paramLabel = "SRC",
+      paramLabel = "[NAME=]SRC",
       order = 2,
-      description = "synthetic:PROFILE.json, files:DIR or kafka://HOST:PORT/TOPIC?format=json.")
-  String source;
+      description =
+          "synthetic:PROFILE.json, files:DIR or kafka://HOST:PORT/TOPIC?format=json. Give it once for each of the job's sources.")
+  List<String> sources;
 
   @Option(
       names = "--sink",
@@ -63,16 +66,19 @@ public final class SubmitCommand extends JobCommand {
     long usualIntervalMs =
         folder == null ? Settings.DEFAULT.intervalMs() : folder.export().intervalMs();
     Path here = Path.of("").toAbsolutePath();
+    Map<String, String> namedSources = byName("--source", sources, here);
+    String source = requireNonNullElse(namedSources.remove(""), "");
     ExportFolder codeFrom = code.isGiven() ? null : folder;
     Submission submission =
         new Submission(
-            name,
-            codeFrom == null ? code.name() : codeFrom.export().code().name(),
-            codeFrom == null ? code.jar() : codeFrom.jar(),
-            code.options(),
-            Addresses.absolute(source, here),
-            Addresses.absolute(requireNonNullElse(sink, "store"), here),
-            settings.settings(usualIntervalMs));
+                name,
+                codeFrom == null ? code.name() : codeFrom.export().code().name(),
+                codeFrom == null ? code.jar() : codeFrom.jar(),
+                code.options(),
+                source,
+                Addresses.absolute(requireNonNullElse(sink, "store"), here),
+                settings.settings(usualIntervalMs))
+            .withSources(namedSources);
     if (folder == null) {
       client.submit(submission);
       tell(name + ": submitted");
@@ -92,6 +98,23 @@ public final class SubmitCommand extends JobCommand {
                 + " before its end; 'takt resume' goes on with it");
       }
     }
+  }
+
+  /** An address has a colon before any equals sign. One without a name gets the empty name. */
+  private Map<String, String> byName(String flag, List<String> given, Path here) {
+    Map<String, String> addresses = new HashMap<>();
+    for (String text : given) {
+      boolean named = text.matches("(?s)[\\w-]+=.*");
+      String name = named ? text.substring(0, text.indexOf('=')) : "";
+      String address = Addresses.absolute(named ? text.substring(name.length() + 1) : text, here);
+      if (addresses.put(name, address) != null) {
+        throw misuse(
+            named
+                ? "%s %s is given twice".formatted(flag, name)
+                : "%s is given twice without a name; write %s NAME=ADDRESS".formatted(flag, flag));
+      }
+    }
+    return addresses;
   }
 
   /** A default in the place of what the exported job was given would change the output unseen. */

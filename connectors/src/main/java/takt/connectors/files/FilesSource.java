@@ -37,6 +37,11 @@ final class FilesSource implements Source {
   }
 
   @Override
+  public boolean cutsRepeatably() {
+    return true;
+  }
+
+  @Override
   public boolean bounded() {
     return true;
   }

@@ -8,7 +8,6 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import takt.engine.job.JobRecord;
 import takt.engine.log.Digests;
 import takt.engine.plan.Layout;
@@ -79,7 +78,8 @@ final class ReplayCheck {
     if (expected.input() != replayed.input()) {
       int keyGroups = layout.laneOfGroup().length;
       int[] reread =
-          IntStream.range(0, job.partitions())
+          job.partitionSet()
+              .numbers()
               .filter(p -> layout.rebuilt().get(Routing.groupOfPartition(p, keyGroups)))
               .toArray();
       String which =

@@ -23,6 +23,7 @@ import takt.engine.meta.Scope;
 import takt.engine.plan.Control;
 import takt.engine.plan.Heartbeat;
 import takt.runtime.JobFailedException;
+import takt.runtime.input.PartitionSet;
 
 /**
  * Leads one job. Whatever happens to it, a lost worker, a new leader, a move or an operator's
@@ -257,15 +258,16 @@ final class JobDriver implements SourceWatch.Job, AttemptOwner, Expiry.Job {
   }
 
   @Override
-  public void inputIs(long sourceOriginMs, int partitions) {
+  public void inputIs(long sourceOriginMs, PartitionSet partitions) {
     Descent descent = record().spec().descent();
     long originMs = descent == null ? sourceOriginMs : descent.originMs();
-    if (record().originMs() == JobRecord.NO_ORIGIN || partitions > record().partitions()) {
+    PartitionSet known = record().partitionSet();
+    if (record().originMs() == JobRecord.NO_ORIGIN || !known.union(partitions).equals(known)) {
       change(
           now ->
               now.withInput(
                   now.originMs() == JobRecord.NO_ORIGIN ? originMs : now.originMs(),
-                  Math.max(partitions, now.partitions())));
+                  partitions.union(now.partitionSet())));
     }
   }
 
@@ -383,8 +385,8 @@ final class JobDriver implements SourceWatch.Job, AttemptOwner, Expiry.Job {
       endAttempt();
       wish =
           new Wish(
-              next.partitions() != record().partitions()
-                  ? "the source has " + next.partitions() + " partitions"
+              !next.partitionSet().equals(record().partitionSet())
+                  ? "the source has " + next.partitionSet().size() + " partitions"
                   : "the job is " + Requests.word(next.state()));
       raiseFence(next, stored);
       return;

@@ -16,6 +16,8 @@ import takt.engine.job.LoadedJob;
 import takt.engine.meta.Scope;
 import takt.engine.plan.ClusterClock;
 import takt.runtime.Program;
+import takt.runtime.input.CombinedSource;
+import takt.runtime.input.PartitionSet;
 
 /**
  * The coordinator's own copy of an active job's code. It asks the source where it begins, and
@@ -35,7 +37,7 @@ final class SourceWatch {
     /** How long it takes from now to get a first attempt going. */
     long leadMs();
 
-    void inputIs(long originMs, int partitions);
+    void inputIs(long originMs, PartitionSet partitions);
 
     void fail(String why);
   }
@@ -117,7 +119,7 @@ final class SourceWatch {
             () -> {
               Runnable outcome;
               try {
-                int partitions = source.partitions();
+                PartitionSet partitions = CombinedSource.partitionsOf(source);
                 OptionalLong origin =
                     knownMs == JobRecord.NO_ORIGIN
                         ? source.origin(clock.millis() + leadMs)

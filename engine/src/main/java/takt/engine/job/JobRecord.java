@@ -4,12 +4,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import takt.base.Fence;
 import takt.base.Since;
 import takt.base.StoredFormat;
 import takt.base.Wire;
 import takt.runtime.OutputSchema;
+import takt.runtime.input.PartitionSet;
 
 /**
  * A job's entry in the metastore. Only the leading coordinator writes it. Every commit is
@@ -18,6 +20,7 @@ import takt.runtime.OutputSchema;
  * @param failure why the job failed; empty otherwise
  * @param upgrade the code to go on with once the old code has taken a checkpoint
  * @param originMs the Unix time at which batch 0 opens, or {@link #NO_ORIGIN}
+ * @param partitions how many the first source has; see {@link #partitionSet}
  * @param parameters oldest first
  * @param earlierCode the revisions that upgrades replaced, oldest first, for replays
  * @param twin a second attempt that runs the same batches beside that of {@code fence}
@@ -33,7 +36,8 @@ public record JobRecord(
     int partitions,
     List<Parameter> parameters,
     List<Code> earlierCode,
-    @Since(2) @Nullable Fence twin) {
+    @Since(2) @Nullable Fence twin,
+    @Since(2) List<LaterSource> laterSources) {
   public static final StoredFormat<JobRecord> FORMAT =
       new StoredFormat<>("job record", 2, JobRecord.class);
   public static final long NO_ORIGIN = Long.MIN_VALUE;
@@ -65,6 +69,44 @@ public record JobRecord(
     public boolean allowsTwins() {
       return onSchedule() && repeatable;
     }
+  }
+
+  /** Of a job whose later sources, if any, have no partitions yet. */
+  public JobRecord(
+      JobSpec spec,
+      Traits traits,
+      Fence fence,
+      JobState state,
+      String failure,
+      @Nullable Code upgrade,
+      long originMs,
+      int partitions,
+      List<Parameter> parameters,
+      List<Code> earlierCode,
+      @Nullable Fence twin) {
+    this(
+        spec,
+        traits,
+        fence,
+        state,
+        failure,
+        upgrade,
+        originMs,
+        partitions,
+        parameters,
+        earlierCode,
+        twin,
+        List.of());
+  }
+
+  /** One of the sources after the first. */
+  public record LaterSource(int partitions) {}
+
+  /** The partitions that the job reads, of all its sources. */
+  public PartitionSet partitionSet() {
+    return new PartitionSet(
+        Stream.concat(Stream.of(partitions), laterSources.stream().map(LaterSource::partitions))
+            .toList());
   }
 
   public long id() {
@@ -108,7 +150,8 @@ public record JobRecord(
         partitions,
         parameters,
         earlierCode,
-        second);
+        second,
+        laterSources);
   }
 
   /** The record as the second twin's parts take it, with that twin's fence as the job's. */
@@ -128,7 +171,8 @@ public record JobRecord(
         partitions,
         parameters,
         earlierCode,
-        twin);
+        twin,
+        laterSources);
   }
 
   public JobRecord withState(JobState next, String why) {
@@ -143,7 +187,8 @@ public record JobRecord(
         partitions,
         parameters,
         earlierCode,
-        twin);
+        twin,
+        laterSources);
   }
 
   public JobRecord withCode(Code current, @Nullable Code next) {
@@ -167,7 +212,8 @@ public record JobRecord(
         partitions,
         parameters,
         List.copyOf(earlier),
-        twin);
+        twin,
+        laterSources);
   }
 
   public JobRecord withOutputs(List<OutputSchema> outputs) {
@@ -192,12 +238,25 @@ public record JobRecord(
         partitions,
         parameters,
         earlierCode,
-        twin);
+        twin,
+        laterSources);
   }
 
-  public JobRecord withInput(long origin, int count) {
+  public JobRecord withInput(long origin, PartitionSet read) {
+    List<LaterSource> later = read.counts().stream().skip(1).map(LaterSource::new).toList();
     return new JobRecord(
-        spec, traits, fence, state, failure, upgrade, origin, count, parameters, earlierCode, twin);
+        spec,
+        traits,
+        fence,
+        state,
+        failure,
+        upgrade,
+        origin,
+        read.count(0),
+        parameters,
+        earlierCode,
+        twin,
+        later);
   }
 
   public JobRecord withParameters(List<Parameter> next) {
@@ -212,6 +271,7 @@ public record JobRecord(
         partitions,
         next,
         earlierCode,
-        twin);
+        twin,
+        laterSources);
   }
 }

@@ -8,8 +8,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param code a built-in job's name, or the jar's file name
  * @param jar empty for a built-in job
+ * @param source the address of the source without a name; may be empty
+ * @param sink the address for the outputs that are not in {@code sinks}
  * @param token tells a repeat of this request from another with the same name; may be empty
  * @param from the export to go on from, if any
+ * @param sources addresses by the names of sources
+ * @param sinks addresses by the names of outputs
  */
 public record Submission(
     String name,
@@ -20,7 +24,9 @@ public record Submission(
     String sink,
     Settings settings,
     String token,
-    @Nullable Export from) {
+    @Nullable Export from,
+    Map<String, String> sources,
+    Map<String, String> sinks) {
   public static final int MAX_JAR_BYTES = 128 << 20;
 
   public Submission {
@@ -42,8 +48,32 @@ public record Submission(
     this(name, code, jar, options, source, sink, settings, "", null);
   }
 
+  public Submission(
+      String name,
+      String code,
+      byte[] jar,
+      Map<String, String> options,
+      String source,
+      String sink,
+      Settings settings,
+      String token,
+      @Nullable Export from) {
+    this(name, code, jar, options, source, sink, settings, token, from, Map.of(), Map.of());
+  }
+
   public Submission startingFrom(Export export) {
-    return new Submission(name, code, jar, options, source, sink, settings, token, export);
+    return new Submission(
+        name, code, jar, options, source, sink, settings, token, export, sources, sinks);
+  }
+
+  public Submission withSources(Map<String, String> named) {
+    return new Submission(
+        name, code, jar, options, source, sink, settings, token, from, named, sinks);
+  }
+
+  public Submission withSinks(Map<String, String> named) {
+    return new Submission(
+        name, code, jar, options, source, sink, settings, token, from, sources, named);
   }
 
   public static void checkName(String name) {

@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Position;
@@ -200,7 +199,7 @@ public final class Rerun implements Closeable {
       reader =
           code.source()
               .open(
-                  IntStream.range(0, job.partitions()).mapToObj(this::position).toList(),
+                  job.partitionSet().numbers().mapToObj(this::position).toList(),
                   new ReaderContext(job.originMs(), clockMs, () -> {}));
     }
 
@@ -209,7 +208,7 @@ public final class Rerun implements Closeable {
       manifest.cuts().forEach(cut -> ends.put(cut.partition(), cut));
       LocalRun.Batch made =
           run.run(
-              ends.size(),
+              ends.keySet().stream().mapToInt(partition -> partition).sorted().toArray(),
               (partition, into) -> {
                 Position from = position(partition);
                 Position to = requireNonNull(ends.get(partition));

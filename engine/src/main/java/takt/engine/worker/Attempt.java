@@ -213,8 +213,7 @@ final class Attempt implements Committer.Host {
         new ReaderContext(
             site.job.originMs(),
             site.node.clock()::millis,
-            () -> site.scope.execute(schedule::advanced),
-            site.job.partitions());
+            () -> site.scope.execute(schedule::advanced));
     Runnable one =
         Countdown.of(
             site.feeds.length + 1,

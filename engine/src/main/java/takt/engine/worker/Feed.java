@@ -26,6 +26,7 @@ import takt.engine.job.JobRecord;
 import takt.engine.plan.Start;
 import takt.runtime.Lane;
 import takt.runtime.Remainder;
+import takt.runtime.input.CombinedSource;
 
 /**
  * One lane's partitions of the source, for one attempt. It runs on the lane's thread, unless a
@@ -77,7 +78,7 @@ final class Feed {
     @Override
     public Map<Integer, Remainder> remainders() {
       Map<Integer, Remainder> remainders = new HashMap<>();
-      live.keySet().forEach(p -> remainders.put(p, remainder(nextBatches[remainders.size()])));
+      live.keySet().forEach(p -> remainders.put(p, remainder(p, nextBatches[remainders.size()])));
       return remainders;
     }
   }
@@ -115,7 +116,9 @@ final class Feed {
     }
     last = new Cuts(List.copyOf(live.values()), 0, 0);
     if (!live.isEmpty()) {
-      reader = source.open(List.copyOf(live.values()), context);
+      reader =
+          CombinedSource.openForJob(
+              source, List.copyOf(live.values()), context, job.partitionSet());
     }
     return this;
   }
@@ -136,14 +139,14 @@ final class Feed {
    * Input that came later is no backlog even if it is there already. Otherwise a delay or a
    * backfill would change the watermark, and so the output.
    */
-  private Remainder remainder(long nextBatch) {
+  private Remainder remainder(int partition, long nextBatch) {
     if (nextBatch == Cut.ENDED) {
       return Remainder.NONE;
     }
-    JobRecord.Traits traits = job.traits();
+    Source own = CombinedSource.memberOf(source, partition);
     long endBatch =
-        Math.floorDiv(source.backlogEndMs() - job.originMs(), job.spec().settings().intervalMs());
-    boolean backlog = traits.paced() ? nextBatch < endBatch : traits.bounded();
+        Math.floorDiv(own.backlogEndMs() - job.originMs(), job.spec().settings().intervalMs());
+    boolean backlog = own.paced() ? nextBatch < endBatch : own.bounded();
     return backlog ? Remainder.BACKLOG : Remainder.LIVE;
   }
 

@@ -4,13 +4,13 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
 import takt.api.connector.Cut;
 import takt.api.connector.Position;
 import takt.api.connector.ReaderContext;
 import takt.api.connector.Source;
 import takt.api.connector.SourceReader;
 import takt.engine.log.Manifest;
+import takt.runtime.input.CombinedSource;
 
 /**
  * Some batches of a few partitions, to warm a job's code up on.
@@ -75,7 +75,12 @@ record Samples(List<Batch> batches, long recordsABatch) {
       Source source, ReaderContext context, int partitions, int most, byte[] carry, long[] seen)
       throws IOException {
     List<Batch> batches = new ArrayList<>();
-    List<Position> from = IntStream.range(0, partitions).mapToObj(source::start).toList();
+    List<Position> from =
+        CombinedSource.partitionsOf(source)
+            .numbers()
+            .limit(partitions)
+            .mapToObj(source::start)
+            .toList();
     try (SourceReader reader = source.open(from, context)) {
       boolean more = reader.isAlwaysReady();
       for (int batch = 0; batch < most && more; batch++) {

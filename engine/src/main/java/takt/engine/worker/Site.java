@@ -3,7 +3,6 @@ package takt.engine.worker;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
-import java.util.stream.IntStream;
 import takt.engine.commit.Puts;
 import takt.engine.job.JobRecord;
 import takt.engine.job.Parameter;
@@ -96,7 +95,8 @@ final class Site {
         lane ->
             new Feed(
                 holdings.code().source(),
-                IntStream.range(0, job.partitions())
+                job.partitionSet()
+                    .numbers()
                     .filter(p -> groups[lane].get(Routing.groupOfPartition(p, keyGroups)))
                     .toArray(),
                 start));
@@ -128,7 +128,7 @@ final class Site {
   /** See {@link takt.runtime.Lane#assign}. */
   void assign(BitSet[] groupsByLane, Routing by, boolean replaying) {
     Splitting splitting =
-        Splitting.over(routing, job.partitions(), node.config().hotRecordsPerMs());
+        Splitting.over(routing, job.partitionSet(), node.config().hotRecordsPerMs());
     for (int index = 0; index < groupsByLane.length; index++) {
       BitSet its = groupsByLane[index];
       lanes.change(
@@ -155,7 +155,10 @@ final class Site {
 
   /** A job that runs flat out has no deadline to recover by, and would keep gigabytes a second. */
   void keep(Kept.Run run, Step step, Made made) {
-    if (job.traits().paced() && program.readsSource(step.carry()) && made.canBeKept()) {
+    if (job.traits().paced()
+        && program.readsSource(step.carry())
+        && program.replaysInPart()
+        && made.canBeKept()) {
       holdings.kept().add(run, step.batch(), made.toKeep());
     } else {
       holdings.kept().skip(run, step.batch());

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Source;
 import takt.runtime.Activity;
@@ -23,6 +22,7 @@ import takt.runtime.Routing;
 import takt.runtime.Splitting;
 import takt.runtime.StageResult;
 import takt.runtime.Step;
+import takt.runtime.broadcast.LaneAddresses;
 import takt.runtime.codec.Words;
 import takt.runtime.scan.Handouts;
 import takt.runtime.shuffle.Inbox;
@@ -35,6 +35,7 @@ public final class JobLane implements Lane {
   private record Address(long batch, int stage) {}
 
   final ByteBufAllocator allocator;
+  final Source source;
   LaneState state;
   Inbox inbox;
 
@@ -69,6 +70,7 @@ public final class JobLane implements Lane {
   private boolean keepsRows = true;
   private @Nullable SourceFeed sourceFeed;
   private Routing routing = new Routing(new int[] {Routing.NOWHERE}, 0);
+  LaneAddresses addresses = new LaneAddresses(routing, new BitSet());
 
   public JobLane(
       Plan plan, int keyGroups, Source source, ByteBufAllocator allocator, LongSupplier nanoClock) {
@@ -76,6 +78,7 @@ public final class JobLane implements Lane {
       throw new IllegalArgumentException(keyGroups + " key groups: not a power of two to 65,536");
     }
     this.plan = plan;
+    this.source = source;
     this.allocator = allocator;
     this.nanoClock = nanoClock;
     state = new LaneState(keyGroups, allocator);
@@ -93,8 +96,7 @@ public final class JobLane implements Lane {
     }
     secondRounds.putAll(SecondRounds.open(this, plan, phases.get(Feedback.SOURCE_PHASE)));
     Stage first = phases.get(Feedback.SOURCE_PHASE).get(0);
-    first.hasArrivalTimes = source.hasArrivalTimes();
-    sourceFeed = new SourceFeed(first, plan.source().apply(first), source, plan.inputType());
+    sourceFeed = new SourceFeed(first, plan, source);
   }
 
   @Override
@@ -106,6 +108,7 @@ public final class JobLane implements Lane {
     // An abandoned replay leaves parcels of batches that no undo reaches.
     releaseHeld(address -> true);
     state.assign(groups, replaying);
+    addresses = new LaneAddresses(routing, state.groups());
     splitting = Splitting.NEVER;
   }
 
@@ -114,10 +117,11 @@ public final class JobLane implements Lane {
     splitting = how;
     BitSet groups = state.groups();
     long partitions =
-        IntStream.range(0, how.partitions())
+        how.partitions()
+            .numbers()
             .filter(partition -> groups.get(Routing.groupOfPartition(partition, state.keyGroups())))
             .count();
-    partOfSource = (double) partitions / Math.max(1, how.partitions());
+    partOfSource = (double) partitions / Math.max(1, how.partitions().size());
     partOfKeys = (double) groups.cardinality() / state.keyGroups();
   }
 

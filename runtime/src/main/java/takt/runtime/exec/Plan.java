@@ -1,9 +1,9 @@
 package takt.runtime.exec;
 
 import java.util.List;
-import java.util.Set;
 import java.util.function.Function;
 import takt.api.connector.Semantics;
+import takt.runtime.input.InputSchema;
 import takt.runtime.rows.Output;
 import takt.runtime.scan.Splittable;
 import takt.runtime.shuffle.Edge;
@@ -12,16 +12,16 @@ import takt.runtime.state.StoreShape;
 /**
  * A job's definition, cut into stages. Immutable, and shared by all lanes.
  *
- * @param source makes the steps that follow the source, in stage 0 of phase 0
+ * @param sources each makes the steps that follow one of the inputs, in stage 0 of phase 0
  * @param phases a batch runs the stages of one phase; a stage is a list of operators
  * @param splittable the scans whose hot keys may be split
  * @param outputs the job's own, without {@code rejects}
+ * @param looksUp whether it reads a broadcast table
  * @param classes the context class loader of the job's code
  */
 public record Plan(
-    Class<?> inputType,
-    Set<String> optionalInputFields,
-    Function<Stage, SourceLoop> source,
+    List<InputSchema> inputs,
+    List<Function<Stage, SourceLoop>> sources,
     List<List<List<Operator>>> phases,
     Edge[] edges,
     List<Splittable> splittable,
@@ -30,5 +30,6 @@ public record Plan(
     List<Output> outputs,
     Output rejects,
     Feedback feedback,
+    boolean looksUp,
     Semantics semantics,
     ClassLoader classes) {}

@@ -3,6 +3,7 @@ package takt.runtime.exec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import takt.api.connector.Decoder;
 import takt.api.connector.RecordSink;
@@ -11,23 +12,27 @@ import takt.runtime.ContextLoader;
 import takt.runtime.JobFailedException;
 import takt.runtime.Lane;
 import takt.runtime.Routing;
+import takt.runtime.input.InputSchema;
+import takt.runtime.input.PartitionSet;
 import takt.runtime.shuffle.Envelope;
 
 /** Hands a batch's partitions to stage 0, each with its decoder. */
 final class SourceFeed {
   private final Stage stage;
-  private final SourceLoop loop;
+  private final List<SourceLoop> loops;
   private final Source source;
-  private final Class<?> type;
+  private final List<InputSchema> inputs;
   private final Map<Integer, Decoder<?>> decoders = new HashMap<>();
+  private SourceLoop loop;
   private int partition;
   private long charged;
 
-  SourceFeed(Stage stage, SourceLoop loop, Source source, Class<?> type) {
+  SourceFeed(Stage stage, Plan plan, Source source) {
     this.stage = stage;
-    this.loop = loop;
+    loops = plan.sources().stream().map(each -> each.apply(stage)).toList();
+    loop = loops.get(0);
     this.source = source;
-    this.type = type;
+    inputs = plan.inputs();
   }
 
   void read(Lane.Input input) throws IOException {
@@ -48,6 +53,7 @@ final class SourceFeed {
     }
     charge();
     partition = next;
+    loop = loops.get(PartitionSet.sourceOf(next, loops.size()));
     loop.open(next, decoders.computeIfAbsent(next, this::newDecoder));
     return stage.classes.equals(Thread.currentThread().getContextClassLoader())
         ? loop
@@ -75,7 +81,7 @@ final class SourceFeed {
 
   private Decoder<?> newDecoder(int of) {
     try (var unused = new ContextLoader(stage.classes)) {
-      return source.decoder(of, type);
+      return source.decoder(of, inputs.get(PartitionSet.sourceOf(of, inputs.size())).type());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -22,11 +22,13 @@ import takt.runtime.Parcel;
 import takt.runtime.Remainder;
 import takt.runtime.StageResult;
 import takt.runtime.Step;
+import takt.runtime.broadcast.LaneAddresses;
 import takt.runtime.codec.ByteWriter;
 import takt.runtime.codec.Hashes;
 import takt.runtime.codec.Trees;
 import takt.runtime.codec.Type;
 import takt.runtime.codec.Words;
+import takt.runtime.input.CombinedSource;
 import takt.runtime.rows.Output;
 import takt.runtime.rows.RowWriter;
 import takt.runtime.scan.Handouts;
@@ -55,9 +57,6 @@ public final class Stage {
 
   /** In stage 0, those that had any record in the batch, even one that was dropped. */
   public final BitSet partitionsWithInput = new BitSet();
-
-  /** See {@link takt.api.connector.Source#hasArrivalTimes}. Set in the stage that reads it. */
-  public boolean hasArrivalTimes;
 
   private final JobLane lane;
   private final Feedback feedback;
@@ -130,6 +129,11 @@ public final class Stage {
     return semantics;
   }
 
+  /** See {@link takt.api.connector.Source#hasArrivalTimes}. */
+  public boolean hasArrivalTimes(int partition) {
+    return CombinedSource.memberOf(lane.source, partition).hasArrivalTimes();
+  }
+
   public LaneState state() {
     return lane.state;
   }
@@ -149,6 +153,15 @@ public final class Stage {
   /** The tape of records for a later stage. */
   public Tape outbox(int stage) {
     return outboxes.computeIfAbsent(stage, to -> tape(words -> send(to, words)));
+  }
+
+  /** Like {@link #outbox}, for records that are {@linkplain #sendUndigested not digested}. */
+  public Tape undigestedOutbox(int stage) {
+    return tape(words -> sendUndigested(stage, words));
+  }
+
+  public LaneAddresses addresses() {
+    return lane.addresses;
   }
 
   private void send(int stage, Words records) {

@@ -88,7 +88,7 @@ final class Aggregating<K, T, A> {
   @SuppressWarnings("unchecked")
   <R> Flow<R> addOperator(
       Class<R> type, Result<K, A, R> function, BiFunction<Stage, Results, Operator.Task> opener) {
-    Flow<R> next = new Flow<>(input.job, type, input.phase, input.stage + 1, true);
+    Flow<R> next = input.shuffled(type, true);
     var untyped = (Result<Object, Object, Object>) function;
     input.job.addOperator(
         next.phase,

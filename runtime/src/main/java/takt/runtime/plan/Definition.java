@@ -12,9 +12,9 @@ import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 import takt.api.Parameter;
 import takt.api.Pipeline;
 import takt.api.StateSpec;
@@ -28,12 +28,15 @@ import takt.runtime.codec.Codec;
 import takt.runtime.codec.Codecs;
 import takt.runtime.exec.DecodingLoop;
 import takt.runtime.exec.Feedback;
+import takt.runtime.exec.FilterStep;
 import takt.runtime.exec.Operator;
 import takt.runtime.exec.Plan;
 import takt.runtime.exec.Setting;
 import takt.runtime.exec.SourceLoop;
 import takt.runtime.exec.Stage;
 import takt.runtime.exec.Template;
+import takt.runtime.input.InputSchema;
+import takt.runtime.input.PartitionSet;
 import takt.runtime.rows.Output;
 import takt.runtime.scan.Splittable;
 import takt.runtime.shuffle.Edge;
@@ -70,11 +73,15 @@ public final class Definition implements Pipeline {
   private final List<Output> outputs = new ArrayList<>();
   private final List<Runnable> lastSteps = new ArrayList<>();
   private final Set<String> names = new HashSet<>();
-  private @Nullable Flow<?> source;
-  private Set<String> optionalFields = Set.of();
+  private final List<InputSchema> inputs = new ArrayList<>();
+  private final List<Flow<?>> sources = new ArrayList<>();
   private Feedback feedback = Feedback.NONE;
   private boolean finished;
-  boolean hasWatermarks;
+
+  /** A bit for each source whose records move the watermark. */
+  long timedSources;
+
+  boolean looksUp;
 
   public Definition(Semantics semantics) {
     this.semantics = semantics;
@@ -89,16 +96,47 @@ public final class Definition implements Pipeline {
   }
 
   @Override
-  public <T extends Record> Stream<T> source(Class<T> type, String... optional) {
-    require(source == null, "A job has one source; use its stream again instead");
+  public <T extends Record> Stream<T> source(String name, Class<T> type, String... optional) {
+    if (name.isEmpty()) {
+      requireUnfinished();
+      require(
+          names.add("source"),
+          "A job has one source without a name; use its stream again, or name the others");
+    } else {
+      claim("source", name);
+    }
+    require(
+        inputs.size() < PartitionSet.MAX_SOURCES,
+        "A job may have %d sources",
+        PartitionSet.MAX_SOURCES);
     List<String> fields = columns(new Output("input", codecs.of(type), false));
     for (String field : optional) {
       require(fields.contains(field), "Optional field '%s' is not one of %s", field, fields);
     }
-    optionalFields = Collections.unmodifiableSet(new LinkedHashSet<>(List.of(optional)));
-    Flow<T> flow = new Flow<>(this, type, Feedback.SOURCE_PHASE, 0, false);
-    source = flow;
+    Flow<T> flow =
+        new Flow<>(this, type, Feedback.SOURCE_PHASE, 0, false, SourceTrail.of(sources.size()));
+    sources.add(flow);
+    inputs.add(
+        new InputSchema(
+            name, type, Collections.unmodifiableSet(new LinkedHashSet<>(List.of(optional)))));
     return flow;
+  }
+
+  int sourceCount() {
+    return sources.size();
+  }
+
+  /** Refuses a stream that the watermark would not wait for. Call it at the end. */
+  void requireWatermarks(Flow<?> stream, String problem) {
+    require(timedSources != 0, "%s; call Stream.watermarks", problem);
+    long untimed = stream.trail.sourcesApartFrom(timedSources);
+    if (untimed != 0) {
+      String name = inputs.get(Long.numberOfTrailingZeros(untimed)).name();
+      throw new IllegalArgumentException(
+          ("The watermark would not wait for %s, whose records a window or join takes by their"
+                  + " times; call Stream.watermarks on it too")
+              .formatted(name.isEmpty() ? "the source without a name" : "source '" + name + "'"));
+    }
   }
 
   @Override
@@ -236,20 +274,16 @@ public final class Definition implements Pipeline {
    * @param nanoClock measures the load of key groups
    */
   public Program finish(ClassLoader classes, Drops drops, LongSupplier nanoClock) {
-    Flow<?> input = source;
-    if (input == null) {
-      throw new IllegalArgumentException("The job has no input; call Pipeline.source");
-    }
+    require(!sources.isEmpty(), "The job has no input; call Pipeline.source");
     lastSteps.forEach(Runnable::run);
     List<Splittable> splittable =
         scans.stream().map(Scanning::finish).map(Splittable::new).toList();
     finished = true;
-    var loop = new Template<>(SourceLoop.class, DecodingLoop.class);
+
     Plan plan =
         new Plan(
-            input.type,
-            optionalFields,
-            stage -> loop.make(stage, input.open(stage)),
+            List.copyOf(inputs),
+            sources.stream().map(this::loopOf).toList(),
             phases,
             edges.toArray(Edge[]::new),
             feedback.iterates() ? List.of() : splittable,
@@ -258,8 +292,20 @@ public final class Definition implements Pipeline {
             outputs,
             new Output(Output.REJECTS, codecs.of(Output.Reject.class), true),
             feedback,
+            looksUp,
             semantics,
             classes);
     return new PlannedProgram(plan, parameters, files, resources, drops, nanoClock);
+  }
+
+  /** Each of several sources gets a gate, so that a busy one cannot hide another's broken steps. */
+  private Function<Stage, SourceLoop> loopOf(Flow<?> source) {
+    var loop = new Template<>(SourceLoop.class, DecodingLoop.class);
+    if (sources.size() == 1) {
+      return stage -> loop.make(stage, source.open(stage));
+    }
+    var gate = Flow.copy(FilterStep.class);
+    Predicate<Object> all = record -> true;
+    return stage -> loop.make(stage, gate.make(all, stage.frame, source.open(stage)));
   }
 }

@@ -10,6 +10,7 @@ import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import takt.api.BroadcastTable;
 import takt.api.Context;
 import takt.api.Emitter;
 import takt.api.Iteration;
@@ -62,10 +63,13 @@ final class Flow<T> implements Stream<T> {
   /** Whether several of the stream's records may come from one input record. */
   final boolean repeats;
 
+  final SourceTrail trail;
+
   private Link uses = lane -> record -> {};
   private boolean used;
 
-  Flow(Definition job, Class<T> type, int phase, int stage, boolean repeats) {
+  Flow(Definition job, Class<T> type, int phase, int stage, boolean repeats, SourceTrail trail) {
+    this.trail = trail;
     this.job = job;
     this.type = type;
     this.phase = phase;
@@ -105,8 +109,14 @@ final class Flow<T> implements Stream<T> {
     return lane -> copy.make(lane.frame, open(lane));
   }
 
-  private <R> Flow<R> next(Class<R> nextType, boolean many) {
-    return new Flow<>(job, nextType, phase, stage, repeats || many);
+  /** A stream that is made of this one, in the same stage. */
+  <R> Flow<R> next(Class<R> nextType, boolean many) {
+    return new Flow<>(job, nextType, phase, stage, repeats || many, trail);
+  }
+
+  /** A stream that is made of this one, after a shuffle. */
+  <R> Flow<R> shuffled(Class<R> nextType, boolean many) {
+    return new Flow<>(job, nextType, phase, stage + 1, repeats || many, trail);
   }
 
   @Override
@@ -134,7 +144,7 @@ final class Flow<T> implements Stream<T> {
         "A block has 1 to %d records, not %d",
         MAX_BLOCK_RECORDS,
         maxRecords);
-    Flow<R> next = new Flow<>(job, result, phase, stage + 1, repeats);
+    Flow<R> next = shuffled(result, false);
     Codec codec = codec();
     keyByLong(lane -> record -> CacheFill.spread(lane.frame))
         .addOperator(
@@ -171,7 +181,9 @@ final class Flow<T> implements Stream<T> {
   public Stream<T> union(Stream<T> other) {
     Flow<T> second = (Flow<T>) other;
     require(phase == second.phase, "An iteration's records cannot be joined with the source's");
-    Flow<T> both = new Flow<>(job, type, phase, Math.max(stage, second.stage), true);
+    Flow<T> both =
+        new Flow<>(
+            job, type, phase, Math.max(stage, second.stage), true, trail.unitedWith(second.trail));
     var step = copy(BranchStep.class);
     use(lane -> step.make(lane.frame, 0, both.open(lane)));
     second.use(lane -> step.make(lane.frame, 1, both.open(lane)));
@@ -185,13 +197,30 @@ final class Flow<T> implements Stream<T> {
     return next;
   }
 
+  @Override
+  public <K> BroadcastTable<K, T> broadcast(
+      String name,
+      Class<K> keyType,
+      Function<? super T, ? extends K> key,
+      Predicate<? super T> removes) {
+    return new Broadcasting<>(name, keyBy(keyType, key), removes);
+  }
+
+  @Override
+  public <K, V, R> Stream<R> lookUp(
+      BroadcastTable<K, V> table,
+      Class<R> result,
+      BiFunction<? super T, BroadcastTable.Rows<K, V>, ? extends R> function) {
+    return ((Broadcasting<K, V>) table).lookUp(this, result, function);
+  }
+
   /** Whether each lane gets the records of one whole partition after another. */
   boolean isUnshuffled() {
     return phase == Feedback.SOURCE_PHASE && stage == 0;
   }
 
   @Override
-  public <K> KeyedStream<K, T> keyBy(Class<K> keyType, Function<? super T, ? extends K> key) {
+  public <K> KeyedFlow<K, T> keyBy(Class<K> keyType, Function<? super T, ? extends K> key) {
     Codec values = job.codecs.of(keyType);
     Codec keyCodec = job.semantics.hasSignedZeroKeys() ? values : KeyCodec.of(values);
     Codec codec = codec();

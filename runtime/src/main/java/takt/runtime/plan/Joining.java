@@ -127,8 +127,8 @@ final class Joining {
             onTimer,
             StateSpec.of(name, Long.class),
             Object.class);
-    Flow<R> pairs = new Flow<>(job, type, both.phase, both.stage, true);
-    Flow<Late> late = new Flow<>(job, Late.class, both.phase, both.stage, true);
+    Flow<R> pairs = both.next(type, true);
+    Flow<Late> late = both.next(Late.class, true);
     both.use(
         lane -> {
           Receiver toPairs = pairs.open(lane);
@@ -137,10 +137,9 @@ final class Joining {
         });
     job.atEnd(
         () -> {
-          require(
-              job.hasWatermarks,
-              "Join '%s' would keep its records for ever; call Stream.watermarks",
-              name);
+          String problem = "Join '%s' would keep its records for ever".formatted(name);
+          job.requireWatermarks(first.stream.input(), problem);
+          job.requireWatermarks(second.stream.input(), problem);
           late.outputWithOrigin(name + "-late");
         });
     return pairs;

@@ -77,7 +77,7 @@ record KeyedFlow<K, T>(
       return flatMap(
           state, type, (record, cell, out) -> out.emit(function.apply(record, cell, out)));
     }
-    Flow<R> next = new Flow<>(input.job, type, input.phase, input.stage + 1, input.repeats);
+    Flow<R> next = input.shuffled(type, false);
     var step = Flow.copy(KeyedMapStep.class);
     addStateful(state, (lane, cell) -> step.make(function, cell, lane.frame, next.open(lane)));
     return next;
@@ -93,7 +93,7 @@ record KeyedFlow<K, T>(
         collections.isEmpty(),
         "The scan '%s' cannot use lists or maps; they go with map, flatMap or process",
         state.name());
-    Flow<R> next = new Flow<>(input.job, type, input.phase, input.stage + 1, input.repeats);
+    Flow<R> next = input.shuffled(type, false);
     input.job.scans.add(new Scanning(this, state, tally, result, next));
     return next;
   }
@@ -105,7 +105,7 @@ record KeyedFlow<K, T>(
       Handler<K, T, S, R> handler = function::apply;
       return Processing.add(List.of(this), List.of(handler), null, state, type);
     }
-    Flow<R> next = new Flow<>(input.job, type, input.phase, input.stage + 1, true);
+    Flow<R> next = input.shuffled(type, true);
     var step = Flow.copy(KeyedFlatMapStep.class);
     var out = next.fanout();
     addStateful(state, (lane, cell) -> step.make(function, cell, out.apply(lane)));

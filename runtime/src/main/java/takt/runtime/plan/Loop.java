@@ -62,7 +62,7 @@ final class Loop<T, M> implements Iteration<T, M>, Feedback {
     this.modelCodec = modelCodec;
     firstIteration = Carries.carry(0, modelCodec, initial);
     require(firstIteration.length <= Program.MAX_CARRY_BYTES, "%s", tooLarge(firstIteration));
-    records = new Flow<>(job, input.type, PHASE, 0, input.repeats);
+    records = new Flow<>(job, input.type, PHASE, 0, input.repeats, input.trail);
     model = job.addSetting("model", Step::carry, step -> readModel(step.carry()));
     job.setFeedback(this);
     job.atEnd(() -> require(closing != null, "The iteration has no end; call Iteration.repeat"));

@@ -3,7 +3,6 @@ package takt.runtime.plan;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -21,6 +20,7 @@ import takt.runtime.exec.Feedback;
 import takt.runtime.exec.JobLane;
 import takt.runtime.exec.Operator;
 import takt.runtime.exec.Plan;
+import takt.runtime.input.InputSchema;
 import takt.runtime.rows.Output;
 
 /** A plan, as the engine sees it. */
@@ -60,17 +60,12 @@ final class PlannedProgram implements Program {
   private static String stageName(List<Operator> operators) {
     return operators.isEmpty()
         ? "source"
-        : operators.stream().map(Operator::name).collect(Collectors.joining(", "));
+        : operators.stream().map(Operator::name).distinct().collect(Collectors.joining(", "));
   }
 
   @Override
-  public Class<?> inputType() {
-    return plan.inputType();
-  }
-
-  @Override
-  public Set<String> optionalInputFields() {
-    return plan.optionalInputFields();
+  public List<InputSchema> inputs() {
+    return plan.inputs();
   }
 
   @Override
@@ -86,6 +81,11 @@ final class PlannedProgram implements Program {
   @Override
   public boolean iterates() {
     return plan.feedback().iterates();
+  }
+
+  @Override
+  public boolean replaysInPart() {
+    return !plan.looksUp();
   }
 
   @Override

@@ -61,7 +61,12 @@ final class Processing {
               streams.get(i).input().codec(),
               (Handler<Object, Object, Object, Object>) handlers.get(i)));
     }
-    Flow<R> next = new Flow<>(job, type, phase, stage, true);
+    SourceTrail trail =
+        streams.stream()
+            .map(each -> each.input().trail)
+            .reduce(SourceTrail::connectedWith)
+            .orElseThrow();
+    Flow<R> next = new Flow<>(job, type, phase, stage, true, trail);
     var out = next.fanout();
     var cells = new Template<>(StateCell.class, TypedCell.class, stateCodec);
     var loops = new Template<>(Operator.Task.class, ProcessLoop.class);
@@ -80,7 +85,7 @@ final class Processing {
                       inputs.get(0).edge(),
                       timerShapes,
                       keyCodec.type,
-                      job.hasWatermarks);
+                      job.timedSources != 0);
           StateCell cell = cells.make(store);
           KeyCollections collections = layouts.isEmpty() ? null : new KeyCollections(lane, layouts);
           if (collections != null) {

@@ -2,11 +2,13 @@ package takt.runtime.plan;
 
 import static takt.runtime.plan.Definition.require;
 
+import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 import takt.api.StateSpec;
 import takt.api.Windows;
 import takt.runtime.codec.Codec;
 import takt.runtime.codec.Shapes;
+import takt.runtime.input.PartitionSet;
 import takt.runtime.state.StoreShape;
 import takt.runtime.time.Fronts;
 import takt.runtime.time.TimeFeedback;
@@ -19,7 +21,10 @@ final class Watermarks {
   static <T> void declare(
       Flow<T> input, ToLongFunction<? super T> timeMs, long lagMs, long idleMs, Flow<T> next) {
     Definition job = input.job;
-    require(!job.hasWatermarks, "A job has one watermark; declare it before the stream is split");
+    long sources = input.trail.sources();
+    require(
+        (job.timedSources & sources) == 0,
+        "A source has one watermark; declare it before the stream is split");
     require(
         input.isUnshuffled(),
         "Watermarks follow the source's partitions; declare them before keyBy");
@@ -33,16 +38,22 @@ final class Watermarks {
         "A partition is to be idle after %d ms; give 1 to %d ms",
         idleMs,
         Windows.MAX_MS);
-    job.hasWatermarks = true;
+    job.timedSources |= sources;
     job.setFeedback(TimeFeedback.INSTANCE);
     Codec codec = job.codecs.of(Fronts.storedType(job.semantics));
+    int first = Long.numberOfTrailingZeros(sources);
+    String name = first == 0 ? "source/watermarks" : "source/watermarks-" + first;
     StoreShape shape =
         job.addOwnStore(
-            new StoreShape(
-                "source/watermarks", "partition", Shapes.describe(codec.type), StateSpec.NEVER));
+            new StoreShape(name, "partition", Shapes.describe(codec.type), StateSpec.NEVER));
+    IntPredicate covers =
+        partition -> (sources >> PartitionSet.sourceOf(partition, job.sourceCount()) & 1) != 0;
     Definition.Site site =
         job.addOperator(
-            input.phase, 0, "source", lane -> new Fronts(lane, shape, codec, lagMs, idleMs));
+            input.phase,
+            0,
+            "source",
+            lane -> new Fronts(lane, shape, codec, lagMs, idleMs, covers));
     var step = Flow.copy(TimeStep.class);
     input.use(lane -> step.make(timeMs, lane.frame, lane.task(site.index()), next.open(lane)));
   }

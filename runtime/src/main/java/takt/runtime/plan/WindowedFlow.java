@@ -70,8 +70,7 @@ final class WindowedFlow<K, T> implements WindowedStream<K, T> {
     kind = timeMs == null ? Timer.Kind.CLOCK : Timer.Kind.EVENT_TIME;
     takesStragglers =
         windows instanceof Windows.Sessions && timeMs != null && job.semantics != Semantics.V1;
-    int lateStage = takesStragglers ? input.stage + 1 : input.stage;
-    late = new Flow<>(job, input.type, input.phase, lateStage, input.repeats);
+    late = takesStragglers ? input.shuffled(input.type, false) : input.next(input.type, false);
     job.setFeedback(TimeFeedback.INSTANCE);
     job.atEnd(this::finish);
   }
@@ -81,7 +80,7 @@ final class WindowedFlow<K, T> implements WindowedStream<K, T> {
     require(aggregated, "Window '%s' gives nothing; call aggregate on it", name);
     ToLongFunction<? super T> time = timeMs;
     if (time != null) {
-      require(job.hasWatermarks, "Window '%s' would never close; call Stream.watermarks", name);
+      job.requireWatermarks(late, "Window '%s' would never close".formatted(name));
       Codec codec = late.codec();
       late.map(
               Late.class,

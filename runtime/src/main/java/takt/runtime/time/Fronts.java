@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Semantics;
 import takt.runtime.Remainder;
@@ -38,6 +39,7 @@ public final class Fronts implements Operator.Task {
   private final Codec codec;
   private final long lagMs;
   private final long idleMs;
+  private final IntPredicate covers;
   private final Words encoded = new Words();
   private long partition = -1;
   private @Nullable Follower follower;
@@ -46,8 +48,11 @@ public final class Fronts implements Operator.Task {
 
   /**
    * @param codec of {@link #storedType}
+   * @param covers the partitions of the sources whose records it is shown
    */
-  public Fronts(Stage stage, StoreShape shape, Codec codec, long lagMs, long idleMs) {
+  public Fronts(
+      Stage stage, StoreShape shape, Codec codec, long lagMs, long idleMs, IntPredicate covers) {
+    this.covers = covers;
     this.stage = stage;
     this.codec = codec;
     this.lagMs = lagMs;
@@ -86,15 +91,15 @@ public final class Fronts implements Operator.Task {
   private Follower openPartition(long next) {
     closePartition();
     partition = next;
-    follower = follow(seek(next));
+    follower = follow((int) next, seek(next));
     return follower;
   }
 
-  private Follower follow(Front front) {
+  private Follower follow(int number, Front front) {
     Step step = stage.frame.step();
     return stage.semantics() == Semantics.V1
         ? new FollowerV1(front, step, lagMs)
-        : new Follower(front, step, lagMs, stage.hasArrivalTimes);
+        : new Follower(front, step, lagMs, stage.hasArrivalTimes(number));
   }
 
   private Front seek(long number) {
@@ -123,12 +128,17 @@ public final class Fronts implements Operator.Task {
     tape.drain();
     closePartition();
     if (stage.semantics() != Semantics.V1) {
-      stage.partitionsWithInput.stream().forEach(this::hearDroppedRecords);
+      stage.partitionsWithInput.stream().filter(covers).forEach(this::hearDroppedRecords);
     }
     reach = Reach.NOTHING;
     nextBatch = Long.MAX_VALUE;
     Map<Integer, Remainder> unheard = new HashMap<>(stage.remainders());
-    Runnable include = () -> include(unheard.remove((int) fronts.key().next()));
+    unheard.keySet().removeIf(number -> !covers.test(number));
+    Runnable include =
+        () -> {
+          int number = (int) fronts.key().next();
+          include(number, unheard.remove(number));
+        };
     BitSet groups = stage.state().groups();
     for (int group = groups.nextSetBit(0); group >= 0; group = groups.nextSetBit(group + 1)) {
       fronts.forEach(group, include);
@@ -144,7 +154,7 @@ public final class Fronts implements Operator.Task {
     long waitedBatches = step.batch() - front.firstBatch();
     if (front.lastMs() == Front.UNKNOWN
         && waitedBatches / IDLE_TIMES_OF_DROPPED_RECORDS < step.batchesIn(idleMs)) {
-      follower = follow(front);
+      follower = follow(number, front);
       closePartition();
     }
   }
@@ -152,10 +162,10 @@ public final class Fronts implements Operator.Task {
   /**
    * @param remainder null in a replay
    */
-  private void include(@Nullable Remainder remainder) {
+  private void include(int number, @Nullable Remainder remainder) {
     Step step = stage.frame.step();
     Front front = read(requireNonNull(fronts.value()));
-    Follower now = follow(front);
+    Follower now = follow(number, front);
     now.followLeaps(step.batch(), front.heardBatch());
     long idleBatch = front.heardBatch() + step.batchesIn(idleMs);
     long patientBefore = front.firstBatch() + step.batchesIn(idleMs);

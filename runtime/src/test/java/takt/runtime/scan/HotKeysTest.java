@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import takt.runtime.Splitting;
+import takt.runtime.input.PartitionSet;
 
 class HotKeysTest {
   /** One sender's mistake costs the whole cluster a shuffle, so all of them are asked. */
@@ -26,7 +27,7 @@ class HotKeysTest {
     Splitting splitting =
         new Splitting(
             IntStream.range(0, lanes).toArray(),
-            lanes,
+            PartitionSet.of(lanes),
             Splitting.USUAL_RECORDS_PER_MS,
             new long[0]);
     SplittableRandom random = new SplittableRandom(1);

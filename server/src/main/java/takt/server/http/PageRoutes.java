@@ -72,6 +72,7 @@ final class PageRoutes {
     status.jobs().stream()
         .filter(job -> job.state().isActive())
         .flatMap(job -> Stream.of(job.source(), job.sink()))
+        .flatMap(label -> Arrays.stream(label.split("[ =]")))
         .filter(address -> address.startsWith(KAFKA))
         .flatMap(
             address -> Arrays.stream(address.substring(KAFKA.length()).split("/", 2)[0].split(",")))

@@ -3,12 +3,18 @@ package takt.server.ingest;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import takt.engine.job.Endpoint;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
 import takt.kafka.source.Inlet;
 
-/** How many records wait for one job, as last measured, and since taken in. Thread-safe. */
+/**
+ * How many records wait for one source of a job, as last measured, and since taken in. Thread-safe.
+ */
 final class Backlog {
+  /** Empty if the source has no name. */
+  final String source;
+
   final Inlet inlet;
 
   /** How many requests for the job are under way. */
@@ -23,9 +29,15 @@ final class Backlog {
   private volatile boolean over;
   private volatile JobRecord job;
 
-  Backlog(JobRecord job) throws IOException {
+  Backlog(JobRecord job, Endpoint.Member part) throws IOException {
+    source = part.name();
     this.job = job;
-    inlet = new Inlet(job.spec().source().pinned(), job.spec().name(), job.id());
+    inlet = new Inlet(part.pinned(), Endpoint.partName(job.spec().name(), source), job.id());
+  }
+
+  /** Tells this source from all others, for messages and tasks. */
+  String title() {
+    return "job '%s' (%d)".formatted(Endpoint.partName(job.spec().name(), source), job.id());
   }
 
   JobRecord job() {

@@ -15,6 +15,7 @@ import org.slf4j.LoggerFactory;
 import takt.engine.coordinator.Admin;
 import takt.engine.coordinator.Insight;
 import takt.engine.coordinator.NotLeaderException;
+import takt.engine.job.Endpoint;
 import takt.engine.job.JobRecord;
 import takt.kafka.KafkaAddress;
 import takt.platform.Daemons;
@@ -34,8 +35,10 @@ final class Backpressure implements AutoCloseable {
     void run() throws IOException;
   }
 
+  private record Key(long job, String source) {}
+
   private final Admin admin;
-  private final Map<Long, Backlog> backlogs = new ConcurrentHashMap<>();
+  private final Map<Key, Backlog> backlogs = new ConcurrentHashMap<>();
 
   /** What this leader last set on each cluster of brokers. */
   private final Map<String, Boolean> slowed = new ConcurrentHashMap<>();
@@ -53,16 +56,26 @@ final class Backpressure implements AutoCloseable {
   }
 
   /** Throws {@link NotLeaderException} on a standby, and {@link HttpError} if there is none. */
-  synchronized Backlog of(String name) throws IOException {
+  synchronized Backlog of(String name, String source) throws IOException {
     // Asked anew each time, since the name may just have passed to a job with another topic.
     JobRecord job =
         refresh().stream()
             .filter(each -> each.spec().name().equals(name))
             .findAny()
             .orElseThrow(() -> new HttpError(404, "the cluster has no job '" + name + "'"));
-    Backlog backlog = backlogs.get(job.id());
+    List<String> names = job.spec().source().parts().stream().map(Endpoint.Member::name).toList();
+    if (!names.contains(source)) {
+      throw new HttpError(
+          400,
+          names.size() == 1
+              ? "job '%s' has one source; leave out ?source".formatted(name)
+              : "job '%s' has the sources %s; name one with ?source=NAME".formatted(name, names));
+    }
+    Backlog backlog = backlogs.get(new Key(job.id(), source));
     if (backlog == null) {
-      throw new HttpError(409, "job '" + name + "' does not read Kafka, so it takes no input here");
+      String reader =
+          (source.isEmpty() ? "" : "source '" + source + "' of ") + "job '" + name + "'";
+      throw new HttpError(409, reader + " does not read Kafka, so it takes no input here");
     }
     return backlog;
   }
@@ -94,13 +107,16 @@ final class Backpressure implements AutoCloseable {
   private synchronized List<JobRecord> refresh() throws IOException {
     List<JobRecord> jobs =
         Answers.toQuestion(admin.insight()).jobs().stream().map(Insight.Job::record).toList();
-    Map<Long, Backlog> deleted = new HashMap<>(backlogs);
+    Map<Key, Backlog> deleted = new HashMap<>(backlogs);
     for (JobRecord job : jobs) {
-      Backlog known = deleted.remove(job.id());
-      if (known != null) {
-        known.update(job);
-      } else if (job.spec().source().scheme().equals(KafkaAddress.SCHEME)) {
-        backlogs.put(job.id(), new Backlog(job));
+      for (Endpoint.Member part : job.spec().source().parts()) {
+        Key key = new Key(job.id(), part.name());
+        Backlog known = deleted.remove(key);
+        if (known != null) {
+          known.update(job);
+        } else if (part.scheme().equals(KafkaAddress.SCHEME)) {
+          backlogs.put(key, new Backlog(job, part));
+        }
       }
     }
     backlogs.keySet().removeAll(deleted.keySet());
@@ -112,8 +128,7 @@ final class Backpressure implements AutoCloseable {
     Map<String, List<Backlog>> byCluster = new HashMap<>();
     for (Backlog backlog : backlogs.values()) {
       if (!backlog.hasEnded()) {
-        start(
-            "Measuring the backlog of job '" + backlog.job().spec().name() + "'", backlog::measure);
+        start("Measuring the backlog of " + backlog.title(), backlog::measure);
       }
       byCluster.computeIfAbsent(backlog.inlet.ownCluster(), id -> new ArrayList<>()).add(backlog);
     }
@@ -140,7 +155,7 @@ final class Backpressure implements AutoCloseable {
 
   private void forget(Backlog deleted) {
     start(
-        "Removing the consumer groups of deleted job " + deleted.job().id(),
+        "Removing the consumer groups of deleted " + deleted.title(),
         () -> {
           try (var inlet = deleted.inlet) {
             if (slowed.getOrDefault(inlet.ownCluster(), false)) {

@@ -43,7 +43,7 @@ public final class Ingest implements AutoCloseable {
   }
 
   public void addTo(Routes routes) {
-    routes.add("POST", "/v1/ingest/{name}", this::handle, "key");
+    routes.add("POST", "/v1/ingest/{name}", this::handle, "key", "source");
   }
 
   @Override
@@ -62,7 +62,7 @@ public final class Ingest implements AutoCloseable {
         throw new HttpError(415, "a compressed body is not taken; send it as it is");
       }
       Optional<String> key = idempotencyKey(request);
-      Backlog backlog = backlogOf(request.path("name"));
+      Backlog backlog = backlogOf(request.path("name"), request.query("source").orElse(""));
       try {
         if (backlog.requests.incrementAndGet() > MAX_REQUESTS_A_JOB) {
           throw notNow("more than " + MAX_REQUESTS_A_JOB + " requests for the job are under way");
@@ -77,9 +77,9 @@ public final class Ingest implements AutoCloseable {
   }
 
   /** To a sender of input, a status from 500 up would mean that it may be stored. */
-  private Backlog backlogOf(String job) {
+  private Backlog backlogOf(String job, String source) {
     try {
-      return backpressure.of(job);
+      return backpressure.of(job, source);
     } catch (HttpError e) {
       throw e.status() >= 500 ? notNow(String.valueOf(e.getMessage())) : e;
     } catch (IOException | UnavailableException e) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import takt.connectors.LocalPaths;
+import takt.engine.job.Endpoint;
 
 /** What can be said of a source's or a sink's address without asking its connector. */
 public final class Addresses {
@@ -38,6 +39,17 @@ public final class Addresses {
     // The options start at the last question mark, which must not be the folder's own.
     String options = question < 0 && path.contains("?") ? "?" : address.substring(end);
     return scheme + ":" + path + options;
+  }
+
+  static Endpoint.Member member(String name, String address, String pinned) {
+    return new Endpoint.Member(name, scheme(address), label(address), pinned);
+  }
+
+  /** Says which of several sources or sinks a connector has refused. */
+  static IllegalArgumentException naming(String kind, String name, IllegalArgumentException e) {
+    return name.isEmpty()
+        ? e
+        : new IllegalArgumentException("%s '%s': %s".formatted(kind, name, e.getMessage()), e);
   }
 
   private static boolean isInline(String address) {

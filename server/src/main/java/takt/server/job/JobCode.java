@@ -11,7 +11,6 @@ import java.util.function.Supplier;
 import takt.api.Job;
 import takt.api.connector.Semantics;
 import takt.api.connector.SinkContext;
-import takt.api.connector.SourceContext;
 import takt.runtime.ContextLoader;
 import takt.runtime.OutputSchema;
 import takt.runtime.Program;
@@ -57,11 +56,6 @@ record JobCode(Program program, ClassLoader classes, Semantics semantics) implem
     try (var unused = new ContextLoader(classes)) {
       return JarConnector.around(type, provider.get(), classes);
     }
-  }
-
-  SourceContext sourceContext(String jobName, long jobId, long intervalMs) {
-    return new SourceContext(
-        jobName, jobId, intervalMs, program.inputType(), program.optionalInputFields(), semantics);
   }
 
   SinkContext sinkContext(String jobName, long jobId) {

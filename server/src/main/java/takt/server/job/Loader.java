@@ -10,8 +10,6 @@ import takt.api.connector.ShardWriter;
 import takt.api.connector.Sink;
 import takt.api.connector.SinkContext;
 import takt.api.connector.SinkProvider;
-import takt.api.connector.SourceContext;
-import takt.api.connector.SourceProvider;
 import takt.connectors.Providers;
 import takt.engine.job.Endpoint;
 import takt.engine.job.Export;
@@ -33,11 +31,8 @@ public final class Loader implements JobLoader {
     try (JobCode code =
         JobCode.open(
             submission.code(), submission.jar(), submission.options(), Semantics.LATEST, scratch)) {
-      String address = submission.source();
-      SourceContext context =
-          code.sourceContext(submission.name(), jobId, submission.settings().intervalMs());
-      String pinned = sourceProvider(code, address).pin(address, context);
-      return new Pinned(endpoint(address, pinned), pinSink(code, jobId, submission));
+      return new Pinned(
+          new JobSources(code).pin(jobId, submission), pinSink(code, jobId, submission));
     }
   }
 
@@ -47,10 +42,7 @@ public final class Loader implements JobLoader {
         JobCode.open(
             spec.code().name(), jar, spec.code().options(), spec.code().semantics(), scratch);
     try {
-      SourceContext context =
-          code.sourceContext(spec.name(), spec.id(), spec.settings().intervalMs());
-      return new OpenJob(
-          code, sourceProvider(code, spec.source().scheme()).open(spec.source().pinned(), context));
+      return new OpenJob(code, new JobSources(code).open(spec));
     } catch (IOException | RuntimeException | Error e) {
       code.close();
       throw e;
@@ -105,10 +97,6 @@ public final class Loader implements JobLoader {
                   from.settled() ? "ends with" : "was taken as the job ran, after",
                   first - 1));
     }
-  }
-
-  private static SourceProvider sourceProvider(JobCode code, String address) {
-    return Providers.source(code.providers(SourceProvider.class), address);
   }
 
   private static Endpoint endpoint(String address, String pinned) {

@@ -3,6 +3,7 @@ package takt.server.rehearsal;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import takt.api.Context;
 import takt.api.Options;
 import takt.api.Pipeline;
@@ -65,11 +66,7 @@ final class PracticeJob implements JobLoader {
   public LoadedJob load(JobSpec spec, byte[] jar) throws IOException {
     SourceContext context =
         new SourceContext(
-            spec.name(),
-            spec.id(),
-            spec.settings().intervalMs(),
-            program.inputType(),
-            program.optionalInputFields());
+            spec.name(), spec.id(), spec.settings().intervalMs(), Sale.class, Set.of());
     return new Loaded(program, new SyntheticProvider().open(spec.source().pinned(), context));
   }
 

@@ -2,6 +2,7 @@ package takt.sim.check;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -11,6 +12,7 @@ import takt.engine.job.JobRecord;
 import takt.engine.job.Parameter;
 import takt.engine.log.Manifest;
 import takt.sim.cluster.SimJob;
+import takt.sim.input.Dealing;
 import takt.sim.input.SimLog;
 import takt.sim.input.Traffic;
 import takt.sim.workload.Row;
@@ -22,12 +24,14 @@ final class Oracle {
   private final SimLog log;
   private final Traffic traffic;
   private final Workload.PlainLoop loop;
+  private final Dealing dealing;
   private final long[] offsets;
   private long iterations;
 
   Oracle(SimJob job) {
     log = job.log();
     traffic = log.traffic();
+    dealing = new Dealing(job.workload().decoders().size());
     loop = job.workload().newLoop(job.settings().intervalMs());
     offsets = new long[traffic.partitions()];
   }
@@ -66,7 +70,7 @@ final class Oracle {
   }
 
   private Workload.Left left(Position cut, long batch, JobRecord job) {
-    long due = Math.max(batch + 1, traffic.batchOf(cut.partition(), cut.offset()));
+    long due = Math.max(batch + 1, traffic.batchOf(dealing.inLog(cut.partition()), cut.offset()));
     if (due == Cut.ENDED) {
       return log.kind() == SimLog.Kind.LIVE ? Workload.Left.WHATEVER_COMES : Workload.Left.NOTHING;
     }
@@ -87,7 +91,7 @@ final class Oracle {
   private List<Workload.Input> take(Manifest manifest) {
     long[] ends = offsets.clone();
     for (Position cut : manifest.cuts()) {
-      ends[cut.partition()] = cut.offset();
+      ends[dealing.inLog(cut.partition())] = cut.offset();
     }
     List<Workload.Input> records = new ArrayList<>();
     for (int partition = 0; partition < ends.length; partition++) {
@@ -99,9 +103,11 @@ final class Oracle {
               && (leavesNothingDue || log.kind() == SimLog.Kind.LIVE),
           () -> "its cuts " + Arrays.toString(ends) + " cannot follow " + Arrays.toString(offsets));
       for (long offset = offsets[partition]; offset < end; offset++) {
-        records.add(new Workload.Input(partition, offset, log.record(partition, offset)));
+        records.add(
+            new Workload.Input(dealing.inJob(partition), offset, log.record(partition, offset)));
       }
     }
+    records.sort(Comparator.comparingInt(Workload.Input::partition));
     System.arraycopy(ends, 0, offsets, 0, ends.length);
     return records;
   }

@@ -74,6 +74,6 @@ public final class SimLoader implements JobLoader {
     }
     Simulation.spend(LOAD_NANOS);
     Program program = compile(job);
-    return new Loaded(wrapper.apply(program), job.log().open(job.workload()::decode));
+    return new Loaded(wrapper.apply(program), job.log().open(job.workload().decoders()));
   }
 }

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.LongFunction;
 import takt.api.connector.Source;
+import takt.runtime.input.CombinedSource;
 import takt.sim.world.SimMachine;
 import takt.sim.world.Simulation;
 
@@ -155,12 +156,21 @@ public final class SimLog {
     misled.add(machine);
   }
 
-  /** What one process reads the log with. The function throws for a record it cannot decode. */
-  public Source open(LongFunction<? extends Record> decode) throws IOException {
+  /**
+   * What one process reads the log with.
+   *
+   * @param decoders one for each of the job's sources; it throws for a record it cannot decode
+   */
+  public Source open(List<LongFunction<Record>> decoders) throws IOException {
     if (flaky && sim.newRandom().nextBoolean()) {
       throw new IOException("the log is out of reach");
     }
-    return new SimSource(this, decode);
+    List<CombinedSource.Member> members = new ArrayList<>();
+    for (LongFunction<Record> decode : decoders) {
+      Source source = new SimSource(this, decode, new Dealing(decoders.size()), members.size());
+      members.add(new CombinedSource.Member("s" + members.size(), source));
+    }
+    return CombinedSource.of(members);
   }
 
   /** Whether the running task's machine is cut off. */

@@ -15,11 +15,14 @@ import takt.api.connector.Source;
 import takt.api.connector.SourceReader;
 import takt.sim.world.Simulation;
 
-/** Reads a {@link SimLog}, and holds the engine to the contract of a source. */
-record SimSource(SimLog log, LongFunction<? extends Record> decode) implements Source {
+/**
+ * Reads one source's share of a {@link SimLog}, and holds the engine to the contract of a source.
+ */
+record SimSource(SimLog log, LongFunction<? extends Record> decode, Dealing dealing, int index)
+    implements Source {
   @Override
   public int partitions() {
-    return log.partitions();
+    return dealing.count(index, log.partitions());
   }
 
   @Override
@@ -65,23 +68,31 @@ record SimSource(SimLog log, LongFunction<? extends Record> decode) implements S
 
   @Override
   public SourceReader open(List<Position> from, ReaderContext context) {
-    return log.kind() == SimLog.Kind.LIVE ? new LiveReader(log, context) : new Reader(log, context);
+    return log.kind() == SimLog.Kind.LIVE
+        ? new LiveReader(this, context)
+        : new Reader(this, context);
   }
 
   /** The mark is redundant, so that a position which the engine made up or mixed up shows. */
-  private static Position position(int partition, long offset) {
-    return new Position(partition, offset, 31 * offset + partition + 1);
+  private Position position(int partition, long offset) {
+    return new Position(partition, offset, 31 * offset + inLog(partition) + 1);
+  }
+
+  private int inLog(int partition) {
+    return dealing.inLog(index, partition);
   }
 
   /** Cuts each record into the batch in which it is due. */
   private static class Reader implements SourceReader {
     final SimLog log;
     final ReaderContext context;
+    private final SimSource source;
     private long lastBatch = -1;
     private boolean closed;
 
-    Reader(SimLog log, ReaderContext context) {
-      this.log = log;
+    Reader(SimSource source, ReaderContext context) {
+      this.source = source;
+      log = source.log();
       this.context = context;
     }
 
@@ -111,7 +122,7 @@ record SimSource(SimLog log, LongFunction<? extends Record> decode) implements S
     public Cut read(long batch, Position from, RecordSink into) throws IOException {
       require(batch >= lastBatch, "batch " + batch + " was read after batch " + lastBatch);
       lastBatch = batch;
-      int partition = from.partition();
+      int partition = source.inLog(from.partition());
       long end = from.offset();
       long late = 0;
       for (long most = limit(); most > 0 && log.traffic.batchOf(partition, end) <= batch; most--) {
@@ -119,13 +130,13 @@ record SimSource(SimLog log, LongFunction<? extends Record> decode) implements S
       }
       hand(from, end, into);
       long next = Math.max(batch + 1, promise(log.traffic.batchOf(partition, end)));
-      return new Cut(position(partition, end), next, late);
+      return new Cut(source.position(from.partition(), end), next, late);
     }
 
     @Override
     public void reread(Position from, Position to, RecordSink into) throws IOException {
       require(lastBatch < 0, "a past cut was read after a new one");
-      require(to.equals(position(from.partition(), to.offset())), to + " was never cut");
+      require(to.equals(source.position(from.partition(), to.offset())), to + " was never cut");
       hand(from, to.offset(), into);
     }
 
@@ -149,10 +160,11 @@ record SimSource(SimLog log, LongFunction<? extends Record> decode) implements S
         throw new IOException("the log is out of reach");
       }
       require(!closed, "a closed reader was used");
-      require(from.equals(position(from.partition(), from.offset())), from + " was never cut");
+      require(
+          from.equals(source.position(from.partition(), from.offset())), from + " was never cut");
       ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES);
       for (long offset = from.offset(); offset < end; offset++) {
-        bytes.putLong(0, log.record(from.partition(), offset));
+        bytes.putLong(0, log.record(source.inLog(from.partition()), offset));
         into.accept(offset, bytes.array(), 0, Long.BYTES);
       }
       Simulation.spend(log.costNanos(end - from.offset()));
@@ -171,8 +183,8 @@ record SimSource(SimLog log, LongFunction<? extends Record> decode) implements S
     private long askedBatch = -1;
     private boolean fetching;
 
-    LiveReader(SimLog log, ReaderContext context) {
-      super(log, context);
+    LiveReader(SimSource source, ReaderContext context) {
+      super(source, context);
       random = log.sim.newRandom();
     }
 

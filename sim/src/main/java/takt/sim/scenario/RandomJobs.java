@@ -10,6 +10,7 @@ import takt.engine.job.Settings;
 import takt.sim.cluster.SimJob;
 import takt.sim.input.SimLog;
 import takt.sim.input.Traffic;
+import takt.sim.workload.Enriched;
 import takt.sim.workload.Fraud;
 import takt.sim.workload.Refit;
 import takt.sim.workload.Tallies;
@@ -48,6 +49,9 @@ final class RandomJobs {
           case 3 -> new Tallies(Pick.of(random, 3, 30));
           default -> new Words(Pick.of(random, 30L, 3_000L), Pick.of(random, 300L, 5_000L));
         };
+    if (sim.seed() % 10 == 3) {
+      workload = new Enriched(Pick.of(random, 5L, 300L), Pick.of(random, 0L, 0L, 300L, 2_000L));
+    }
     long intervalMs = intervalMs(workload);
     // With no plan ahead, a batch must get all the way to the coordinator within its interval.
     boolean oneByOne = intervalMs >= (sluggish ? 500 : 20);
@@ -74,11 +78,11 @@ final class RandomJobs {
   private long intervalMs(Workload workload) {
     if (sluggish) {
       // A batch that waits for the watermark of the one before cannot overlap with it.
-      return workload instanceof Timed
+      return workload.hasWatermarks()
           ? 500
           : large ? 100 : Pick.of(random, 100L, 100L, 250L, 1_000L);
     }
-    if (workers <= 3 && !(workload instanceof Timed) && random.nextInt(40) == 0) {
+    if (workers <= 3 && !workload.hasWatermarks() && random.nextInt(40) == 0) {
       return MARATHON_MS;
     }
     return large ? 100 : Pick.of(random, 20L, 100L, 100L, 100L, 100L, 250L, 250L, 1_000L);
@@ -90,11 +94,12 @@ final class RandomJobs {
     SimLog.Kind kind = loads ? UNPACED : Pick.of(random, UNPACED, PACED, PACED, LIVE, LIVE);
     int batches =
         loads ? 10 : (int) Math.min(marathon ? 5_000 : 300, (stormMs + 1_000) / intervalMs);
-    int partitions = (int) Pick.scaled(random, 1, 4L * workers);
+    int partitions =
+        (int) Pick.scaled(random, 1, 4L * workers) + 2 * (workload.decoders().size() - 1);
     int records = (int) Pick.scaled(random, 1, large ? 2L * workers : marathon ? 2 : 30);
     Traffic busy = Traffic.uneven(random, partitions, batches, records);
     // Timers fire all through a pause, so many pauses would be a backlog of real work.
-    int span = workload instanceof Timed && kind == LIVE ? 40 : Pick.of(random, 3, 40);
+    int span = workload.hasWatermarks() && kind == LIVE ? 40 : Pick.of(random, 3, 40);
     Traffic traffic =
         kind != PACED && random.nextInt(3) == 0
             ? busy.withPauses(span, Pick.of(random, 300, 1_000_000))

@@ -136,6 +136,11 @@ public record Timed(long keys, long idleMs) implements Workload, Job {
   }
 
   @Override
+  public boolean hasWatermarks() {
+    return true;
+  }
+
+  @Override
   public PlainLoop newLoop(long intervalMs) {
     return new TimedLoop(this, intervalMs);
   }

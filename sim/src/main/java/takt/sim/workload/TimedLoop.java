@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongFunction;
 import takt.sim.workload.PlainAlarms.Made;
 import takt.sim.workload.Timed.Item;
 import takt.sim.workload.Workload.Input;
@@ -42,18 +43,35 @@ final class TimedLoop implements Workload.PlainLoop {
     watermark = new PlainWatermark(Timed.LAG_MS, job.idleMs(), intervalMs);
   }
 
-  private static long chain(List<Item> items) {
+  static Row lateRow(String window, long batch, long partition, long offset, Item item) {
+    String json =
+        "{\"key\":"
+            + item.key()
+            + ",\"time_ms\":"
+            + item.timeMs()
+            + ",\"value\":"
+            + item.value()
+            + "}";
+    return Row.of(window + "-late", batch, partition, offset, item.timeMs(), json);
+  }
+
+  /** Runs the batches that were leapt over, from the first up to the end. */
+  static void requireNoRows(long first, long end, LongFunction<List<Row>> runEmpty) {
+    for (long leapt = first; leapt < Math.min(end, first + SETTLING_BATCHES); leapt++) {
+      List<Row> missed = runEmpty.apply(leapt);
+      if (!missed.isEmpty()) {
+        throw new AssertionError("batch " + leapt + " was leapt over, and should give " + missed);
+      }
+    }
+  }
+
+  static long chain(List<Item> items) {
     return items.stream().mapToLong(Item::value).reduce(0, (hash, value) -> hash * 31 + value);
   }
 
   @Override
   public List<Row> run(long batch, List<Input> records, Map<String, String> parameters) {
-    for (long leapt = nextBatch; leapt < Math.min(batch, nextBatch + SETTLING_BATCHES); leapt++) {
-      List<Row> missed = new Batch(leapt).run(List.of());
-      if (!missed.isEmpty()) {
-        throw new AssertionError("batch " + leapt + " was leapt over, and should give " + missed);
-      }
-    }
+    requireNoRows(nextBatch, batch, leapt -> new Batch(leapt).run(List.of()));
     nextBatch = batch + 1;
     watermark.left = leftAfterNext;
     return new Batch(batch).run(records);
@@ -169,17 +187,7 @@ final class TimedLoop implements Workload.PlainLoop {
     }
 
     private void late(String window, Made input) {
-      Item item = input.item();
-      String json =
-          "{\"key\":"
-              + item.key()
-              + ",\"time_ms\":"
-              + item.timeMs()
-              + ",\"value\":"
-              + item.value()
-              + "}";
-      rows.add(
-          Row.of(window + "-late", batch, input.partition(), input.offset(), item.timeMs(), json));
+      rows.add(lateRow(window, batch, input.partition(), input.offset(), input.item()));
     }
 
     private void closeSessions(long key, List<Long> times) {

@@ -3,6 +3,7 @@ package takt.sim.workload;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 import takt.api.Job;
 
@@ -16,6 +17,16 @@ public interface Workload {
 
   /** Makes an input value of a log's record, or throws if that is one that cannot be decoded. */
   Record decode(long bits);
+
+  /** One for each of the job's sources. */
+  default List<LongFunction<Record>> decoders() {
+    return List.of(this::decode);
+  }
+
+  /** Whether each batch waits for the watermark of the one before. */
+  default boolean hasWatermarks() {
+    return false;
+  }
 
   /** A name and a JSON value that an operator might set, if the job has a parameter. */
   default Optional<Map.Entry<String, String>> someParameter(RandomGenerator random) {

@@ -1,0 +1,114 @@
+package takt.runtime.broadcast;
+
+import java.nio.LongBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import takt.api.BroadcastTable;
+import takt.runtime.codec.Words;
+import takt.runtime.exec.Operator;
+import takt.runtime.exec.Stage;
+import takt.runtime.shuffle.Arrivals;
+import takt.runtime.shuffle.Edge;
+import takt.runtime.shuffle.Envelope;
+
+/**
+ * A lane's copy of a table, for one stage. Each stage has its own, since a lane's stages may stand
+ * at different batches. It runs before the operators that read it.
+ */
+public final class TableCopy implements Operator.Task, BroadcastTable.Rows<Object, Object> {
+  private static final TableChange[] CHANGES = TableChange.values();
+
+  private record Row(Object value, int words) {}
+
+  private final Stage stage;
+  private final TableShape table;
+  private final Edge edge;
+
+  /** By the key's words. */
+  private final Map<LongBuffer, Row> rows = new HashMap<>();
+
+  private final Words sought = new Words();
+  private @Nullable List<Object> sorted;
+  private @Nullable LaneAddresses served;
+  private long wholeGroups;
+  private long sizeWords;
+
+  public TableCopy(Stage stage, TableShape table, Edge edge) {
+    this.stage = stage;
+    this.table = table;
+    this.edge = edge;
+  }
+
+  @Override
+  public void run(Arrivals arrivals) {
+    if (!stage.addresses().equals(served)) {
+      served = stage.addresses();
+      rows.clear();
+      sorted = null;
+      wholeGroups = 0;
+      sizeWords = 0;
+    }
+    while (arrivals.next()) {
+      sorted = null;
+      for (int i = 0; i < arrivals.count(); i++) {
+        take(arrivals.words(), arrivals.start(i));
+      }
+    }
+    table.requireSmall(sizeWords);
+  }
+
+  private void take(long[] words, int start) {
+    long header = words[start + 1];
+    int changeAt = edge.keyAt(start, header) + 1;
+    int keyAt = changeAt + 2;
+    int rowAt = keyAt + (int) words[changeAt + 1];
+    int end = start + Envelope.words(header);
+    TableChange change = CHANGES[(int) words[changeAt]];
+    if (change == TableChange.WHOLE_GROUPS) {
+      wholeGroups += words[keyAt];
+      return;
+    }
+    LongBuffer key = LongBuffer.wrap(Arrays.copyOfRange(words, keyAt, rowAt));
+    Row old = rows.remove(key);
+    sizeWords -= old == null ? 0 : old.words();
+    if (change == TableChange.ROW) {
+      rows.put(key, new Row(table.row().read(new Words(words, rowAt, end)), end - keyAt));
+      sizeWords += end - keyAt;
+    }
+  }
+
+  /** Throws unless every key group has sent its rows. Batches without records need none. */
+  void requireWhole() {
+    if (wholeGroups != stage.state().keyGroups()) {
+      throw new IllegalStateException(
+          "A copy of table '%s' has the rows of %d key groups, not %d"
+              .formatted(table.store().name(), wholeGroups, stage.state().keyGroups()));
+    }
+  }
+
+  @Override
+  public @Nullable Object get(@Nullable Object key) {
+    if (key == null) {
+      return null;
+    }
+    sought.clear();
+    table.key().write(key, sought);
+    Row row = rows.get(LongBuffer.wrap(sought.array, 0, sought.size));
+    return row == null ? null : row.value();
+  }
+
+  @Override
+  public List<Object> all() {
+    if (sorted == null) {
+      sorted =
+          rows.entrySet().stream()
+              .sorted(Map.Entry.comparingByKey())
+              .map(entry -> entry.getValue().value())
+              .toList();
+    }
+    return sorted;
+  }
+}

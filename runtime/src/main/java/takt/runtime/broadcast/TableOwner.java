@@ -1,0 +1,117 @@
+package takt.runtime.broadcast;
+
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import takt.runtime.codec.Codec;
+import takt.runtime.codec.Hashes;
+import takt.runtime.codec.Words;
+import takt.runtime.exec.Operator;
+import takt.runtime.exec.Sender;
+import takt.runtime.exec.Stage;
+import takt.runtime.shuffle.Arrivals;
+import takt.runtime.shuffle.Edge;
+import takt.runtime.shuffle.Envelope;
+import takt.runtime.state.StoreCursor;
+
+/** Keeps the rows of a lane's key groups, and sends their changes to every lane's copies. */
+public final class TableOwner implements Operator.Task {
+  private final Stage stage;
+  private final TableShape table;
+  private final Edge edge;
+  private final Predicate<Object> removes;
+  private final StoreCursor rows;
+  private final List<Sender> toCopies;
+  private @Nullable LaneAddresses served;
+  private long sent;
+  private long sentWords;
+
+  /**
+   * @param copies an edge to each stage that reads the table
+   */
+  public TableOwner(
+      Stage stage, TableShape table, Edge edge, Predicate<Object> removes, List<Edge> copies) {
+    this.stage = stage;
+    this.table = table;
+    this.edge = edge;
+    this.removes = removes;
+    rows = StoreCursor.byKey(stage.state(), table.store(), table.key().type, table.row().type);
+    toCopies =
+        copies.stream()
+            .map(to -> new Sender(stage, to, stage.undigestedOutbox(to.stage())))
+            .toList();
+  }
+
+  @Override
+  public void run(Arrivals arrivals) {
+    rows.begin(stage.frame.step());
+    while (arrivals.next()) {
+      for (int i = 0; i < arrivals.count(); i++) {
+        take(arrivals.words(), arrivals.start(i));
+      }
+    }
+    stage.addWork(rows.digest());
+    sent = 0;
+    sentWords = 0;
+    if (stage.addresses().equals(served)) {
+      rows.forEachChanged(this::sendRow);
+    } else {
+      served = stage.addresses();
+      stage.state().groups().stream().forEach(group -> rows.forEach(group, this::sendRow));
+      long[] groups = {stage.state().groups().cardinality()};
+      send(TableChange.WHOLE_GROUPS, new Words(groups, 0, 1), null);
+    }
+  }
+
+  private void take(long[] words, int start) {
+    long header = words[start + 1];
+    int keyAt = edge.keyAt(start, header);
+    int rowAt = keyAt + edge.keyWords(words, keyAt);
+    int end = start + Envelope.words(header);
+    Codec codec = table.row();
+    stage.admit(Hashes.ofKey(words, keyAt, rowAt - keyAt));
+    stage.frame.enter(words, start);
+    boolean removed;
+    try {
+      removed = removes.test(codec.read(new Words(words, rowAt, end)));
+    } catch (Throwable failure) {
+      stage.reject(failure, codec.type, new Words(words, rowAt, end));
+      return;
+    }
+    rows.seek(new Words(words, keyAt, rowAt));
+    if (removed) {
+      rows.clear();
+    } else {
+      rows.set(new Words(words, rowAt, end));
+    }
+  }
+
+  private void sendRow() {
+    Words key = rows.key();
+    Words row = rows.value();
+    if (row != null) {
+      // A table that is far too large must fail before it is multiplied by the lanes.
+      sentWords += key.size - key.at + row.size - row.at;
+      table.requireSmall(sentWords);
+    }
+    send(row == null ? TableChange.REMOVAL : TableChange.ROW, key, row);
+  }
+
+  private void send(TableChange change, Words key, @Nullable Words row) {
+    stage.frame.enter(0, sent++);
+    for (Sender sender : toCopies) {
+      for (long address : stage.addresses().all()) {
+        Words out = sender.begin();
+        out.add(address);
+        out.add(change.ordinal());
+        out.add((long) key.size - key.at);
+        out.add(key.array, key.at, key.size - key.at);
+        if (row != null) {
+          out.add(row.array, row.at, row.size - row.at);
+        }
+        sender.end(out);
+      }
+    }
+    stage.drainFullTapes();
+  }
+}

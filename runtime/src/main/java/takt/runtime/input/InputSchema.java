@@ -1,0 +1,12 @@
+package takt.runtime.input;
+
+import java.util.Set;
+
+/**
+ * One of the sources that a job declares.
+ *
+ * @param name empty if it has none
+ * @param type the record class that its input is decoded to
+ * @param optionalFields the fields of that class that the input may lack
+ */
+public record InputSchema(String name, Class<?> type, Set<String> optionalFields) {}

@@ -1,0 +1,133 @@
+package takt.server.job;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import takt.api.connector.Source;
+import takt.api.connector.SourceContext;
+import takt.api.connector.SourceProvider;
+import takt.connectors.Providers;
+import takt.engine.job.Endpoint;
+import takt.engine.job.JobSpec;
+import takt.engine.job.Submission;
+import takt.runtime.input.CombinedSource;
+import takt.runtime.input.EachPart;
+import takt.runtime.input.InputSchema;
+
+/**
+ * Matches the sources that a job declares with their addresses. A job's only source is stored
+ * without its name, so that the name may change.
+ */
+final class JobSources {
+  private final JobCode code;
+  private final List<InputSchema> inputs;
+
+  JobSources(JobCode code) {
+    this.code = code;
+    inputs = code.program().inputs();
+  }
+
+  Endpoint pin(long jobId, Submission submission) throws IOException {
+    List<String> addresses = addresses(submission);
+    List<Endpoint.Member> parts = new ArrayList<>();
+    for (int index = 0; index < inputs.size(); index++) {
+      String name = storedNames().get(index);
+      String address = addresses.get(index);
+      SourceContext context =
+          context(index, submission.name(), jobId, submission.settings().intervalMs());
+      try {
+        parts.add(Addresses.member(name, address, provider(address).pin(address, context)));
+      } catch (IllegalArgumentException e) {
+        throw Addresses.naming("source", name, e);
+      }
+    }
+    return Endpoint.of(parts);
+  }
+
+  Source open(JobSpec spec) throws IOException {
+    List<Endpoint.Member> parts = spec.source().parts();
+    List<String> pinnedNames = parts.stream().map(Endpoint.Member::name).toList();
+    if (!pinnedNames.equals(storedNames())) {
+      throw new IllegalArgumentException(
+          ("the code declares %s, and the job was submitted with %s; keep them and their order, or"
+                  + " stop and export the job, and submit the new code with --from to add sources")
+              .formatted(described(storedNames()), described(pinnedNames)));
+    }
+    List<CombinedSource.Member> members = new ArrayList<>();
+    try {
+      for (Endpoint.Member part : parts) {
+        SourceContext context =
+            context(members.size(), spec.name(), spec.id(), spec.settings().intervalMs());
+        members.add(
+            new CombinedSource.Member(
+                part.name(), provider(part.scheme()).open(part.pinned(), context)));
+      }
+      return CombinedSource.of(members);
+    } catch (IOException | RuntimeException | Error e) {
+      EachPart.run(members, member -> member.source().close());
+      throw e;
+    }
+  }
+
+  /** One for each input. Nothing is pinned unless all are there. */
+  private List<String> addresses(Submission submission) {
+    List<String> names = inputs.stream().map(InputSchema::name).toList();
+    Map<String, String> given = new TreeMap<>(submission.sources());
+    if (!submission.source().isEmpty()) {
+      String name = names.size() == 1 ? names.get(0) : "";
+      if (given.put(name, submission.source()) != null) {
+        throw new IllegalArgumentException("the job's source is given two addresses; give one");
+      }
+    }
+    for (String name : given.keySet()) {
+      if (!names.contains(name)) {
+        throw new IllegalArgumentException(
+            "the job has no source %s; give %s"
+                .formatted(name.isEmpty() ? "without a name" : "'" + name + "'", flags(names)));
+      }
+    }
+    List<String> missing = names.stream().filter(name -> !given.containsKey(name)).toList();
+    if (!missing.isEmpty()) {
+      throw new IllegalArgumentException(
+          "a source of the job has no address; add " + flags(missing));
+    }
+    return names.stream().map(name -> requireNonNull(given.get(name))).toList();
+  }
+
+  private List<String> storedNames() {
+    return inputs.size() == 1 ? List.of("") : inputs.stream().map(InputSchema::name).toList();
+  }
+
+  private SourceContext context(int index, String jobName, long jobId, long intervalMs) {
+    InputSchema input = inputs.get(index);
+    return new SourceContext(
+        Endpoint.partName(jobName, storedNames().get(index)),
+        jobId,
+        intervalMs,
+        input.type(),
+        input.optionalFields(),
+        code.semantics());
+  }
+
+  private SourceProvider provider(String address) {
+    return Providers.source(code.providers(SourceProvider.class), address);
+  }
+
+  private static String flags(List<String> names) {
+    return String.join(
+        " ",
+        names.stream()
+            .map(name -> "--source " + (name.isEmpty() ? "" : name + "=") + "ADDRESS")
+            .toList());
+  }
+
+  private static String described(List<String> names) {
+    return names.size() == 1
+        ? "one source"
+        : "the sources " + names.stream().map(name -> name.isEmpty() ? "(no name)" : name).toList();
+  }
+}
