@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
 final class Forest {
   private static final Pattern SPLIT =
       Pattern.compile("(\\d+):\\[f(\\d+)<([^\\]]+)] yes=(\\d+),no=(\\d+),.*");
-  private static final Pattern LEAF = Pattern.compile("(\\d+):leaf=([^,]+).*");
+  private static final Pattern LEAF = Pattern.compile("(\\d+):leaf=([^,]+)(?:,cover=.*)?");
 
   /**
    * A node is four numbers: its feature or -1 for a leaf, the bits of its threshold or value, and
@@ -36,13 +36,18 @@ final class Forest {
   Forest(byte[] dump, int features) {
     List<int[]> nodes = new ArrayList<>();
     int number = 0;
+    String text = new String(dump, UTF_8).replaceFirst("^\uFEFF", "");
     for (String line :
-        (Iterable<String>) new String(dump, UTF_8).lines().map(String::strip)::iterator) {
+        (Iterable<String>) text.lines().map(String::strip)::iterator) {
       number++;
       if (line.startsWith("booster[")) {
         addTree(nodes);
       } else if (!line.isEmpty()) {
-        nodes.add(node(line, number, features));
+        try {
+          nodes.add(node(line, number, features));
+        } catch (NumberFormatException e) {
+          throw new IllegalArgumentException("line " + number + " has a bad number", e);
+        }
       }
     }
     addTree(nodes);
@@ -68,7 +73,7 @@ final class Forest {
       return new int[] {Integer.parseInt(leaf.group(1)), -1, bits(leaf.group(2)), 0, 0};
     }
     throw new IllegalArgumentException(
-        "line %d is no node of XGBoost's text dump with the features f0 to f%d"
+        "line %d is no node of XGBoost's text dump, in UTF-8, with the features f0 to f%d"
             .formatted(number, features - 1));
   }
 
@@ -95,7 +100,11 @@ final class Forest {
         }
         tree[NODE * i + 2 + child] = start;
       }
-      starts.put(node[0], NODE * i);
+      if (starts.put(node[0], NODE * i) != null) {
+        throw new IllegalArgumentException(
+            "tree %d has its node %d twice; each tree must start with a line booster[N]:"
+                .formatted(trees.size(), node[0]));
+      }
     }
     trees.add(tree);
     nodes.clear();

@@ -32,4 +32,14 @@ class ForestTest {
     assertThatThrownBy(() -> new Forest(DUMP.replace("6:leaf=2", "").getBytes(UTF_8), 2))
         .hasMessage("tree 0 lacks its node 6");
   }
+
+  @Test
+  void aDumpThatWasSavedAgainGivesTheSameOrIsRefused() {
+    byte[] windows = ("\uFEFF" + DUMP.replace("\n", "\r\n")).getBytes(UTF_8);
+    assertThat(new Forest(windows, 2).margins(new float[][] {{0, 2}})).containsExactly(0.75f);
+    assertThatThrownBy(() -> new Forest(DUMP.replace("=0.5", "=0,5").getBytes(UTF_8), 2))
+        .hasMessageContaining("line 8");
+    assertThatThrownBy(() -> new Forest(DUMP.replace("booster[1]:", "").getBytes(UTF_8), 2))
+        .hasMessageContaining("node 0 twice");
+  }
 }

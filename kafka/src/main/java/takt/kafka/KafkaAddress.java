@@ -35,8 +35,6 @@ public record KafkaAddress(String bootstrap, String topic, Map<String, String> o
       Pattern.compile("kafka://(" + BROKER + "(?:," + BROKER + ")*+)/([^?]*)(?:\\?(.*))?");
   private static final Pattern TOPIC = Pattern.compile("[a-zA-Z0-9._-]{1,249}");
 
-  private static final Pattern SETTING = Pattern.compile("[\\w.-]+");
-
   /** The client settings that the guarantees rest on, with the values that a file may repeat. */
   private static final Map<String, List<String>> FIXED =
       Map.ofEntries(
@@ -122,26 +120,7 @@ public record KafkaAddress(String bootstrap, String topic, Map<String, String> o
     Map<String, String> settings = new TreeMap<>();
     String file = options.get("config");
     if (file != null) {
-      Properties loaded = new Properties();
-      try (Reader in = Files.newBufferedReader(Path.of(file))) {
-        loaded.load(in);
-      } catch (CharacterCodingException e) {
-        throw new IllegalArgumentException("config=" + file + " is not UTF-8; save it as that", e);
-      } catch (IOException e) {
-        throw new IllegalArgumentException(
-            "cannot read config=%s (%s); for a job, give a path on the coordinators' machines"
-                .formatted(file, e.getClass().getSimpleName()),
-            e);
-      }
-      // Kafka passes over a name that it does not know, and would then connect without TLS or a
-      // login.
-      if (!loaded.stringPropertyNames().stream().allMatch(SETTING.asMatchPredicate())) {
-        throw new IllegalArgumentException(
-            "config="
-                + file
-                + " has a setting whose name is not plain ASCII letters, digits, dots, dashes and underscores; save it as UTF-8 without a byte order mark, with one NAME=VALUE a line");
-      }
-      loaded.stringPropertyNames().forEach(name -> settings.put(name, loaded.getProperty(name)));
+      settings.putAll(new ClientSettingsFile(file).read());
     }
     refuseOverridden(settings);
     options.forEach(

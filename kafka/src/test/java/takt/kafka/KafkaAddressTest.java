@@ -1,5 +1,6 @@
 package takt.kafka;
 
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -26,9 +27,18 @@ class KafkaAddressTest {
   @Test
   void noSettingIsLostToTheWayItsFileWasSaved() throws IOException {
     assertThat(read(SETTINGS.getBytes(UTF_8)).settings()).containsEntry("security.protocol", "SSL");
-    assertThatThrownBy(() -> read(("\uFEFF" + SETTINGS).getBytes(UTF_8)))
-        .hasMessageContaining("byte order mark")
-        .hasMessageNotContaining("hunter2");
+    assertThat(read(("\uFEFF" + SETTINGS).getBytes(UTF_8)).settings())
+        .containsEntry("security.protocol", "SSL");
+    Map.of(
+            "SECURITY_PROTOCOL=SSL", "write security.protocol",
+            "sasl.mechanisms=PLAIN", "needs sasl.mechanism",
+            "sasl.jaas.config='hunter2'", "quotes around",
+            "[hunter2]", "NAME=VALUE")
+        .forEach(
+            (line, why) ->
+                assertThatThrownBy(() -> read(line.getBytes(UTF_8)))
+                    .hasMessageContaining(why)
+                    .hasMessageNotContaining("hunter2"));
     assertThatThrownBy(() -> read(SETTINGS.getBytes(StandardCharsets.UTF_16)))
         .hasMessageContaining("not UTF-8");
   }

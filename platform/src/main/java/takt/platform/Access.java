@@ -67,7 +67,7 @@ public record Access(
       Path secret = folder.resolve(SECRET_FILE);
       return new Access(
           settings,
-          new Secret(Files.readString(secret), secret.toString()),
+          new Secret(PrivateFiles.read(secret), secret.toString()),
           settings.transport() == Transport.TLS ? Optional.of(new Tls(folder)) : Optional.empty(),
           Optional.of(folder));
     } catch (IOException e) {

@@ -99,16 +99,15 @@ public record ClusterSettings(
   static ClusterSettings read(Path folder) throws IOException {
     Path file = folder.resolve(FILE);
     Properties lines = new Properties();
-    try {
-      lines.load(new StringReader(Files.readString(file).replaceFirst("^\uFEFF", "")));
-    } catch (CharacterCodingException e) {
-      throw new SetupException(file + " is not UTF-8; save it as that", e);
-    }
+    lines.load(new StringReader(PrivateFiles.read(file)));
     Map<String, String> rest = new TreeMap<>();
     lines.stringPropertyNames().forEach(key -> rest.put(key, lines.getProperty(key).strip()));
     try {
       take(rest, "format", FORMAT);
       String metastore = take(rest, "metastore", ".+");
+      for (String keyword : List.of("own-zookeeper", "transport")) {
+ rest.computeIfPresent(keyword, (key, value) -> value.toLowerCase(Locale.ROOT));
+}
       boolean own = Boolean.parseBoolean(take(rest, "own-zookeeper", "true|false"));
       int replicas = Integer.parseInt(take(rest, "replicas", "[0-9]"));
       List<String> transports = Arrays.stream(Transport.values()).map(Transport::written).toList();

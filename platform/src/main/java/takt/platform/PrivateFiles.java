@@ -1,5 +1,6 @@
 package takt.platform;
 
+import java.nio.charset.CharacterCodingException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -23,6 +24,15 @@ public final class PrivateFiles {
       sync(parent);
     }
     return folder;
+  }
+
+  /** Reads a file that a person may have saved again, with or without a byte order mark. */
+  static String read(Path file) throws IOException {
+    try {
+      return Files.readString(file).replaceFirst("^\uFEFF", "");
+    } catch (CharacterCodingException e) {
+      throw new SetupException(file + " is not UTF-8; save it as that", e);
+    }
   }
 
   /** Replaces a file's text. A crash leaves the old text or the new; on return it is durable. */

@@ -1,5 +1,7 @@
 package takt.platform;
 
+import java.io.IOException;
+import java.util.regex.Pattern;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
@@ -32,19 +34,33 @@ public final class Tls {
   public static final String IDENTITY_FILE = "node.pem";
 
   private static final String PROTOCOL = "TLSv1.3";
+  private static final Pattern PADDED_LINE = Pattern.compile("(?m)^[A-Za-z0-9+/]{64}[ \\t]+$");
 
   private final Path authority;
   private final Path identity;
 
-  Tls(Path folder) {
-    authority = readable(folder.resolve(AUTHORITY_FILE));
-    identity = readable(folder.resolve(IDENTITY_FILE));
+  Tls(Path folder) throws IOException {
+    authority = holding(readable(folder.resolve(AUTHORITY_FILE)), "CERTIFICATE");
+    identity = holding(readable(folder.resolve(IDENTITY_FILE)), "PRIVATE KEY");
   }
 
   private static Path readable(Path file) {
     if (!Files.isReadable(file)) {
       throw new SetupException(
           "cannot read " + file + "; copy the whole folder that 'takt cluster init' made");
+    }
+    return file;
+  }
+
+  /** The libraries' own errors name neither the file nor what is wrong with it. */
+  private static Path holding(Path file, String kind) throws IOException {
+    String text = PrivateFiles.read(file);
+    String flaw =
+        !text.contains(kind + "-----")
+            ? "has no " + kind + " in PEM form"
+            : PADDED_LINE.matcher(text).find() ? "has spaces at the ends of its lines" : "";
+    if (!flaw.isEmpty()) {
+      throw new SetupException(file + " " + flaw + "; copy it again from the cluster's folder");
     }
     return file;
   }

@@ -65,4 +65,18 @@ class AccessTest {
       assertThat(access.secret().matchesToken(token)).isTrue();
     }
   }
+
+  @Test
+  void filesThatWereSavedAgainReadTheSameOrAreNamed() throws Exception {
+    Access made = Access.create(dir, new ClusterSettings("a:7400", 1, Transport.TLS), List.of());
+    Path secret = dir.resolve(Access.SECRET_FILE);
+    Files.writeString(secret, "\uFEFF" + made.secret().token() + "\r\n");
+    Path settings = dir.resolve(ClusterSettings.FILE);
+    Files.writeString(settings, Files.readString(settings).replace("=tls", "=TLS"));
+    assertThat(Access.open(dir).secret().token()).isEqualTo(made.secret().token());
+    assertThat(Access.open(dir).settings()).isEqualTo(made.settings());
+    Path authority = dir.resolve(Tls.AUTHORITY_FILE);
+    Files.writeString(authority, Files.readString(authority).replaceAll("\\R", " \n"));
+    assertThatThrownBy(() -> Access.open(dir)).hasMessageContainingAll("ca.pem", "spaces");
+  }
 }

@@ -1,5 +1,9 @@
 package takt.connectors.format;
 
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.ResolverStyle;
+import java.util.Locale;
 import com.fasterxml.jackson.core.io.NumberInput;
 import java.lang.invoke.MethodType;
 import java.math.BigDecimal;
@@ -28,6 +32,18 @@ record Scalar(Kind kind, Class<?> javaClass, Map<String, Object> constants) impl
 
   /** Arithmetic on a number such as 1e999999999 would not end. */
   private static final int MAX_DECIMAL_DIGITS = 1000;
+
+  /** ISO-8601, also as databases write it: with a space, and an offset such as +01 or +0100. */
+  private static final DateTimeFormatter TIME =
+      new DateTimeFormatterBuilder()
+          .parseCaseInsensitive()
+          .append(DateTimeFormatter.ISO_LOCAL_DATE)
+          .appendPattern("['T'][ ]")
+          .append(DateTimeFormatter.ISO_LOCAL_TIME)
+          .parseLenient()
+          .appendOffset("+HH", "Z")
+          .toFormatter(Locale.ROOT)
+          .withResolverStyle(ResolverStyle.STRICT);
 
   private static final Map<Class<?>, Kind> KINDS =
       Map.of(
@@ -145,9 +161,9 @@ record Scalar(Kind kind, Class<?> javaClass, Map<String, Object> constants) impl
 
   private static Instant instant(char[] text, int start, int end) throws DecodeException {
     try {
-      return Instant.parse(CharBuffer.wrap(text, start, end - start));
+      return TIME.parse(CharBuffer.wrap(text, start, end - start), Instant::from);
     } catch (DateTimeException e) {
-      throw DecodeException.ofValue(text, start, end, "is not a time like 2025-01-31T23:59:00Z");
+      throw DecodeException.ofValue(text, start, end, "is not a time with its zone, like 2025-01-31T23:59:00Z");
     }
   }
 

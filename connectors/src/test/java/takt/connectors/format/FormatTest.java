@@ -263,6 +263,8 @@ class FormatTest {
                 Format.JSON,
             "{'amount':'12345678901234567.80','time':'2025-01-01T11:00:00.500Z','names':{'7':'a'}}",
                 Format.JSON,
+            "2025-01-01 12:00:00.5+01,12345678901234567.80,'{''7'':''a''}'", Format.CSV,
+            "2025-01-01T16:30:00.5+0530,12345678901234567.80,'{''7'':''a''}'", Format.CSV,
             "2025-01-01T11:00:00.5Z,12345678901234567.80,'{''7'':''a''}'", Format.CSV);
     for (var spelling : spellings.entrySet()) {
       String text = spelling.getKey().replace('\'', '"');

@@ -235,7 +235,10 @@ public final class Trees {
       }
     }
     if (!fillMissing && fields.size() > struct.fields().size()) {
-      throw mismatch(place, struct, fields);
+      List<Object> unknown = new ArrayList<>(fields.keySet());
+      struct.fields().forEach(field -> unknown.remove(field.name()));
+      throw new IllegalArgumentException(
+          "%s has the unknown keys %.200s".formatted(place, toJson(unknown)));
     }
   }
 
@@ -265,11 +268,27 @@ public final class Trees {
 
   private static IllegalArgumentException mismatch(String place, Type type, @Nullable Object tree) {
     return new IllegalArgumentException(
-        "%s must be %s%s, not %.200s"
-            .formatted(
-                place,
-                Shapes.describe(type),
-                type instanceof Type.Spelled ? " as a string" : "",
-                toJson(tree)));
+        "%s must be %s, not %.200s".formatted(place, inWords(type), toJson(tree)));
+  }
+
+  private static String inWords(Type type) {
+    if (type instanceof Type.Boxed boxed) {
+      return inWords(boxed.primitive());
+    } else if (type instanceof Primitive primitive) {
+      return switch (primitive) {
+        case BOOLEAN -> "true or false";
+        case FLOAT, DOUBLE -> "a number";
+        default -> "a whole number of " + primitive.bits + " bits, without a point or quotes";
+      };
+    } else if (type instanceof Type.Choice choice) {
+      return "one of " + toJson(choice.names());
+    } else if (type instanceof Type.Sequence) {
+      return "an array";
+    } else if (type instanceof Type.Struct struct) {
+      return "an object with the keys " + struct.fields().stream().map(Type.Field::name).toList();
+    } else if (type instanceof Type.Mapping) {
+      return "an object";
+    }
+    return type instanceof Type.Spelled ? Shapes.describe(type) + " as a string" : "a string";
   }
 }

@@ -1,5 +1,7 @@
 package takt.server.http;
 
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -87,7 +89,13 @@ final class JobRoutes {
   }
 
   private void setParameter(Request request) throws IOException {
-    set(request, request.path("parameter"), new String(request.body(MAX_JSON_BYTES), UTF_8));
+    String json;
+    try {
+      json = UTF_8.newDecoder().decode(ByteBuffer.wrap(request.body(MAX_JSON_BYTES))).toString();
+    } catch (CharacterCodingException e) {
+      throw new HttpError(400, "the value is not UTF-8; save it as that");
+    }
+    set(request, request.path("parameter"), json.replaceFirst("^\uFEFF", ""));
   }
 
   private void setFile(Request request) throws IOException {
