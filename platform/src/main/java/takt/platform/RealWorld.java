@@ -57,6 +57,7 @@ public final class RealWorld implements World, AutoCloseable {
   private final NettyLoop loop;
   private final NettyNetwork network;
   private final SessionMetastore metastore;
+  private final EncryptingMetastore encrypting;
   private @Nullable FolderLock lock;
   private @Nullable Disk disk;
   private volatile byte @Nullable [] reserve;
@@ -74,6 +75,8 @@ public final class RealWorld implements World, AutoCloseable {
         access.settings().ownZooKeeper()
             ? onZooKeeper(access, access.settings().members())
             : onMembers(access);
+    encrypting = new EncryptingMetastore(metastore, new JobCipher(access.secret()));
+    blocking.execute(encrypting::prepare);
   }
 
   SessionMetastore onZooKeeper(Access access, List<Endpoint> servers) {
@@ -184,7 +187,7 @@ public final class RealWorld implements World, AutoCloseable {
   /** Connects at its first use. */
   @Override
   public Metastore metastore() {
-    return metastore;
+    return encrypting;
   }
 
   @Override

@@ -1,0 +1,35 @@
+package takt.platform;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.HexFormat;
+import org.junit.jupiter.api.Test;
+
+class JobCipherTest {
+  private static final String PATH = "/jobs/pay";
+  private static final byte[] PLAIN = "\1password=hunter2".getBytes(ISO_8859_1);
+
+  private final JobCipher cipher = new JobCipher(new Secret("s".repeat(32), "a test"));
+
+  @Test
+  void onlyTheSameSecretAndPathOpenARecord() {
+    byte[] stored = cipher.encrypt(PATH, PLAIN);
+    assertThat(new String(stored, ISO_8859_1)).doesNotContain("hunter2");
+    assertThat(cipher.decrypt(PATH, stored)).isEqualTo(PLAIN);
+    assertThatThrownBy(() -> cipher.decrypt("/jobs/other", stored)).hasMessageContaining("damaged");
+    assertThatThrownBy(() -> new JobCipher(Secret.generate()).decrypt(PATH, stored))
+        .hasMessageContaining("another secret");
+  }
+
+  @Test
+  void plainRecordsAndThoseOfVersionOneOpen() {
+    assertThat(cipher.decrypt(PATH, PLAIN)).isEqualTo(PLAIN);
+    byte[] golden =
+        HexFormat.of()
+            .parseHex(
+                "0001000000000000000000000000aea3a67cc5f6c230be587e63287dbeb3504c08b83818b8f4e90e4c1eec13456c05");
+    assertThat(cipher.decrypt(PATH, golden)).isEqualTo(PLAIN);
+  }
+}
