@@ -46,23 +46,36 @@ final class Beginning implements Fetches.Subject {
       case "earliest" -> Place.EARLIEST;
       case "latest" -> Place.LATEST;
       case "group" -> Place.GROUP;
-      default -> new Time(parseTime(text));
+      default -> new Time(parseTime("start", "earliest, latest, group", text));
     };
   }
 
-  private static Instant parseTime(String text) {
+  /** The Unix time of the address's {@code end}, which for "latest" is the greatest there is. */
+  static long parseEnd(String text, Start start) {
+    if (text.equals("latest")) {
+      return Long.MAX_VALUE;
+    }
+    Instant at = parseTime("end", "latest", text);
+    if (start instanceof Time time && !at.isAfter(time.at())) {
+      throw new IllegalArgumentException("end=" + text + " must lie after start");
+    }
+    return at.toEpochMilli();
+  }
+
+  private static Instant parseTime(String option, String words, String text) {
     Instant at;
     try {
       at = OffsetDateTime.parse(text).toInstant();
     } catch (DateTimeParseException e) {
       throw new IllegalArgumentException(
-          "start=%s must be earliest, latest, group, or a time with its zone such as %s"
-              .formatted(text, "2026-03-01T08:00:00Z"),
+          "%s=%s must be %s, or a time with its zone such as 2026-03-01T08:00:00Z"
+              .formatted(option, text, words),
           e);
     }
     if (at.isAfter(Instant.now())) {
       throw new IllegalArgumentException(
-          "start=" + text + " lies in the future; to read only what comes next, use start=latest");
+          "%s=%s lies in the future; for the present, use %s=latest"
+              .formatted(option, text, option));
     }
     return at.isBefore(Instant.EPOCH) ? Instant.EPOCH : at;
   }
@@ -97,6 +110,10 @@ final class Beginning implements Fetches.Subject {
       case LATEST -> nowMs;
       case GROUP -> oldestAt(offsets);
     };
+  }
+
+  TopicRange rangeUntil(long endMs) throws IOException {
+    return new TopicRange(offsets(OffsetSpec.latest()), endMs, nowMs + CutRules.AHEAD_MS);
   }
 
   private List<Long> offsets(OffsetSpec which) throws IOException {

@@ -1,10 +1,12 @@
 package takt.kafka.source;
 
 import java.io.IOException;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -15,6 +17,7 @@ import takt.api.connector.ReaderContext;
 import takt.api.connector.Source;
 import takt.api.connector.SourceContext;
 import takt.api.connector.SourceReader;
+import takt.connectors.Pins;
 
 /** A pinned topic, in one process. */
 final class KafkaSource implements Source {
@@ -36,6 +39,9 @@ final class KafkaSource implements Source {
   @Override
   public int partitions() throws IOException {
     int partitions = topic.verify();
+    if (pinned.range() != null) {
+      return pinned.range().endOffsets().size();
+    }
     if (cuts != null) {
       cuts.provideFor(partitions);
     }
@@ -55,11 +61,26 @@ final class KafkaSource implements Source {
 
   @Override
   public Map<String, String> identity() {
-    return Map.of("topic id", pinned.topicId(), "format", pinned.format());
+    Map<String, String> identity =
+        new TreeMap<>(Map.of("topic id", pinned.topicId(), "format", pinned.format()));
+    TopicRange range = pinned.range();
+    if (range != null) {
+      String end =
+          range.endMs() == Long.MAX_VALUE
+              ? Pins.fingerprint(range.endOffsets().toString())
+              : Instant.ofEpochMilli(range.endMs()).toString();
+      identity.put("end", end);
+    }
+    return identity;
   }
 
   @Override
   public boolean paced() {
+    return !bounded();
+  }
+
+  @Override
+  public boolean hasArrivalTimes() {
     return true;
   }
 
@@ -70,7 +91,7 @@ final class KafkaSource implements Source {
 
   @Override
   public boolean bounded() {
-    return false;
+    return pinned.range() != null;
   }
 
   @Override
@@ -92,6 +113,10 @@ final class KafkaSource implements Source {
             pinned.graceMs(),
             pinned.capBytes(),
             pinned.backlogEndMs());
+    TopicRange range = pinned.range();
+    if (range != null) {
+      return new RangeReader(range, rules, new Replayer(topic, from.size()));
+    }
     return KafkaReader.open(topic, cuts, rules, from, context);
   }
 

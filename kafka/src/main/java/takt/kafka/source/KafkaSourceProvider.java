@@ -3,6 +3,7 @@ package takt.kafka.source;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.admin.TopicDescription;
 import takt.api.connector.Source;
@@ -29,6 +30,7 @@ public final class KafkaSourceProvider implements SourceProvider {
           "grace_ms",
           "cap_bytes",
           "start",
+          "end",
           "cuts",
           "cuts_config",
           "cut_logs");
@@ -52,6 +54,12 @@ public final class KafkaSourceProvider implements SourceProvider {
     long backlog = address.number("backlog", 1, Long.MAX_VALUE, 5_000_000);
     long keepMs = TimeUnit.HOURS.toMillis(address.number("keep_hours", 0, 1_000_000, 7 * 24));
     Beginning.Start start = Beginning.parse(address.option("start").orElse("earliest"));
+    Optional<Long> endMs = address.option("end").map(end -> Beginning.parseEnd(end, start));
+    if (endMs.isPresent()
+        && address.options().keySet().stream().anyMatch(o -> o.startsWith("cut"))) {
+      throw new IllegalArgumentException(
+          "a range with end= is cut by its timestamps alone; remove cuts, cuts_config and cut_logs");
+    }
     try (Topics topics = new Topics(address.connection())) {
       TopicDescription topic = find(address, topics);
       new TopicRisks(topics, topic).asInput().refuseUnless(address.accepted());
@@ -60,7 +68,9 @@ public final class KafkaSourceProvider implements SourceProvider {
       Beginning beginning = new Beginning(topics, topic, gaps, System.currentTimeMillis());
       List<Long> firstOffsets = beginning.offsets(start, group);
       Origins origins = new Origins(topics, topic, System.currentTimeMillis());
-      CutTopic.Pin cuts = CutTopicSetup.pin(address, topics, topic, origins).orElse(null);
+      TopicRange range = endMs.isPresent() ? beginning.rangeUntil(endMs.get()) : null;
+      CutTopic.Pin cuts =
+          range != null ? null : CutTopicSetup.pin(address, topics, topic, origins).orElse(null);
       Origin origin = cuts == null ? origins.ofRecords() : cuts.origin();
       long originMs = Math.max(origin.openMs(), beginning.timeMs(start, firstOffsets));
       PinnedTopic pinned =
@@ -81,7 +91,8 @@ public final class KafkaSourceProvider implements SourceProvider {
               keepMs,
               origin.firstSubmitMs(),
               gaps,
-              cuts);
+              cuts,
+              range);
       new InputHold(topics, pinned, job.jobName(), job.jobId())
           .takeOnTrial(System.currentTimeMillis());
       return pinned.write();

@@ -1,5 +1,6 @@
 package takt.kafka.source;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ import takt.kafka.Connection;
  * @param gaps whether offsets may be missing, since the user has accepted compaction; null in
  *     version 1
  * @param cuts where the cuts are shared; null if the job keeps them to itself, and in version 1
+ * @param range null unless the job ends
  */
 record PinnedTopic(
     Connection connection,
@@ -42,7 +44,8 @@ record PinnedTopic(
     long keepMs,
     long backlogEndMs,
     @Nullable Boolean gaps,
-    CutTopic.@Nullable Pin cuts) {
+    CutTopic.@Nullable Pin cuts,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TopicRange range) {
   private static final int VERSION = 2;
 
   static PinnedTopic read(String pinned) throws IOException {

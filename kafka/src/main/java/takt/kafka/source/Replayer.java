@@ -42,11 +42,7 @@ final class Replayer {
     if (from >= to) {
       return;
     }
-    Window window = windows.get(partition);
-    if (window == null || from < window.from || from > window.cursor.offset()) {
-      window = new Window(topic.cursor(partition, from, partitions));
-      windows.put(partition, window);
-    }
+    Window window = windowAt(partition, from);
     window.from = to;
     while (true) {
       while (!window.messages.isEmpty() && window.messages.getFirst().offset() < to) {
@@ -60,6 +56,34 @@ final class Replayer {
       }
       extend(window);
     }
+  }
+
+  /** The first record in a range, or null if it has none. A later call may ask for it again. */
+  @Nullable Message first(int partition, long from, long to) throws IOException {
+    if (from >= to) {
+      return null;
+    }
+    Window window = windowAt(partition, from);
+    window.from = from;
+    while (true) {
+      Message message = window.messages.peekFirst();
+      if (message != null && message.offset() < from) {
+        window.messages.removeFirst();
+      } else if (message != null || window.cursor.offset() >= to) {
+        return message != null && message.offset() < to ? message : null;
+      } else {
+        extend(window);
+      }
+    }
+  }
+
+  private Window windowAt(int partition, long from) throws IOException {
+    Window window = windows.get(partition);
+    if (window == null || from < window.from || from > window.cursor.offset()) {
+      window = new Window(topic.cursor(partition, from, partitions));
+      windows.put(partition, window);
+    }
+    return window;
   }
 
   /** Hands the wire back. */

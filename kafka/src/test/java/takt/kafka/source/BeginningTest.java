@@ -79,4 +79,22 @@ class BeginningTest {
                     .isThrownBy(() -> new Run(topic, options))
                     .withMessageContaining(why));
   }
+
+  @Test
+  void aRangeEndsAtItsTimeOrWhereTheTopicEndedAtSubmit() throws Exception {
+    send(topic, 1, past + 1_000_000_000, "wrong");
+    send(topic, 1, past + 600, "e");
+    send(topic, 1, past + 950, "f");
+    String start = "start=" + Instant.ofEpochMilli(past + 300);
+    try (Run run = new Run(topic, start + "&end=" + Instant.ofEpochMilli(past + 900))) {
+      assertThat(run.untilEnd().records).containsExactly("0 1 d", "0 1 wrong", "2 0 b", "3 1 e");
+    }
+    try (Run run = new Run(topic, "end=latest&cap_bytes=1")) {
+      send(topic, 0, past + 900, "later");
+      assertThat(run.untilEnd().values()).containsExactly("a", "d", "wrong", "b", "e", "c", "f");
+    }
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new Run(topic, start + "&end=2011-01-01T00:00:00Z"))
+        .withMessageContaining("after start");
+  }
 }

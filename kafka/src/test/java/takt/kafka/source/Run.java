@@ -135,6 +135,13 @@ final class Run implements AutoCloseable {
     }
   }
 
+  Run untilEnd() throws IOException, InterruptedException {
+    while (batch != Cut.ENDED) {
+      step();
+    }
+    return this;
+  }
+
   void step() throws IOException, InterruptedException {
     Thread.sleep(Math.max(0, originMs + (batch + 1) * INTERVAL_MS - System.currentTimeMillis()));
     while (!readers.stream().allMatch(reader -> reader.ready(batch))) {

@@ -1,0 +1,59 @@
+package takt.kafka.source;
+
+import java.io.IOException;
+import takt.api.connector.Cut;
+import takt.api.connector.Position;
+import takt.api.connector.RecordSink;
+import takt.api.connector.SourceReader;
+
+/**
+ * Reads a {@link TopicRange} flat out. Records go in the batches that their timestamps name, so
+ * that state which follows the batch clock is what a live job had.
+ */
+final class RangeReader implements SourceReader {
+  private final TopicRange range;
+  private final CutRules rules;
+  private final Replayer records;
+
+  RangeReader(TopicRange range, CutRules rules, Replayer records) {
+    this.range = range;
+    this.rules = rules;
+    this.records = records;
+  }
+
+  @Override
+  public boolean isAlwaysReady() {
+    return true;
+  }
+
+  @Override
+  public Cut read(long batch, Position from, RecordSink into) throws IOException {
+    int partition = from.partition();
+    long endOffset = range.endOffsets().get(partition);
+    long offset = from.offset();
+    long roomBytes = rules.capBytes();
+    while (true) {
+      Message next = records.first(partition, offset, endOffset);
+      if (next == null || range.endsAt(next)) {
+        return new Cut(new Position(partition, offset, 0), Cut.ENDED, 0);
+      }
+      long due = next.timeMs() > range.submitMs() ? batch : rules.batchAt(next.timeMs());
+      if (due > batch || roomBytes <= 0) {
+        return new Cut(new Position(partition, offset, 0), Math.max(due, batch + 1), 0);
+      }
+      next.handTo(into);
+      roomBytes -= CutRules.weight(next);
+      offset = next.offset() + 1;
+    }
+  }
+
+  @Override
+  public void reread(Position from, Position to, RecordSink into) throws IOException {
+    records.read(from.partition(), from.offset(), to.offset(), into);
+  }
+
+  @Override
+  public void close() {
+    records.close();
+  }
+}
