@@ -37,8 +37,7 @@ final class Forest {
     List<int[]> nodes = new ArrayList<>();
     int number = 0;
     String text = new String(dump, UTF_8).replaceFirst("^\uFEFF", "");
-    for (String line :
-        (Iterable<String>) text.lines().map(String::strip)::iterator) {
+    for (String line : (Iterable<String>) text.lines().map(String::strip)::iterator) {
       number++;
       if (line.startsWith("booster[")) {
         addTree(nodes);

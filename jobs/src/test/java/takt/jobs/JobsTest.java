@@ -131,7 +131,8 @@ class JobsTest {
         .withMessageContaining("2 weights; give 9");
     assertThatIllegalArgumentException()
         .isThrownBy(() -> program.checkParameter("weights", "[1,2,3,4,5,6,7,8,9.5]"))
-        .withMessageContaining("weights[8] must be a whole number of 64 bits, without a point or quotes, not 9.5");
+        .withMessageContaining(
+            "weights[8] must be a whole number of 64 bits, without a point or quotes, not 9.5");
   }
 
   @ParameterizedTest

@@ -2,8 +2,6 @@ package takt.platform;
 
 import java.io.IOException;
 import java.io.StringReader;
-import java.nio.charset.CharacterCodingException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -106,8 +104,8 @@ public record ClusterSettings(
       take(rest, "format", FORMAT);
       String metastore = take(rest, "metastore", ".+");
       for (String keyword : List.of("own-zookeeper", "transport")) {
- rest.computeIfPresent(keyword, (key, value) -> value.toLowerCase(Locale.ROOT));
-}
+        rest.computeIfPresent(keyword, (key, value) -> value.toLowerCase(Locale.ROOT));
+      }
       boolean own = Boolean.parseBoolean(take(rest, "own-zookeeper", "true|false"));
       int replicas = Integer.parseInt(take(rest, "replicas", "[0-9]"));
       List<String> transports = Arrays.stream(Transport.values()).map(Transport::written).toList();

@@ -1,8 +1,8 @@
 package takt.platform;
 
-import java.nio.charset.CharacterCodingException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;

@@ -1,16 +1,16 @@
 package takt.connectors.format;
 
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
-import java.time.format.ResolverStyle;
-import java.util.Locale;
 import com.fasterxml.jackson.core.io.NumberInput;
 import java.lang.invoke.MethodType;
 import java.math.BigDecimal;
 import java.nio.CharBuffer;
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.ResolverStyle;
 import java.util.LinkedHashMap;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -163,7 +163,8 @@ record Scalar(Kind kind, Class<?> javaClass, Map<String, Object> constants) impl
     try {
       return TIME.parse(CharBuffer.wrap(text, start, end - start), Instant::from);
     } catch (DateTimeException e) {
-      throw DecodeException.ofValue(text, start, end, "is not a time with its zone, like 2025-01-31T23:59:00Z");
+      throw DecodeException.ofValue(
+          text, start, end, "is not a time with its zone, like 2025-01-31T23:59:00Z");
     }
   }
 

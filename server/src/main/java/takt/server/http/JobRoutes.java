@@ -1,16 +1,17 @@
 package takt.server.http;
 
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import takt.client.Api;
+import takt.client.JobResult;
 import takt.client.TaktClient;
 import takt.engine.coordinator.Admin;
 import takt.engine.job.Submission;
@@ -51,6 +52,7 @@ final class JobRoutes {
     routes.add("DELETE", "/v1/jobs/{name}", request -> act(request, admin::delete));
     routes.add("PUT", "/v1/jobs/{name}/parameters/{parameter}", this::setParameter);
     routes.add("PUT", "/v1/jobs/{name}/parameters/{parameter}/file", withJar(this::setFile));
+    routes.add("POST", "/v1/jobs/{name}/parameters/{parameter}/result", this::setResult);
     routes.add("POST", "/v1/jobs/{name}/weights", this::weights);
     routes.add(
         "POST",
@@ -101,10 +103,24 @@ final class JobRoutes {
   private void setFile(Request request) throws IOException {
     byte[] file =
         Api.required(request.json(Api.ParameterFile.class, MAX_WITH_JAR_BYTES).file(), "file");
+    setFile(request, file);
+  }
+
+  private void setFile(Request request, byte[] file) throws IOException {
     request.reply(
         200,
         new Api.Applied(
             Answers.toChange(admin.setFile(existing(request), request.path("parameter"), file))));
+  }
+
+  private void setResult(Request request) throws IOException {
+    JobResult result = request.json(JobResult.class, MAX_JSON_BYTES);
+    var unused = Api.required(result.job(), "job");
+    if (result.asFile()) {
+      setFile(request, result.json(client).getBytes(UTF_8));
+    } else {
+      set(request, request.path("parameter"), result.json(client));
+    }
   }
 
   private void weights(Request request) throws IOException {
