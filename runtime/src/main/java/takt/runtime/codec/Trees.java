@@ -274,12 +274,12 @@ public final class Trees {
   private static String inWords(Type type) {
     if (type instanceof Type.Boxed boxed) {
       return inWords(boxed.primitive());
-    } else if (type instanceof Primitive primitive) {
-      return switch (primitive) {
-        case BOOLEAN -> "true or false";
-        case FLOAT, DOUBLE -> "a number";
-        default -> "a whole number of " + primitive.bits + " bits, without a point or quotes";
-      };
+    } else if (type == Primitive.BOOLEAN) {
+      return "true or false";
+    } else if (type == Primitive.FLOAT || type == Primitive.DOUBLE) {
+      return "a number";
+    } else if (type instanceof Primitive whole) {
+      return "a whole number of " + whole.bits + " bits, without a point or quotes";
     } else if (type instanceof Type.Choice choice) {
       return "one of " + toJson(choice.names());
     } else if (type instanceof Type.Sequence) {
