@@ -20,11 +20,11 @@ import takt.connectors.registry.Registry;
 public record RegistrySettings(Connection connection) {
   private static final String PREFIX = "schema.registry.";
   private static final String URL = PREFIX + "url";
-  private static final String UNKNOWN = PREFIX + "unknown.schema";
+
   private static final Pattern SERVER = Pattern.compile("https?://[\\w.:\\[\\]-]+(/[\\w./~%-]*)?");
 
   /** The settings that an address can give as options. */
-  static final Map<String, String> OF_OPTION = Map.of("registry", URL, "unknown_schema", UNKNOWN);
+  static final Map<String, String> OF_OPTION = Map.of("registry", URL);
 
   public Registry registry() {
     String urls = setting(URL);
@@ -39,13 +39,6 @@ public record RegistrySettings(Connection connection) {
           "a registry's address has the form https://HOST:PORT; a login goes in the config file, as basic.auth.user.info=USER:PASSWORD");
     }
     return new Registry(servers.stream().map(URI::create).toList(), authorization(), tls());
-  }
-
-  public boolean rejectsUnknown() {
-    if (!List.of("", "wait", "reject").contains(setting(UNKNOWN))) {
-      throw new IllegalArgumentException("unknown_schema is 'wait' or 'reject'");
-    }
-    return setting(UNKNOWN).equals("reject");
   }
 
   private @Nullable String authorization() {

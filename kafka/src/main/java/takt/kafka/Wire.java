@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.ClientUtils;
@@ -41,6 +42,9 @@ public final class Wire implements Closeable {
   /** A broker that is this late with an answer may have lost its partitions to another. */
   private static final long OVERDUE_MS = 250;
 
+  /** Longer than Takt's brokers take to replace a dead leader. */
+  private static final long OUT_OF_REACH_MS = 3_000;
+
   private static final long ASK_POLL_MS = 20;
   private static final Time TIME = Time.SYSTEM;
 
@@ -54,6 +58,10 @@ public final class Wire implements Closeable {
   /** When each broker that owes an answer becomes overdue. */
   private final Map<Node, Long> overdueAtMs = new HashMap<>();
 
+  /** Since when each broker has been wanted, and has neither been ready nor answered. */
+  private final Map<Node, Long> silentSinceMs = new HashMap<>();
+
+  private final LeadMover leadMover = new LeadMover(this);
   private @Nullable KafkaException refusal;
 
   /** Connects to nothing yet. */
@@ -139,6 +147,40 @@ public final class Wire implements Closeable {
     return info == null ? List.of() : List.of(info.replicas());
   }
 
+  /**
+   * A broker with a copy in sync that may be in reach, if the partition's leader has been out of
+   * reach for seconds; otherwise null. A broker may serve the other brokers and no client, and then
+   * stays the leader.
+   */
+  public @Nullable Node standIn(int partition) {
+    Node leader = leader(partition);
+    if (leader == null || !isOutOfReach(leader)) {
+      return null;
+    }
+    PartitionInfo info = metadata.fetch().partition(new TopicPartition(topic, partition));
+    return Stream.ofNullable(info)
+        .flatMap(its -> Stream.of(its.inSyncReplicas()))
+        .filter(copy -> copy.id() != leader.id() && !copy.isEmpty() && !isOutOfReach(copy))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * Asks the cluster to make the partition's {@link #standIn} its leader, if it has one, since only
+   * a leader takes writes. For topics that Takt writes. Does not wait, and may be called often.
+   */
+  public void passLeadOn(int partition) {
+    Node heir = standIn(partition);
+    if (heir != null) {
+      leadMover.move(partition, heir);
+    }
+  }
+
+  private boolean isOutOfReach(Node broker) {
+    long nowMs = TIME.milliseconds();
+    return !isReady(broker) && nowMs - silentSinceMs.getOrDefault(broker, nowMs) > OUT_OF_REACH_MS;
+  }
+
   /** Has the brokers asked again who leads the partitions. Repeated calls are spaced out. */
   public void refresh() {
     metadata.requestUpdate(false);
@@ -149,6 +191,11 @@ public final class Wire implements Closeable {
     boolean ready = !broker.isEmpty() && client.ready(broker, TIME.milliseconds());
     if (broker.isEmpty() || (!ready && client.connectionFailed(broker))) {
       refresh();
+    }
+    if (ready) {
+      silentSinceMs.remove(broker);
+    } else {
+      silentSinceMs.putIfAbsent(broker, TIME.milliseconds());
     }
     return ready;
   }
@@ -181,6 +228,9 @@ public final class Wire implements Closeable {
             waitMs + timeoutMs,
             answer -> {
               overdueAtMs.remove(broker);
+              if (answer.hasResponse()) {
+                silentSinceMs.remove(broker);
+              }
               answered.accept(answerType.cast(bodyOf(answer)));
             }),
         nowMs);
@@ -265,7 +315,8 @@ public final class Wire implements Closeable {
     return leader == null
         ? "the brokers at %s, which it cannot reach".formatted(connection)
         : "the broker at %s:%d, which leads partition %d of topic '%s', and which it cannot reach"
-            .formatted(leader.host(), leader.port(), partition, topic);
+                .formatted(leader.host(), leader.port(), partition, topic)
+            + leadMover.refusal();
   }
 
   @Override

@@ -13,4 +13,9 @@ public interface Decoder<T> {
    *     is then tried again, unless the exception is a known parser's complaint about the bytes.
    */
   T decode(byte[] bytes, int start, int length) throws IOException;
+
+  /** What a job calls. A decoder overrides it if it needs the record's offset in its partition. */
+  default T decodeAt(long offset, byte[] bytes, int start, int length) throws IOException {
+    return decode(bytes, start, length);
+  }
 }

@@ -69,6 +69,14 @@ public interface Source extends Closeable {
     return new Position(partition, 0, 0);
   }
 
+  /**
+   * Called once, at submit.
+   *
+   * @param resumed where an exported job had come to; other partitions begin at {@link #start}
+   * @throws IllegalArgumentException with a message for the user, if a job should not begin there
+   */
+  default void checkStart(List<Position> resumed) throws IOException {}
+
   /** Makes a decoder for one partition's records, for use by one thread. */
   <T> Decoder<T> decoder(int partition, Class<T> type) throws IOException;
 

@@ -73,7 +73,7 @@ final class Dumper {
                 due.from(),
                 (offset, bytes, start, length) -> {
                   try {
-                    dumper.line(due, offset, decoder.decode(bytes, start, length));
+                    dumper.line(due, offset, decoder.decodeAt(offset, bytes, start, length));
                   } catch (IOException e) {
                     dumper.undecodable(due, offset, e);
                   }

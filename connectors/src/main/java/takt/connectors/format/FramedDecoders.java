@@ -21,6 +21,8 @@ import takt.api.connector.Decoder;
 import takt.api.connector.SourceContext;
 import takt.connectors.registry.ProtoFiles;
 import takt.connectors.registry.Registry;
+import takt.connectors.registry.SchemaRulings;
+import takt.connectors.registry.SchemaRulings.Ruling;
 
 /**
  * Decoders for records that name their schema in a registry. They share the schemas, each of which
@@ -37,21 +39,16 @@ public final class FramedDecoders {
     @Nullable Object read(byte[] bytes, int start, int length, AvroInput avro) throws IOException;
   }
 
+  private record Known(Ruling ruling, Body body) {}
+
   private final Format format;
   private final Registry registry;
   private final RecordShape shape;
-  private final boolean rejectsUnknown;
-  private final Map<Integer, Body> bodies = new ConcurrentHashMap<>();
+  private final Map<Integer, Known> known = new ConcurrentHashMap<>();
 
-  /**
-   * @param rejectsUnknown whether an id that the registry lacks is the record's fault. Otherwise
-   *     the batch waits, since a replay might find the schema.
-   */
-  public FramedDecoders(
-      Format format, Registry registry, Class<?> type, SourceContext job, boolean rejectsUnknown) {
+  public FramedDecoders(Format format, Registry registry, Class<?> type, SourceContext job) {
     this.format = format;
     this.registry = registry;
-    this.rejectsUnknown = rejectsUnknown;
     shape = new RecordShape(type, job.optionalFields(), job.semantics());
   }
 
@@ -72,47 +69,67 @@ public final class FramedDecoders {
     }
   }
 
-  /** Makes a decoder for one thread. */
-  public <T> Decoder<T> decoder(Class<T> type) {
+  /** Makes a decoder of one partition, for one thread. */
+  public <T> Decoder<T> decoder(Class<T> type, int partition, SchemaRulings rulings) {
     AvroInput avro = new AvroInput();
-    return (bytes, start, length) -> {
-      int id =
-          length < HEADER_BYTES || bytes[start] != 0
-              ? -1
-              : ByteBuffer.wrap(bytes).getInt(start + 1);
-      if (id < 0) {
-        throw new DecodeException("it does not start with a zero byte and a schema's id");
+    return new Decoder<>() {
+      @Override
+      public T decode(byte[] bytes, int start, int length) throws IOException {
+        return decodeAt(0, bytes, start, length);
       }
-      Body body = bodies.get(id);
-      Object value =
-          (body != null ? body : fetch(id))
-              .read(bytes, start + HEADER_BYTES, length - HEADER_BYTES, avro);
-      if (value == null || value instanceof DecodeException) {
-        throw value == null ? new DecodeException("the record is null") : (DecodeException) value;
+
+      @Override
+      public T decodeAt(long offset, byte[] bytes, int start, int length) throws IOException {
+        Object value =
+            body(schemaId(bytes, start, length), partition, offset, rulings)
+                .read(bytes, start + HEADER_BYTES, length - HEADER_BYTES, avro);
+        if (value == null || value instanceof DecodeException) {
+          throw value == null ? new DecodeException("the record is null") : (DecodeException) value;
+        }
+        return type.cast(value);
       }
-      return type.cast(value);
     };
   }
 
-  private Body fetch(int id) throws IOException {
-    Optional<Registry.Schema> schema = registry.byId(id);
-    if (schema.isEmpty() && !rejectsUnknown) {
-      throw new IOException(
-          "%s has no schema %d; restore it, or start from the job's export with unknown_schema=reject"
-              .formatted(registry, id));
+  private static int schemaId(byte[] bytes, int start, int length) throws DecodeException {
+    int id =
+        length < HEADER_BYTES || bytes[start] != 0 ? -1 : ByteBuffer.wrap(bytes).getInt(start + 1);
+    if (id < 0) {
+      throw new DecodeException("it does not start with a zero byte and a schema's id");
     }
-    Body body;
+    return id;
+  }
+
+  private Body body(int id, int partition, long offset, SchemaRulings rulings) throws IOException {
+    Known its = known.get(id);
+    if (its == null || !its.ruling.settles(partition, offset)) {
+      Ruling ruling = rulings.rule(registry, id, partition, offset);
+      Registry.Schema schema = ruling.schema();
+      its = new Known(ruling, schema == null ? unknown(id) : bindOrComplain(id, schema));
+      if (known.size() >= MAX_SCHEMAS) {
+        known.clear();
+      }
+      known.put(id, its);
+    }
+    return its.ruling.rejects(partition, offset) ? unknown(id) : its.body;
+  }
+
+  private Body bindOrComplain(int id, Registry.Schema schema) {
     try {
-      body = bind(schema.orElseThrow(() -> new DecodeException("the registry has none")));
+      return bind(schema);
     } catch (DecodeException e) {
-      DecodeException complaint = e.in("schema " + id);
-      body = (bytes, start, length, avro) -> complaint;
+      return complain(id, e);
     }
-    if (bodies.size() >= MAX_SCHEMAS) {
-      bodies.clear();
-    }
-    bodies.put(id, body);
-    return body;
+  }
+
+  private static Body unknown(int id) {
+    return complain(
+        id, new DecodeException("the registry had none when the record was first read"));
+  }
+
+  private static Body complain(int id, DecodeException cause) {
+    DecodeException complaint = cause.in("schema " + id);
+    return (bytes, start, length, avro) -> complaint;
   }
 
   private Body bind(Registry.Schema schema) throws DecodeException {

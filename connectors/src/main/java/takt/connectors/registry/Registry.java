@@ -56,6 +56,11 @@ public final class Registry {
     this.tls = tls;
   }
 
+  /** Tells it from other registries, which give the same ids to other schemas. */
+  public String address() {
+    return servers.get(0).toString();
+  }
+
   public Optional<Schema> byId(int id) throws IOException {
     return schemaAt("/schemas/ids/" + id);
   }
@@ -130,16 +135,22 @@ public final class Registry {
 
   private Answer call(String path, byte @Nullable [] body) throws IOException {
     String problem = "";
+    Answer absent = null;
     for (URI server : servers) {
       try {
         Answer answer = call(server, path, body);
-        if (answer.status < 500) {
+        if (answer.isAbsent()) {
+          absent = answer; // This server may lag behind the others.
+        } else if (answer.status < 500) {
           return answer;
         }
         problem = "it answers " + answer.status;
       } catch (IOException e) {
         problem = e.toString();
       }
+    }
+    if (absent != null) {
+      return absent;
     }
     throw new IOException("cannot use " + this + " (" + problem + ")");
   }

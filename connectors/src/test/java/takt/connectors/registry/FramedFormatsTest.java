@@ -122,6 +122,13 @@ class FramedFormatsTest {
       card_id: 7 amount: "19.90" time { seconds: 1735689600 nanos: 123000000 } channel: WEB
       place { country: "Österreich" } flags: [1, -2] scores { key: "a" value: 0.5 }""";
 
+  private static final SchemaRulings AS_IT_IS_NOW =
+      (registry, id, partition, offset) ->
+          registry
+              .byId(id)
+              .map(schema -> new SchemaRulings.Ruling(schema, Map.of()))
+              .orElse(new SchemaRulings.Ruling(null, Map.of(partition, offset + 1)));
+
   private final MockRegistry registry = new MockRegistry();
 
   FramedFormatsTest() throws IOException {}
@@ -131,13 +138,9 @@ class FramedFormatsTest {
     registry.close();
   }
 
-  private FramedDecoders decoders(Format format, Class<?> type, boolean rejectsUnknown) {
+  private FramedDecoders decoders(Format format, Class<?> type) {
     return new FramedDecoders(
-        format,
-        registry.client(null),
-        type,
-        new SourceContext("j", 1, 100, type, Set.of()),
-        rejectsUnknown);
+        format, registry.client(null), type, new SourceContext("j", 1, 100, type, Set.of()));
   }
 
   private static <T> T decode(Decoder<T> decoder, byte[] record) throws IOException {
@@ -192,7 +195,8 @@ class FramedFormatsTest {
   @Test
   void avroIsReadByNameWithItsReferencesAndLogicalTypes() throws IOException {
     int id = addAvro();
-    Decoder<Payment> decoder = decoders(Format.AVRO, Payment.class, false).decoder(Payment.class);
+    Decoder<Payment> decoder =
+        decoders(Format.AVRO, Payment.class).decoder(Payment.class, 0, AS_IT_IS_NOW);
     assertThat(decode(decoder, avro(id, AVRO_VALUES))).isEqualTo(PAYMENT);
     Map.of(
             "\"WEB\"|\"ATM\"",
@@ -216,7 +220,7 @@ class FramedFormatsTest {
   void protobufIsReadByNameWithItsImportsAndNestedTypes() throws IOException {
     int id = addProtobuf();
     Decoder<Payment> decoder =
-        decoders(Format.PROTOBUF, Payment.class, false).decoder(Payment.class);
+        decoders(Format.PROTOBUF, Payment.class).decoder(Payment.class, 0, AS_IT_IS_NOW);
     assertThat(decode(decoder, protobuf(id, PROTO_VALUES))).isEqualTo(PAYMENT);
     Payment zeros =
         decode(decoder, protobuf(id, "amount: '0' time {} place {} note { value: '' }"));
@@ -252,7 +256,8 @@ class FramedFormatsTest {
             protobuf(addProtobuf(), PROTO_VALUES));
     for (Format format : List.of(Format.AVRO, Format.PROTOBUF)) {
       SplittableRandom random = new SplittableRandom(1);
-      Decoder<Payment> decoder = decoders(format, Payment.class, false).decoder(Payment.class);
+      Decoder<Payment> decoder =
+          decoders(format, Payment.class).decoder(Payment.class, 0, AS_IT_IS_NOW);
       byte[] record = Objects.requireNonNull(good.get(format));
       int rejected = 0;
       for (int round = 0; round < 20_000; round++) {
@@ -273,7 +278,8 @@ class FramedFormatsTest {
     }
     byte[] endless = new byte[500_000];
     Arrays.fill(endless, (byte) 2);
-    Decoder<Payment> decoder = decoders(Format.AVRO, Payment.class, false).decoder(Payment.class);
+    Decoder<Payment> decoder =
+        decoders(Format.AVRO, Payment.class).decoder(Payment.class, 0, AS_IT_IS_NOW);
     assertThatThrownBy(() -> decode(decoder, framed(2, endless))).hasMessageContaining("nested");
     assertThatThrownBy(() -> decode(decoder, "{}".getBytes(UTF_8)))
         .isInstanceOf(DecodeException.class);
@@ -289,7 +295,8 @@ class FramedFormatsTest {
       int id = format == Format.AVRO ? addAvro() : addProtobuf();
       byte[] record = format == Format.AVRO ? avro(id, AVRO_VALUES) : protobuf(id, PROTO_VALUES);
       byte[] body = Arrays.copyOfRange(record, framed(id).length, record.length);
-      Decoder<Payment> decoder = decoders(format, Payment.class, false).decoder(Payment.class);
+      Decoder<Payment> decoder =
+          decoders(format, Payment.class).decoder(Payment.class, 0, AS_IT_IS_NOW);
       assertThat(fuzzer.refusals(body, Fuzzer.ROUNDS, bytes -> decode(decoder, framed(id, bytes))))
           .isPositive();
     }
@@ -298,21 +305,18 @@ class FramedFormatsTest {
   @Test
   void aRegistrysTroubleIsNeverBlamedOnTheRecord() throws IOException {
     byte[] record = avro(addAvro(), AVRO_VALUES);
-    Decoder<Payment> waiting = decoders(Format.AVRO, Payment.class, false).decoder(Payment.class);
-    Decoder<Payment> rejecting = decoders(Format.AVRO, Payment.class, true).decoder(Payment.class);
+    Decoder<Payment> decoder =
+        decoders(Format.AVRO, Payment.class).decoder(Payment.class, 0, AS_IT_IS_NOW);
     for (int status : new int[] {200, 302, 401, 404, 503}) {
       registry.brokenStatus = status;
-      assertThatThrownBy(() -> decode(rejecting, record))
+      assertThatThrownBy(() -> decode(decoder, record))
           .isExactlyInstanceOf(IOException.class)
           .hasNoCause()
           .hasMessageContaining("schema registry");
     }
     registry.brokenStatus = 0;
-    assertThat(decode(rejecting, record)).isEqualTo(PAYMENT);
-    assertThatThrownBy(() -> decode(waiting, framed(99)))
-        .isExactlyInstanceOf(IOException.class)
-        .hasMessageContaining("no schema 99");
-    assertThatThrownBy(() -> decode(rejecting, framed(99))).isInstanceOf(DecodeException.class);
+    assertThat(decode(decoder, record)).isEqualTo(PAYMENT);
+    assertThatThrownBy(() -> decode(decoder, framed(99))).isInstanceOf(DecodeException.class);
     registry.login = "Bearer x";
     assertThatThrownBy(() -> registry.client(null).byId(1)).hasMessageContaining("login");
     assertThat(registry.client("Bearer x").byId(1)).isPresent();
@@ -320,10 +324,10 @@ class FramedFormatsTest {
 
   @Test
   void aSchemaThatTheJobCannotReadIsFoundAtSubmit() throws IOException {
-    decoders(Format.AVRO, Small.class, false).checkLatest("t-value");
+    decoders(Format.AVRO, Small.class).checkLatest("t-value");
     addAvro();
-    decoders(Format.AVRO, Payment.class, false).checkLatest("t-value");
-    assertThatThrownBy(() -> decoders(Format.AVRO, Small.class, false).checkLatest("t-value"))
+    decoders(Format.AVRO, Payment.class).checkLatest("t-value");
+    assertThatThrownBy(() -> decoders(Format.AVRO, Small.class).checkLatest("t-value"))
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContaining("no column named n");
   }
@@ -350,7 +354,7 @@ class FramedFormatsTest {
       FramedRows rows = new FramedRows(format, output, id);
       byte[] full = rows.encode(List.<Object>of(-2L, new byte[] {'a'}, 2.0, true)::get);
       assertThat(HexFormat.of().formatHex(full)).isEqualTo(golden.get(id - 1));
-      Decoder<Small> decoder = decoders(format, Small.class, false).decoder(Small.class);
+      Decoder<Small> decoder = decoders(format, Small.class).decoder(Small.class, 0, AS_IT_IS_NOW);
       assertThat(decode(decoder, full)).isEqualTo(new Small(-2, "a"));
       assertThat(decode(decoder, rows.encode(column -> column == 0 ? (Object) 0L : null)))
           .isEqualTo(new Small(0, null));

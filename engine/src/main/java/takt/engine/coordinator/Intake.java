@@ -86,6 +86,11 @@ record Intake(Term term) {
                 if (heir != null) {
                   heir.check(job, pinned.source());
                 }
+                try {
+                  job.source().checkStart(heir == null ? List.of() : heir.from().cuts());
+                } catch (IOException e) {
+                  throw new IllegalArgumentException(e.getMessage(), e);
+                }
               });
         };
     prepare(

@@ -161,11 +161,7 @@ final class Beginning implements Fetches.Subject {
       Fetches fetches = new Fetches(wire, this, System::currentTimeMillis);
       for (int partition = 0; partition < offsets.size(); partition++) {
         Cursor cursor = new Cursor(partition, offsets.get(partition), gaps, FETCH_BYTES);
-        List<Message> messages = List.of();
-        for (long at = -1; at < cursor.offset() && messages.isEmpty(); ) {
-          at = cursor.offset();
-          messages = fetches.awaitMoreOrEnd(cursor);
-        }
+        List<Message> messages = fetches.awaitRecords(cursor);
         if (!messages.isEmpty()) {
           oldestMs = Math.min(oldestMs, messages.get(0).timeMs());
         }

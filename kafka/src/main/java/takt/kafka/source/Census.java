@@ -40,7 +40,7 @@ final class Census {
   }
 
   Set<String> groups() throws IOException {
-    return complete(this::list);
+    return complete(() -> list(topics));
   }
 
   Set<String> complete(Listing listing) throws IOException {
@@ -59,7 +59,7 @@ final class Census {
     return groups;
   }
 
-  Set<String> list() throws IOException {
+  static Set<String> list(Topics topics) throws IOException {
     var listing = topics.admin().listGroups(ListGroupsOptions.forConsumerGroups()).all();
     return topics.connection().await("list the groups", listing).stream()
         .map(GroupListing::groupId)

@@ -9,62 +9,69 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.message.ProduceRequestData;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
-import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.InputLostException;
-import takt.kafka.Wire;
 
 /**
  * A record of a topic of cuts: the seals that one process proposes for the partitions of one log.
  *
  * @param origin repeated in each entry, so that it lasts as long as any cut does
  * @param logs how many partitions the topic of cuts has
- * @param partitions how many of the input's partitions the writer's job reads
+ * @param partitions how many of the input's partitions the writer's job reads; 0 in an offer
  * @param seals by the input's partition
- * @param latestMs the highest time of those seals
+ * @param untilMs these seals close no batch that ends later, and none of them has a later time
  */
-record CutEntry(Origin origin, int logs, int partitions, Map<Integer, Seal> seals, long latestMs) {
+record CutEntry(Origin origin, int logs, int partitions, Map<Integer, Seal> seals, long untilMs) {
   /** "cut", and then the version. */
   private static final int MAGIC = 0x63757400;
 
   private static final int VERSION = 1;
-  private static final int MAX_HEAD_BYTES = 30;
+  private static final int MAX_HEAD_BYTES = 40;
   private static final int MAX_SEAL_BYTES = 25;
 
-  /** A shorter entry gains nothing from compression. */
-  private static final int COMPRESS_FROM_BYTES = 100;
-
-  CutEntry(Origin origin, int logs, int partitions, Map<Integer, Seal> seals) {
-    this(
-        origin,
-        logs,
-        partitions,
-        seals,
-        seals.values().stream().mapToLong(Seal::timeMs).max().orElse(-1));
+  CutEntry {
+    untilMs = Math.max(untilMs, latestMs(seals));
   }
 
-  /** What a submit writes. It decides no cut. */
-  static CutEntry offering(Origin origin) {
-    return new CutEntry(origin, 0, 0, Map.of());
+  /**
+   * What a submit writes, and the first entry of every log. It decides no cut.
+   *
+   * @param lostBefore by partition, how far jobs had read before the log began
+   */
+  static CutEntry offering(Origin origin, Map<Integer, Long> lostBefore) {
+    Map<Integer, Seal> marks = new HashMap<>();
+    lostBefore.forEach((partition, offset) -> marks.put(partition, new Seal(offset, 0)));
+    return new CutEntry(origin, 0, 0, marks, 0);
   }
 
   boolean isOffer() {
-    return seals.isEmpty();
+    return partitions == 0;
+  }
+
+  /** The offset of a partition before which jobs have made cuts that the log lacks. */
+  long lostBefore(int partition) {
+    Seal mark = seals.get(partition);
+    return (isOffer() && mark != null) ? mark.offset() : 0;
   }
 
   /**
    * What this says of a partition of its log. The writer's job cuts its batches without the
-   * partitions that it does not know yet, so those are sealed where they stand.
+   * partitions that it does not know yet, so those are sealed where they stand. They are younger
+   * than the first submit, so they have no part in the backlog that holds watermarks back.
    */
   @Nullable Seal sealOf(int partition) {
-    Seal seal = seals.get(partition);
-    return (seal == null && partition >= partitions && !isOffer()) ? new Seal(0, latestMs) : seal;
+    if (isOffer()) {
+      return null;
+    }
+    return partition < partitions
+        ? seals.get(partition)
+        : new Seal(0, Math.max(untilMs, origin.firstSubmitMs()));
+  }
+
+  private static long latestMs(Map<Integer, Seal> seals) {
+    return seals.values().stream().mapToLong(Seal::timeMs).max().orElse(0);
   }
 
   /** Passes over records that something else wrote. */
@@ -73,7 +80,9 @@ record CutEntry(Origin origin, int logs, int partitions, Map<Integer, Seal> seal
     for (Message message : messages) {
       CutEntry entry = read(ByteBuffer.wrap(message.bytes(), message.start(), message.length()));
       if (entry != null) {
-        entries.add(entry);
+        // A rival that began the log too late has counted batches whose cuts are in it.
+        entries.add(
+            entry.isOffer() && message.offset() > 0 ? offering(entry.origin, Map.of()) : entry);
       }
     }
     return entries;
@@ -97,6 +106,7 @@ record CutEntry(Origin origin, int logs, int partitions, Map<Integer, Seal> seal
     Origin origin = new Origin(in.getLong(), in.getLong());
     int logs = ByteUtils.readVarint(in);
     int partitions = ByteUtils.readVarint(in);
+    long beyondMs = ByteUtils.readVarlong(in);
     Map<Integer, Seal> seals = new HashMap<>();
     int partition = 0;
     long timeMs = 0;
@@ -106,7 +116,7 @@ record CutEntry(Origin origin, int logs, int partitions, Map<Integer, Seal> seal
       timeMs += ByteUtils.readVarlong(in);
       seals.put(partition, new Seal(offset, timeMs));
     }
-    return new CutEntry(origin, logs, partitions, seals);
+    return new CutEntry(origin, logs, partitions, seals, latestMs(seals) + beyondMs);
   }
 
   byte[] toBytes() {
@@ -114,6 +124,7 @@ record CutEntry(Origin origin, int logs, int partitions, Map<Integer, Seal> seal
     out.putInt(MAGIC + VERSION).putLong(origin.openMs()).putLong(origin.firstSubmitMs());
     ByteUtils.writeVarint(logs, out);
     ByteUtils.writeVarint(partitions, out);
+    ByteUtils.writeVarlong(untilMs - latestMs(seals), out);
     int partition = 0;
     long timeMs = 0;
     for (var each : new TreeMap<>(seals).entrySet()) {
@@ -127,28 +138,9 @@ record CutEntry(Origin origin, int logs, int partitions, Map<Integer, Seal> seal
   }
 
   /**
-   * A request that appends an entry to each of some logs. An entry that is written twice does no
-   * harm, so it needs no producer id. Its timestamp is never below its seals' times, which is what
-   * lets a reader find its first seal by timestamp.
+   * Its timestamp is never below its times, which lets a reader find its first seal by timestamp.
    */
-  static ProduceRequest.Builder append(Wire wire, Map<Integer, CutEntry> entries, long nowMs) {
-    Uuid id = wire.topicId();
-    var topic = new ProduceRequestData.TopicProduceData().setName(wire.topic()).setTopicId(id);
-    entries.forEach(
-        (log, entry) -> {
-          byte[] bytes = entry.toBytes();
-          var record = new SimpleRecord(Math.max(nowMs, entry.latestMs()), bytes);
-          Compression compression =
-              bytes.length < COMPRESS_FROM_BYTES ? Compression.NONE : Compression.gzip().build();
-          topic
-              .partitionData()
-              .add(
-                  new ProduceRequestData.PartitionProduceData()
-                      .setIndex(log)
-                      .setRecords(MemoryRecords.withRecords(compression, record)));
-        });
-    var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(wire.timeoutMs());
-    request.topicData().add(topic);
-    return ProduceRequest.builder(request);
+  SimpleRecord toRecord(long nowMs) {
+    return new SimpleRecord(Math.max(nowMs, untilMs), toBytes());
   }
 }

@@ -2,11 +2,13 @@ package takt.kafka.source;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import takt.api.connector.InputLostException;
 
 /**
  * One partition of the topic of cuts, as the readers of one attempt in one process see it. It
@@ -18,8 +20,9 @@ final class CutLog {
    *
    * @param partitions how many of the input's partitions the job reads, at least
    * @param exact whether it reads no more than those
+   * @param acceptsLoss whether it goes on where earlier jobs' cuts are lost
    */
-  record Writer(Origin origin, int partitions, boolean exact) {}
+  record Writer(Origin origin, int partitions, boolean exact, boolean acceptsLoss) {}
 
   /** A reader, and those of its partitions whose seals are in this log. */
   private record Member(Partitions held, List<Integer> numbers) {}
@@ -85,7 +88,9 @@ final class CutLog {
     }
     Map<Integer, Seal> seals = new HashMap<>();
     all.forEach(its -> seals.putAll(its.seals()));
-    return new CutEntry(writer.origin(), logs, writer.partitions(), seals);
+    int partitions = Math.max(writer.partitions(), Collections.max(seals.keySet()) + 1);
+    long untilMs = all.stream().mapToLong(Partitions.Proposal::untilMs).max().orElseThrow();
+    return new CutEntry(writer.origin(), logs, partitions, seals, untilMs);
   }
 
   /** Takes entries in the order in which they are stored. */
@@ -94,9 +99,11 @@ final class CutLog {
     for (CutEntry entry : entries) {
       if (!entry.isOffer() && entry.logs() != logs) {
         throw new IOException(
-            ("the topic of cuts has %d partitions, but was written with %d. Delete it; jobs then go"
-                    + " on, but a backfill may cut earlier input differently")
+            "the topic of cuts has %d partitions, but was written with %d. Delete it; running jobs then go on"
                 .formatted(logs, entry.logs()));
+      }
+      if (entry.isOffer() && !writer.acceptsLoss()) {
+        requireNoLoss(entry);
       }
       outgrown |= writer.exact() && entry.partitions() > writer.partitions();
       if (!outgrown) {
@@ -104,5 +111,20 @@ final class CutLog {
       }
     }
     members.forEach(its -> its.held.addSeals(its.numbers, usable));
+  }
+
+  private void requireNoLoss(CutEntry offer) throws InputLostException {
+    for (Member member : members) {
+      for (int partition : member.numbers) {
+        long from = member.held.firstOffset(partition);
+        if (from < offer.lostBefore(partition)) {
+          throw new InputLostException(
+              LostCuts.explain(partition, from, offer.lostBefore(partition), LostCuts.BEFORE_TOPIC)
+                  + " To go on all the same, export this job, and submit it with --from and accept="
+                  + LostCuts.RISK
+                  + " in its source's address.");
+        }
+      }
+    }
   }
 }

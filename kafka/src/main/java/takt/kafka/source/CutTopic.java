@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +39,16 @@ final class CutTopic implements Closeable {
    * What a job stores of it.
    *
    * @param settings with which it is made, or made again
+   * @param home a hash of its brokers' cluster id, which tells other jobs where the cuts are
+   * @param acceptsLoss whether the job may read input whose earlier cuts are {@link LostCuts lost}
    */
-  record Pin(Connection connection, String topic, Map<String, String> settings, Origin origin) {}
+  record Pin(
+      Connection connection,
+      String topic,
+      Map<String, String> settings,
+      Origin origin,
+      int home,
+      boolean acceptsLoss) {}
 
   /** The topic as a wire first finds it. Offsets mean nothing in a later one of the same name. */
   static final class Incarnation implements Fetches.Subject {
@@ -69,14 +78,16 @@ final class CutTopic implements Closeable {
     @Override
     public IOException unreadable(int partition, long offset, String flaws) {
       return new IOException(
-          ("cannot read the cuts in partition %d of %s: %s. If this lasts, delete that topic; jobs"
-                  + " then go on, but a backfill may cut earlier input differently")
+          "cannot read partition %d of %s: %s. If this lasts, delete that topic; running jobs then go on"
               .formatted(partition, wire, flaws));
     }
   }
 
   final Links links;
-  private final Pin pin;
+  final Pin pin;
+
+  /** The topic whose logs are known to have begun. */
+  private volatile @Nullable Uuid begun;
 
   /** An attempt gives all its readers in a process the same context. */
   private final Map<ReaderContext, SharedKeeper> keepers = new HashMap<>();
@@ -109,7 +120,10 @@ final class CutTopic implements Closeable {
   synchronized SharedKeeper join(ReaderContext context, Partitions reader, int atLeast) {
     var writer =
         new CutLog.Writer(
-            pin.origin(), Math.max(atLeast, context.partitions()), context.partitions() > 0);
+            pin.origin(),
+            Math.max(atLeast, context.partitions()),
+            context.partitions() > 0,
+            pin.acceptsLoss());
     SharedKeeper keeper =
         keepers.computeIfAbsent(
             context, unused -> new SharedKeeper(links, writer, context.clockMs()));
@@ -126,13 +140,31 @@ final class CutTopic implements Closeable {
     return last;
   }
 
-  /** Makes sure that it exists, for an input of so many partitions. */
-  void provideFor(int partitions) throws IOException {
+  /** Makes sure that readers can use it, for an input of so many partitions. */
+  void provideFor(InputTopic input, int partitions) throws IOException {
     Topics topics = links.topics();
-    if (topics.describe(pin.topic()).isEmpty()) {
-      LOG.warn("Making '{}': a backfill may cut earlier input differently", pin.topic());
-      topics.createIfMissing(pin.topic(), usualLogs(topics, partitions), pin.settings());
+    TopicDescription found = topics.describe(pin.topic()).orElse(null);
+    if (found == null) {
+      LOG.warn("Making '{}', without the cuts of the batches so far", pin.topic());
+      found = topics.createIfMissing(pin.topic(), usualLogs(topics, partitions), pin.settings());
     }
+    if (!found.topicId().equals(begun) || found.topicId().equals(Uuid.ZERO_UUID)) {
+      try (Wire wire = new Wire(pin.connection(), pin.topic())) {
+        CutTopicSetup.begin(
+            topics,
+            wire,
+            found.partitions().size(),
+            pin.origin(),
+            input.topics(),
+            input.pinned.topic());
+      }
+      begun = found.topicId();
+    }
+  }
+
+  /** 0 if the topic is missing. */
+  int logs() throws IOException {
+    return links.topics().describe(pin.topic()).map(its -> its.partitions().size()).orElse(0);
   }
 
   /**
@@ -147,9 +179,8 @@ final class CutTopic implements Closeable {
             .filter(first -> first.offset() >= 0)
             .mapToLong(Topics.Offset::timeMs)
             .reduce(keptFromMs, Math::min);
-    int logs = links.topics().describe(pin.topic()).map(its -> its.partitions().size()).orElse(0);
     Map<TopicPartition, OffsetSpec> firstKept = new HashMap<>();
-    for (TopicPartition log : Topics.partitions(pin.topic(), logs)) {
+    for (TopicPartition log : Topics.partitions(pin.topic(), logs())) {
       firstKept.put(log, OffsetSpec.forTimestamp(Math.max(0, neededMs - MARGIN.toMillis())));
     }
     var admin = links.topics().admin();

@@ -1,7 +1,6 @@
 package takt.kafka.source;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -12,9 +11,7 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.PolicyViolationException;
-import org.apache.kafka.common.errors.RetriableException;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.ProduceResponse;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
 import takt.kafka.Connection;
 import takt.kafka.KafkaAddress;
@@ -27,11 +24,8 @@ import takt.kafka.Wire;
 final class CutTopicSetup {
   private static final String PREFIX = "takt-cuts-";
 
-  /** Leaves room for the prefix and the id in a topic's name. */
+  /** Leaves room for the prefix, the id and a suffix in a topic's name. */
   private static final int MAX_INPUT_NAME = 200;
-
-  private static final Duration PATIENCE = Duration.ofSeconds(15);
-  private static final long RETRY_MS = 20;
 
   private CutTopicSetup() {}
 
@@ -57,10 +51,23 @@ final class CutTopicSetup {
       TopicDescription cuts = topics.createIfMissing(name, logs, settings);
       new TopicRisks(topics, cuts).asInput().refuseUnless(address.accepted());
       refuseIfUnfit(name, topics.settings(name));
-      offer(wire, connection, origins.choose(firstEntries(topics, wire)));
+      Origin offered = origins.choose(firstEntries(topics, wire));
+      begin(topics, wire, cuts.partitions().size(), offered, inputTopics, input.name());
+      PlainWrites.append(
+          wire,
+          connection,
+          0,
+          CutEntry.offering(offered, Map.of()).toRecord(System.currentTimeMillis()));
       // Another submit may have offered an origin meanwhile, and both must take the first.
       Origin origin = origins.choose(firstEntries(topics, wire));
-      return Optional.of(new CutTopic.Pin(connection, name, settings, origin));
+      return Optional.of(
+          new CutTopic.Pin(
+              connection,
+              name,
+              settings,
+              origin,
+              topics.clusterId().hashCode(),
+              address.accepted().contains(LostCuts.RISK)));
     } catch (KafkaFailure e) {
       if (!e.is(AuthorizationException.class) && !e.is(PolicyViolationException.class)) {
         throw e;
@@ -69,7 +76,7 @@ final class CutTopicSetup {
           ("%s\nTakt keeps the cuts of topic '%s' in '%s', so that every run makes the same"
                   + " batches. Allow it Create, DescribeConfigs, Read and Write on topics"
                   + " that start with %s, or name other brokers for the cuts with cuts=HOST:PORT."
-                  + " With cuts=none instead, a backfill may put late records in other batches.")
+                  + " With cuts=none instead, no backfill can repeat this job.")
               .formatted(e.getMessage(), input.name(), name, PREFIX),
           e);
     }
@@ -87,7 +94,30 @@ final class CutTopicSetup {
         pinned.connection(),
         name(pinned.topic(), pinned.topicId()),
         keptFor(-1),
-        new Origin(pinned.originMs(), Origin.UNKNOWN));
+        new Origin(pinned.originMs(), Origin.UNKNOWN),
+        pinned.ownCluster().hashCode(),
+        true);
+  }
+
+  /**
+   * Gives each empty log its first entry, which says how far jobs have read the input without it.
+   * No reader uses a log before that, so no job moves on meanwhile whose cuts belong there.
+   */
+  static void begin(
+      Topics topics, Wire wire, int logs, Origin origin, Topics inputTopics, String input)
+      throws IOException {
+    if (topics.offsets(wire.topic(), logs, OffsetSpec.latest()).stream()
+        .noneMatch(end -> end.offset() == 0)) {
+      return;
+    }
+    Map<Integer, Long> read = LostCuts.readSoFar(inputTopics, input);
+    for (int log = 0; log < logs; log++) {
+      Map<Integer, Long> lost = new HashMap<>(read);
+      int number = log;
+      lost.keySet().removeIf(partition -> partition % logs != number);
+      SimpleRecord first = CutEntry.offering(origin, lost).toRecord(System.currentTimeMillis());
+      PlainWrites.append(wire, topics.connection(), log, first);
+    }
   }
 
   static String name(TopicDescription input) {
@@ -113,7 +143,11 @@ final class CutTopicSetup {
   private static Map<String, String> settings(Map<String, String> ofInput, KafkaAddress address) {
     long retentionMs = Long.parseLong(ofInput.getOrDefault("retention.ms", "-1"));
     boolean endless = retentionMs < 0 || retentionMs > Long.MAX_VALUE / 2;
-    Map<String, String> settings = keptFor(endless ? -1 : retentionMs + CutTopic.MARGIN.toMillis());
+    // A record expires only with the last of its segment.
+    long segmentMs =
+        Math.min(Long.MAX_VALUE / 4, Long.parseLong(ofInput.getOrDefault("segment.ms", "0")));
+    Map<String, String> settings =
+        keptFor(endless ? -1 : retentionMs + segmentMs + CutTopic.MARGIN.toMillis());
     if (address.accepted().contains("flush.messages") && ofInput.containsKey("flush.messages")) {
       // Cuts need not outlast a loss of power that their records would not.
       settings.put("flush.messages", ofInput.get("flush.messages"));
@@ -121,7 +155,7 @@ final class CutTopicSetup {
     return settings;
   }
 
-  private static Map<String, String> keptFor(long retentionMs) {
+  static Map<String, String> keptFor(long retentionMs) {
     Map<String, String> settings = new TreeMap<>();
     settings.put("cleanup.policy", "delete");
     settings.put("message.timestamp.type", "CreateTime");
@@ -146,37 +180,11 @@ final class CutTopicSetup {
     Cursor cursor = CutTopic.cursor(0, start);
     Fetches fetches = new Fetches(wire, new CutTopic.Incarnation(wire), System::currentTimeMillis);
     List<CutEntry> entries = new ArrayList<>();
-    for (long at = -1; at < cursor.offset() && entries.stream().allMatch(CutEntry::isOffer); ) {
-      at = cursor.offset();
-      entries.addAll(CutEntry.readAll(fetches.awaitMoreOrEnd(cursor)));
-    }
+    List<Message> messages;
+    do {
+      messages = fetches.awaitRecords(cursor);
+      entries.addAll(CutEntry.readAll(messages));
+    } while (!messages.isEmpty() && entries.stream().allMatch(CutEntry::isOffer));
     return entries;
-  }
-
-  private static void offer(Wire wire, Connection connection, Origin origin) throws IOException {
-    long startNanos = System.nanoTime();
-    while (true) {
-      ProduceResponse answer =
-          wire.ask(
-              0,
-              () ->
-                  CutEntry.append(
-                      wire, Map.of(0, CutEntry.offering(origin)), System.currentTimeMillis()),
-              ProduceResponse.class,
-              PATIENCE);
-      Errors error =
-          answer == null
-              ? Errors.NETWORK_EXCEPTION
-              : answer.errorCounts().keySet().iterator().next();
-      if (error == Errors.NONE) {
-        return;
-      }
-      if (!(error.exception() instanceof RetriableException)
-          || System.nanoTime() - startNanos > PATIENCE.toNanos()) {
-        throw connection.failure("write to topic '" + wire.topic() + "'", error.exception());
-      }
-      wire.refresh();
-      wire.poll(RETRY_MS);
-    }
   }
 }

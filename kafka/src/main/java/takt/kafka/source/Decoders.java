@@ -13,6 +13,7 @@ import takt.api.connector.SourceContext;
 import takt.connectors.format.Format;
 import takt.connectors.format.FramedDecoders;
 import takt.connectors.format.InputField;
+import takt.connectors.registry.SchemaRulings;
 import takt.kafka.Connection;
 import takt.kafka.KafkaAddress;
 import takt.kafka.RegistrySettings;
@@ -33,11 +34,11 @@ final class Decoders {
     this.format = Format.named(format);
     this.className = className;
     this.job = job;
-    RegistrySettings settings = new RegistrySettings(connection);
+
     framed =
         className.isEmpty() && this.format.isFramed()
             ? new FramedDecoders(
-                this.format, settings.registry(), job.recordType(), job, settings.rejectsUnknown())
+                this.format, new RegistrySettings(connection).registry(), job.recordType(), job)
             : null;
   }
 
@@ -55,20 +56,26 @@ final class Decoders {
    * decoded.
    */
   void check(String topic) throws IOException {
-    Decoder<?> unused = make(job.recordType());
     if (className.isEmpty() && !options().isEmpty()) {
       throw new IllegalArgumentException("options of the form decoder.NAME need decoder=CLASS");
     }
     if (framed != null) {
       framed.checkLatest(topic + "-value");
+    } else {
+      Decoder<?> unused = unframed(job.recordType());
     }
   }
 
-  /** Makes a decoder for one thread. */
-  <T> Decoder<T> make(Class<T> type) {
-    if (framed != null) {
-      return framed.decoder(type);
-    }
+  boolean usesRegistry() {
+    return framed != null;
+  }
+
+  /** Makes a decoder of one partition, for one thread. */
+  <T> Decoder<T> make(Class<T> type, int partition, SchemaRulings rulings) {
+    return framed != null ? framed.decoder(type, partition, rulings) : unframed(type);
+  }
+
+  private <T> Decoder<T> unframed(Class<T> type) {
     if (className.isEmpty()) {
       return format.decoder(type, job);
     }
@@ -94,7 +101,17 @@ final class Decoders {
           e);
     }
     options.requireAllAsked("decoder");
-    return (bytes, start, length) -> type.cast(own.decode(bytes, start, length));
+    return new Decoder<>() {
+      @Override
+      public T decode(byte[] bytes, int start, int length) throws IOException {
+        return type.cast(own.decode(bytes, start, length));
+      }
+
+      @Override
+      public T decodeAt(long offset, byte[] bytes, int start, int length) throws IOException {
+        return type.cast(own.decodeAt(offset, bytes, start, length));
+      }
+    };
   }
 
   private Map<String, String> options() {

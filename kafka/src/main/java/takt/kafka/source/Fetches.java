@@ -30,7 +30,7 @@ import takt.kafka.Wire;
 
 /**
  * Moves cursors on through a topic's committed records. It waits out brokers that are down, and
- * reads another copy where the leader's has a flaw. For one thread.
+ * reads another copy where the leader's has a flaw or is out of reach. For one thread.
  */
 final class Fetches {
   private static final Logger LOG = LoggerFactory.getLogger(Fetches.class);
@@ -58,7 +58,8 @@ final class Fetches {
    * What one fetch brought of one partition.
    *
    * @param endOffset where it ended, past any markers and aborted records
-   * @param atEnd whether its leader had no more at some moment after {@code askedAtMs}
+   * @param atEnd whether its leader, or the stand-in for that, had no more at some moment after
+   *     {@code askedAtMs}
    */
   record Fetched(
       int partition, List<Message> messages, long endOffset, boolean atEnd, long askedAtMs) {}
@@ -115,9 +116,14 @@ final class Fetches {
     return await(cursor, false);
   }
 
-  /** The same, unless the partition ends there. */
-  List<Message> awaitMoreOrEnd(Cursor cursor) throws IOException {
-    return await(cursor, true);
+  /** Waits for the next records. Empty if the partition ends before any. */
+  List<Message> awaitRecords(Cursor cursor) throws IOException {
+    List<Message> messages = List.of();
+    for (long at = -1; at < cursor.offset() && messages.isEmpty(); ) {
+      at = cursor.offset();
+      messages = await(cursor, true);
+    }
+    return messages;
   }
 
   private List<Message> await(Cursor cursor, boolean orEnd) throws IOException {
@@ -182,7 +188,8 @@ final class Fetches {
     Search search = searches.get(cursor);
     List<Node> copies = search == null ? List.of() : wire.copies(cursor.partition);
     if (search == null || copies.isEmpty()) {
-      return wire.leader(cursor.partition);
+      Node standIn = wire.standIn(cursor.partition);
+      return standIn != null ? standIn : wire.leader(cursor.partition);
     }
     if (copies.get(search.turn % copies.size()).isEmpty()
         || System.nanoTime() - search.turnSinceNanos > wire.timeoutMs() * 1_000_000L) {
@@ -269,8 +276,10 @@ final class Fetches {
     }
     List<Message> messages =
         cursor.advance(part, wire.leaderEpoch(cursor.partition).orElse(-1), buffers);
-    boolean leads = request.broker().equals(wire.leader(cursor.partition));
-    boolean atEnd = leads && cursor.fetchOffset() >= part.lastStableOffset();
+    boolean knowsEnd =
+        request.broker().equals(wire.leader(cursor.partition))
+            || request.broker().equals(wire.standIn(cursor.partition));
+    boolean atEnd = knowsEnd && cursor.fetchOffset() >= part.lastStableOffset();
     if (atEnd || cursor.fetchOffset() != from) {
       searches.remove(cursor);
       delays.end(cursor.partition);

@@ -1,6 +1,7 @@
 package takt.kafka.source;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toMap;
 
 import java.io.IOException;
 import java.util.HashMap;
@@ -8,9 +9,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsResult;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.GroupIdNotFoundException;
 import takt.kafka.KafkaFailure;
 import takt.kafka.Topics;
@@ -50,7 +56,35 @@ final class Groups {
 
   static Map<TopicPartition, OffsetAndMetadata> offsets(Topics topics, String group)
       throws IOException {
-    var answer = topics.admin().listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata();
+    return await(topics, group, topics.admin().listConsumerGroupOffsets(group));
+  }
+
+  /** The offsets of every group that Takt may read, by the group's name. */
+  static Map<String, Map<TopicPartition, OffsetAndMetadata>> all(Topics topics) throws IOException {
+    Set<String> groups =
+        topics.copiesIfOurs().isPresent() ? new Census(topics).groups() : Census.list(topics);
+    Map<String, Map<TopicPartition, OffsetAndMetadata>> all = new TreeMap<>();
+    var answers =
+        topics
+            .admin()
+            .listConsumerGroupOffsets(
+                groups.stream()
+                    .collect(toMap(name -> name, name -> new ListConsumerGroupOffsetsSpec())));
+    for (String group : groups) {
+      try {
+        all.put(group, await(topics, group, answers));
+      } catch (KafkaFailure e) {
+        if (!e.is(AuthorizationException.class) && !e.is(GroupIdNotFoundException.class)) {
+          throw e;
+        }
+      }
+    }
+    return all;
+  }
+
+  private static Map<TopicPartition, OffsetAndMetadata> await(
+      Topics topics, String group, ListConsumerGroupOffsetsResult answers) throws IOException {
+    var answer = answers.partitionsToOffsetAndMetadata(group);
     var offsets = new HashMap<>(topics.connection().await("read group '" + group + "'", answer));
     offsets.values().removeIf(Objects::isNull);
     return offsets;

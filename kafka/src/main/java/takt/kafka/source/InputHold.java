@@ -22,7 +22,7 @@ import takt.kafka.Topics;
  * the time at which that was released.
  */
 final class InputHold {
-  private static final String PREFIX = "takt-hold-";
+  static final String PREFIX = "takt-hold-";
   private static final Duration TRIAL = Duration.ofHours(1);
 
   private final Topics topics;

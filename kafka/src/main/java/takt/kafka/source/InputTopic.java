@@ -2,8 +2,10 @@ package takt.kafka.source;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.Map;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +48,13 @@ final class InputTopic implements Closeable, Fetches.Subject {
               .formatted(pinned, pinned.topicId(), found.topicId()));
     }
     return found.partitions().size();
+  }
+
+  long endOffset(int partition) throws IOException {
+    TopicPartition its = new TopicPartition(pinned.topic(), partition);
+    var answer =
+        topics().admin().listOffsets(Map.of(its, OffsetSpec.latest())).partitionResult(its);
+    return pinned.connection().await("find the end of " + its, answer).offset();
   }
 
   @Override

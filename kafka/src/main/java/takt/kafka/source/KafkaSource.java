@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -25,6 +26,7 @@ final class KafkaSource implements Source {
   private final SourceContext job;
   private final Decoders decoders;
   private final InputTopic topic;
+  private final SchemaLog schemas;
   private final @Nullable CutTopic cuts;
 
   KafkaSource(PinnedTopic pinned, SourceContext job) {
@@ -34,6 +36,7 @@ final class KafkaSource implements Source {
     topic = new InputTopic(pinned);
     CutTopic.Pin pin = pinned.isVersion1() ? CutTopicSetup.ofVersion1(pinned) : pinned.cuts();
     cuts = pin == null ? null : new CutTopic(pin);
+    schemas = new SchemaLog(topic, pin);
   }
 
   @Override
@@ -43,9 +46,22 @@ final class KafkaSource implements Source {
       return pinned.range().endOffsets().size();
     }
     if (cuts != null) {
-      cuts.provideFor(partitions);
+      cuts.provideFor(topic, partitions);
+      if (decoders.usesRegistry()) {
+        SchemaLog.provide(cuts);
+      }
     }
     return partitions;
+  }
+
+  @Override
+  public void checkStart(List<Position> resumed) throws IOException {
+    if (cuts != null && !cuts.pin.acceptsLoss()) {
+      Map<Integer, Position> from = new TreeMap<>();
+      IntStream.range(0, pinned.firstOffsets().size()).forEach(each -> from.put(each, start(each)));
+      resumed.forEach(at -> from.put(at.partition(), at));
+      LostCuts.refuseAt(List.copyOf(from.values()), topic, cuts);
+    }
   }
 
   @Override
@@ -101,7 +117,7 @@ final class KafkaSource implements Source {
 
   @Override
   public <T> Decoder<T> decoder(int partition, Class<T> type) {
-    return decoders.make(type);
+    return decoders.make(type, partition, schemas);
   }
 
   @Override
@@ -126,7 +142,9 @@ final class KafkaSource implements Source {
     for (Position at : positions) {
       offsets.put(
           new TopicPartition(pinned.topic(), at.partition()),
-          Groups.noted(at.offset(), job.jobId()));
+          cuts == null
+              ? Groups.noted(at.offset(), job.jobId())
+              : Groups.noted(at.offset(), job.jobId(), cuts.pin.home()));
     }
     Groups.commit(topic.topics(), pinned.group(), offsets);
   }
@@ -148,6 +166,7 @@ final class KafkaSource implements Source {
   @Override
   public void close() {
     topic.close();
+    schemas.close();
     if (cuts != null) {
       cuts.close();
     }

@@ -20,7 +20,6 @@ public final class KafkaSourceProvider implements SourceProvider {
           "format",
           "decoder",
           "registry",
-          "unknown_schema",
           "config",
           "accept",
           "partitions",

@@ -55,7 +55,7 @@ final class Origins {
     if (cut.isPresent()) {
       Origin origin = cut.get().origin();
       return origin.firstSubmitMs() == Origin.UNKNOWN
-          ? new Origin(origin.openMs(), cut.get().latestMs())
+          ? new Origin(origin.openMs(), cut.get().untilMs())
           : origin;
     }
     Stream<Origin> noted = noteInGroup().stream().mapToObj(openMs -> new Origin(openMs, nowMs));

@@ -36,12 +36,13 @@ final class Partitions {
    *
    * @param batch the one that waits for a seal of these partitions, or {@link #NO_BATCH}
    * @param whole whether each partition for which it waits has a seal here
+   * @param untilMs see {@link Sealer#cappedUntilMs}
    */
-  record Proposal(long batch, boolean whole, Map<Integer, Seal> seals) {
+  record Proposal(long batch, boolean whole, Map<Integer, Seal> seals, long untilMs) {
     static final long NO_BATCH = Long.MAX_VALUE;
   }
 
-  private record Partition(Sealer sealer, DueRecords due) {}
+  private record Partition(long firstOffset, Sealer sealer, DueRecords due) {}
 
   private final Map<Integer, Partition> all = new LinkedHashMap<>();
   private final long capBytes;
@@ -65,7 +66,7 @@ final class Partitions {
     this.listener = listener;
     for (Position at : from) {
       DueRecords due = new DueRecords(rules);
-      all.put(at.partition(), new Partition(new Sealer(at, rules, due), due));
+      all.put(at.partition(), new Partition(at.offset(), new Sealer(at, rules, due), due));
     }
     capBytes = rules.capBytes();
     shareBytes = PREFETCH_BYTES / Math.max(1, from.size());
@@ -122,6 +123,10 @@ final class Partitions {
     return all.keySet();
   }
 
+  long firstOffset(int number) {
+    return partition(number).firstOffset();
+  }
+
   synchronized boolean awaitsFirstBatch() {
     return all.values().stream().anyMatch(partition -> partition.sealer().awaitsFirstBatch());
   }
@@ -154,10 +159,11 @@ final class Partitions {
       if (seal != null) {
         seals.put(number, seal);
       } else if (failure == null && sealer.needsSeal(next)) {
-        return new Proposal(next, false, Map.of());
+        return new Proposal(next, false, Map.of(), 0);
       }
     }
-    return new Proposal(needSeals(numbers) ? next : Proposal.NO_BATCH, true, seals);
+    long untilMs = sealers(numbers).mapToLong(each -> each.cappedUntilMs(next)).max().orElse(0);
+    return new Proposal(needSeals(numbers) ? next : Proposal.NO_BATCH, true, seals, untilMs);
   }
 
   /** Names records that earlier cuts covered, and that the partition has not shown; else empty. */

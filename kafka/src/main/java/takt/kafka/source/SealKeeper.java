@@ -17,6 +17,7 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
@@ -148,6 +149,7 @@ final class SealKeeper {
       delays.end(log.partition);
       return;
     }
+    wire.passLeadOn(log.partition);
     Node leader = delays.mayAsk(log.partition) ? wire.leader(log.partition) : null;
     if (leader == null || (log.asked != null && log.asked.broker().id() == leader.id())) {
       return;
@@ -168,8 +170,9 @@ final class SealKeeper {
       return;
     }
     if (request.task() == Task.APPEND) {
-      var append = CutEntry.append(wire, request.entries(), clockMs.getAsLong());
-      send(request, append, ProduceResponse.class, this::appends);
+      Map<Integer, SimpleRecord> records = new HashMap<>();
+      request.entries().forEach((log, its) -> records.put(log, its.toRecord(clockMs.getAsLong())));
+      send(request, PlainWrites.request(wire, records), ProduceResponse.class, this::appends);
     } else {
       send(request, search(request), ListOffsetsResponse.class, this::finds);
     }
@@ -241,6 +244,11 @@ final class SealKeeper {
       Outcome outcome = answer.outcomes().getOrDefault(log.partition, Outcome.NONE);
       if (outcome.error() != Errors.NONE) {
         delays.refused(log.partition, outcome.error(), outcome.message());
+        continue;
+      }
+      if (log.task == Task.FIND_END && outcome.offset() == 0) {
+        // A log's first entry must be the one that says which cuts are lost.
+        delays.failed(log.partition, "its coordinator to set up " + wire + ", which is empty");
         continue;
       }
       delays.end(log.partition);

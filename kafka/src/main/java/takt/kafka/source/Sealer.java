@@ -33,6 +33,9 @@ final class Sealer {
   /** How often a seal names an offset that has not changed, for readers that missed it. */
   private static final long RESTATE_MS = 60_000;
 
+  /** Brokers refuse an entry whose timestamp is an hour ahead. */
+  private static final long MAX_UNTIL_MS = 1_800_000;
+
   private final CutRules rules;
   private final boolean neverCut;
   private final DueRecords due;
@@ -154,6 +157,15 @@ final class Sealer {
     boolean known =
         fetchedTo == storedOffset && reachedMs / RESTATE_MS == last.timeMs() / RESTATE_MS;
     return new Seal(known ? 0 : fetchedTo, reachedMs);
+  }
+
+  /**
+   * When the last batch ends that the cap can close with what is held, while this batch is the
+   * next. Such a batch needs no seal of its own time.
+   */
+  long cappedUntilMs(long batch) {
+    long batches = Math.min(heldBytes() / rules.capBytes(), unsealed.size() + due.heldRecords());
+    return batches == 0 ? 0 : Math.min(rules.openMs(batch + batches), believedMs + MAX_UNTIL_MS);
   }
 
   /** When the partition's end will next be worth knowing. */

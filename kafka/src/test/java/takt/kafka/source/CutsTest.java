@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static takt.kafka.SharedBroker.ADMIN;
 import static takt.kafka.SharedBroker.TOPICS;
 import static takt.kafka.SharedBroker.newTopic;
@@ -18,10 +20,12 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.ReplicaInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import takt.api.connector.InputLostException;
 import takt.api.connector.SourceReader;
 import takt.kafka.SharedBroker;
 
@@ -187,6 +191,86 @@ class CutsTest {
       try (Run backfill = new Run(topic, "").until(1)) {
         assertThat(backfill.records).isEqualTo(run.records);
       }
+    }
+  }
+
+  @Test
+  void noJobCrossesCutsThatWereDeletedUnlessItAcceptsThat() throws Exception {
+    String topic = newTopic(1);
+    try (Run live = new Run(topic, "").untilNow();
+        Run behind = new Run(topic, "")) {
+      behind.pause();
+      send(topic, 0, past, "late");
+      live.until(1).report().pause();
+      ADMIN
+          .deleteTopics(List.of(CutTopicSetup.name(TOPICS.describe(topic).orElseThrow())))
+          .all()
+          .get();
+
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> new Run(topic, ""))
+          .withMessageContainingAll(
+              "offsets 0 to 0 of the input's partition 0", "accept=lost_cuts");
+      assertThatThrownBy(() -> behind.recoverUntil(1))
+          .isInstanceOf(InputLostException.class)
+          .hasMessageContaining("offsets 0 to 0");
+      send(topic, 0, past, "later");
+      live.recoverUntil(2).report();
+      Groups.delete(TOPICS, "takt-" + live.job.jobName());
+      assertThatIllegalArgumentException().isThrownBy(() -> new Run(topic, ""));
+      try (Run accepting = new Run(topic, "accept=lost_cuts").until(2);
+          Run latest = new Run(topic, "start=latest").untilNow()) {
+        assertThat(accepting.values()).containsExactly("late", "later");
+        assertThat(latest.records).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void noJobCrossesCutsThatAnotherKeptToItselfButItsHeirGoesOn() throws Exception {
+    String topic = newTopic(1);
+    try (Run early = new Run(topic, "");
+        Run own = new Run(topic, "cuts=none")) {
+      early.pause();
+      send(topic, 0, System.currentTimeMillis(), "a");
+      own.until(1).report();
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> new Run(topic, ""))
+          .withMessageContaining("group 'takt-%s' keeps them to itself", own.job.jobName());
+      early.source.checkStart(own.positions());
+    }
+  }
+
+  @Test
+  void noJobCrossesCutsThatHaveExpired() throws Exception {
+    String topic = newTopic(1);
+    try (Run live = new Run(topic, "").untilNow()) {
+      send(topic, 0, past, "late");
+      live.until(1).untilNow();
+      var log = new TopicPartition(CutTopicSetup.name(TOPICS.describe(topic).orElseThrow()), 0);
+      ADMIN.deleteRecords(Map.of(log, RecordsToDelete.beforeOffset(endOffset(log)))).all().get();
+      send(topic, 0, past, "later");
+      live.until(2);
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> new Run(topic, ""))
+          .withMessageContaining("expired");
+    }
+  }
+
+  @Test
+  void jobsThatTheCapHoldsBackAgreeOnANewPartition() throws Exception {
+    String topic = newTopic(1);
+    for (int i = 0; i < 6; i++) {
+      send(topic, 0, past, "old" + i);
+    }
+    try (Run ahead = new Run(topic, "cap_bytes=1").until(4);
+        Run behind = new Run(topic, "cap_bytes=1").until(1)) {
+      ADMIN.createPartitions(Map.of(topic, NewPartitions.increaseTo(2))).all().get();
+      send(topic, 1, past, "new");
+      behind.reopen();
+      behind.until(7);
+      ahead.reopen();
+      assertThat(ahead.until(7).records).isEqualTo(behind.records);
     }
   }
 

@@ -88,6 +88,14 @@ class FetchesTest {
     }
   }
 
+  @Test
+  void aCopyInSyncIsReadIfTheLeaderIsOutOfReach() throws Exception {
+    try (Brokers brokers = new Brokers(Errors.NONE, Errors.NONE, Errors.NONE)) {
+      brokers.servers.get(0).close();
+      assertThat(brokers.read()).containsExactly(OFFSET, OFFSET + 1);
+    }
+  }
+
   /** Like {@link InputTopic}, it takes a flaw in every copy for lost input. */
   private static final class Input implements Fetches.Subject {
     @Override
@@ -121,7 +129,7 @@ class FetchesTest {
     }
 
     List<Long> read() throws IOException {
-      var connection = new Connection("127.0.0.1:" + servers.get(0).getLocalPort(), Map.of());
+      var connection = new Connection("127.0.0.1:" + servers.get(1).getLocalPort(), Map.of());
       try (Wire wire = new Wire(connection, TOPIC)) {
         Cursor cursor = new Cursor(0, OFFSET, false, Fetches.limitBytes(1));
         Fetches fetches = new Fetches(wire, new Input(), System::currentTimeMillis);

@@ -256,7 +256,7 @@ class InputSafetyTest {
 
       Census.Listing whileItsPartitionMoves =
           () ->
-              census.list().stream()
+              Census.list(TOPICS).stream()
                   .filter(group -> census.partitionOf(group) != census.partitionOf(hold))
                   .collect(Collectors.toSet());
       assertThatThrownBy(() -> census.complete(whileItsPartitionMoves))
@@ -372,15 +372,15 @@ class InputSafetyTest {
         "first_offsets":[5,0],"origin_ms":100,\
         "grace_ms":50,"cap_bytes":9,"group":"g","backlog":7,"own_cluster":"c","keep_ms":3,\
         "backlog_end_ms":456,"gaps":false,"cuts":{"connection":{"bootstrap":"h:2","settings":{}},"topic":"c",\
-        "settings":{"retention.ms":"-1"},"origin":{"open_ms":123,"first_submit_ms":456}}}\
+        "settings":{"retention.ms":"-1"},"origin":{"open_ms":123,"first_submit_ms":456},"home":7,"accepts_loss":false}}\
         """;
     assertThat(PinnedTopic.read(golden).write()).isEqualTo(golden);
     CutEntry entry =
-        new CutEntry(new Origin(3, 4), 2, 6, Map.of(1, new Seal(7, 100), 5, new Seal(0, 99)));
+        new CutEntry(new Origin(3, 4), 2, 6, Map.of(1, new Seal(7, 100), 5, new Seal(0, 99)), 103);
     byte[] bytes = entry.toBytes();
     assertThat(bytes)
         .asHexString()
-        .isEqualTo("63757401%016X%016X040C020EC801080001".formatted(3, 4));
+        .isEqualTo("63757401%016X%016X040C06020EC801080001".formatted(3, 4));
     var stored = List.of(new Message(0, 0, bytes, 0, 3), new Message(1, 0, bytes, 0, bytes.length));
     assertThat(CutEntry.readAll(stored)).containsExactly(entry);
     bytes[3] = 2;

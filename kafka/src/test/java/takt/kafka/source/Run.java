@@ -55,6 +55,12 @@ final class Run implements AutoCloseable {
     job = new SourceContext("job" + id, id, INTERVAL_MS, Word.class, Set.of());
     pinned = rewrite.apply(new KafkaSourceProvider().pin(address, job));
     source = new KafkaSourceProvider().open(pinned, job);
+    try {
+      source.checkStart(List.of());
+    } catch (IllegalArgumentException refused) {
+      source.close();
+      throw refused;
+    }
     originMs = source.origin(System.currentTimeMillis()).orElseThrow();
     cuts.add(List.of());
     reopen();
@@ -73,6 +79,12 @@ final class Run implements AutoCloseable {
   Run inLanes(int count) throws IOException {
     lanes = count;
     reopen();
+    return this;
+  }
+
+  /** Shows its progress in its consumer group. */
+  Run report() throws IOException {
+    source.committed(positions());
     return this;
   }
 
@@ -110,6 +122,20 @@ final class Run implements AutoCloseable {
       step();
     }
     return this;
+  }
+
+  /** Starts a new attempt, and one more if that still knew an earlier topic of cuts. */
+  Run recoverUntil(int count) throws IOException, InterruptedException {
+    try {
+      reopen();
+      return until(count);
+    } catch (IOException e) {
+      if (!String.valueOf(e.getMessage()).endsWith("made anew")) {
+        throw e;
+      }
+      reopen();
+      return until(count);
+    }
   }
 
   /** Cuts every batch that has opened by now. */

@@ -1,0 +1,123 @@
+package takt.kafka.source;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import takt.api.connector.Position;
+import takt.kafka.Topics;
+import takt.kafka.Wire;
+
+/**
+ * Finds input that an earlier job has cut, and whose cuts are not in the topic of cuts. A job that
+ * read it could make other batches. Earlier jobs are known by their consumer groups.
+ */
+final class LostCuts {
+  /** For {@code accept=}. */
+  static final String RISK = "lost_cuts";
+
+  static final String BEFORE_TOPIC = "the topic of cuts has been made or deleted since";
+
+  /** How far a job has read a partition, and the group that says so. */
+  private record Reach(long offset, String group) {}
+
+  private LostCuts() {}
+
+  /** By partition, how far any job has read the input. */
+  static Map<Integer, Long> readSoFar(Topics input, String topic) throws IOException {
+    Map<Integer, Long> offsets = new HashMap<>();
+    reaches(input, topic, home -> true)
+        .forEach((partition, its) -> offsets.put(partition, its.offset()));
+    return offsets;
+  }
+
+  /** Throws a message for the user if a job that begins here would cross lost cuts. */
+  static void refuseAt(List<Position> from, InputTopic input, CutTopic cuts) throws IOException {
+    OptionalLong home = OptionalLong.of(cuts.pin.home());
+    var elsewhere = reaches(input.topics(), input.pinned.topic(), its -> !its.equals(home));
+    for (Position at : from) {
+      Reach other = elsewhere.get(at.partition());
+      if (other != null) {
+        refuseBefore(
+            other.offset(),
+            at,
+            "the job of the consumer group '%s' keeps them to itself, or on other brokers"
+                .formatted(other.group()));
+      }
+    }
+    Topics topics = cuts.links.topics();
+    int logs = cuts.logs();
+    List<Topics.Offset> starts = topics.offsets(cuts.pin.topic(), logs, OffsetSpec.earliest());
+    try (Wire wire = new Wire(cuts.pin.connection(), cuts.pin.topic())) {
+      Fetches fetches =
+          new Fetches(wire, new CutTopic.Incarnation(wire), System::currentTimeMillis);
+      for (int log = 0; log < logs; log++) {
+        long start = starts.get(log).offset();
+        List<CutEntry> first = CutEntry.readAll(fetches.awaitRecords(CutTopic.cursor(log, start)));
+        for (Position at : from) {
+          if (at.partition() % logs != log || first.isEmpty()) {
+            continue;
+          }
+          if (start == 0) {
+            refuseBefore(first.get(0).lostBefore(at.partition()), at, BEFORE_TOPIC);
+          } else {
+            refuseBefore(
+                firstSealed(first, at.partition()), at, "they have expired from the topic of cuts");
+          }
+        }
+      }
+    }
+  }
+
+  static String explain(int partition, long from, long to, String why) {
+    return ("an earlier job has cut offsets %d to %d of the input's partition %d into batches, and"
+            + " those cuts are lost: %s. This job could put late records in other batches, and so"
+            + " give other rows.")
+        .formatted(from, to - 1, partition, why);
+  }
+
+  private static void refuseBefore(long offset, Position at, String why) {
+    if (at.offset() < offset) {
+      throw new IllegalArgumentException(
+          explain(at.partition(), at.offset(), offset, why)
+              + " Begin later, as with start=latest, or add accept=%s to the source's address."
+                  .formatted(RISK));
+    }
+  }
+
+  private static long firstSealed(List<CutEntry> entries, int partition) {
+    for (CutEntry entry : entries) {
+      Seal seal = entry.sealOf(partition);
+      if (seal != null && seal.offset() > 0) {
+        return seal.offset();
+      }
+    }
+    return 0;
+  }
+
+  /** The furthest in each partition, among the jobs whose {@link CutTopic.Pin#home} counts. */
+  private static Map<Integer, Reach> reaches(
+      Topics input, String topic, Predicate<OptionalLong> counts) throws IOException {
+    Map<Integer, Reach> furthest = new HashMap<>();
+    for (var group : Groups.all(input).entrySet()) {
+      String name = group.getKey();
+      if (name.startsWith(InputHold.PREFIX) || name.startsWith(Origins.GROUP_PREFIX)) {
+        continue;
+      }
+      for (var each : group.getValue().entrySet()) {
+        if (each.getKey().topic().equals(topic)
+            && Groups.number(each.getValue(), 0).isPresent()
+            && counts.test(Groups.number(each.getValue(), 1))) {
+          furthest.merge(
+              each.getKey().partition(),
+              new Reach(each.getValue().offset(), name),
+              (one, other) -> one.offset() >= other.offset() ? one : other);
+        }
+      }
+    }
+    return furthest;
+  }
+}

@@ -1,0 +1,75 @@
+package takt.kafka.source;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.ProduceRequest;
+import org.apache.kafka.common.requests.ProduceResponse;
+import takt.kafka.Connection;
+import takt.kafka.Wire;
+
+/** Appends records that do no harm if they are written twice, and so need no producer id. */
+final class PlainWrites {
+  /** A shorter record gains nothing from compression. */
+  private static final int COMPRESS_FROM_BYTES = 100;
+
+  private static final Duration PATIENCE = Duration.ofSeconds(15);
+  private static final long RETRY_MS = 20;
+
+  private PlainWrites() {}
+
+  /** A request that appends a record to each of some partitions. */
+  static ProduceRequest.Builder request(Wire wire, Map<Integer, SimpleRecord> records) {
+    var topic =
+        new ProduceRequestData.TopicProduceData().setName(wire.topic()).setTopicId(wire.topicId());
+    records.forEach(
+        (partition, record) -> {
+          Compression compression =
+              record.value().remaining() < COMPRESS_FROM_BYTES
+                  ? Compression.NONE
+                  : Compression.gzip().build();
+          topic
+              .partitionData()
+              .add(
+                  new ProduceRequestData.PartitionProduceData()
+                      .setIndex(partition)
+                      .setRecords(MemoryRecords.withRecords(compression, record)));
+        });
+    var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(wire.timeoutMs());
+    request.topicData().add(topic);
+    return ProduceRequest.builder(request);
+  }
+
+  /** Returns once the record is durable. */
+  static void append(Wire wire, Connection connection, int partition, SimpleRecord record)
+      throws IOException {
+    long startNanos = System.nanoTime();
+    while (true) {
+      ProduceResponse answer =
+          wire.ask(
+              partition,
+              () -> request(wire, Map.of(partition, record)),
+              ProduceResponse.class,
+              PATIENCE);
+      Errors error =
+          answer == null
+              ? Errors.NETWORK_EXCEPTION
+              : answer.errorCounts().keySet().iterator().next();
+      if (error == Errors.NONE) {
+        return;
+      }
+      if (!(error.exception() instanceof RetriableException)
+          || System.nanoTime() - startNanos > PATIENCE.toNanos()) {
+        throw connection.failure("write to topic '" + wire.topic() + "'", error.exception());
+      }
+      wire.refresh();
+      wire.poll(RETRY_MS);
+    }
+  }
+}

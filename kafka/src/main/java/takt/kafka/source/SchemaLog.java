@@ -1,0 +1,150 @@
+package takt.kafka.source;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.jspecify.annotations.Nullable;
+import takt.connectors.Pins;
+import takt.connectors.registry.Registry;
+import takt.connectors.registry.SchemaRulings;
+import takt.kafka.Wire;
+
+/**
+ * Keeps a registry's answers in a topic beside the cuts, where whoever comes first decides. So
+ * every run reads a record with the same schema, or rejects it for the lack of one, whatever the
+ * registry has gained or lost since. Thread-safe.
+ */
+final class SchemaLog implements SchemaRulings, Closeable {
+  private static final int VERSION = 1;
+  private static final Ruling OPEN = new Ruling(null, Map.of());
+
+  /** A record of the topic: an id's schema, or how far its lack has been seen. */
+  record Entry(
+      String registry,
+      int id,
+      Registry.@Nullable Schema schema,
+      Map<Integer, Long> unknownBefore) {}
+
+  private record Key(String registry, int id) {}
+
+  private record Reading(Wire wire, Fetches fetches, Cursor cursor) {}
+
+  private final InputTopic input;
+  private final CutTopic.@Nullable Pin cuts;
+  private final Map<Key, Ruling> rulings = new HashMap<>();
+  private @Nullable Reading reading;
+
+  /**
+   * Connects to nothing yet.
+   *
+   * @param cuts null if the job stores none, and then the answers last as long as this object
+   */
+  SchemaLog(InputTopic input, CutTopic.@Nullable Pin cuts) {
+    this.input = input;
+    this.cuts = cuts;
+  }
+
+  static String name(CutTopic.Pin cuts) {
+    return cuts.topic() + ".schemas";
+  }
+
+  /** Makes sure that the topic exists. */
+  static void provide(CutTopic cuts) throws IOException {
+    Map<String, String> settings = new HashMap<>(cuts.pin.settings());
+    settings.put("retention.ms", "-1");
+    cuts.links.topics().createIfMissing(name(cuts.pin), 1, settings);
+  }
+
+  @Override
+  public synchronized Ruling rule(Registry registry, int id, int partition, long offset)
+      throws IOException {
+    Key key = new Key(registry.address(), id);
+    try {
+      if (cuts != null) {
+        catchUp(cuts);
+      }
+      while (!rulings.getOrDefault(key, OPEN).settles(partition, offset)) {
+        store(ask(registry, id, partition, offset));
+      }
+      return rulings.getOrDefault(key, OPEN);
+    } catch (IOException | RuntimeException e) {
+      close();
+      // Any other exception, or one with a cause, could pass for a complaint about the record.
+      throw new IOException(e instanceof IOException ? e.getMessage() : e.toString());
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    if (reading != null) {
+      reading.wire.close();
+      reading = null;
+    }
+  }
+
+  private Entry ask(Registry registry, int id, int partition, long offset) throws IOException {
+    Optional<Registry.Schema> schema = registry.byId(id);
+    Map<Integer, Long> unknownBefore = new TreeMap<>();
+    if (schema.isEmpty()) {
+      // A producer registers a schema before it writes with it. So a second refusal holds for all
+      // that the partition had before it.
+      unknownBefore.put(partition, Math.max(offset + 1, input.endOffset(partition)));
+      schema = registry.byId(id);
+    }
+    return new Entry(
+        registry.address(), id, schema.orElse(null), schema.isEmpty() ? unknownBefore : Map.of());
+  }
+
+  private void store(Entry entry) throws IOException {
+    if (cuts == null) {
+      apply(entry);
+      return;
+    }
+    var record =
+        new SimpleRecord(System.currentTimeMillis(), Pins.write(VERSION, entry).getBytes(UTF_8));
+    PlainWrites.append(reading(cuts).wire, cuts.connection(), 0, record);
+    catchUp(cuts);
+  }
+
+  private void catchUp(CutTopic.Pin pin) throws IOException {
+    Reading its = reading(pin);
+    for (List<Message> read; !(read = its.fetches.awaitRecords(its.cursor)).isEmpty(); ) {
+      for (Message each : read) {
+        apply(
+            Pins.read(
+                new String(each.bytes(), each.start(), each.length(), UTF_8),
+                VERSION,
+                Entry.class));
+      }
+    }
+  }
+
+  private Reading reading(CutTopic.Pin pin) throws IOException {
+    if (reading == null) {
+      Wire wire = new Wire(pin.connection(), name(pin));
+      Fetches fetches =
+          new Fetches(wire, new CutTopic.Incarnation(wire), System::currentTimeMillis);
+      reading = new Reading(wire, fetches, CutTopic.cursor(0, 0));
+    }
+    return reading;
+  }
+
+  /** An id's first schema holds for good, and so does every lack before it. */
+  private void apply(Entry entry) {
+    Key key = new Key(entry.registry, entry.id);
+    Ruling before = rulings.getOrDefault(key, OPEN);
+    if (before.schema() == null) {
+      Map<Integer, Long> unknownBefore = new HashMap<>(before.unknownBefore());
+      entry.unknownBefore.forEach(
+          (partition, end) -> unknownBefore.merge(partition, end, Math::max));
+      rulings.put(key, new Ruling(entry.schema, Map.copyOf(unknownBefore)));
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package takt.kafka.source;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static takt.kafka.SharedBroker.newTopic;
+import static takt.kafka.SharedBroker.send;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import takt.api.connector.Source;
+import takt.connectors.Pins;
+import takt.connectors.format.DecodeException;
+import takt.connectors.registry.Registry;
+
+@Timeout(60)
+class SchemaLogTest {
+  private static final String SCHEMA =
+      """
+      {"schema":"{\\"type\\":\\"record\\",\\"name\\":\\"W\\",\
+      \\"fields\\":[{\\"name\\":\\"text\\",\\"type\\":\\"string\\"}]}"}
+      """;
+
+  /** The text "a" under schema 7. */
+  private static final byte[] RECORD = {0, 0, 0, 0, 7, 2, 'a'};
+
+  private volatile int status = 404;
+
+  @Test
+  void everyRunReadsARecordAsTheFirstDidWhateverTheRegistrySaysSince() throws Exception {
+    var registry = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    registry.createContext(
+        "/",
+        exchange -> {
+          byte[] body = (status == 200 ? SCHEMA : "{\"error_code\":40403}").getBytes(UTF_8);
+          exchange.sendResponseHeaders(status, body.length);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        });
+    registry.start();
+    String topic = newTopic(1);
+    String options = "format=avro&registry=http://localhost:" + registry.getAddress().getPort();
+    try (Run live = new Run(topic, options)) {
+      send(topic, 0, 0, "stands for the record at offset 0");
+      send(topic, 0, 0, "and at 1");
+      status = 503;
+      assertThatThrownBy(() -> decode(live.source, 0))
+          .isExactlyInstanceOf(IOException.class)
+          .hasNoCause();
+      status = 404;
+      assertThatThrownBy(() -> decode(live.source, 0)).isInstanceOf(DecodeException.class);
+      status = 200;
+      assertThat(decode(live.source, 2)).isEqualTo(new Run.Word("a"));
+      for (int later : new int[] {200, 404, 503}) {
+        status = later;
+        try (Source replay = new KafkaSourceProvider().open(live.pinned, live.job)) {
+          assertThatThrownBy(() -> decode(replay, 1))
+              .isInstanceOf(DecodeException.class)
+              .hasMessageContaining("schema 7");
+          assertThat(decode(replay, 2)).isEqualTo(new Run.Word("a"));
+        }
+      }
+    } finally {
+      registry.stop(0);
+    }
+  }
+
+  @Test
+  void anEntryKeepsItsBytes() throws IOException {
+    var schema = new Registry.Schema("AVRO", "t", Map.of("n", "r"));
+    assertThat(Pins.write(1, new SchemaLog.Entry("http://h", 7, schema, Map.of(2, 9L))))
+        .isEqualTo(
+            """
+            {"version":1,"registry":"http://h","id":7,\
+            "schema":{"type":"AVRO","text":"t","references":{"n":"r"}},"unknown_before":{"2":9}}\
+            """);
+  }
+
+  private static Run.Word decode(Source source, long offset) throws IOException {
+    return source.decoder(0, Run.Word.class).decodeAt(offset, RECORD, 0, RECORD.length);
+  }
+}
