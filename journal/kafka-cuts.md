@@ -104,6 +104,36 @@ submit: brokers that were still making the input's 600 folders did not list the 
 - A cut ended where the fetches had come to, which differs between readers where markers follow the last record. It now ends at a
   record or a seal.
 
+## Cuts that are lost
+
+A backfill silently cut by timestamps where the topic of cuts had been deleted, or the live job had never stored any.
+
+| option | flaw |
+| --- | --- |
+| A running job writes its cuts again from its lineage | Lineage lasts a day, and a stopped job writes nothing. A refusal is needed anyway. |
+| Fail every job whose topic of cuts is gone | The smallest, but one wrong command stops a live job whose own output is in no danger. |
+| A reader marks the place at which it found no seals | A backfill that is under way can write its own seals first, and commit other batches before it meets the mark. |
+| **Whoever makes the topic first writes how far the jobs' consumer groups had come** | Groups lag by half a second, and go with `takt delete` or after 7 days on users' brokers. |
+
+No reader uses a log before that first entry. Two live jobs that are several batches apart at the moment of the deletion, but not yet so in their
+groups, can still cut those few batches differently.
+
+A job that the cap holds back cuts batches far beyond its seals' times, so a rival could give a new partition's records to batches that it had already
+committed without them. An entry now says up to when it can close batches, and seals unknown partitions until then.
+
+## Unknown schema ids
+
+One record with an id that the registry lacked stopped the job for good, since a replay might find the schema. Rejecting it outright makes that
+replay differ. Ruling an id unknown for ever would reject all good records once the registry gives it out, and small ids are the likely ones. So a
+ruling holds up to the partition's end as it was before the registry's refusal. Schemas are stored too: a reader must write to be sure that no
+rival's ruling is under way, and a schema that is deleted later then stops nothing.
+
+## A leader that serves only brokers
+
+Kafka keeps such a leader, since its followers and the controller hear from it. Any copy serves a consumer's fetch (`FetchParams.fetchOnlyLeader`), so the input
+is read from one in sync. Writes need the leader. Cuts cannot go to another log instead, since rivals must meet in one. So Takt reorders that
+partition's replicas and asks for a preferred election, which moves no data. It never does that to the input, whose producers may reach the leader well.
+
 ## Proving that no offset is skipped
 
 No checksum covers a Kafka batch's base offset. One flipped bit there cost 2,183 records, since Kafka's consumer takes any gap for
