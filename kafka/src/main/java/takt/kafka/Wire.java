@@ -43,7 +43,7 @@ public final class Wire implements Closeable {
   private static final long OVERDUE_MS = 250;
 
   /** Longer than Takt's brokers take to replace a dead leader. */
-  private static final long OUT_OF_REACH_MS = 3_000;
+  private static final long OUT_OF_REACH_MS = 2_500;
 
   private static final long ASK_POLL_MS = 20;
   private static final Time TIME = Time.SYSTEM;
