@@ -43,6 +43,11 @@ final class Fetches {
   private static final Duration WARN_EVERY = Duration.ofSeconds(10);
   private static final int POLL_MS = 20;
 
+  /**
+   * A follower hears what is committed with its next fetch, which by default can take this long.
+   */
+  private static final long FOLLOWER_LAG_MS = 500;
+
   /** The topic that is meant, which one of the same name could replace. */
   interface Subject {
     Uuid id();
@@ -276,17 +281,18 @@ final class Fetches {
     }
     List<Message> messages =
         cursor.advance(part, wire.leaderEpoch(cursor.partition).orElse(-1), buffers);
-    boolean knowsEnd =
-        request.broker().equals(wire.leader(cursor.partition))
-            || request.broker().equals(wire.standIn(cursor.partition));
-    boolean atEnd = knowsEnd && cursor.fetchOffset() >= part.lastStableOffset();
+    boolean leads = request.broker().equals(wire.leader(cursor.partition));
+    boolean atEnd =
+        cursor.fetchOffset() >= part.lastStableOffset()
+            && (leads || request.broker().equals(wire.standIn(cursor.partition)));
     if (atEnd || cursor.fetchOffset() != from) {
       searches.remove(cursor);
       delays.end(cursor.partition);
     } else if (search != null && part.lastStableOffset() <= from) {
       nextCopy(cursor, search);
     }
-    into.add(new Fetched(cursor.partition, messages, cursor.offset(), atEnd, request.askedAtMs()));
+    long knownAtMs = request.askedAtMs() - (leads ? 0 : FOLLOWER_LAG_MS);
+    into.add(new Fetched(cursor.partition, messages, cursor.offset(), atEnd, knownAtMs));
   }
 
   /** One broker's word is not enough: one that is cut off answers from what it last knew. */

@@ -37,7 +37,8 @@ public final class DecodingLoop implements SourceLoop {
     frame.enter(partition, offset);
     boolean decoded = false;
     try {
-      Object record = UserCode.result(requireNonNull(decoder).decodeAt(offset, bytes, start, length));
+      Object record =
+          UserCode.result(requireNonNull(decoder).decodeAt(offset, bytes, start, length));
       decoded = true;
       next.accept(record);
     } catch (Throwable failure) {
