@@ -115,15 +115,14 @@ final class SchemaLog implements SchemaRulings, Closeable {
 
   private void catchUp(CutTopic.Pin pin) throws IOException {
     Reading its = reading(pin);
-    for (List<Message> read; !(read = its.fetches.awaitRecords(its.cursor)).isEmpty(); ) {
+    List<Message> read;
+    do {
+      read = its.fetches.awaitRecords(its.cursor);
       for (Message each : read) {
-        apply(
-            Pins.read(
-                new String(each.bytes(), each.start(), each.length(), UTF_8),
-                VERSION,
-                Entry.class));
+        String text = new String(each.bytes(), each.start(), each.length(), UTF_8);
+        apply(Pins.read(text, VERSION, Entry.class));
       }
-    }
+    } while (!read.isEmpty());
   }
 
   private Reading reading(CutTopic.Pin pin) throws IOException {
