@@ -161,6 +161,14 @@ public final class CombinedSource implements Source {
   }
 
   @Override
+  public void checkStart(List<Position> resumed) throws IOException {
+    var byMember = byMember(resumed);
+    for (int index = 0; index < members.size(); index++) {
+      members.get(index).source().checkStart(byMember.getOrDefault(index, List.of()));
+    }
+  }
+
+  @Override
   public void committed(List<Position> positions) throws IOException {
     report(positions, Source::committed);
   }
