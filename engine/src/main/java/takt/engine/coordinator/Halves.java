@@ -27,6 +27,9 @@ final class Halves {
   /** New code is late while it is being compiled. */
   private static final long LATE_AT_FIRST_MS = 20_000;
 
+  /** The larger half's size, in smaller halves. Three zones of about one size pass. */
+  private static final double MOST_UNEVEN = 2.5;
+
   private static final long RETRY_MS = 600_000;
 
   private final Term term;
@@ -58,7 +61,7 @@ final class Halves {
     }
     int one = half(candidates, false).cardinality();
     int other = candidates.cardinality() - one;
-    if (Math.min(one, other) == 0 || Math.max(one, other) > 2 * Math.min(one, other)) {
+    if (Math.min(one, other) == 0 || Math.max(one, other) > MOST_UNEVEN * Math.min(one, other)) {
       return false;
     }
     return wish == Settings.Twin.ON
@@ -126,7 +129,8 @@ final class Halves {
 
   /**
    * A host belongs to one half, unless it is the only one. In a grid the halves take rows in turn,
-   * so that each is a grid too, whose links are open.
+   * so that each is a grid too, whose links are open. Hosts that are longer than a row, such as
+   * zones, are taken in turn themselves.
    */
   private void split() {
     Roster roster = term.roster();
@@ -140,17 +144,18 @@ final class Halves {
       seats.set(seat);
     }
     oneHost = hosts(seats) == 1;
+    Map<String, Integer> sizes = new HashMap<>();
+    seats.stream().forEach(seat -> sizes.merge(roster.member(seat).host(), 1, Integer::sum));
+    boolean byRows =
+        grid.rows() > 1
+            && (oneHost || sizes.values().stream().allMatch(size -> size <= grid.columns()));
     Map<String, Integer> turns = new HashMap<>();
     odd = new BitSet();
-    seats.stream()
-        .forEach(
-            seat -> {
-              int turn = grid.rows() > 1 ? grid.row(seat) : oneHost ? seat : turns.size();
-              turns.putIfAbsent(roster.member(seat).host(), turn);
-              odd.set(
-                  seat,
-                  (oneHost ? turn : turns.getOrDefault(roster.member(seat).host(), turn)) % 2 == 1);
-            });
+    for (int seat : seats.stream().toArray()) {
+      String host = roster.member(seat).host();
+      int turn = byRows ? grid.row(seat) : oneHost ? seat : turns.size();
+      odd.set(seat, (oneHost ? turn : turns.computeIfAbsent(host, first -> turn)) % 2 == 1);
+    }
   }
 
   private long hosts(BitSet seats) {
