@@ -34,6 +34,7 @@ final class Inquiries {
 
   private static final int MOST_SILENT_ROUNDS = 30;
   private static final int MAX_PATIENCE = 8;
+  private static final int LOADING_PATIENCE = 4;
   private static final long WRONG_IF_BACK_MS = 1500;
   private static final long FORGIVE_MS = 30_000;
   private static final long ACCUSED_MS = 1200;
@@ -302,11 +303,17 @@ final class Inquiries {
     Accusation accusation = accusations.get(seat);
     boolean accused =
         accusation != null && scope.millis() - accusation.lastMs <= ACCUSATION_LAPSES_MS;
-    int patience = patience();
+    int patience = Math.max(patience(), isOnlyLoading(seat) ? LOADING_PATIENCE : 1);
     // The first rounds pass while the peers still ask. A patient inquiry does not count those.
     int accusedRounds = ACCUSED_ROUNDS * (patience == 1 ? 1 : patience + 1);
     return Math.max(
         mostSilent ? MOST_SILENT_ROUNDS : 0, accused ? accusedRounds : patience * ROUNDS);
+  }
+
+  /** A worker that fills its heap can stall for a second, and no batch waits for a new twin. */
+  private boolean isOnlyLoading(int seat) {
+    List<JobDriver> jobs = term.jobs().stream().filter(job -> job.mayNeed(seat)).toList();
+    return !jobs.isEmpty() && jobs.stream().allMatch(job -> job.isLoadingTwinOn(seat));
   }
 
   /** Whether a worker has not answered a ping, or its heartbeat is overdue. */

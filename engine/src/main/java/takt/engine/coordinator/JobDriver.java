@@ -106,6 +106,10 @@ final class JobDriver implements SourceWatch.Job, AttemptOwner, Expiry.Job {
             : running().stream().anyMatch(one -> one.mayNeed(seat)));
   }
 
+  boolean isLoadingTwinOn(int seat) {
+    return twins.isLoadingOn(seat);
+  }
+
   /**
    * Whether the job's code is new to most workers, whose cores then go to the compiler. That ends
    * when it is first on time.
@@ -292,7 +296,7 @@ final class JobDriver implements SourceWatch.Job, AttemptOwner, Expiry.Job {
   public void replace(Supervision which, Wish why) {
     if (which == twins.second()) {
       twins.drop(why);
-    } else if (twins.isInStep()) {
+    } else if (twins.mayTakeOver(which)) {
       attempt = twins.promote(which, why);
     } else {
       restart(why);

@@ -16,7 +16,6 @@ import takt.engine.meta.Scope;
 import takt.engine.plan.Control;
 import takt.engine.plan.Heartbeat;
 import takt.engine.plan.Layout;
-import takt.engine.plan.Start;
 import takt.store.Floors;
 
 /**
@@ -35,18 +34,6 @@ final class Supervision {
 
   private static final long ADOPT_MS = 1000;
 
-  /**
-   * An attempt that is under way.
-   *
-   * @param starts those that this coordinator sent, by seat
-   */
-  private record Running(
-      Layout layout, Map<Integer, Start> starts, GroupPlanner planner, long sinceMs) {
-    int committerSeat() {
-      return layout.seats()[layout.committer()];
-    }
-  }
-
   private final Term term;
   private final Scope scope;
   private final AttemptOwner driver;
@@ -59,7 +46,7 @@ final class Supervision {
   private @Nullable Fallback fallback;
   private List<Floors.Spent> spent = List.of();
   private Recovery.@Nullable Earlier earlier;
-  private @Nullable Running running;
+  private @Nullable StartedAttempt running;
   private Heartbeat.@Nullable Commits commits;
   private long startedAfter;
   private long checkpointed;
@@ -141,7 +128,7 @@ final class Supervision {
             sessions,
             earlier,
             planner.plan(),
-            (layout, starts) -> start(new Running(layout, starts, planner, scope.millis())));
+            (layout, starts) -> start(new StartedAttempt(layout, starts, planner, scope.millis())));
   }
 
   /**
@@ -188,10 +175,10 @@ final class Supervision {
       return;
     }
     checkpointed = latest.checkpointed();
-    Running adopted =
-        new Running(layout, Map.of(), plannerFrom(latest.committed()), scope.millis());
+    StartedAttempt adopted =
+        new StartedAttempt(layout, Map.of(), plannerFrom(latest.committed()), scope.millis());
     start(adopted);
-    sendPlan(adopted);
+    adopted.sendPlan(term);
     event(
         Insight.Kind.RECOVERY,
         "epoch " + term.epoch() + " takes over attempt " + job.fence() + " as it runs");
@@ -211,17 +198,7 @@ final class Supervision {
     if (running == null) {
       return new Insight.Job(job, waitingFor, "", sessions.size(), 0, 0, -1, 0, false);
     }
-    GroupPlanner planner = running.planner();
-    return new Insight.Job(
-        job,
-        waitingFor,
-        term.roster().member(running.committerSeat()).id(),
-        running.layout().seats().length,
-        planner.groupStart(),
-        planner.groupSize(),
-        planner.plan().throughBatch(),
-        twinWorkers,
-        twinInStep);
+    return running.insight(term, job, waitingFor, twinWorkers, twinInStep);
   }
 
   /** Whether this attempt or an earlier one got under way. */
@@ -244,10 +221,26 @@ final class Supervision {
 
   /** Whether it has run batches of its own, and is on time or nearly so. */
   boolean isInStep() {
-    return commits != null
-        && commits.committed() > startedAfter
-        && !ending
-        && lateForMs() < IN_STEP_MS;
+    return hasOwnBatches() && lateForMs() < IN_STEP_MS;
+  }
+
+  /** Whether it has run about as far as its twin, though something may hold both up. */
+  boolean isLevelWith(Supervision twin) {
+    long behindMs = (twin.committed() - committed()) * job.spec().settings().intervalMs();
+    return hasOwnBatches() && behindMs < IN_STEP_MS;
+  }
+
+  /** Whether it is a second twin that still loads its state, and so delays nobody. */
+  boolean isLoadingTwin() {
+    return second && !hasOwnBatches();
+  }
+
+  private boolean hasOwnBatches() {
+    return committed() > startedAfter && !ending;
+  }
+
+  private long committed() {
+    return commits == null ? startedAfter : commits.committed();
   }
 
   /** By its committer's last word. One that has none yet has been late since it began. */
@@ -311,7 +304,7 @@ final class Supervision {
       restartWithout(seat);
       return;
     }
-    Running now = running;
+    StartedAttempt now = running;
     Heartbeat.Job state = crew.stateOn(seat);
     if (state == null) {
       return;
@@ -357,10 +350,6 @@ final class Supervision {
         term.epoch(), job, committed, term.office().clock(), term.room().pausesJobs());
   }
 
-  private void sendPlan(Running now) {
-    Arrays.stream(now.layout().seats()).forEach(seat -> term.send(seat, now.planner().plan()));
-  }
-
   private boolean isLost(int seat) {
     Long session = sessions.get(seat);
     return session != null && mayNeed(seat) && session != crew.sessionOn(seat);
@@ -370,7 +359,7 @@ final class Supervision {
     driver.replace(this, new Wish(term.roster().member(seat).id() + " is lost"));
   }
 
-  private void start(Running started) {
+  private void start(StartedAttempt started) {
     running = started;
     earlier = new Recovery.Earlier(job.fence(), started.layout());
     started.starts().forEach(term::send);
@@ -393,7 +382,7 @@ final class Supervision {
   }
 
   /** Returns whether a new plan has gone out. */
-  private boolean committerSays(Running now, Heartbeat.Commits latest) {
+  private boolean committerSays(StartedAttempt now, Heartbeat.Commits latest) {
     if (commits != null && commits.rebuilding() && !latest.rebuilding()) {
       rebuiltAtMs = scope.millis();
       event(Insight.Kind.RECOVERY, "rebuilt in " + (scope.millis() - now.sinceMs()) + " ms");
@@ -428,7 +417,7 @@ final class Supervision {
       end(latest);
     } else if (now.planner().committed(latest.committed())) {
       plannedAtMs = scope.millis();
-      sendPlan(now);
+      now.sendPlan(term);
       if (!second && now.planner().groupSize() > 1) {
         event(
             Insight.Kind.GROUP,
@@ -451,13 +440,14 @@ final class Supervision {
   }
 
   private void review() {
-    Running now = running;
+    StartedAttempt now = running;
     if (now == null) {
       return;
     }
     long nowMs = scope.millis();
     if (nowMs >= resendAtMs) {
-      resendStarts(now);
+      boolean resent = now.resendStarts(term, this::runs);
+      resendAtMs = resent ? nowMs + Recovery.resendMs(sessions.size()) : Long.MAX_VALUE;
     }
     Heartbeat.Commits latest = commits;
     long calmMs = nowMs - Math.max(now.sinceMs(), rebuiltAtMs);
@@ -495,19 +485,6 @@ final class Supervision {
     return latest.committed() == startedAfter
         && (!job.traits().paced()
             || job.closesAtMs(startedAfter + 1) + CALM_MS < term.office().clock().millis());
-  }
-
-  private void resendStarts(Running now) {
-    resendAtMs = Long.MAX_VALUE;
-    now.starts()
-        .forEach(
-            (seat, start) -> {
-              if (!runs(seat)) {
-                resendAtMs = scope.millis() + Recovery.resendMs(sessions.size());
-                term.send(seat, start);
-                term.membership().inquire(seat);
-              }
-            });
   }
 
   private void event(Insight.Kind kind, String text) {

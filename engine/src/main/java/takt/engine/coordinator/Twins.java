@@ -58,6 +58,16 @@ final class Twins {
     return second != null && second.isInStep();
   }
 
+  /** Whether going on with the second twin is quicker than repairing the first. */
+  boolean mayTakeOver(Supervision first) {
+    return second != null && (second.isInStep() || second.isLevelWith(first));
+  }
+
+  /** Whether this worker is loading a new twin's state. */
+  boolean isLoadingOn(int seat) {
+    return second != null && second.isLoadingTwin() && second.mayNeed(seat);
+  }
+
   /** Whether an attempt may be replaced or moved for a better placement now. */
   boolean mayRearrange(Supervision first) {
     return second == null

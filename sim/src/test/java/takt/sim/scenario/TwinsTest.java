@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import takt.base.Fence;
 import takt.base.Metastore;
 import takt.engine.coordinator.Insight;
@@ -19,6 +20,7 @@ import takt.sim.cluster.Node;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;
+import takt.sim.world.Simulation;
 
 /** A job that runs twice, on two halves of its workers. */
 class TwinsTest {
@@ -71,6 +73,41 @@ class TwinsTest {
     Consumer<Fence> strike = fence -> workersOf(fence).get(1).machine().freeze();
     List.of(run.ledger().record().fence(), run.ledger().record().twin()).forEach(strike);
     assertThat(run.finish().catchUpMs(sinceMs)).isBetween(1L, 4000L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void theLossOfAZoneLeavesOneTwinWhole(int zones) {
+    Trial zoned = new Trial(new Simulation(1), Shape.of(36).onHostsOf(36 / zones));
+    Settings twins = Settings.DEFAULT.withTwin(Settings.Twin.ON);
+    Run run = Runs.paced(zoned, new Fraud(500), traffic(200), twins).until(60);
+    Fence second = run.ledger().record().twin();
+    long sinceMs = run.sim().unixMs();
+    String zone = zoned.cluster().workers().get(0).host();
+    zoned.cluster().workers().stream()
+        .filter(worker -> worker.host().equals(zone))
+        .forEach(worker -> worker.machine().losePower());
+    Fence first = run.ledger().record().fence();
+    run.until(150);
+    assertThat(run.ledger().record().fence()).isIn(first, second);
+    assertThat(run.finish().catchUpMs(sinceMs)).isLessThan(5000);
+  }
+
+  @Test
+  void aWorkerThatStallsWhileItLoadsANewTwinStays() {
+    Run run = inStep(submit(Settings.Twin.ON, 400));
+    Fence lost = run.ledger().record().twin();
+    List<Node> half = workersOf(lost);
+    half.get(0).machine().kill();
+    trial.await(
+        () -> run.ledger().record().twin() != null && !lost.equals(run.ledger().record().twin()),
+        5000,
+        () -> "no new twin");
+    Fence loading = run.ledger().record().twin();
+    half.get(1).machine().freeze();
+    run.sim().runFor(1500);
+    half.get(1).machine().thaw();
+    assertThat(inStep(run).ledger().record().twin()).isEqualTo(loading);
   }
 
   @Test
