@@ -8,9 +8,8 @@ import java.util.Optional;
  *
  * @param dir holds all that the broker stores
  * @param tls needed unless every member is on loopback
- * @param withoutMissing whether to start although members that may hold newer data do not answer,
- *     or none has a segment that is missing here; for an operator who knows that they are gone for
- *     good
+ * @param withoutMissing whether to start although members that may hold newer data do not answer;
+ *     for an operator who knows that they are gone for good
  */
 public record BrokerOptions(
     Path dir, int index, Ensemble ensemble, Optional<BrokerTls> tls, boolean withoutMissing) {

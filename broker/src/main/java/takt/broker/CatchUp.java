@@ -4,17 +4,19 @@ import static java.util.stream.Collectors.toSet;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.Uuid;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.broker.Choice.Claim;
@@ -29,6 +31,7 @@ import takt.broker.Rebuild.Source;
  * cut their logs down to match it. So a broker takes the newest metadata, and makes each of its
  * partitions equal to the {@link Choice best copy}. Any election is then safe. A sound copy that
  * cannot be elected, because others serve the partition, is left to Kafka's own replication.
+ * Nothing is changed while there are {@link Losses} that no operator has accepted.
  */
 final class CatchUp {
   private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
@@ -55,7 +58,7 @@ final class CatchUp {
   void await() throws InterruptedException {
     while (true) {
       try {
-        new Attempt().run();
+        attempt();
         return;
       } catch (IOException | UncheckedIOException e) {
         if (System.nanoTime() - reportedNanos > REPORT_EVERY.toNanos()) {
@@ -69,6 +72,14 @@ final class CatchUp {
     }
   }
 
+  /** Throws with the reason if Kafka may not start yet. */
+  void attempt() throws IOException {
+    new Attempt().run();
+  }
+
+  /** What a partition's folder is to become. */
+  private record Plan(Partition partition, Survey survey, Optional<Rebuild> rebuild, int rank) {}
+
   /** One try, with what the other brokers say at that time. */
   private final class Attempt {
     private final int self = options.index();
@@ -78,6 +89,7 @@ final class CatchUp {
         IntStream.range(0, options.ensemble().copies()).boxed().toList();
     private final Metadata own = folder.metadata();
     private final List<Partitions> views = new ArrayList<>();
+    private final Losses losses = new Losses(folder);
     private final boolean quorumServes;
     private final Metadata newest;
 
@@ -100,21 +112,21 @@ final class CatchUp {
           views.add(theirs.partitions());
         }
       }
-      newest =
-          copies.stream()
-              .max(Comparator.comparing(Metadata::last, Metadata.BY_PROGRESS))
-              .orElseThrow();
+      newest = Metadata.newest(copies);
+
+      // Whatever was committed is on a majority, so one of these many voters has had it.
+      int needed = (voters.size() + 1) / 2;
+      long covered =
+          copies.stream().skip(voters.contains(self) ? 0 : 1).filter(newest::covers).count();
+      boolean blank = copies.stream().allMatch(Metadata::isBlank) && folder.partitions().isEmpty();
+      boolean proven =
+          covered >= needed && !newest.isBlank() && copies.stream().noneMatch(newest::fallsShortOf);
+      if (!blank && !proven) {
+        losses.add(Metadata.LOG, "lacks any records from offset " + newest.last().to() + " on");
+      }
     }
 
     void run() throws IOException {
-      boolean beyond = Metadata.BY_PROGRESS.compare(own.furthest(), newest.last()) > 0;
-      if ((beyond || (newest.last().to() == 0 && !folder.partitions().isEmpty()))
-          && !options.withoutMissing()) {
-        throw new IOException(
-            folder.path(Metadata.LOG)
-                + " is damaged, and no other broker has it whole. Put its files back, or start"
-                + " this broker with --without-missing to do without what they held");
-      }
       Partitions partitions = newest.partitions();
       Map<String, Partition> ours = new HashMap<>(partitions.byLog());
       ours.values().removeIf(partition -> !partition.isOn(self));
@@ -123,39 +135,60 @@ final class CatchUp {
           && !ours.keySet().stream().allMatch(this::isServedWithoutUs)) {
         throw new IOException("the other brokers have not taken over yet");
       }
+      Map<String, Plan> plans = new HashMap<>();
       for (var each : ours.entrySet()) {
-        catchUp(each.getKey(), each.getValue(), partitions.mayBeThinned(each.getValue()));
+        boolean thinned = partitions.mayBeThinned(each.getValue());
+        plans.put(each.getKey(), plan(each.getKey(), each.getValue(), thinned));
+      }
+      losses.requireAccepted();
+
+      Map<String, Reach> reaches = new HashMap<>();
+      for (var each : plans.entrySet()) {
+        reaches.put(each.getKey(), carryOut(each.getKey(), each.getValue()));
       }
       // The metadata goes last, so that a crash before it does not make an old disk look new.
       storeMetadata();
-      folder.handOver(partitions.registration(self));
+      Span last = newest.last();
+      reaches.put(
+          Metadata.LOG,
+          new Reach(Uuid.METADATA_TOPIC_ID, 0, last.to(), last.epoch(), 0, Span.NO_EPOCH));
+      losses.close();
+      folder.handOver(reaches, partitions.registration(self));
     }
 
-    private void catchUp(String log, Partition partition, boolean thinned) throws IOException {
+    private Plan plan(String log, Partition partition, boolean thinned) throws IOException {
       Survey survey = folder.survey(log, thinned);
       Copy ours = ofTopic(survey.copy(), partition);
-      String topic = Partitions.idFile(partition.topicId());
       boolean served = isServedWithoutUs(log);
-
-      if (!served || !survey.isWhole() || !ours.equals(survey.copy())) {
-        List<Claim> claims = new ArrayList<>();
-        List<Source> sources = new ArrayList<>();
-        for (int broker :
-            reach(IntStream.of(partition.state().replicas).boxed().toList(), served)) {
-          Copy copy = ofTopic(donor(broker).copy(log, thinned), partition);
-          claims.add(new Claim(copy, partition.hasInSync(broker)));
-          sources.add(new Source(donor(broker), copy));
-        }
-
-        Rebuild rebuild = new Rebuild(folder, log, survey, sources, Choice.best(claims));
-        if (rebuild.isNeeded()) {
-          rebuild.run(topic, thinned, options.withoutMissing());
-          return;
-        }
+      if (served && survey.isWhole() && ours.equals(survey.copy())) {
+        return new Plan(partition, survey, Optional.empty(), ours.reach().matched());
       }
-      if (folder.partitions().contains(log)) {
-        survey.prepare(topic, survey.copy().start(), ours.roles());
+      List<Claim> claims = new ArrayList<>();
+      List<Source> sources = new ArrayList<>();
+      for (int broker : reach(IntStream.of(partition.state().replicas).boxed().toList(), served)) {
+        Copy copy = ofTopic(donor(broker).copy(log, thinned), partition);
+        claims.add(new Claim(copy, partition.hasInSync(broker)));
+        sources.add(new Source(donor(broker), copy));
       }
+      Choice choice = Choice.among(claims, partition.state().leaderEpoch);
+      choice.loss().ifPresent(loss -> losses.add(log, loss));
+      Rebuild rebuild = new Rebuild(folder, log, survey, sources, choice.best());
+      return new Plan(
+          partition, survey, Optional.of(rebuild).filter(Rebuild::isNeeded), choice.rank());
+    }
+
+    private Reach carryOut(String log, Plan plan) throws IOException {
+      Uuid topicId = plan.partition.topicId();
+      Copy copy = plan.survey.copy();
+      if (plan.rebuild.isPresent()) {
+        copy = plan.rebuild.get().run(Partitions.idFile(topicId));
+      } else if (Files.exists(folder.path(log))) {
+        plan.survey.prepare(Partitions.idFile(topicId), copy.start());
+      }
+      long start = Math.max(copy.start(), copy.first());
+      long acknowledged = Math.min(copy.end(), copy.reach().acknowledged());
+      return new Reach(
+          topicId, start, copy.end(), Span.lastEpoch(copy.held()), acknowledged, plan.rank);
     }
 
     /** All the other voters must say so, since one alone may hold what is never committed. */
@@ -170,12 +203,20 @@ final class CatchUp {
                           && !each.hasInSync(self));
     }
 
-    /** A copy that plainly names an earlier topic of the same name counts as none. */
+    /**
+     * A copy that plainly names another topic of the same name counts as none. It is no witness if
+     * its ledger and its folder disagree about whose records those are.
+     */
     private Copy ofTopic(Copy copy, Partition partition) {
-      boolean other =
-          TOPIC_ID.matcher(copy.topic()).matches()
-              && !Identity.nearlyEqual(copy.topic(), Partitions.idFile(partition.topicId()));
-      return other ? Copy.NONE : copy;
+      boolean named = TOPIC_ID.matcher(copy.topic()).matches();
+      boolean ours = Identity.nearlyEqual(copy.topic(), Partitions.idFile(partition.topicId()));
+      if (copy.reach().isOfAnother(partition.topicId())) {
+        return Copy.none(ours && !copy.held().isEmpty() ? Reach.UNKNOWN : Reach.NONE);
+      }
+      if (named && !ours) {
+        return Copy.none(copy.reach().end() > 0 ? Reach.UNKNOWN : copy.reach());
+      }
+      return copy;
     }
 
     /**
@@ -195,8 +236,7 @@ final class CatchUp {
         }
         Vote.read(old).after(others, self).write(staged, voters.stream().collect(toSet()));
       }
-      boolean broken = own.furthest().to() > own.last().to();
-      folder.replace(Metadata.LOG, broken ? Set.copyOf(Disk.list(old, ".*")) : Set.of());
+      folder.replace(Metadata.LOG, own.isDamaged() ? Set.copyOf(Disk.list(old, ".*")) : Set.of());
     }
 
     /** This broker, and then those of a group that answer. All must, unless others serve. */

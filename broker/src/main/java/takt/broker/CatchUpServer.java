@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * request a connection and changes nothing. {@link Peer} is the other end.
  */
 final class CatchUpServer implements Closeable {
-  static final int VERSION = 2;
+  static final int VERSION = 3;
   static final int STATE = 0;
   static final int METADATA = 1;
   static final int COPY = 2;

@@ -1,80 +1,131 @@
 package takt.broker;
 
-import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
- * Picks the copy of a partition that holds every acknowledged record, though one disk may be old,
- * empty or cut short.
+ * Finds the log that holds every acknowledged record of a partition, or that none is known to.
  *
- * <p>The epoch of a copy's last record does not show that. A new leader acknowledges records of
- * older epochs without writing one of its own, so a copy that ends in epoch 1 may hold what was
- * acknowledged in epoch 3, while one that ends in epoch 2 is a dead branch.
+ * <p>Which branch: follow the copies from the start to the furthest end. Where they part, take the
+ * side with the highest {@link Reach#matched} epoch, and then the side with the later records. A
+ * broker notes that epoch before it helps to acknowledge anything in it. So one that acknowledged X
+ * in epoch E ranks E or more. Every leader from E on has had X, so a copy with Y in its place ranks
+ * lower, however old it is. The epoch of a copy's last record would not do, since a new leader
+ * acknowledges older records without writing any.
  *
- * <p>The rule: follow the copies from the start to the furthest end. Where they part, take the side
- * that has a trusted copy, and if both have, the side with the highest rank. A copy is trusted if
- * the newest metadata has its broker in sync or eligible to lead. It ranks 2E + 1 if its broker has
- * led epoch E or has had a record of it, and 2E if it is trusted and its broker has followed E.
+ * <p>How far: a copy that Kafka trusts has had every acknowledged record, and its ledger says where
+ * it ended. Damage that no copy makes up for is dropped only if it lies beyond the end of such a
+ * witness. {@code ChoiceTest} holds both rules against a model of Kafka.
  *
- * <p>The argument: Kafka trusts at least two copies, so one of them is on a good disk, and holds
- * all that was acknowledged. Say that it has X, acknowledged in epoch E, where the other side has
- * Y. It ranks 2E or more. No leader from E on has had Y, so Y's side ranks lower, unless it has a
- * trusted copy that followed some epoch F from E on. That copy lacks X, so it is the old disk, and
- * its broker has since got X from the leader of F or a later one. That disk is good, and ranks
- * above 2F. {@code ChoiceTest} holds the rule against a model of Kafka.
+ * @param best what to go on with; after a loss, it skips every offset that is known to have been
+ *     used
+ * @param rank for a copy that has been made equal to it
+ * @param loss what is missing, or may be
  */
-final class Choice {
-  /** One broker's copy, and whether it is trusted. */
-  record Claim(Copy copy, boolean trusted) {
-    int rank() {
-      return Math.max(2 * copy.roles().led() + 1, trusted ? 2 * copy.roles().followed() : -1);
+record Choice(Copy best, int rank, Optional<String> loss) {
+  /** One broker's copy, and whether the metadata has it in sync or eligible to lead. */
+  record Claim(Copy copy, boolean trusted) {}
+
+  /** A copy as far as it is still in question. */
+  private record Branch(Copy copy, int rank, boolean witness) {
+    Branch upTo(long end) {
+      long needed = copy.reach().end() < 0 ? copy.end() : copy.reach().end();
+      return new Branch(copy.upTo(end), rank, witness && end >= needed);
+    }
+
+    /**
+     * Where damage hides its epochs, a copy may only seem to part from a log, and ranks prove
+     * nothing.
+     */
+    boolean vouchesFor(Copy log) {
+      long fork = copy.fork(log);
+      return witness
+          && (fork == Long.MAX_VALUE
+              ? log.end() >= copy.end()
+              : copy.lost().isEmpty() || copy.knowsEpochAt(fork));
     }
   }
 
-  /** The copies that go the same way from a fork. */
-  private record Side(Copy copy, boolean trusted, int rank) {}
+  /**
+   * Compares the copies.
+   *
+   * @param epoch the partition's latest
+   */
+  static Choice among(List<Claim> claims, int epoch) {
+    List<Copy> copies = claims.stream().map(Claim::copy).toList();
+    List<Branch> all = claims.stream().map(claim -> branch(claim, copies, epoch)).toList();
+    int rank = all.stream().mapToInt(Branch::rank).max().orElseThrow();
+    long acknowledged = copies.stream().mapToLong(c -> c.reach().acknowledged()).max().orElse(0);
 
-  private Choice() {}
+    List<Branch> left = new ArrayList<>(all);
+    while (left.stream().anyMatch(Branch::witness)) {
+      Branch best = best(left);
+      List<Span> gaps = best.copy.gaps(copies);
+      if (!gaps.isEmpty()) {
+        left.set(left.indexOf(best), best.upTo(gaps.get(0).from()));
+      } else if (best.copy.end() >= acknowledged
+          && left.stream().anyMatch(each -> each.vouchesFor(best.copy))) {
+        return new Choice(best.copy, rank, Optional.empty());
+      } else {
+        break;
+      }
+    }
 
-  static Copy best(List<Claim> claims) {
-    // One trusted copy alone may be the old disk. With no bad disk, ranks are enough.
-    boolean trustCounts = claims.stream().filter(Claim::trusted).count() >= 2;
-    List<Claim> left = new ArrayList<>(claims);
+    // An end of unknown epochs would seem to part from every other copy, and so hide its records.
+    Copy rest = best(all.stream().map(each -> each.upTo(each.copy.knownEnd())).toList()).copy;
+    rest = rest.upTo(copies.stream().mapToLong(Copy::end).max().orElseThrow());
+    List<String> missing = new ArrayList<>();
+    rest.gaps(copies).forEach(gap -> missing.add(gap.toString()));
+    if (missing.isEmpty() || all.stream().noneMatch(Branch::witness)) {
+      missing.add("any records from offset " + rest.end() + " on");
+    }
+    return new Choice(rest, rank, Optional.of("lacks " + String.join(", and ", missing)));
+  }
+
+  /**
+   * A folder of 0dc1a56 has noted nothing, so there the metadata must say which copy is current.
+   */
+  private static Branch branch(Claim claim, List<Copy> copies, int epoch) {
+    Copy copy = claim.copy.informedBy(copies);
+    boolean inherited = claim.trusted && copy.reach().equals(Reach.NONE) && copy.end() > 0;
+    int rank = Math.max(inherited ? epoch : copy.reach().matched(), Span.lastEpoch(copy.spans()));
+    return new Branch(copy, rank, claim.trusted && copy.reach().isKnown());
+  }
+
+  private static Branch best(List<Branch> branches) {
+    List<Branch> left = new ArrayList<>(branches);
     while (true) {
-      long fork = left.stream().mapToLong(claim -> firstFork(claim.copy, left)).min().orElseThrow();
+      long fork = left.stream().mapToLong(each -> firstFork(each, left)).min().orElseThrow();
       if (fork == Long.MAX_VALUE) {
         return left.stream()
-            .map(Claim::copy)
-            .max(comparingLong(Copy::end).thenComparing(copy -> copy.lost().isEmpty()))
+            .max(
+                comparingLong((Branch each) -> each.copy.end())
+                    .thenComparing(each -> each.copy.lost().isEmpty()))
             .orElseThrow();
       }
-      Copy winner =
+      Branch winner =
           left.stream()
-              .filter(claim -> firstFork(claim.copy, left) == fork)
-              .map(claim -> side(claim.copy, fork, left))
+              .filter(each -> firstFork(each, left) == fork)
               .max(
-                  comparing((Side side) -> trustCounts && side.trusted)
-                      .thenComparingInt(Side::rank)
-                      .thenComparing(Side::trusted)
-                      .thenComparingLong(side -> side.copy.end()))
-              .orElseThrow()
-              .copy;
-      left.removeIf(claim -> claim.copy.fork(winner) == fork);
+                  comparingInt((Branch each) -> rankOfSide(each, fork, left))
+                      .thenComparingInt(each -> Span.lastEpoch(each.copy.spans())))
+              .orElseThrow();
+      left.removeIf(each -> each.copy.fork(winner.copy) == fork);
     }
   }
 
-  private static long firstFork(Copy copy, List<Claim> others) {
-    return others.stream().mapToLong(other -> copy.fork(other.copy)).min().orElseThrow();
+  private static long firstFork(Branch branch, List<Branch> all) {
+    return all.stream().mapToLong(other -> branch.copy.fork(other.copy)).min().orElseThrow();
   }
 
-  private static Side side(Copy copy, long fork, List<Claim> all) {
-    List<Claim> with = all.stream().filter(each -> each.copy.agreement(copy) > fork).toList();
-    return new Side(
-        copy,
-        with.stream().anyMatch(Claim::trusted),
-        with.stream().mapToInt(Claim::rank).max().orElse(-1));
+  private static int rankOfSide(Branch branch, long fork, List<Branch> all) {
+    return all.stream()
+        .filter(each -> each.copy.agreement(branch.copy) > fork)
+        .mapToInt(Branch::rank)
+        .reduce(branch.rank, Math::max);
   }
 }

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 
 /** Small files and folders. */
 final class Disk {
@@ -65,6 +66,12 @@ final class Disk {
     try (FileChannel channel = FileChannel.open(path)) {
       channel.force(true);
     }
+  }
+
+  static int checksum(byte[] bytes, int from, int length) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, from, length);
+    return (int) crc.getValue();
   }
 
   /** The text of one of Kafka's checkpoint files. */

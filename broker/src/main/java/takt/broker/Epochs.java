@@ -59,11 +59,6 @@ final class Epochs {
     return byOffset.isEmpty() ? 0 : byOffset.firstKey();
   }
 
-  /** The last epoch, if it has no record before an offset. Only its leader lists such a one. */
-  int enteredAt(long end) {
-    return byOffset.tailMap(end).isEmpty() ? Span.NO_EPOCH : byOffset.lastEntry().getValue();
-  }
-
   List<Span> between(long from, long to) {
     List<Span> spans = new ArrayList<>();
     for (long next = from; next < to; ) {

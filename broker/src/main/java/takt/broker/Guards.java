@@ -5,7 +5,6 @@ import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import kafka.server.ReplicaManager;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.errors.KafkaStorageException;
 import org.apache.kafka.storage.internals.log.AppendOrigin;
@@ -17,10 +16,10 @@ import org.apache.kafka.storage.internals.log.OffsetPosition;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import takt.broker.Segment.Batch;
 
-/** What Kafka calls as it reads, appends to, leads or follows a log; see {@link Patches}. */
+/** What Kafka calls as it reads or appends to a log; see {@link Patches}. */
 public final class Guards {
   /** One broker's part in this. */
-  record Owner(RoomWatch room, Patrol patrol) {}
+  record Owner(RoomWatch room, Patrol patrol, Ledger ledger) {}
 
   /** By log folder, since tests run several brokers in a process. */
   static final Map<String, Owner> OWNERS = new ConcurrentHashMap<>();
@@ -45,21 +44,6 @@ public final class Guards {
     index.seek(index.length());
     index.write(zeros);
     index.setLength(sizeBytes);
-  }
-
-  /** Notes that this broker leads an epoch, before it acknowledges anything in it. */
-  public static void lead(UnifiedLog log, int epoch) {
-    if (!log.topicPartition().toString().equals(Metadata.LOG)) {
-      note(log, new Roles(epoch, Span.NO_EPOCH));
-    }
-  }
-
-  /** Notes that this broker follows an epoch. It has stopped following the one before. */
-  public static void follow(ReplicaManager replicas, UnifiedLog log) {
-    var partition = replicas.onlinePartition(log.topicPartition());
-    if (partition.isDefined()) {
-      note(log, new Roles(Span.NO_EPOCH, partition.get().getLeaderEpoch()));
-    }
   }
 
   /**
@@ -94,16 +78,6 @@ public final class Guards {
       log.segments().floorSegment(each).ifPresent(segment -> owner.patrol.suspect(pathOf(segment)));
     }
     throw new KafkaStorageException(log.dir() + " is damaged near offset " + offset);
-  }
-
-  /** A broker that cannot write must stop, as it would if Kafka's own write had failed. */
-  private static void note(UnifiedLog log, Roles roles) {
-    try {
-      roles.note(log.dir().toPath());
-    } catch (IOException e) {
-      log.logDirFailureChannel().maybeAddOfflineLogDir(log.parentDir(), "cannot write", e);
-      throw new KafkaStorageException("cannot write to " + log.dir(), e);
-    }
   }
 
   private static boolean isSound(LocalLog log, long offset, FetchDataInfo read, Patrol patrol)

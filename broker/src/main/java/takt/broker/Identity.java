@@ -7,6 +7,7 @@ import java.io.OutputStream;
 import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -43,8 +44,13 @@ final class Identity {
           "%s belongs to broker %d, not to broker %d. Check --index"
               .formatted(folder, index, options.index()));
     }
+    // A folder of 0dc1a56 lacks the first line, and has never had a ledger to lose.
+    if (found.startsWith("version=1\n")
+        && Files.notExists(folder.root().resolveSibling(Ledger.FILE))) {
+      folder.ledger().reset(Map.of());
+    }
     String identity =
-        "version=1\ncluster.id=%s\nnode.id=%d\ndirectory.id=%s\n"
+        "ledger=true\nversion=1\ncluster.id=%s\nnode.id=%d\ndirectory.id=%s\n"
             .formatted(
                 options.ensemble().clusterId(), options.index(), directoryId(options.index()));
     if (!found.equals(identity)) {

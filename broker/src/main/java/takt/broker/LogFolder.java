@@ -25,6 +25,7 @@ final class LogFolder implements Donor {
   private final Path root;
   private final Path staging;
   private final Path ready;
+  private final Ledger ledger;
 
   /** The segments in which damage has been seen, whatever their seals say. */
   private final Set<Path> distrusted = ConcurrentHashMap.newKeySet();
@@ -38,6 +39,11 @@ final class LogFolder implements Donor {
     root = dir.toAbsolutePath().normalize().resolve("topics");
     staging = root.resolveSibling("staging");
     ready = root.resolveSibling("ready");
+    ledger = new Ledger(root.resolveSibling(""));
+  }
+
+  Ledger ledger() {
+    return ledger;
   }
 
   Path root() {
@@ -66,6 +72,7 @@ final class LogFolder implements Donor {
 
   /** Takes the folder while Kafka is stopped, and finishes what a crash has left half done. */
   synchronized void takeOver() throws IOException {
+    ledger.load();
     for (Path log : Disk.list(ready, NAME)) {
       swapIn(Disk.name(log), Set.copyOf(Segment.list(path(Disk.name(log)))));
     }
@@ -79,11 +86,13 @@ final class LogFolder implements Donor {
   /**
    * Hands the folder to Kafka, with checkpoints that say only what the logs bear out. It is marked
    * as cleanly shut down, since its copies are as good as the controller takes them to be. Kafka
-   * would else come to trust one copy alone, and {@link Choice} needs two.
+   * would else come to trust one copy alone, and {@link Choice} needs a witness after any one loss.
    *
+   * @param reaches the new ledger
    * @param registration the broker's last
    */
-  synchronized void handOver(long registration) throws IOException {
+  synchronized void handOver(Map<String, Reach> reaches, long registration) throws IOException {
+    ledger.reset(reaches);
     List<String> starts = new ArrayList<>();
     List<String> recoveryPoints = new ArrayList<>();
     for (String log : partitions()) {
@@ -114,7 +123,7 @@ final class LogFolder implements Donor {
           Pattern.compile("(?m)^" + Pattern.quote(key(log)) + "(\\d{1,18})$")
               .matcher(Disk.text(root.resolve(STARTS)));
       long trimmedTo = noted.find() ? Long.parseLong(noted.group(1)) : 0;
-      survey = new Survey(path(log), thinned, distrusted, trimmedTo);
+      survey = new Survey(path(log), thinned, distrusted, trimmedTo, ledger.of(log));
       if (!inUse) {
         surveys.put(key, survey);
       }
@@ -129,7 +138,7 @@ final class LogFolder implements Donor {
 
   @Override
   public synchronized Metadata metadata() throws IOException {
-    return Metadata.read(path(Metadata.LOG));
+    return Metadata.read(path(Metadata.LOG), ledger.of(Metadata.LOG));
   }
 
   synchronized Vote vote() throws IOException {
@@ -203,6 +212,9 @@ final class LogFolder implements Donor {
         Files.createLink(kept.resolve(Disk.name(file)), file);
       }
       LOG.warn("{} has been rebuilt. The files that it no longer uses are in {}", log, kept);
+    }
+    if (ledger.of(log).end() >= 0) {
+      ledger.change(log, reach -> reach.endingAt(Reach.NONE.end(), Span.NO_EPOCH));
     }
     if (Files.exists(path(log))) {
       Disk.move(path(log), old);

@@ -8,16 +8,22 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.MutableRecordBatch;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 import takt.broker.Segment.Piece;
 
 /**
- * One broker's metadata log, in memory: its newest sound snapshot, and the batches that follow
- * without a break. Kafka takes a snapshot every 20 MB.
+ * A metadata log, in memory: its newest sound snapshot, and the sound batches after it. Kafka takes
+ * a snapshot every 20 MB.
  */
 final class Metadata {
   static final String LOG = "__cluster_metadata-0";
@@ -26,56 +32,120 @@ final class Metadata {
    * Raft's rule holds for this log: a leader commits nothing before a record of its own epoch, so
    * the copy with the highest last epoch, and then offset, holds all that was committed.
    */
-  static final Comparator<Span> BY_PROGRESS =
+  private static final Comparator<Span> BY_PROGRESS =
       Comparator.comparingInt(Span::epoch).thenComparingLong(Span::to);
 
   private final byte[] snapshot;
   private final byte[] batches;
 
-  /** The first stands for the snapshot. */
+  /** The first stands for the snapshot. Damage leaves holes between the others. */
   private final List<Span> spans;
 
-  /** The last sound batches in the files, though there may be a break before them. */
+  private final Reach reach;
+
+  /** The end that the ledger or a damaged snapshot shows, if the spans do not reach it. */
   private final Span furthest;
 
-  private Metadata(byte[] snapshot, byte[] batches, List<Span> spans, Span furthest) {
+  private Metadata(byte[] snapshot, byte[] batches, List<Span> spans, Reach reach, Span furthest) {
     this.snapshot = snapshot;
     this.batches = batches;
     this.spans = spans;
+    this.reach = reach;
     this.furthest = furthest;
   }
 
-  static Metadata read(Path log) throws IOException {
+  static Metadata read(Path log, Reach reach) throws IOException {
     byte[] snapshot = {};
-    Span last = new Span(0, 0, Span.NO_EPOCH);
-    Span furthest = last;
+    List<Span> spans = new ArrayList<>(List.of(new Span(0, 0, Span.NO_EPOCH)));
+    List<Span> ends = new ArrayList<>(List.of(new Span(0, reach.end(), reach.lastEpoch())));
     for (Path file : snapshots(log)) {
       if (Segment.baseOffset(file) > 0) {
         int epoch = Integer.parseInt(Disk.name(file).substring(21, 31));
-        furthest = new Span(0, Segment.baseOffset(file), epoch);
+        Span covered = new Span(0, Segment.baseOffset(file), epoch);
+        ends.add(covered);
         if (isWhole(file)) {
           snapshot = Files.readAllBytes(file);
-          last = furthest;
+          spans.set(0, covered);
         }
       }
     }
-    List<Span> spans = new ArrayList<>(List.of(last));
     var batches = new ByteArrayOutputStream();
     Epochs epochs = new Epochs(log);
     for (Path file : Segment.list(log)) {
       try (Segment segment = new Segment(file)) {
         for (Piece piece : segment.scan(Segment.OPEN, epochs).pieces()) {
           Span span = piece.span();
-          furthest = span.to() > furthest.to() ? span : furthest;
-          if (span.holds(last.to()) && span.epoch() >= last.epoch()) {
+          Span last = spans.get(spans.size() - 1);
+          if (span.to() > last.to() && span.epoch() >= last.epoch()) {
             segment.copy(piece, last.to(), span.to(), batches);
-            last = new Span(last.to(), span.to(), span.epoch());
-            spans.add(last);
+            spans.add(new Span(Math.max(last.to(), span.from()), span.to(), span.epoch()));
           }
         }
       }
     }
-    return new Metadata(snapshot, batches.toByteArray(), spans, furthest);
+    if (reach.end() < 0) {
+      ends.addAll(spans);
+    }
+    Span furthest = Collections.max(ends, BY_PROGRESS);
+    return new Metadata(snapshot, batches.toByteArray(), spans, reach, furthest);
+  }
+
+  /** The furthest log without holes that some copies make together. */
+  static Metadata newest(List<Metadata> copies) {
+    return copies.stream()
+        .map(copy -> copy.filledFrom(copies))
+        .max(Comparator.comparing(Metadata::last, BY_PROGRESS))
+        .orElseThrow();
+  }
+
+  /** Whether this holds all that a voter has synced, and so all that it helped to commit. */
+  boolean covers(Metadata voter) {
+    return voter.reach.isKnown() && BY_PROGRESS.compare(last(), voter.furthest) >= 0;
+  }
+
+  /** Whether a copy shows that more was committed than this holds. */
+  boolean fallsShortOf(Metadata copy) {
+    return last().to() < copy.reach.acknowledged();
+  }
+
+  /** Whether there is no trace of a record, as in a new cluster. */
+  boolean isBlank() {
+    return last().to() == 0 && furthest.to() <= 0;
+  }
+
+  /** Whether the files of a copy hold batches or a snapshot that are of no use to it. */
+  boolean isDamaged() {
+    return !filledFrom(List.of(this)).last().equals(last())
+        || BY_PROGRESS.compare(last(), furthest) < 0;
+  }
+
+  private Metadata filledFrom(List<Metadata> copies) {
+    Metadata base =
+        Collections.max(copies, Comparator.comparingLong(each -> each.spans.get(0).to()));
+    long start = base.spans.get(0).to();
+    NavigableMap<Long, MutableRecordBatch> known = new TreeMap<>();
+    for (Metadata copy : copies) {
+      long agreed = Span.agreement(spans, copy.spans);
+      for (var batch : MemoryRecords.readableRecords(ByteBuffer.wrap(copy.batches)).batches()) {
+        if (batch.nextOffset() > start && batch.nextOffset() <= agreed) {
+          known.put(batch.baseOffset(), batch);
+        }
+      }
+    }
+    List<Span> joined = new ArrayList<>();
+    var bytes = new ByteBufferOutputStream(batches.length);
+    Span last = base.spans.get(0);
+    for (MutableRecordBatch batch : known.values()) {
+      if (batch.baseOffset() > last.to() || batch.partitionLeaderEpoch() < last.epoch()) {
+        break;
+      }
+      batch.writeTo(bytes);
+      last = new Span(last.to(), batch.nextOffset(), batch.partitionLeaderEpoch());
+      last.addTo(joined);
+    }
+    joined.add(0, base.spans.get(0));
+    return new Metadata(
+        base.snapshot, Utils.toArray(bytes.buffer().flip()), joined, Reach.NONE, last);
   }
 
   /** Oldest first. */
@@ -85,10 +155,6 @@ final class Metadata {
 
   Span last() {
     return spans.get(spans.size() - 1);
-  }
-
-  Span furthest() {
-    return furthest;
   }
 
   Partitions partitions() throws IOException {
@@ -121,6 +187,7 @@ final class Metadata {
       out.write(bytes);
     }
     Span.write(spans, out);
+    reach.write(out);
     Span.write(List.of(furthest), out);
   }
 
@@ -129,6 +196,7 @@ final class Metadata {
         in.readNBytes(in.readInt()),
         in.readNBytes(in.readInt()),
         Span.read(in),
+        Reach.read(in),
         Span.read(in).get(0));
   }
 

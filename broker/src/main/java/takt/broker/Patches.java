@@ -2,9 +2,11 @@ package takt.broker;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.lang.invoke.MethodHandles;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.objectweb.asm.ClassReader;
@@ -35,7 +37,7 @@ final class Patches {
   private Patches() {}
 
   /** Must come before the first use of Kafka's server in this process. */
-  static synchronized void apply() throws IOException {
+  static synchronized void apply() {
     if (!applied) {
       define("kafka.network.", "Processor", "ConnectionQuotas", Patches::acknowledgeAtOnce);
       define(
@@ -62,7 +64,8 @@ final class Patches {
           "LogSegment",
           "OffsetPosition",
           Patches::rememberAborts);
-      define("kafka.server.", "ReplicaManager", "Server", Patches::noteFollowing);
+      define("kafka.server.", "RemoteLeaderEndPoint", "Server", Patches::cutBeforeFetching);
+      define("kafka.server.", "ReplicaFetcherThread", "Server", Patches::noteFollowing);
       define(
           "org.apache.kafka.server.", "LogAppendResult", "ProcessRole", Patches::explainRefusals);
       applied = true;
@@ -78,31 +81,25 @@ final class Patches {
     String optional = "java/util/Optional";
     String node = "org/apache/kafka/common/Node";
     String object = "Ljava/lang/Object;";
-    InsnList find = method(cache, "lambda$getPartitionLeaderEndpoint$1").instructions;
-    for (AbstractInsnNode step : find.toArray()) {
-      if (step.getOpcode() == Opcodes.ARETURN) {
-        InsnList orNoNode = new InsnList();
-        orNoNode.add(new MethodInsnNode(Opcodes.INVOKESTATIC, node, "noNode", "()L" + node + ";"));
-        orNoNode.add(
-            new MethodInsnNode(
-                Opcodes.INVOKEVIRTUAL, optional, "orElse", "(" + object + ")" + object));
-        orNoNode.add(
-            new MethodInsnNode(
-                Opcodes.INVOKESTATIC, optional, "of", "(" + object + ")L" + optional + ";"));
-        find.insertBefore(step, orNoNode);
-      }
-    }
+    beforeReturns(
+        method(cache, "lambda$getPartitionLeaderEndpoint$1"),
+        new MethodInsnNode(Opcodes.INVOKESTATIC, node, "noNode", "()L" + node + ";"),
+        new MethodInsnNode(Opcodes.INVOKEVIRTUAL, optional, "orElse", "(" + object + ")" + object),
+        new MethodInsnNode(
+            Opcodes.INVOKESTATIC, optional, "of", "(" + object + ")L" + optional + ";"));
   }
 
   /** Kafka drops the message of a storage error, which tells a producer that it lacks room. */
   private static void explainRefusals(ClassNode result) {
-    InsnList isShown = method(result, "lambda$errorMessage$0").instructions;
-    for (AbstractInsnNode step : isShown.toArray()) {
-      if (step.getOpcode() == Opcodes.IRETURN) {
-        isShown.insertBefore(step, new InsnNode(Opcodes.POP));
-        isShown.insertBefore(step, new InsnNode(Opcodes.ICONST_1));
-      }
-    }
+    alwaysReturn(method(result, "lambda$errorMessage$0"), Opcodes.ICONST_1);
+  }
+
+  /**
+   * A follower then asks where its log parts from the leader's, as before Kafka 2.7. Otherwise its
+   * first fetch would count toward an acknowledgement before it could note that they match.
+   */
+  private static void cutBeforeFetching(ClassNode leader) {
+    alwaysReturn(method(leader, "isTruncationOnFetchSupported"), Opcodes.ICONST_0);
   }
 
   private static void acknowledgeAtOnce(ClassNode processor) {
@@ -115,31 +112,60 @@ final class Patches {
     }
   }
 
-  private static void noteFollowing(ClassNode replicas) {
-    String log = "Lorg/apache/kafka/storage/internals/log/UnifiedLog;";
-    callFirst(replicas, "initialFetchOffset", "follow", new VarInsnNode(Opcodes.ALOAD, 1), log);
+  private static void noteFollowing(ClassNode fetcher) {
+    String replicas = "Lkafka/server/ReplicaManager;";
+    beforeReturns(
+        method(fetcher, "truncate"),
+        new VarInsnNode(Opcodes.ALOAD, 0),
+        new VarInsnNode(Opcodes.ALOAD, 1),
+        new VarInsnNode(Opcodes.ALOAD, 2),
+        new VarInsnNode(Opcodes.ALOAD, 0),
+        new FieldInsnNode(Opcodes.GETFIELD, fetcher.name, "replicaMgr", replicas),
+        call(LedgerHooks.class, "follow"));
   }
 
   private static void guard(ClassNode log) {
     redirect(log, "/LocalLog", "read", Guards.class);
-    String origin = "Lorg/apache/kafka/storage/internals/log/AppendOrigin;";
-    callFirst(log, "append", "admit", new VarInsnNode(Opcodes.ALOAD, 2), origin);
-    callFirst(log, "assignEpochStartOffset", "lead", new VarInsnNode(Opcodes.ILOAD, 1), "I");
+    callFirst(method(log, "append"), Opcodes.ALOAD, 2, call(Guards.class, "admit"));
+    callFirst(
+        method(log, "assignEpochStartOffset"), Opcodes.ILOAD, 1, call(LedgerHooks.class, "lead"));
+    callFirst(method(log, "truncateTo"), Opcodes.LLOAD, 1, call(LedgerHooks.class, "cutting"));
+    var self = new VarInsnNode(Opcodes.ALOAD, 0);
+    beforeReturns(method(log, "truncateTo"), self, call(LedgerHooks.class, "cut"));
+    for (String name :
+        List.of("flush(JZ)", "maybeIncrementLogStartOffset", "truncateFullyAndStartAt")) {
+      beforeReturns(method(log, name), self, call(LedgerHooks.class, "moved"));
+    }
   }
 
-  /** Makes a method begin with one of the {@link Guards}, which gets the object and an argument. */
-  private static void callFirst(
-      ClassNode type, String method, String guard, VarInsnNode argument, String descriptor) {
-    InsnList call = new InsnList();
-    call.add(new VarInsnNode(Opcodes.ALOAD, 0));
-    call.add(argument);
-    call.add(
-        new MethodInsnNode(
-            Opcodes.INVOKESTATIC,
-            Type.getInternalName(Guards.class),
-            guard,
-            "(L" + type.name + ";" + descriptor + ")V"));
-    method(type, method).instructions.insert(call);
+  /** Makes a method begin with a call that gets the object and one of the arguments. */
+  private static void callFirst(MethodNode method, int load, int argument, MethodInsnNode call) {
+    method.instructions.insert(
+        copyOf(new VarInsnNode(Opcodes.ALOAD, 0), new VarInsnNode(load, argument), call));
+  }
+
+  private static void alwaysReturn(MethodNode method, int constant) {
+    beforeReturns(method, new InsnNode(Opcodes.POP), new InsnNode(constant));
+  }
+
+  private static void beforeReturns(MethodNode method, AbstractInsnNode... steps) {
+    for (AbstractInsnNode step : method.instructions.toArray()) {
+      if (step.getOpcode() >= Opcodes.IRETURN && step.getOpcode() <= Opcodes.RETURN) {
+        method.instructions.insertBefore(step, copyOf(steps));
+      }
+    }
+  }
+
+  private static InsnList copyOf(AbstractInsnNode... steps) {
+    InsnList list = new InsnList();
+    Arrays.stream(steps).forEach(step -> list.add(step.clone(Map.of())));
+    return list;
+  }
+
+  /** The class is read as bytes, since reflection would load Kafka's classes unchanged. */
+  private static MethodInsnNode call(Class<?> hooks, String name) {
+    ClassNode type = read(hooks.getName());
+    return new MethodInsnNode(Opcodes.INVOKESTATIC, type.name, name, method(type, name).desc);
   }
 
   /**
@@ -173,16 +199,12 @@ final class Patches {
     for (MethodNode method : index.methods) {
       for (AbstractInsnNode step : method.instructions.toArray()) {
         if (step.getOpcode() == Opcodes.PUTFIELD) {
-          method.instructions.insert(step, setSynced(index, Opcodes.ICONST_0));
+          method.instructions.insert(step, copyOf(setSynced(index, Opcodes.ICONST_0)));
         }
       }
     }
-    InsnList flush = method(index, "lambda$flush$0").instructions;
-    for (AbstractInsnNode step : flush.toArray()) {
-      if (step.getOpcode() == Opcodes.RETURN) {
-        flush.insertBefore(step, setSynced(index, Opcodes.ICONST_1));
-      }
-    }
+    MethodNode flush = method(index, "lambda$flush$0");
+    beforeReturns(flush, setSynced(index, Opcodes.ICONST_1));
     LabelNode changed = new LabelNode();
     InsnList guard = new InsnList();
     guard.add(new VarInsnNode(Opcodes.ALOAD, 0));
@@ -191,26 +213,22 @@ final class Patches {
     guard.add(new InsnNode(Opcodes.RETURN));
     guard.add(changed);
     guard.add(new FrameNode(Opcodes.F_SAME, 0, null, 0, null));
-    flush.insert(guard);
+    flush.instructions.insert(guard);
   }
 
-  private static InsnList setSynced(ClassNode index, int constant) {
-    InsnList steps = new InsnList();
-    steps.add(new VarInsnNode(Opcodes.ALOAD, 0));
-    steps.add(new InsnNode(constant));
-    steps.add(new FieldInsnNode(Opcodes.PUTFIELD, index.name, SYNCED, "Z"));
-    return steps;
+  private static AbstractInsnNode[] setSynced(ClassNode index, int constant) {
+    return new AbstractInsnNode[] {
+      new VarInsnNode(Opcodes.ALOAD, 0),
+      new InsnNode(constant),
+      new FieldInsnNode(Opcodes.PUTFIELD, index.name, SYNCED, "Z")
+    };
   }
 
   /** A class can be defined only through a neighbour in its package. */
-  private static void define(String prefix, String name, String neighbour, Consumer<ClassNode> edit)
-      throws IOException {
+  private static void define(
+      String prefix, String name, String neighbour, Consumer<ClassNode> edit) {
     ClassLoader loader = Patches.class.getClassLoader();
-    ClassNode type = new ClassNode();
-    try (InputStream in =
-        loader.getResourceAsStream((prefix + name).replace('.', '/') + ".class")) {
-      new ClassReader(Objects.requireNonNull(in, name)).accept(type, 0);
-    }
+    ClassNode type = read(prefix + name);
     edit.accept(type);
     ClassWriter edited = new ClassWriter(ClassWriter.COMPUTE_MAXS);
     type.accept(edited);
@@ -222,15 +240,28 @@ final class Patches {
     }
   }
 
-  private static MethodNode method(ClassNode type, String name) {
-    return only(type.methods.stream().filter(each -> each.name.equals(name)).toList(), name);
+  private static ClassNode read(String name) {
+    ClassNode type = new ClassNode();
+    try (InputStream in =
+        Patches.class.getResourceAsStream("/" + name.replace('.', '/') + ".class")) {
+      new ClassReader(Objects.requireNonNull(in, name)).accept(type, 0);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return type;
   }
 
-  private static <T> T only(List<T> found, String what) {
+  /** The name may be followed by the arguments' descriptor. */
+  private static MethodNode method(ClassNode type, String name) {
+    List<MethodNode> found =
+        type.methods.stream()
+            .filter(
+                each -> (each.name + each.desc).startsWith(name.contains("(") ? name : name + "("))
+            .toList();
     if (found.size() != 1) {
       throw new IllegalStateException(
           "this version of Kafka has %d of '%s' where Takt expects one"
-              .formatted(found.size(), what));
+              .formatted(found.size(), name));
     }
     return found.get(0);
   }

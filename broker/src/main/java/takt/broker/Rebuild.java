@@ -74,13 +74,8 @@ final class Rebuild {
     return !whole || ours.end() != best.end() || agreed < ours.end() || start < ours.first();
   }
 
-  /**
-   * Throws, and changes nothing, if no donor has a part of the log.
-   *
-   * @param withoutMissing whether to leave such a part out instead
-   */
-  void run(String topic, boolean thinned, boolean withoutMissing) throws IOException {
-    boolean gaps = requireOffers(withoutMissing);
+  /** Returns the new copy, which leaves out what no donor has. */
+  Copy run(String topic) throws IOException {
     long first = offered(start);
     LOG.info("Rebuilding {} up to offset {}; it ended at {}", log, best.end(), ours.end());
     Path staged = folder.stage();
@@ -103,24 +98,23 @@ final class Rebuild {
     NavigableMap<Long, Seals.Seal> seals = new TreeMap<>();
     kept.forEach((base, segment) -> seals.put(base, segment.seal()));
     new Seals(seals).write(staged);
-    Epochs.write(staged, first, best.spans().stream().sorted(comparingLong(Span::from)).toList());
-    Survey made = new Survey(staged, thinned || gaps, Set.of(), first);
+    Epochs.write(
+        staged, first, offers.stream().map(Offer::span).sorted(comparingLong(Span::from)).toList());
+    // Compaction and accepted losses leave gaps, and each fetch has said how far it reached.
+    Survey made = new Survey(staged, true, Set.of(), first, Reach.NONE);
     requireBest(made);
-    made.prepare(topic, first, ours.roles());
+    made.prepare(topic, first);
     folder.replace(log, doubted());
+    return made.copy();
   }
 
   private Stream<Offer> offers(Source source) {
-    long limit = source.copy.agreement(best);
-    return source.copy.held().stream()
-        .filter(span -> span.from() < limit)
-        .map(span -> new Span(span.from(), Math.min(span.to(), limit), span.epoch()))
-        .map(span -> new Offer(source.donor, span));
+    return source.copy.heldOf(best).stream().map(span -> new Offer(source.donor, span));
   }
 
   /**
-   * What lies before the best copy's first segment is taken if it is there, since a crash while
-   * trimming looks like its loss. A reader that needs it gets an error, and skips nothing.
+   * What lies before the best copy's first segment is taken if it is there. Without a ledger, a
+   * crash while trimming looks like its loss.
    */
   private long start(long trimmedTo) {
     long from = Math.max(trimmedTo, best.first());
@@ -140,31 +134,6 @@ final class Rebuild {
     if (base < to && start < to && to <= agreed) {
       kept.put(base, segment);
     }
-  }
-
-  /** Returns whether anything is left out. */
-  private boolean requireOffers(boolean withoutMissing) throws IOException {
-    boolean gaps = false;
-    for (long next = start; next < best.end(); ) {
-      long from = next;
-      next =
-          offers.stream()
-              .filter(each -> each.span.holds(from))
-              .mapToLong(each -> each.span.to())
-              .max()
-              .orElse(from);
-      if (next == from) {
-        next = offered(from);
-        String loss = log + " lacks " + new Span(from, next, 0) + ", and no broker has them whole";
-        if (!withoutMissing) {
-          throw new IOException(
-              loss + ". Put them back, or start this broker with --without-missing to drop them");
-        }
-        LOG.warn(loss);
-        gaps = true;
-      }
-    }
-    return gaps;
   }
 
   /** The first offset from one on that a donor has. */

@@ -49,7 +49,7 @@ final class RunningKafka implements AutoCloseable {
     List<Peer> peers = Peer.of(options);
     patrol = new Patrol(folder, peers, this::segments, restart);
     leaders = new Leaders(options);
-    Guards.OWNERS.put(folder.root().toString(), new Guards.Owner(room, patrol));
+    Guards.OWNERS.put(folder.root().toString(), new Guards.Owner(room, patrol, folder.ledger()));
     room.start(options.index(), folder, peers, () -> restart.accept("its disk is full"));
     try {
       kafka = new KafkaRaftServer(KafkaConfig.fromProps(settings, false), Time.SYSTEM);

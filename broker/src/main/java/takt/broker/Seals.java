@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.zip.CRC32C;
 
 /**
  * Takt's own file in a log's folder. It lists the closed segments that have been checked, so that a
@@ -43,7 +42,7 @@ record Seals(NavigableMap<Long, Seal> bySegment) {
     NavigableMap<Long, Seal> seals = new TreeMap<>();
     var in = new DataInputStream(new ByteArrayInputStream(bytes));
     if (length <= 0
-        || ByteBuffer.wrap(bytes).getInt(length) != checksum(bytes, length)
+        || ByteBuffer.wrap(bytes).getInt(length) != Disk.checksum(bytes, 0, length)
         || in.readByte() != VERSION) {
       return new Seals(seals);
     }
@@ -68,13 +67,7 @@ record Seals(NavigableMap<Long, Seal> bySegment) {
       out.writeLong(each.getValue().indexes);
       Span.write(each.getValue().spans, out);
     }
-    out.writeInt(checksum(bytes.toByteArray(), bytes.size()));
+    out.writeInt(Disk.checksum(bytes.toByteArray(), 0, bytes.size()));
     Disk.write(log.resolve(FILE), bytes.toByteArray());
-  }
-
-  private static int checksum(byte[] bytes, int length) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes, 0, length);
-    return (int) crc.getValue();
   }
 }

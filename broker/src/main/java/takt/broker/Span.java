@@ -14,6 +14,14 @@ record Span(long from, long to, int epoch) {
     return from <= offset && offset < to;
   }
 
+  /** What some spans have before an offset. */
+  static List<Span> upTo(List<Span> spans, long end) {
+    return spans.stream()
+        .filter(span -> span.from < end)
+        .map(span -> new Span(span.from, Math.min(span.to, end), span.epoch))
+        .toList();
+  }
+
   /** Appends this to a list, as part of its last span if it can be. */
   void addTo(List<Span> spans) {
     Span last = spans.isEmpty() ? null : spans.get(spans.size() - 1);

@@ -39,7 +39,8 @@ final class Survey {
    * @param distrusted segments whose seals do not count
    * @param trimmedTo by Kafka's checkpoint
    */
-  Survey(Path log, boolean thinned, Set<Path> distrusted, long trimmedTo) throws IOException {
+  Survey(Path log, boolean thinned, Set<Path> distrusted, long trimmedTo, Reach reach)
+      throws IOException {
     this.log = log;
     epochs = new Epochs(log);
     seals = Seals.read(log);
@@ -59,16 +60,18 @@ final class Survey {
     if (first == end && epochs.at(end) == Span.NO_EPOCH && trimmedTo >= end) {
       start = end;
     }
+    List<Span> lostEnd = lostEnd(end, reach);
+    long heldTo = end;
+    end = lostEnd.isEmpty() ? end : reach.end();
+    start = Math.max(start, Math.min(reach.start(), end));
+    if (reach.end() >= 0) {
+      first = segments.isEmpty() ? start : Math.min(first, start);
+    }
+    List<Span> lost = lost(start, heldTo);
+    lost.addAll(lostEnd);
     String topic = Disk.text(log.resolve(TOPIC_ID));
-    copy =
-        new Copy(
-            topic.substring(0, Math.min(topic.length(), 100)),
-            start,
-            first,
-            end,
-            held,
-            lost(start, end),
-            roles(end));
+    topic = topic.substring(0, Math.min(topic.length(), 100));
+    copy = new Copy(topic, start, first, end, held, lost, reach);
   }
 
   Copy copy() {
@@ -88,7 +91,7 @@ final class Survey {
    * Readies a log without damage for Kafka, which believes its files. Those that describe the
    * segments are written anew, and Kafka derives the indexes that no seal vouches for.
    */
-  void prepare(String topic, long start, Roles roles) throws IOException {
+  void prepare(String topic, long start) throws IOException {
     NavigableMap<Long, Seal> closed = new TreeMap<>();
     for (var each : sound.entrySet()) {
       Seal seal = each.getValue().seal;
@@ -99,7 +102,10 @@ final class Survey {
         closed.put(each.getKey(), seal);
       }
     }
-    roles.note(log);
+    // After a crash, the newest segment may be in memory alone, and the ledger will vouch for it.
+    if (!segments.isEmpty()) {
+      Disk.sync(segments.get(segments.size() - 1));
+    }
     new Seals(closed).write(log);
     Disk.write(log.resolve(TOPIC_ID), topic);
     Epochs.write(log, Math.max(start, copy.first()), held);
@@ -148,11 +154,17 @@ final class Survey {
         .forEach(segment -> gone.remove(Segment.baseOffset(segment)));
   }
 
-  /** A folder from before the {@link Roles} were noted has only Kafka's list to show who led. */
-  private Roles roles(long end) throws IOException {
-    Roles noted = Roles.read(log);
-    int led = noted.equals(Roles.NONE) ? epochs.enteredAt(end) : Span.NO_EPOCH;
-    return noted.and(new Roles(Math.max(led, Span.lastEpoch(held)), Span.NO_EPOCH));
+  /** A running broker may have gone on to another branch since its ledger was read. */
+  private List<Span> lostEnd(long end, Reach reach) {
+    long last = reach.end() - 1;
+    if (last < end || Span.lastEpoch(held) > Math.max(reach.lastEpoch(), reach.matched())) {
+      return List.of();
+    }
+    if (epochs.at(last) == reach.lastEpoch()) {
+      return epochs.between(end, reach.end());
+    }
+    return List.of(
+        new Span(end, last, Span.NO_EPOCH), new Span(last, reach.end(), reach.lastEpoch()));
   }
 
   private List<Span> lost(long start, long end) {

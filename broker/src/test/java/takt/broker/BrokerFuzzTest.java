@@ -31,7 +31,7 @@ class BrokerFuzzTest {
   @Test
   void aMangledAccountOfACopyIsReadOrRefused() throws IOException {
     var whole = new ByteArrayOutputStream();
-    new Copy("id", 0, 0, 8, SPANS, SPANS, new Roles(1, 3)).write(new DataOutputStream(whole));
+    new Copy("id", 0, 0, 8, SPANS, SPANS, Reach.NONE).write(new DataOutputStream(whole));
     Fuzzer fuzzer = new Fuzzer(Fuzzer.WORDS, 1 << 20, IOException.class);
     Fuzzer.Decoder read = bytes -> Copy.read(new DataInputStream(new ByteArrayInputStream(bytes)));
     assertThat(fuzzer.refusals(whole.toByteArray(), Fuzzer.ROUNDS, read)).isPositive();
@@ -43,7 +43,6 @@ class BrokerFuzzTest {
         "00000000000000000000.log",
         "00000000000000000004.log",
         "leader-epoch-checkpoint",
-        "roles",
         "seals"
       })
   void aMangledFileNeverMakesALogClaimWhatItDoesNotHold(String name) throws IOException {
@@ -53,7 +52,6 @@ class BrokerFuzzTest {
       }
     }
     Epochs.write(log, 0, SPANS);
-    new Roles(3, 3).note(log);
     var seal =
         new Seals.Seal(
             Files.size(Segment.path(log, 0)), 4, Seals.Seal.DERIVED, SPANS.subList(0, 1));
@@ -61,10 +59,9 @@ class BrokerFuzzTest {
     Fuzzer.Decoder survey =
         bytes -> {
           Files.write(log.resolve(name), bytes);
-          Copy copy = new Survey(log, false, Set.of(), 0).copy();
+          Copy copy = new Survey(log, false, Set.of(), 0, Reach.NONE).copy();
           assertThat(copy.start()).isZero();
           assertThat(copy.end()).isLessThanOrEqualTo(8);
-          assertThat(copy.roles().led()).isLessThanOrEqualTo(3);
           for (Span held : copy.held()) {
             assertThat(SPANS)
                 .as(

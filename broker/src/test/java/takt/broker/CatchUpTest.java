@@ -50,6 +50,9 @@ class CatchUpTest {
               .setIsr(List.of(2, 0))
               .setLeader(2)
               .setLeaderEpoch(3));
+      // This is how 0dc1a56 leaves a folder.
+      Files.writeString(folder.root().resolve("meta.properties"), "version=1\nnode.id=" + index);
+      new Identity(options(index), folder).establish();
       folders.add(folder);
       servers.add(new CatchUpServer(options(index), folder));
     }
@@ -78,13 +81,102 @@ class CatchUpTest {
   void itDoesSoWithoutThatLeadersDisk() throws Exception {
     byte[] acknowledged = bytes(log(0, "011"));
     log(1, "012");
-    Utils.delete(folders.get(2).root().toFile());
-    new Identity(options(2), folders.get(2)).establish();
+    wipe(2);
     catchUp(2, 1, 0);
 
     assertThat(folders.subList(0, 3))
         .allSatisfy(each -> assertThat(bytes(each.path(LOG))).isEqualTo(acknowledged));
     assertThat(folders.get(2).metadata().last().to()).isEqualTo(2);
+  }
+
+  @Test
+  void aLastWriteThatIsDamagedOnEveryDiskStopsAllUntilItIsAccepted() throws Exception {
+    logOnAll("0113");
+    Path log = folders.get(0).path(LOG);
+    byte[] whole = bytes(log);
+    for (int broker : new int[] {0, 1, 2}) {
+      cutLastByte(folders.get(broker).path(LOG));
+    }
+    byte[] damaged = bytes(log);
+    for (int broker : new int[] {0, 1, 2}) {
+      requireStop(broker, "input-0 lacks the offsets 6 to 7");
+    }
+    assertThat(bytes(log)).isEqualTo(damaged);
+
+    accept(0);
+    catchUp(0, 1, 2);
+    for (LogFolder folder : folders.subList(0, 3)) {
+      assertThat(bytes(folder.path(LOG))).isEqualTo(Arrays.copyOf(whole, whole.length / 4 * 3));
+      assertThat(folder.copy(LOG, false).end()).as("the next offset").isEqualTo(8);
+    }
+    assertThat(root.resolve("0/doubted")).isDirectoryRecursivelyContaining("glob:**04.log");
+    assertThat(root.resolve("0")).isDirectoryNotContaining("glob:**loss*");
+  }
+
+  @Test
+  void aCopyThatKafkaDoesNotTrustMendsTheOthers() throws Exception {
+    logOnAll("0113");
+    byte[] whole = bytes(folders.get(1).path(LOG));
+    cutLastByte(folders.get(0).path(LOG));
+    Utils.delete(folders.get(2).path(LOG).toFile());
+    catchUp(2, 0);
+
+    assertThat(bytes(folders.get(0).path(LOG))).isEqualTo(whole);
+    assertThat(bytes(folders.get(2).path(LOG))).isEqualTo(whole);
+  }
+
+  @Test
+  void writesThatACrashCutShortOnEveryDiskAreDropped() throws Exception {
+    logOnAll("011");
+    byte[] acknowledged = bytes(folders.get(0).path(LOG));
+    for (LogFolder folder : folders.subList(0, 3)) {
+      Folders.append(Segment.list(folder.path(LOG)).get(1), Folders.batch(6, 3));
+      cutLastByte(folder.path(LOG));
+    }
+    catchUp(0, 1, 2);
+
+    assertThat(bytes(folders.get(0).path(LOG))).isEqualTo(acknowledged);
+  }
+
+  @Test
+  void anOldestSegmentOrAFolderThatAllLackIsALoss() throws Exception {
+    logOnAll("0113");
+    for (LogFolder folder : folders.subList(0, 3)) {
+      Files.delete(Segment.list(folder.path(LOG)).get(0));
+    }
+    requireStop(1, "input-0 lacks the offsets 0 to 3");
+    for (LogFolder folder : folders.subList(0, 3)) {
+      Utils.delete(folder.path(LOG).toFile());
+    }
+    requireStop(1, "input-0 lacks the offsets 0 to 7");
+  }
+
+  @Test
+  void twoEmptyDisksAreNotFilledFromAThirdThatMayBeBehind() throws Exception {
+    logOnAll("011");
+    byte[] left = bytes(folders.get(1).path(LOG));
+    wipe(0);
+    wipe(2);
+    requireStop(1, Metadata.LOG + " lacks any records from offset 2 on");
+    requireStop(0, "input-0 lacks any records from offset 6 on");
+
+    accept(0);
+    catchUp(0, 1, 2);
+    assertThat(bytes(folders.get(2).path(LOG))).isEqualTo(left);
+  }
+
+  @Test
+  void metadataThatIsDamagedEverywhereIsPutTogetherOrIsALoss() throws Exception {
+    for (int broker = 0; broker < 3; broker++) {
+      Files.delete(Segment.list(folders.get(broker).path(Metadata.LOG)).get(broker % 2));
+    }
+    catchUp(0, 1, 2);
+    assertThat(folders.get(0).metadata().partitions().byLog()).containsOnlyKeys(LOG);
+
+    for (int broker = 0; broker < 3; broker++) {
+      cutLastByte(folders.get(broker).path(Metadata.LOG));
+    }
+    requireStop(0, Metadata.LOG + " lacks any records from offset 1 on");
   }
 
   @Test
@@ -172,8 +264,41 @@ class CatchUpTest {
 
   private void catchUp(int... brokers) throws Exception {
     for (int broker : brokers) {
-      new CatchUp(options(broker), folders.get(broker)).await();
+      new CatchUp(options(broker), folders.get(broker)).attempt();
     }
+  }
+
+  /** The first start makes the ledgers. */
+  private void logOnAll(String epochs) throws Exception {
+    for (int broker = 0; broker < 3; broker++) {
+      log(broker, epochs);
+    }
+    catchUp(0, 1, 2);
+  }
+
+  private void requireStop(int broker, String loss) throws IOException {
+    assertThatThrownBy(() -> catchUp(broker)).hasMessageContaining(loss);
+    assertThat(root.resolve(broker + "/" + Losses.FOUND)).content().contains(loss);
+  }
+
+  private void accept(int broker) throws IOException {
+    Path found = root.resolve(broker + "/" + Losses.FOUND);
+    Files.move(found, found.resolveSibling(Losses.ACCEPTED));
+  }
+
+  private void wipe(int broker) throws IOException {
+    Utils.delete(root.resolve("" + broker).toFile());
+    new Identity(options(broker), folders.get(broker)).establish();
+    folders.get(broker).ledger().load();
+  }
+
+  private static void cutLastByte(Path log) throws IOException {
+    Path last =
+        Segment.list(log).stream()
+            .filter(file -> file.toFile().length() > 0)
+            .reduce((earlier, later) -> later)
+            .orElseThrow();
+    Files.write(last, Arrays.copyOf(Files.readAllBytes(last), (int) Files.size(last) - 1));
   }
 
   private Path log(int broker, String epochs) throws IOException {

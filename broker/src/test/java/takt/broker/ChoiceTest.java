@@ -1,8 +1,8 @@
 package takt.broker;
 
-import static java.util.Comparator.comparingInt;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import takt.broker.Choice.Claim;
@@ -14,28 +14,44 @@ class ChoiceTest {
   private static final int STEPS = 300;
 
   @Test
-  void theBestCopyHoldsAllThatWasAcknowledgedWhateverOneDiskHolds() {
+  void whatWasAcknowledgedIsKeptOrItsLossIsNamed() {
     long acknowledged = 0;
+    long stops = 0;
     for (long seed = 0; seed < SEEDS; seed++) {
-      var model = new PartitionModel(seed, Choice::best);
+      var model = new PartitionModel(seed, Choice::among);
       assertThat(model.run(STEPS)).as("seed %d", seed).isEmpty();
       acknowledged += model.acknowledged();
+      stops += model.stops();
     }
     assertThat(acknowledged).isGreaterThan(SEEDS);
+    assertThat(stops).isGreaterThan(SEEDS);
   }
 
   @Test
   void theModelShowsThatTheHighestLastEpochIsNotEnough() {
-    Rule byLastRecord =
-        claims ->
-            claims.stream()
-                .map(Claim::copy)
-                .max(
-                    comparingInt((Copy copy) -> Span.lastEpoch(copy.held()))
-                        .thenComparingLong(Copy::end))
-                .orElseThrow();
+    requireRefuted(reach -> reach.isKnown() ? reach.matching(Span.NO_EPOCH) : reach);
+  }
+
+  @Test
+  void theModelShowsThatALogAloneCannotTellDamageFromACrash() {
+    requireRefuted(reach -> new Reach(reach.topic(), 0, 0, Span.NO_EPOCH, 0, reach.matched()));
+  }
+
+  /** Runs the rule with a part of each ledger left out. */
+  private static void requireRefuted(UnaryOperator<Reach> weaken) {
+    Rule weaker =
+        (claims, epoch) ->
+            Choice.among(
+                claims.stream()
+                    .map(each -> new Claim(with(each.copy(), weaken), each.trusted()))
+                    .toList(),
+                epoch);
 
     assertThat(LongStream.range(0, SEEDS))
-        .anyMatch(seed -> !new PartitionModel(seed, byLastRecord).run(STEPS).isEmpty());
+        .anyMatch(seed -> !new PartitionModel(seed, weaker).run(STEPS).isEmpty());
+  }
+
+  private static Copy with(Copy copy, UnaryOperator<Reach> weaken) {
+    return new Copy("", 0, 0, copy.end(), copy.held(), copy.lost(), weaken.apply(copy.reach()));
   }
 }

@@ -8,6 +8,7 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -112,6 +113,44 @@ class DurabilityTest {
       produce(600);
 
       assertThat(consume()).hasSize(3_000).isEqualTo(acknowledged);
+    }
+  }
+
+  /** Without a ledger, damage to the last write would look like a crash in the middle of it. */
+  @Test
+  void theOnlyBrokerDropsATornWriteButStopsAtADamagedOne(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path root) throws Exception {
+    try (BrokerProcesses brokers = new BrokerProcesses(root, 1)) {
+      startWithTopic(brokers);
+      produce(600);
+      brokers.kill(0);
+      Path log = new LogFolder(brokers.dir(0)).path(TOPIC + "-0");
+      Files.write(Segment.list(log).get(0), new byte[50], StandardOpenOption.APPEND);
+      brokers.start(0);
+      brokers.awaitReady();
+      Set<String> intact = new HashSet<>(acknowledged);
+      produce(1);
+
+      brokers.kill(0);
+      Path last = Segment.list(log).get(1);
+      byte[] bytes = Files.readAllBytes(last);
+      bytes[bytes.length - 2] ^= 1;
+      Files.write(last, bytes);
+      brokers.start(0);
+      Path loss = brokers.dir(0).resolve(Losses.FOUND);
+      while (Files.notExists(loss)) {
+        assertThat(BrokerProbe.alive(brokers.ensemble, 0, Optional.empty())).isFalse();
+        Thread.sleep(100);
+      }
+      assertThat(loss).hasContent("input-0 lacks the offsets 100 to 100");
+      assertThat(last).hasBinaryContent(bytes);
+
+      Files.move(loss, loss.resolveSibling(Losses.ACCEPTED));
+      brokers.awaitReady();
+      produce(1);
+      intact.add("record 601");
+      assertThat(consume()).isEqualTo(intact);
+      assertThat(new LogFolder(brokers.dir(0)).copy(TOPIC + "-0", false).end()).isEqualTo(102);
     }
   }
 
@@ -282,7 +321,7 @@ class DurabilityTest {
 
   private void startWithTopic(BrokerProcesses brokers) throws Exception {
     client = Map.of("bootstrap.servers", brokers.ensemble.bootstrap());
-    brokers.start(0, 1, 2);
+    brokers.start(IntStream.range(0, brokers.ensemble.copies()).toArray());
     brokers.awaitReady();
     try (Admin admin = Admin.create(client)) {
       var topic = new NewTopic(TOPIC, Optional.of(PARTITIONS), Optional.empty());

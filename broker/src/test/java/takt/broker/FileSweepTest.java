@@ -169,7 +169,7 @@ class FileSweepTest {
     }
     if (harm == Harm.CUT) {
       harm(harm, files(topics, "\\..*"));
-      harm(harm, files(dir, "seals|broker.lock"));
+      harm(harm, files(dir, "seals|broker.lock|ledger"));
     }
   }
 

@@ -1,6 +1,7 @@
 package takt.broker;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -8,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import takt.broker.Choice.Claim;
 
@@ -18,7 +19,7 @@ import takt.broker.Choice.Claim;
  * the leader or who is in sync. A record is just its epoch, since an epoch has one writer.
  */
 final class PartitionModel {
-  interface Rule extends Function<List<Claim>, Copy> {}
+  interface Rule extends BiFunction<List<Claim>, Integer, Choice> {}
 
   /** One version of the metadata. The two sets are bits. */
   private record Version(int epoch, int leader, int inSync, int eligible) {
@@ -27,18 +28,49 @@ final class PartitionModel {
     }
   }
 
-  /** What a broker has stored. */
-  private record Stored(List<Integer> log, Roles roles) {
-    static final Stored EMPTY = new Stored(List.of(), Roles.NONE);
+  /** What a broker has stored: its log, and of its ledger what the log does not show. */
+  private record Stored(List<Integer> log, int matched, int acknowledged) {
+    static final Stored EMPTY = new Stored(List.of(), 0, 0);
 
     Stored with(List<Integer> records) {
-      return new Stored(List.copyOf(records), roles);
+      return new Stored(List.copyOf(records), matched, Math.min(acknowledged, records.size()));
     }
 
-    Stored noting(int led, int followed) {
-      return new Stored(log, roles.and(new Roles(led, followed)));
+    Stored matching(int epoch) {
+      return new Stored(log, epoch, acknowledged);
+    }
+
+    Stored appending(int epoch, int highWatermark) {
+      List<Integer> longer = new ArrayList<>(log);
+      longer.add(epoch);
+      return new Stored(longer, matched, highWatermark).with(longer);
+    }
+
+    Copy whole() {
+      return damaged(new BitSet(), true, true);
+    }
+
+    /** As {@link Survey} describes it, with some records broken. */
+    Copy damaged(BitSet broken, boolean withEpochs, boolean withLedger) {
+      int end = withLedger ? log.size() : broken.previousClearBit(log.size() - 1) + 1;
+      List<Span> held = new ArrayList<>();
+      List<Span> lost = new ArrayList<>();
+      for (int offset = 0; offset < end; offset++) {
+        boolean known = !broken.get(offset) || withEpochs || offset == end - 1;
+        var span = new Span(offset, offset + 1, known ? log.get(offset) : Span.NO_EPOCH);
+        if (known) {
+          span.addTo(broken.get(offset) ? lost : held);
+        } else {
+          lost.add(span);
+        }
+      }
+      int last = log.isEmpty() ? Span.NO_EPOCH : log.get(log.size() - 1);
+      var reach = new Reach(Folders.TOPIC, 0, log.size(), last, acknowledged, matched);
+      return new Copy("", 0, 0, end, held, lost, withLedger ? reach : Reach.UNKNOWN);
     }
   }
+
+  private static final Copy WIPED = Copy.none(Reach.UNKNOWN);
 
   /** The seed picks how often each is drawn. */
   private enum Step {
@@ -69,6 +101,9 @@ final class PartitionModel {
     Life life = Life.SERVING;
     int applied;
 
+    /** The last epoch for which it has cut its log, since it started. */
+    int followed;
+
     /** While it leads: where its epoch began, and how much each follower has asked past. */
     int epochStart;
 
@@ -82,11 +117,14 @@ final class PartitionModel {
   private final List<Step> mix = new ArrayList<>();
   private List<Integer> acknowledged = List.of();
 
+  /** The brokers that were in sync at the last acknowledgement, as bits. */
+  private int acknowledgers;
+
+  private int stops;
+
   PartitionModel(long seed, Rule rule) {
     random = new SplittableRandom(seed);
     this.rule = rule;
-    nodes.forEach(node -> node.disk = Stored.EMPTY.noting(-1, 0));
-    nodes.get(0).disk = Stored.EMPTY.noting(0, -1);
     for (Step step : Step.values()) {
       mix.addAll(Collections.nCopies(step.least + random.nextInt(4), step));
     }
@@ -94,6 +132,10 @@ final class PartitionModel {
 
   int acknowledged() {
     return acknowledged.size();
+  }
+
+  int stops() {
+    return stops;
   }
 
   /** Takes steps, and describes the first loss; empty if there is none. */
@@ -124,23 +166,91 @@ final class PartitionModel {
     return "";
   }
 
-  /** Tries each disk as it is, empty, without its tail, and as it was at every earlier time. */
   private String lossAfterAPowerCut() {
-    for (int bad = 0; bad < 3; bad++) {
-      Stored now = nodes.get(bad).disk;
-      List<Stored> states = new ArrayList<>(nodes.get(bad).earlier);
-      states.add(now);
-      states.add(now.with(now.log.subList(0, random.nextInt(now.log.size() + 1))));
-      for (Stored state : states) {
-        List<Stored> disks = new ArrayList<>(disks());
-        disks.set(bad, state);
-        if (!startsWith(records(rule.apply(claims(disks))), acknowledged)) {
-          return "%s is lost from %s, with disk %d bad, after %s"
-              .formatted(acknowledged, disks, bad, versions);
-        }
+    String loss = "";
+    for (int broker = 0; broker < 3 && loss.isEmpty(); broker++) {
+      loss = lossWithOneBadDisk(broker) + lossWithOneGoodDisk(broker) + lossWithAllDamaged();
+    }
+    return loss;
+  }
+
+  /** The brokers must go on, with that disk as it is, empty, damaged, or as at any earlier time. */
+  private String lossWithOneBadDisk(int bad) {
+    Stored now = nodes.get(bad).disk;
+    List<Copy> states = new ArrayList<>(List.of(now.whole(), WIPED, damaged(now), damaged(now)));
+    nodes.get(bad).earlier.forEach(state -> states.add(state.whole()));
+    for (Copy state : states) {
+      List<Copy> copies = copies();
+      copies.set(bad, state);
+      Choice choice = choose(copies, newest());
+      if (choice.loss().isPresent() || !startsWith(records(choice, copies), acknowledged)) {
+        return describe(choice, copies);
       }
     }
     return "";
+  }
+
+  /** One broker that acknowledged is enough, whatever the others and the metadata have. */
+  private String lossWithOneGoodDisk(int good) {
+    List<Copy> copies = copies();
+    for (int other = 0; other < 3; other++) {
+      List<Stored> earlier = List.copyOf(nodes.get(other).earlier);
+      Stored old = earlier.get(random.nextInt(earlier.size()));
+      if (other != good) {
+        copies.set(other, random.nextInt(4) == 0 ? WIPED : old.whole());
+      }
+    }
+    Choice choice = choose(copies, versions.get(random.nextInt(versions.size())));
+    boolean kept = startsWith(records(choice, copies), acknowledged);
+    return kept || !has(acknowledgers, good) ? "" : describe(choice, copies);
+  }
+
+  /**
+   * The brokers keep all that was acknowledged, or stop. While their ledgers and epochs last, they
+   * must not stop for nothing, and an accepted loss keeps each intact record and reuses no offset.
+   */
+  private String lossWithAllDamaged() {
+    boolean onlyRecords = random.nextBoolean();
+    List<Copy> copies = new ArrayList<>();
+    for (Stored disk : disks()) {
+      Copy harmed = random.nextInt(4) == 0 ? WIPED : damaged(disk);
+      copies.add(onlyRecords ? disk.damaged(broken(disk), true, true) : harmed);
+    }
+    Choice choice = choose(copies, newest());
+    List<Integer> records = records(choice, copies);
+    if (choice.loss().isEmpty()) {
+      return startsWith(records, acknowledged) ? "" : describe(choice, copies);
+    }
+    stops++;
+    boolean right = records.size() >= acknowledged.size() && records.contains(Span.NO_EPOCH);
+    for (int offset = 0; right && offset < acknowledged.size(); offset++) {
+      int at = offset;
+      int epoch = acknowledged.get(at);
+      boolean intact =
+          copies.stream()
+              .flatMap(copy -> copy.held().stream())
+              .anyMatch(span -> span.holds(at) && span.epoch() == epoch);
+      right = records.get(at) == (intact ? epoch : Span.NO_EPOCH);
+    }
+    return right || !onlyRecords ? "" : describe(choice, copies);
+  }
+
+  private Copy damaged(Stored disk) {
+    return disk.damaged(broken(disk), random.nextBoolean(), random.nextInt(4) > 0);
+  }
+
+  /** A record or two, or a whole end. */
+  private BitSet broken(Stored disk) {
+    int size = disk.log.size();
+    BitSet broken = new BitSet();
+    broken.set(random.nextInt(size + 1));
+    broken.set(random.nextBoolean() ? random.nextInt(size + 1) : size, size);
+    return broken;
+  }
+
+  private String describe(Choice choice, List<Copy> copies) {
+    return "%s is lost from %s as %s, by %s, after %s"
+        .formatted(acknowledged, disks(), copies, choice, versions);
   }
 
   private void step(int broker) {
@@ -172,11 +282,9 @@ final class PartitionModel {
         (node.applied < 0 || random.nextInt(4) > 0) ? versions.size() - 1 : node.applied + 1;
     Version next = versions.get(Math.min(version, versions.size() - 1));
     if (next.leader == broker && (!leads(broker) || belief(broker).epoch < next.epoch)) {
-      node.disk = node.disk.noting(next.epoch, -1);
+      node.disk = node.disk.matching(next.epoch);
       node.epochStart = node.disk.log.size();
       node.matched.clear();
-    } else if (next.leader != broker) {
-      node.disk = node.disk.noting(-1, next.epoch);
     }
     node.applied = Math.min(version, versions.size() - 1);
   }
@@ -184,9 +292,7 @@ final class PartitionModel {
   private void append(int broker) {
     if (leads(broker)) {
       Node node = nodes.get(broker);
-      List<Integer> log = new ArrayList<>(node.disk.log);
-      log.add(belief(broker).epoch);
-      node.disk = node.disk.with(log);
+      node.disk = node.disk.appending(belief(broker).epoch, highWatermark(node));
     }
   }
 
@@ -202,13 +308,20 @@ final class PartitionModel {
       List<Integer> ours = node.disk.log;
       if (!startsWith(theirs, ours)) {
         node.disk = node.disk.with(ours.subList(0, ours.size() - 1));
+      } else if (node.followed != belief(broker).epoch) {
+        node.followed = belief(broker).epoch;
+        node.disk = node.disk.matching(node.followed);
       } else {
         nodes.get(from).matched.put(broker, ours.size());
         if (ours.size() < theirs.size() && random.nextInt(4) > 0) {
-          node.disk = node.disk.with(theirs.subList(0, ours.size() + 1));
+          node.disk = node.disk.appending(theirs.get(ours.size()), highWatermark(node));
         }
       }
     }
+  }
+
+  private int highWatermark(Node node) {
+    return startsWith(node.disk.log, acknowledged) ? acknowledged.size() : node.disk.acknowledged;
   }
 
   private void acknowledge(int broker) {
@@ -228,6 +341,7 @@ final class PartitionModel {
       }
       if (end > acknowledged.size()) {
         acknowledged = node.disk.log.subList(0, end);
+        acknowledgers = inSync;
       }
     }
   }
@@ -271,11 +385,12 @@ final class PartitionModel {
   private void catchUp(int broker) {
     Node node = nodes.get(broker);
     Version now = newest();
-    node.disk = node.disk.noting(copyOf(node.disk).roles().led(), -1);
     if (now.trusts(broker) || nodes.get(now.leader).life != Life.SERVING) {
-      node.disk = node.disk.with(records(rule.apply(claims(disks()))));
+      Choice choice = choose(copies(), now);
+      node.disk = node.disk.with(records(choice, copies())).matching(choice.rank());
     }
     node.life = Life.CAUGHT_UP;
+    node.followed = -1;
     node.applied = -1;
     nodes.forEach(each -> each.matched.remove(broker));
   }
@@ -303,29 +418,28 @@ final class PartitionModel {
         && versions.add(version);
   }
 
-  private List<Claim> claims(List<Stored> disks) {
-    return IntStream.range(0, 3)
-        .mapToObj(each -> new Claim(copyOf(disks.get(each)), newest().trusts(each)))
-        .toList();
+  private Choice choose(List<Copy> copies, Version version) {
+    return rule.apply(
+        IntStream.range(0, 3)
+            .mapToObj(each -> new Claim(copies.get(each), version.trusts(each)))
+            .toList(),
+        version.epoch);
   }
 
-  private static List<Integer> records(Copy copy) {
-    List<Integer> log = new ArrayList<>();
-    for (Span span : copy.held()) {
-      while (log.size() < span.to()) {
-        log.add(span.epoch());
+  /** What {@link Rebuild} makes of a choice. A gap has no epoch. */
+  private static List<Integer> records(Choice choice, List<Copy> copies) {
+    List<Integer> log =
+        new ArrayList<>(Collections.nCopies((int) choice.best().end(), Span.NO_EPOCH));
+    for (Copy copy : copies) {
+      for (Span span : copy.heldOf(choice.best())) {
+        Collections.fill(log.subList((int) span.from(), (int) span.to()), span.epoch());
       }
     }
     return log;
   }
 
-  private static Copy copyOf(Stored disk) {
-    List<Span> spans = new ArrayList<>();
-    for (int offset = 0; offset < disk.log.size(); offset++) {
-      new Span(offset, offset + 1, disk.log.get(offset)).addTo(spans);
-    }
-    Roles roles = disk.noting(Span.lastEpoch(spans), -1).roles;
-    return new Copy("", 0, 0, disk.log.size(), spans, List.of(), roles);
+  private List<Copy> copies() {
+    return new ArrayList<>(disks().stream().map(Stored::whole).toList());
   }
 
   private List<Stored> disks() {

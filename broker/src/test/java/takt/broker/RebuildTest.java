@@ -1,7 +1,6 @@
 package takt.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static takt.broker.Folders.LOG;
 import static takt.broker.Folders.bytes;
 
@@ -46,7 +45,7 @@ class RebuildTest {
       Path log = log("a", 5, EPOCHS);
       List<Path> files = Disk.list(log, ".*\\.log|leader.*");
       harm(files.get(random.nextInt(files.size())));
-      rebuild(false, "a", "b");
+      rebuild("a", "b");
 
       assertThat(bytes(log)).as("round %d", round).isEqualTo(whole);
       assertThat(folder("a").survey(LOG, false).isWhole()).isTrue();
@@ -60,8 +59,8 @@ class RebuildTest {
     Files.delete(Segment.list(log("b", 3, "111122223333")).get(2));
     flip(log("c", 4, "111122223"), 0, 3 * BATCH_BYTES + 70);
     Files.delete(Segment.list(folder("a").path(LOG)).get(2));
-    rebuild(false, "b", "a", "c");
-    rebuild(false, "a", "b", "c");
+    rebuild("b", "a", "c");
+    rebuild("a", "b", "c");
 
     assertThat(bytes(folder("a").path(LOG))).isEqualTo(whole);
   }
@@ -73,11 +72,13 @@ class RebuildTest {
     byte[] damaged = bytes(log);
     log("b", 3, "11112222");
 
-    assertThatThrownBy(() -> rebuild(false, "a", "b"))
-        .hasMessageContaining("input-0 lacks the offsets 10 to 11");
+    note("b", 16, 2, 8, 2);
+    note("a", 24, 3, 24, 3);
+    // The dead branch of "b" is no witness, since "a" has seen its own records acknowledged.
+    assertThat(choice("a", "b").loss()).contains("lacks the offsets 10 to 11");
     assertThat(bytes(log)).isEqualTo(damaged);
 
-    rebuild(true, "a", "b");
+    rebuild("a", "b");
     assertThat(bytes(log)).hasSize(11 * BATCH_BYTES);
     assertThat(folder("a").survey(LOG, false).isWhole()).isTrue();
     assertThat(root.resolve("a/doubted")).isDirectoryRecursivelyContaining("glob:**06.log");
@@ -88,8 +89,9 @@ class RebuildTest {
     Path log = log("a", 2, "111122");
     Path early = Files.createFile(log.resolve("%020d.snapshot".formatted(8)));
     Path dead = Files.createFile(log.resolve("%020d.snapshot".formatted(10)));
-    new Roles(3, -1).note(log("b", 5, "11111"));
-    rebuild(false, "a", "b");
+    log("b", 5, "11111");
+    note("b", 10, 1, 0, 3);
+    rebuild("a", "b");
 
     assertThat(bytes(log)).isEqualTo(bytes(folder("b").path(LOG)));
     assertThat(early).exists();
@@ -103,7 +105,7 @@ class RebuildTest {
     Epochs.write(trimmed, 9, List.of(new Span(0, 24, 5)));
     Files.writeString(trimmed.resolveSibling("log-start-offset-checkpoint"), "0\n1\ninput 0 9\n");
     Path log = log("a", 3, "55");
-    rebuild(false, "a", "b");
+    rebuild("a", "b");
 
     assertThat(Segment.baseOffset(Segment.list(log).get(0))).isEqualTo(8);
     assertThat(new Epochs(log).start()).isEqualTo(9);
@@ -114,13 +116,13 @@ class RebuildTest {
     thinned = true;
     byte[] whole = bytes(log("b", 3, EPOCHS));
     Path log = log("a", 3, EPOCHS);
-    folder("a").survey(LOG, true).prepare(Partitions.idFile(Folders.TOPIC), 0, Roles.NONE);
+    folder("a").survey(LOG, true).prepare(Partitions.idFile(Folders.TOPIC), 0);
     Path middle = Segment.list(log).get(1);
     Path dropped = Files.move(middle, Segment.beside(middle, ".log.deleted"));
     assertThat(folder("a").survey(LOG, true).isWhole()).isTrue();
 
     Files.delete(dropped);
-    rebuild(false, "a", "b");
+    rebuild("a", "b");
     assertThat(bytes(log)).isEqualTo(whole);
   }
 
@@ -158,18 +160,16 @@ class RebuildTest {
     }
     new Seals(seals).write(log);
     Files.write(Segment.beside(segments.get(1), Indexes.OFFSETS), new byte[8]);
-    folder("a").survey(LOG, false).prepare("", 0, Roles.NONE);
+    folder("a").survey(LOG, false).prepare("", 0);
 
     assertThat(Disk.list(log, ".*index"))
         .containsExactly(Segment.beside(segments.get(0), Indexes.OFFSETS));
   }
 
   @Test
-  void sealsAndRolesKeepTheirFormAndDoNotSurviveDamage() throws IOException {
+  void sealsKeepTheirFormAndDoNotSurviveDamage() throws IOException {
     var seals = new Seals(new TreeMap<>(Map.of(1L, new Seal(2, 3, 4, List.of(new Span(1, 3, 5))))));
     seals.write(root);
-    new Roles(12, -1).note(root);
-    new Roles(11, 4).note(root);
     Path file = root.resolve(Seals.FILE);
     assertThat(HexFormat.of().formatHex(Files.readAllBytes(file)))
         .isEqualTo(
@@ -185,15 +185,11 @@ class RebuildTest {
                 + "00000005"
                 + "dae2bc9e");
     assertThat(Seals.read(root)).isEqualTo(seals);
-    assertThat(root.resolve("roles"))
-        .hasContent("version 1\nled 12 followed 4\nled 12 followed 4\n");
 
     byte[] bytes = Files.readAllBytes(file);
     bytes[20] ^= 1;
     Files.write(file, bytes);
-    Files.writeString(root.resolve("roles"), "version 1\nled 92 followed 4\nled 12 followed 4\n");
     assertThat(Seals.read(root).bySegment()).isEmpty();
-    assertThat(Roles.read(root)).isEqualTo(Roles.NONE);
   }
 
   @Test
@@ -215,19 +211,34 @@ class RebuildTest {
     assertThat(IndexCheck.passes(segment)).isFalse();
   }
 
-  /** Makes the first broker's copy equal to the best. */
-  private void rebuild(boolean withoutMissing, String... brokers) throws IOException {
+  /** Makes the first broker's copy equal to the best, and accepts any loss. */
+  private void rebuild(String... brokers) throws IOException {
+    LogFolder ours = folder(brokers[0]);
+    var rebuild =
+        new Rebuild(ours, LOG, ours.survey(LOG, thinned), sources(brokers), choice(brokers).best());
+    if (rebuild.isNeeded()) {
+      rebuild.run(Partitions.idFile(Folders.TOPIC));
+    }
+  }
+
+  private Choice choice(String... brokers) throws IOException {
+    return Choice.among(
+        sources(brokers).stream().map(each -> new Claim(each.copy(), true)).toList(), 0);
+  }
+
+  private List<Source> sources(String... brokers) throws IOException {
     List<Source> sources = new ArrayList<>();
     for (String broker : brokers) {
       LogFolder folder = folder(broker);
       sources.add(new Source(folder, folder.copy(LOG, thinned)));
     }
-    Copy best = Choice.best(sources.stream().map(each -> new Claim(each.copy(), true)).toList());
-    LogFolder ours = folder(brokers[0]);
-    var rebuild = new Rebuild(ours, LOG, ours.survey(LOG, thinned), sources, best);
-    if (rebuild.isNeeded()) {
-      rebuild.run(Partitions.idFile(Folders.TOPIC), thinned, withoutMissing);
-    }
+    return sources;
+  }
+
+  private void note(String broker, long end, int lastEpoch, long acknowledged, int matched)
+      throws IOException {
+    var reach = new Reach(Folders.TOPIC, 0, end, lastEpoch, acknowledged, matched);
+    folder(broker).ledger().reset(Map.of(LOG, reach));
   }
 
   /** Removes a file, cuts it, zeroes a stretch, or flips a bit, most often in a batch's head. */
@@ -261,7 +272,12 @@ class RebuildTest {
     return Folders.log(folder(broker), batchesAFile, epochs);
   }
 
-  private LogFolder folder(String broker) {
-    return new LogFolder(root.resolve(broker));
+  private LogFolder folder(String broker) throws IOException {
+    LogFolder folder = new LogFolder(Files.createDirectories(root.resolve(broker)));
+    folder.ledger().load();
+    if (!folder.ledger().of(LOG).isKnown()) {
+      folder.ledger().reset(Map.of());
+    }
+    return folder;
   }
 }

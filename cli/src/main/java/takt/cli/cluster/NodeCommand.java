@@ -292,7 +292,7 @@ public final class NodeCommand {
 
     @Option(
         names = "--without-missing",
-        description = "Does not wait for brokers, or segments, that are gone.")
+        description = "Does not wait for brokers that are gone.")
     boolean withoutMissing;
 
     Kafka() {
