@@ -290,9 +290,7 @@ public final class NodeCommand {
         description = "Its place, from 0.")
     int index;
 
-    @Option(
-        names = "--without-missing",
-        description = "Does not wait for brokers that are gone.")
+    @Option(names = "--without-missing", description = "Does not wait for brokers that are gone.")
     boolean withoutMissing;
 
     Kafka() {
