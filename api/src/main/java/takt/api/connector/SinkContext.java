@@ -5,9 +5,11 @@ import java.util.List;
 /**
  * What a sink knows of the job that fills it.
  *
- * @param jobId unique to one submission, unlike the name. A job that starts from an export has the
- *     id of the exported job, and so finds that job's progress if it fills the same sink.
- * @param outputs in the order of their definition, then {@code rejects}
+ * @param jobName followed by a dot and the output's name, if this sink is that output's own
+ * @param jobId unique to one submission and each of its sinks, unlike the name. A job that starts
+ *     from an export has the id of the exported job, and so finds that job's progress if it fills
+ *     the same sink.
+ * @param outputs those that go to this sink, in the order of their definition, then {@code rejects}
  */
 public record SinkContext(String jobName, long jobId, List<Output> outputs) {
   /** One of the job's outputs, with the columns that {@code takt read} shows. */

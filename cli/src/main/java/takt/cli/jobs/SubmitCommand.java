@@ -39,10 +39,11 @@ public final class SubmitCommand extends JobCommand {
 
   @Option(
       names = "--sink",
-      paramLabel = "SINK",
+      paramLabel = "[OUTPUT=]SINK",
       order = 3,
-      description = "store (the default), discard or kafka://HOST:PORT/TOPIC?format=json.")
-  @Nullable String sink;
+      description =
+          "store (the default), discard or kafka://HOST:PORT/TOPIC?format=json. Without OUTPUT, it takes the outputs that have no sink of their own.")
+  List<String> sinks = new ArrayList<>();
 
   @Option(
       names = "--from",
@@ -68,6 +69,8 @@ public final class SubmitCommand extends JobCommand {
     Path here = Path.of("").toAbsolutePath();
     Map<String, String> namedSources = byName("--source", sources, here);
     String source = requireNonNullElse(namedSources.remove(""), "");
+    Map<String, String> namedSinks = byName("--sink", sinks, here);
+    String sink = requireNonNullElse(namedSinks.remove(""), "store");
     ExportFolder codeFrom = code.isGiven() ? null : folder;
     Submission submission =
         new Submission(
@@ -76,9 +79,10 @@ public final class SubmitCommand extends JobCommand {
                 codeFrom == null ? code.jar() : codeFrom.jar(),
                 code.options(),
                 source,
-                Addresses.absolute(requireNonNullElse(sink, "store"), here),
+                sink,
                 settings.settings(usualIntervalMs))
-            .withSources(namedSources);
+            .withSources(namedSources)
+            .withSinks(namedSinks);
     if (folder == null) {
       client.submit(submission);
       tell(name + ": submitted");
@@ -127,7 +131,7 @@ public final class SubmitCommand extends JobCommand {
               + missing
               + ", whose values an export does not hold; give each again with --option");
     }
-    if (sink == null && !export.sink().equals("store")) {
+    if (sinks.isEmpty() && !export.sink().equals("store")) {
       throw misuse(
           "the exported job's sink was "
               + export.sink()

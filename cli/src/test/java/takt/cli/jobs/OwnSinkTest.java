@@ -66,12 +66,7 @@ class OwnSinkTest {
 
   @Test
   void aSinkInAUsersJarGetsEachRowOnceThoughItsCommitsFail() throws IOException {
-    Path jar =
-        Jars.build(folder, "own", CLASSES, "pipeline.source(Txn.class).outputWithOrigin(\"all\");");
-    try (FileSystem inside = FileSystems.newFileSystem(jar)) {
-      Files.writeString(
-          inside.getPath("META-INF/services/takt.api.connector.SinkProvider"), "UserJob$Folders");
-    }
+    Path jar = jar("pipeline.source(Txn.class).outputWithOrigin(\"all\");");
     Path sink = Files.createDirectory(folder.resolve("sink"));
     String source = "synthetic:" + new Traffic(3, 2).profile().strip();
     takt(
@@ -84,10 +79,60 @@ class OwnSinkTest {
             "--wait")
         .ok();
 
+    assertThat(rowsIn(sink))
+        .isNotEmpty()
+        .isEqualTo(takt("read", "--name=own", "--output=all").rows());
+  }
+
+  @Test
+  void eachOutputGoesToItsOwnSinkAndBadPairingsAreRefused() throws IOException {
+    Path jar =
+        jar(
+            """
+            Stream<Txn> all = pipeline.source(Txn.class);
+            all.output("kept");
+            all.filter(txn -> txn.card() % 2 == 0).outputWithOrigin("even");
+            all.filter(txn -> txn.card() % 2 != 0).outputWithOrigin("odd");
+            """);
+    Path even = Files.createDirectory(folder.resolve("even"));
+    Path odd = Files.createDirectory(folder.resolve("odd"));
+    submit(jar, "--sink=evens=folder:" + even).failsWith("no output 'evens'", "kept, even, odd");
+    submit(jar, "--sink=even=folder:" + even, "--sink=discard").failsWith("discard keeps no rows");
+    submit(jar, "--sink=odd=store", "--sink=odd=store").failsWith("--sink odd is given twice");
+    submit(jar, "--sink=odd=nowhere:x").failsWith("the sink of output 'odd'", "no connector");
+    submit(jar, "--sink=kept=store", "--sink=even=folder:" + even, "--sink=folder:" + odd).ok();
+
+    assertThat(rowsIn(even))
+        .isNotEmpty()
+        .isEqualTo(takt("read", "--name=routed", "--output=even").rows());
+    assertThat(rowsIn(odd))
+        .isNotEmpty()
+        .isEqualTo(takt("read", "--name=routed", "--output=odd").rows());
+    takt("delete", "--name=routed").ok();
+  }
+
+  private static Shared.Result submit(Path jar, String... sinks) {
+    String source = "--source=synthetic:" + new Traffic(3, 1).profile().strip();
+    List<String> arguments =
+        new ArrayList<>(List.of("--name=routed", jar.toString(), source, "--wait"));
+    arguments.addAll(List.of(sinks));
+    return takt("submit", arguments.toArray(String[]::new));
+  }
+
+  private Path jar(String body) throws IOException {
+    Path jar = Jars.build(folder, "own", CLASSES, body);
+    try (FileSystem inside = FileSystems.newFileSystem(jar)) {
+      Files.writeString(
+          inside.getPath("META-INF/services/takt.api.connector.SinkProvider"), "UserJob$Folders");
+    }
+    return jar;
+  }
+
+  private static List<String> rowsIn(Path sink) throws IOException {
     List<String> rows = new ArrayList<>();
     for (int file = 0; Files.exists(sink.resolve(String.valueOf(file))); file++) {
       Files.readAllLines(sink.resolve(String.valueOf(file))).stream().skip(1).forEach(rows::add);
     }
-    assertThat(rows).isNotEmpty().isEqualTo(takt("read", "--name=own", "--output=all").rows());
+    return rows;
   }
 }

@@ -52,9 +52,16 @@ public record Endpoint(String scheme, String label, String pinned, @Since(2) Lis
     return members.isEmpty() ? List.of(new Member("", scheme, label, pinned)) : members;
   }
 
-  /** Whether this is a sink that publishers fill from the commit log. */
+  /** Whether this is, or has, a sink that publishers fill from the commit log. */
   public boolean isOutside() {
-    return !equals(STORE) && !equals(DISCARD);
+    return !outsideParts().isEmpty();
+  }
+
+  /** The sinks that publishers fill. */
+  public List<Member> outsideParts() {
+    return parts().stream()
+        .filter(part -> !part.label().equals(STORE.label) && !part.label().equals(DISCARD.label))
+        .toList();
   }
 
   @Override

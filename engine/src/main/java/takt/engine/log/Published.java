@@ -4,11 +4,12 @@ import java.util.function.LongConsumer;
 import takt.base.StoredFormat;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
+import takt.engine.job.SinkRoute;
 import takt.engine.meta.Meta;
 import takt.engine.meta.Paths;
 
 /**
- * How far a job's outside sink is known to have all output. Publishers raise it, at {@link
+ * How far one of a job's outside sinks is known to have all output. Publishers raise it, at {@link
  * Paths.published}. Later batches are not trimmed, and the job neither finishes nor stops before
  * they are published.
  */
@@ -45,15 +46,22 @@ public record Published(long throughBatch) {
         });
   }
 
-  /** Reads the progress of a job, which is boundless if its sink is not an outside one. */
+  /** Reads the least progress of a job's outside sinks, which is boundless if it has none. */
   public static void read(Meta meta, JobSpec job, LongConsumer throughBatch) {
-    if (!job.sink().isOutside()) {
-      throughBatch.accept(Long.MAX_VALUE);
+    readLeast(meta, job.id(), job.sink().outsideParts().size(), Long.MAX_VALUE, throughBatch);
+  }
+
+  private static void readLeast(
+      Meta meta, long job, int sinks, long least, LongConsumer throughBatch) {
+    if (sinks == 0) {
+      throughBatch.accept(least);
       return;
     }
     meta.latest(
-        Paths.published(job.id()),
-        found ->
-            throughBatch.accept(found == null ? -1 : FORMAT.decode(found.data()).throughBatch()));
+        SinkRoute.publishedPath(job, sinks - 1),
+        found -> {
+          long its = found == null ? -1 : FORMAT.decode(found.data()).throughBatch();
+          readLeast(meta, job, sinks - 1, Math.min(least, its), throughBatch);
+        });
   }
 }

@@ -10,8 +10,8 @@ import takt.base.Post.Route;
 import takt.engine.meta.Scope;
 
 /**
- * Tells a job's other publishers how far this one is, and hears how far they are. News that is late
- * is asked for, directly and through another worker.
+ * Tells a sink's other publishers how far this one is, and hears how far they are. News that is
+ * late is asked for, directly and through another worker.
  */
 final class Partners {
   /** How long news also takes the way by which it was last asked for. */
@@ -26,13 +26,13 @@ final class Partners {
    */
   @Message(tag = 200)
   record News(
-      long job, int shares, int share, long nextBatch, List<Tails.End> tips, boolean asks) {}
+      long sink, int shares, int share, long nextBatch, List<Tails.End> tips, boolean asks) {}
 
   private record Detour(Route route, long untilMs) {}
 
   private final Scope scope;
   private final Post post;
-  private final long job;
+  private final long sink;
   private final int self;
   private final long[] nextBatches;
   private final Supplier<List<String>> workers;
@@ -43,13 +43,13 @@ final class Partners {
   Partners(
       Scope scope,
       Post post,
-      long job,
+      long sink,
       Seat seat,
       Supplier<List<String>> workers,
       Supplier<List<Tails.End>> ownTips) {
     this.scope = scope;
     this.post = post;
-    this.job = job;
+    this.sink = sink;
     this.workers = workers;
     this.ownTips = ownTips;
     relays = new Relays(scope, post);
@@ -100,7 +100,7 @@ final class Partners {
 
   private News news(int to, boolean asks) {
     return new News(
-        job,
+        sink,
         nextBatches.length,
         self,
         nextBatches[self],

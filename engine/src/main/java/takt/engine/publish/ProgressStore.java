@@ -7,19 +7,22 @@ import org.jspecify.annotations.Nullable;
 import takt.base.Metastore;
 import takt.base.Metastore.Found;
 import takt.engine.job.JobRecord;
+import takt.engine.job.SinkRoute;
 import takt.engine.log.Head;
 import takt.engine.log.Published;
 import takt.engine.meta.Meta;
 import takt.engine.meta.Paths;
 import takt.engine.meta.Scope;
 
-/** Keeps a job's {@link Appended} and {@link Published} in the metastore. Neither ever falls. */
+/** Keeps a sink's {@link Appended} and {@link Published} in the metastore. Neither ever falls. */
 final class ProgressStore {
   private final Scope scope;
   private final Meta meta;
   private final JobRecord job;
+  private final SinkRoute route;
 
-  ProgressStore(Scope scope, JobRecord job) {
+  ProgressStore(Scope scope, JobRecord job, SinkRoute route) {
+    this.route = route;
     this.scope = scope;
     this.job = job;
     meta = new Meta(scope);
@@ -27,7 +30,7 @@ final class ProgressStore {
 
   /** Answers null until the sink's opening is stored. */
   void read(Consumer<@Nullable Appended> answer) {
-    meta.latest(Paths.appended(job.id()), found -> answer.accept(decode(found)));
+    meta.latest(route.appendedPath(job.id()), found -> answer.accept(decode(found)));
   }
 
   /** Answers with the job's record, or with null unless the job is still meant to run. */
@@ -56,7 +59,7 @@ final class ProgressStore {
           // This keeps a deleted job from getting new entries.
           changes.add(new Metastore.Check(Paths.job(job.spec().name()), record.version()));
           meta.recent(
-              Paths.appended(job.id()),
+              route.appendedPath(job.id()),
               found -> {
                 Appended before = decode(found);
                 if (before != null && !before.plan().equals(next.plan())) {
@@ -65,7 +68,7 @@ final class ProgressStore {
                 }
                 if (before == null || before.mark().nextBatch() < next.mark().nextBatch()) {
                   changes.add(
-                      Meta.put(Paths.appended(job.id()), found, Appended.FORMAT.encode(next)));
+                      Meta.put(route.appendedPath(job.id()), found, Appended.FORMAT.encode(next)));
                 }
                 writeWithPublished(changes, next.mark().nextBatch(), stored);
               });
@@ -74,7 +77,7 @@ final class ProgressStore {
 
   private void writeWithPublished(
       List<Metastore.Change> changes, long nextBatch, Consumer<Boolean> stored) {
-    String path = Paths.published(job.id());
+    String path = route.publishedPath(job.id());
     meta.recent(
         Paths.head(job.id()),
         head ->

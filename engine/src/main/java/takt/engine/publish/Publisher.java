@@ -21,7 +21,7 @@ import takt.runtime.JobFailedException;
 import takt.store.BlockRef;
 
 /**
- * One worker's part in filling one job's logs. The workers of the lowest ranks each run a {@link
+ * One worker's part in filling one sink's logs. The workers of the lowest ranks each run a {@link
  * Share}, which carries on through a recovery if its seat stays the same. Used on the loop.
  */
 public final class Publisher {
@@ -33,12 +33,12 @@ public final class Publisher {
   private static final long ASK_AGAIN_MS = 50;
   private static final long CHECK_EVERY_MS = 500;
   private static final long RESTART_MS = 500;
-  private static final String TOPIC = "publishing";
 
   private final World world;
   private final Host host;
   private final JobRecord job;
   private final Outlet outlet;
+  private final String topic;
   private final Scope scope;
 
   /** For the sink's calls that block. */
@@ -63,12 +63,13 @@ public final class Publisher {
     this.host = host;
     this.job = job;
     this.outlet = outlet;
+    topic = outlet.route().about("publishing");
     this.place = place;
     scope = new Scope(world);
     attempt = scope.child();
     run = scope.child();
     strand = world.strand("sink-" + job.spec().name());
-    reach = new Reach(scope, host, job, outlet.sink(), strand);
+    reach = new Reach(scope, host, job, outlet, strand);
     relays = new Relays(scope, host.post());
     place(place);
   }
@@ -81,7 +82,7 @@ public final class Publisher {
     reach.askAmong(attempt, next.workers());
     rollCall =
         new RollCall(
-            attempt, relays, job.id(), next, () -> share == null ? Set.of() : share.holdups());
+            attempt, relays, sinkId(), next, () -> share == null ? Set.of() : share.holdups());
     attempt.every(
         CHECK_EVERY_MS,
         () -> {
@@ -94,8 +95,9 @@ public final class Publisher {
     }
   }
 
-  long jobId() {
-    return job.id();
+  /** What its messages are addressed to. */
+  long sinkId() {
+    return outlet.route().idOf(job.id());
   }
 
   void heard(Route from, Partners.News news) {
@@ -118,7 +120,7 @@ public final class Publisher {
   void close(Runnable done) {
     endRun();
     attempt.close();
-    host.reasons().clear(job.id(), TOPIC);
+    host.reasons().clear(job.id(), topic);
     Runnable leave =
         () ->
             reach.leave(
@@ -148,7 +150,7 @@ public final class Publisher {
     endRun();
     run = scope.child();
     if (place.rank() < MOST_SHARES) {
-      run.after(delayMs, () -> new ProgressStore(run, job).read(this::found));
+      run.after(delayMs, () -> new ProgressStore(run, job, outlet.route()).read(this::found));
     } else {
       standBy();
     }
@@ -192,7 +194,7 @@ public final class Publisher {
   private void store(LogSink.Opening opening) {
     long first = Math.max(opening.firstBatch(), job.spec().firstBatch());
     Appended.Mark mark = new Appended.Mark(first, new long[opening.tips().size()]);
-    new ProgressStore(run, job)
+    new ProgressStore(run, job, outlet.route())
         .raise(
             new Appended(opening.plan(), first, mark, opening.tips()),
             stored -> startAfter(stored ? 0 : ASK_AGAIN_MS));
@@ -220,7 +222,7 @@ public final class Publisher {
 
   private void standBy() {
     reach.recovered();
-    host.reasons().clear(job.id(), TOPIC);
+    host.reasons().clear(job.id(), topic);
   }
 
   private Seat seatIn(Workshop at) {
@@ -246,7 +248,7 @@ public final class Publisher {
       reach.failed(cause);
     } else {
       host.reasons()
-          .waitsFor(job.id(), TOPIC, "publishing, which fails with " + cause, "It is tried again.");
+          .waitsFor(job.id(), topic, "publishing, which fails with " + cause, "It is tried again.");
     }
     startAfter(RESTART_MS);
   }
@@ -270,7 +272,7 @@ public final class Publisher {
 
     @Override
     public void progressed() {
-      host.reasons().clear(job.id(), TOPIC);
+      host.reasons().clear(job.id(), topic);
     }
 
     @Override
@@ -279,7 +281,7 @@ public final class Publisher {
       host.reasons()
           .waitsFor(
               job.id(),
-              TOPIC,
+              topic,
               "block " + block.id() + " to publish it, of which no worker in reach has a copy",
               remaking.isEmpty() ? "Start the workers that are down." : remaking);
       startAfter(0);

@@ -19,9 +19,9 @@ public final class Publishing {
     this.world = world;
     this.host = host;
     host.post()
-        .on(Partners.News.class, (from, m) -> of(m.job()).forEach(each -> each.heard(from, m)));
+        .on(Partners.News.class, (from, m) -> of(m.sink()).forEach(each -> each.heard(from, m)));
     host.post()
-        .on(Reach.Question.class, (from, m) -> of(m.job()).forEach(each -> each.heard(from, m)));
+        .on(Reach.Question.class, (from, m) -> of(m.sink()).forEach(each -> each.heard(from, m)));
     host.post().on(RollCall.Call.class, this::called);
   }
 
@@ -39,13 +39,13 @@ public final class Publishing {
 
   private void called(Route from, RollCall.Call call) {
     if (call.answered()) {
-      of(call.job()).forEach(each -> each.answeredBy(from.address()));
+      of(call.sink()).forEach(each -> each.answeredBy(from.address()));
     } else {
-      host.post().send(from, new RollCall.Call(call.job(), true));
+      host.post().send(from, new RollCall.Call(call.sink(), true));
     }
   }
 
-  private Stream<Publisher> of(long job) {
-    return publishers.stream().filter(each -> each.jobId() == job);
+  private Stream<Publisher> of(long sink) {
+    return publishers.stream().filter(each -> each.sinkId() == sink);
   }
 }

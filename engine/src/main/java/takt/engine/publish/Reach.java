@@ -8,8 +8,8 @@ import takt.base.Message;
 import takt.base.Post.Route;
 import takt.base.Strand;
 import takt.engine.job.JobRecord;
+import takt.engine.job.SinkRoute;
 import takt.engine.meta.Meta;
-import takt.engine.meta.Paths;
 import takt.engine.meta.Scope;
 import takt.engine.worker.Followers.Host;
 
@@ -19,8 +19,7 @@ import takt.engine.worker.Followers.Host;
  * until it reaches the sink again.
  */
 final class Reach {
-  private static final String TOPIC = "sink";
-  private static final String METASTORE_TOPIC = "metastore for publishing";
+
   private static final long ASK_EVERY_MS = 500;
   private static final long PROBE_EVERY_MS = 2_000;
 
@@ -28,12 +27,15 @@ final class Reach {
    * Asks a worker whether it reaches a job's sink. The answer is the same, with {@code reached}.
    */
   @Message(tag = 201)
-  record Question(long job, long outage, boolean reached) {}
+  record Question(long sink, long outage, boolean reached) {}
 
   private final Scope scope;
   private final Host host;
   private final JobRecord job;
+  private final SinkRoute route;
   private final LogSink sink;
+  private final String topic;
+  private final String metastoreTopic;
   private final Strand strand;
 
   /** Counts the outages, so that a late answer is not taken for the current one. */
@@ -47,11 +49,14 @@ final class Reach {
   private String remedy = "";
 
   /** Calls the sink on the strand. */
-  Reach(Scope scope, Host host, JobRecord job, LogSink sink, Strand strand) {
+  Reach(Scope scope, Host host, JobRecord job, Outlet outlet, Strand strand) {
     this.scope = scope;
     this.host = host;
     this.job = job;
-    this.sink = sink;
+    route = outlet.route();
+    sink = outlet.sink();
+    topic = route.about("sink");
+    metastoreTopic = route.about("metastore for publishing");
     this.strand = strand;
   }
 
@@ -64,7 +69,7 @@ final class Reach {
         () -> {
           if (unreachable && !alone && !others.isEmpty()) {
             String witness = others.get(scope.world().random().nextInt(others.size()));
-            host.post().send(witness, new Question(job.id(), outage, false));
+            host.post().send(witness, new Question(route.idOf(job.id()), outage, false));
           }
         });
   }
@@ -78,15 +83,15 @@ final class Reach {
     host.reasons()
         .cannotReach(
             job.id(),
-            METASTORE_TOPIC,
+            metastoreTopic,
             "the metastore, to learn what to publish",
             "Check that this worker reaches it.");
     new Meta(scope)
         .recent(
-            Paths.published(job.id()),
+            route.publishedPath(job.id()),
             found -> {
               awaitsMetastore = false;
-              host.reasons().clear(job.id(), METASTORE_TOPIC);
+              host.reasons().clear(job.id(), metastoreTopic);
             });
   }
 
@@ -105,7 +110,7 @@ final class Reach {
   }
 
   void waitsFor(String nextWhat, String nextRemedy, boolean outOfReach) {
-    what = nextWhat;
+    what = route.about(nextWhat);
     remedy = nextRemedy;
     unreachable |= outOfReach;
     report();
@@ -117,7 +122,7 @@ final class Reach {
       outage++;
       unreachable = false;
       alone = false;
-      host.reasons().clear(job.id(), TOPIC);
+      host.reasons().clear(job.id(), topic);
     }
   }
 
@@ -126,7 +131,7 @@ final class Reach {
       probe(
           reached -> {
             if (reached) {
-              host.post().send(from, new Question(job.id(), question.outage(), true));
+              host.post().send(from, new Question(route.idOf(job.id()), question.outage(), true));
             }
           });
     } else if (unreachable && question.outage() == outage) {
@@ -150,7 +155,7 @@ final class Reach {
       return;
     }
     probe(reached -> alone &= !reached);
-    new ProgressStore(scope, job)
+    new ProgressStore(scope, job, route)
         .readIfActive(
             record -> {
               alone &= record != null;
@@ -182,9 +187,9 @@ final class Reach {
 
   private void report() {
     if (alone) {
-      host.reasons().cannotReach(job.id(), TOPIC, what, remedy);
+      host.reasons().cannotReach(job.id(), topic, what, remedy);
     } else {
-      host.reasons().waitsFor(job.id(), TOPIC, what, remedy);
+      host.reasons().waitsFor(job.id(), topic, what, remedy);
     }
   }
 }

@@ -24,19 +24,19 @@ final class RollCall {
 
   /** Any worker sends a call back, with {@code answered}. */
   @Message(tag = 210)
-  record Call(long job, boolean answered) {}
+  record Call(long sink, boolean answered) {}
 
   private final Relays relays;
-  private final long job;
+  private final long sink;
   private final Place place;
   private final Map<Integer, Integer> unanswered = new TreeMap<>();
 
   /**
    * @param awaited the ranks that hold the publisher up; its own, if it lacks a block
    */
-  RollCall(Scope attempt, Relays relays, long job, Place place, Supplier<Set<Integer>> awaited) {
+  RollCall(Scope attempt, Relays relays, long sink, Place place, Supplier<Set<Integer>> awaited) {
     this.relays = relays;
-    this.job = job;
+    this.sink = sink;
     this.place = place;
     attempt.every(ROUND_MS, () -> call(awaited.get()));
   }
@@ -53,7 +53,7 @@ final class RollCall {
     ranks.remove(place.rank());
     unanswered.keySet().retainAll(ranks);
     for (int rank : ranks) {
-      relays.sendBothWays(place.workers().get(rank), new Call(job, false));
+      relays.sendBothWays(place.workers().get(rank), new Call(sink, false));
       if (unanswered.merge(rank, 1, Integer::sum) > SILENT_ROUNDS) {
         place.accuse().accept(rank);
       }

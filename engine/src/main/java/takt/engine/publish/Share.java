@@ -95,13 +95,15 @@ final class Share {
     this.from = from;
     scope = site.scope();
     shop = site.shop();
-    store = new ProgressStore(scope, job);
+    store = new ProgressStore(scope, job, shop.route);
     mark = from.mark();
     listed = mark;
     tips = new ArrayList<>(from.tips());
     tails =
         new Tails(scope, host.clock(), shop, from, seat::owns, owner, this::advance, this::shrank);
-    partners = new Partners(scope, host.post(), job.id(), seat, owner::workers, tails::tips);
+    partners =
+        new Partners(
+            scope, host.post(), shop.route.idOf(job.id()), seat, owner::workers, tails::tips);
     partners.reached(mark.nextBatch());
     steps = new Steps(site, log, mark.nextBatch(), seat::owns, this::advance);
     movedAtMs = scope.millis();

@@ -11,6 +11,7 @@ import takt.api.connector.SinkContext;
 import takt.base.Strand;
 import takt.base.World;
 import takt.engine.job.JobRecord;
+import takt.engine.job.SinkRoute;
 import takt.engine.meta.Scope;
 import takt.runtime.OutputSchema;
 
@@ -28,7 +29,7 @@ final class Workshop {
 
     private Bench(Strand strand) {
       this.strand = strand;
-      cursors = job.traits().outputs().stream().map(outlet.cursors()).toList();
+      cursors = outlet.route().outputs().stream().map(outlet.cursors()).toList();
     }
 
     /** Runs a task here. What a sink's code throws must not stop the worker. */
@@ -61,6 +62,7 @@ final class Workshop {
     }
   }
 
+  final SinkRoute route;
   final Logs logs;
   final int logCount;
   final long memoryBytes;
@@ -77,8 +79,9 @@ final class Workshop {
   Workshop(World world, JobRecord job, Outlet outlet, Logs logs, int logCount) {
     this.job = job;
     this.outlet = outlet;
+    route = outlet.route();
     this.logs = logs;
-    shapes = job.traits().outputs().stream().map(OutputSchema::forSink).toList();
+    shapes = outlet.route().outputs().stream().map(OutputSchema::forSink).toList();
     this.logCount = logCount;
     memoryBytes = outlet.memoryBytes();
     sender = new Bench(world.strand("send-" + job.spec().name()));

@@ -10,9 +10,7 @@ import java.util.ServiceLoader;
 import java.util.function.Supplier;
 import takt.api.Job;
 import takt.api.connector.Semantics;
-import takt.api.connector.SinkContext;
 import takt.runtime.ContextLoader;
-import takt.runtime.OutputSchema;
 import takt.runtime.Program;
 import takt.runtime.Programs;
 
@@ -56,11 +54,6 @@ record JobCode(Program program, ClassLoader classes, Semantics semantics) implem
     try (var unused = new ContextLoader(classes)) {
       return JarConnector.around(type, provider.get(), classes);
     }
-  }
-
-  SinkContext sinkContext(String jobName, long jobId) {
-    return new SinkContext(
-        jobName, jobId, program.outputs().stream().map(OutputSchema::forSink).toList());
   }
 
   @Override

@@ -2,10 +2,11 @@ package takt.server.job;
 
 import java.io.IOException;
 import java.util.List;
-import takt.api.connector.SinkContext;
+import takt.api.connector.Sink;
 import takt.api.connector.Source;
 import takt.engine.job.JobSpec;
 import takt.engine.job.LoadedJob;
+import takt.engine.job.SinkRoute;
 import takt.runtime.Program;
 
 /** A job that the {@link Loader} has loaded. */
@@ -33,9 +34,9 @@ public final class OpenJob implements LoadedJob {
     return code.providers(type);
   }
 
-  /** What a sink is to know of this job. */
-  public SinkContext sinkContext(JobSpec spec) {
-    return code.sinkContext(spec.name(), spec.firstId());
+  /** Opens one of the job's outside sinks. */
+  public Sink openSink(JobSpec spec, SinkRoute route) throws IOException {
+    return new JobSinks(code).open(spec, route);
   }
 
   @Override

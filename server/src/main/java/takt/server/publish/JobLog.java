@@ -16,6 +16,7 @@ import takt.client.Catalog;
 import takt.client.JobReader;
 import takt.client.Reading;
 import takt.engine.job.JobRecord;
+import takt.engine.job.SinkRoute;
 import takt.engine.log.Head;
 import takt.engine.log.LogReader;
 import takt.engine.log.Published;
@@ -71,10 +72,10 @@ final class JobLog {
         : List.of();
   }
 
-  /** Raises the job's {@link Published} entry; false if this attempt is over, or lost a race. */
-  boolean storePublished(long throughBatch) throws IOException {
+  /** Raises a sink's {@link Published} entry; false if this attempt is over, or lost a race. */
+  boolean storePublished(SinkRoute route, long throughBatch) throws IOException {
     String jobPath = Paths.job(job.spec().name());
-    String path = Paths.published(job.id());
+    String path = route.publishedPath(job.id());
     Optional<Metastore.Found> record = recent(jobPath);
     if (record.filter(found -> isOurAttempt(JobRecord.FORMAT.decode(found.data()))).isEmpty()) {
       return false;

@@ -6,12 +6,13 @@ import org.jspecify.annotations.Nullable;
 import takt.api.connector.LogSink;
 import takt.base.Loop;
 import takt.engine.job.JobRecord;
+import takt.engine.job.SinkRoute;
 import takt.engine.publish.Outlet;
 import takt.engine.publish.Publisher;
 import takt.engine.publish.Publishing;
 import takt.engine.worker.Followers.Place;
 
-/** Hands one job's {@link LogSink} to the engine's publisher, from a thread beside the loop. */
+/** Hands one {@link LogSink} to the engine's publisher, from a thread beside the loop. */
 final class LogFiller {
   private static final int MOST_THREADS = 4;
   private static final long MOST_BYTES = 256 << 20;
@@ -27,14 +28,15 @@ final class LogFiller {
     this.publishing = publishing;
   }
 
-  void place(JobRecord job, Place place, LogSink sink, LongConsumer wholeBefore) {
+  void place(JobRecord job, Place place, SinkRoute route, LogSink sink, LongConsumer wholeBefore) {
     Runtime jvm = Runtime.getRuntime();
     Outlet outlet =
         new Outlet(
+            route,
             sink,
             SinkRows::new,
             Math.min(MOST_THREADS, jvm.availableProcessors()),
-            Math.min(MOST_BYTES, jvm.maxMemory() / 16),
+            Math.min(MOST_BYTES, jvm.maxMemory() / 16) / SinkRoute.of(job).size(),
             wholeBefore);
     loop.execute(
         () -> {

@@ -62,6 +62,6 @@ public final class Publishers implements Followers {
     return new JobPublisher(
         new JobLog(world, Objects.requireNonNull(host).blocks(), catalog, job),
         code,
-        new LogFiller(world.loop(), Objects.requireNonNull(publishing)));
+        () -> new LogFiller(world.loop(), Objects.requireNonNull(publishing)));
   }
 }

@@ -47,12 +47,17 @@ final class Pump {
   private long committedNanos = System.nanoTime();
 
   /** The reader starts at the claimed progress's {@code nextWhole}. */
-  Pump(JobReader reader, ShardWriter writer, boolean tellsWhole, LongConsumer wholeBefore) {
+  Pump(
+      JobReader reader,
+      List<OutputSchema> taken,
+      ShardWriter writer,
+      boolean tellsWhole,
+      LongConsumer wholeBefore) {
     this.reader = reader;
     this.writer = writer;
     this.tellsWhole = tellsWhole;
     this.wholeBefore = wholeBefore;
-    for (OutputSchema output : reader.job().traits().outputs()) {
+    for (OutputSchema output : taken) {
       outputs.add(new SinkRows(output));
     }
     committed = writer.claimedAt();

@@ -4,29 +4,25 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import takt.api.connector.Position;
 import takt.api.connector.Source;
-import takt.engine.job.JobRecord;
 import takt.engine.log.Head;
-import takt.engine.log.Published;
 
 /**
- * Passes on how far a job is: to its source, and to the engine. Each report has a thread of its
- * own, so that a source out of reach holds up no other.
+ * Passes on how far a job is to its source. Each report has a thread of its own, so that a source
+ * out of reach holds up no other.
  */
 final class Reporter {
   private final JobLog log;
   private final Source source;
-  private final AtomicLong nextWhole;
+  private final List<SinkFiller> sinks;
   private final Semaphore rounds = new Semaphore(0);
   private long told = -1;
-  private long stored = -1;
 
-  Reporter(JobLog log, Source source, AtomicLong nextWhole) {
+  Reporter(JobLog log, Source source, List<SinkFiller> sinks) {
     this.log = log;
     this.source = source;
-    this.nextWhole = nextWhole;
+    this.sinks = sinks;
   }
 
   /** Input counts as done once its output is in the sink, so a slow sink holds producers back. */
@@ -59,18 +55,8 @@ final class Reporter {
     }
   }
 
-  void storePublished() throws IOException {
-    long done = doneThrough(log.head());
-    if (done > stored && log.storePublished(done)) {
-      stored = done;
-    }
-  }
-
   /** The last batch, as the log counts them, whose output is where the user wants it. */
   private long doneThrough(Head head) {
-    JobRecord job = log.job();
-    return job.spec().sink().isOutside()
-        ? Published.before(nextWhole.get(), head, job.traits().iterates()).throughBatch()
-        : head.committed();
+    return sinks.stream().mapToLong(sink -> sink.doneThrough(head)).min().orElse(head.committed());
   }
 }

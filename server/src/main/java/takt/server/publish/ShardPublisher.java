@@ -9,6 +9,7 @@ import takt.api.connector.Sink;
 import takt.client.JobReader;
 import takt.client.Reading;
 import takt.engine.job.JobRecord;
+import takt.engine.job.SinkRoute;
 
 /**
  * Claims a shard and fills it, until something fails.
@@ -22,12 +23,14 @@ final class ShardPublisher implements Chore.Work {
   private static final long ASK_AGAIN_MS = 100;
 
   private final JobLog log;
+  private final SinkRoute route;
   private final Sink sink;
   private final int shard;
   private final AtomicLong nextWhole;
 
-  ShardPublisher(JobLog log, Sink sink, int shard, AtomicLong nextWhole) {
+  ShardPublisher(JobLog log, SinkRoute route, Sink sink, int shard, AtomicLong nextWhole) {
     this.log = log;
+    this.route = route;
     this.sink = sink;
     this.shard = shard;
     this.nextWhole = nextWhole;
@@ -48,7 +51,7 @@ final class ShardPublisher implements Chore.Work {
             shard,
             log.job().spec().name(),
             writer.claimedAt().nextBatch());
-        new Pump(reader, writer, shard == 0, this::wholeBefore).run();
+        new Pump(reader, route.outputs(), writer, shard == 0, this::wholeBefore).run();
       }
       // The job has ended, but may be resumed before it has left this worker.
       while (log.job().fence().equals(attempt.fence())) {

@@ -75,7 +75,7 @@ public final class SimCluster {
         add(
             config.id(),
             host,
-            world -> new Worker(world, config, loader, new SimPublishers(world, loader::sinkOf)));
+            world -> new Worker(world, config, loader, new SimPublishers(world, loader::sinksOf)));
     workers.add(node);
     return node;
   }

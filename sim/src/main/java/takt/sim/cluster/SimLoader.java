@@ -1,13 +1,14 @@
 package takt.sim.cluster;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 import takt.api.connector.Source;
 import takt.engine.job.Endpoint;
 import takt.engine.job.JobLoader;
@@ -33,20 +34,20 @@ public final class SimLoader implements JobLoader {
   }
 
   private final Map<String, SimJob> jobs = new HashMap<>();
-  private final Map<String, SimSink> sinks = new HashMap<>();
+  private final Map<String, List<SimSink>> sinks = new HashMap<>();
   private UnaryOperator<Program> wrapper = UnaryOperator.identity();
 
   public void add(SimJob job) {
     jobs.put(job.name(), job);
   }
 
-  /** Gives a job that is not yet submitted an outside sink. */
+  /** Gives a job that is not yet submitted one more outside sink. */
   public void add(String job, SimSink sink) {
-    sinks.put(job, sink);
+    sinks.computeIfAbsent(job, any -> new ArrayList<>()).add(sink);
   }
 
-  public @Nullable SimSink sinkOf(String job) {
-    return sinks.get(job);
+  public List<SimSink> sinksOf(String job) {
+    return sinks.getOrDefault(job, List.of());
   }
 
   /** Puts something between the engine and every program that is loaded from now on. */
@@ -61,8 +62,9 @@ public final class SimLoader implements JobLoader {
 
   @Override
   public Pinned pin(long jobId, Submission submission) {
-    Endpoint sink =
-        sinks.containsKey(submission.name()) ? new Endpoint("sim", "sim:sink", "") : Endpoint.STORE;
+    List<Endpoint.Member> parts =
+        sinksOf(submission.name()).stream().map(its -> its.route().sink()).toList();
+    Endpoint sink = parts.isEmpty() ? Endpoint.STORE : Endpoint.of(parts);
     return new Pinned(new Endpoint("sim", submission.source(), ""), sink);
   }
 

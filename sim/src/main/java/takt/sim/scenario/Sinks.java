@@ -1,10 +1,14 @@
 package takt.sim.scenario;
 
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import takt.engine.job.Endpoint;
 import takt.engine.job.Settings;
+import takt.engine.job.SinkRoute;
 import takt.sim.cluster.SimLoader;
 import takt.sim.sink.SimSink;
+import takt.sim.workload.Enriched;
 import takt.sim.world.Simulation;
 
 /** Has a job that was submitted at this instant publish to simulated brokers. */
@@ -12,18 +16,42 @@ final class Sinks {
   private Sinks() {}
 
   static SimSink add(Trial trial, Owner owner, SimSink.Layout layout) {
+    return add(trial, owner, layout, routes(owner, List.of("")).get(0));
+  }
+
+  private static List<SinkRoute> routes(Owner owner, List<String> names) {
+    return SinkRoute.of(
+        Endpoint.of(
+            names.stream().map(name -> new Endpoint.Member(name, "sim", "sim:sink", "")).toList()),
+        SimLoader.compile(owner.job()).outputs());
+  }
+
+  private static SimSink add(Trial trial, Owner owner, SimSink.Layout layout, SinkRoute route) {
     Simulation sim = trial.sim();
     sim.log(owner.job().name() + " has a sink: " + layout);
-    int outputs = SimLoader.compile(owner.job()).outputs().size();
-    SimSink sink = new SimSink(sim, random(trial).split(), layout, outputs, owner.ledger());
+
+    SimSink sink =
+        new SimSink(
+            sim,
+            new SplittableRandom(seed(trial) + 1_000_003L * route.index()).split(),
+            layout,
+            route,
+            owner.ledger());
     trial.cluster().loader().add(owner.job().name(), sink);
     return sink;
   }
 
-  /** Gives one job in three a sink that is in trouble for a while. */
+  /**
+   * Gives one job in three a sink that is in trouble for a while, and most with several sources
+   * several sinks.
+   */
   static void maybeAdd(Trial trial, Owner owner, long troubleMs) {
-    RandomGenerator random = random(trial);
-    if (random.nextInt(3) == 0) {
+    RandomGenerator random = new SplittableRandom(seed(trial));
+    List<String> names = random.nextInt(3) == 0 ? List.of("") : List.of();
+    if (names.isEmpty() && owner.job().workload() instanceof Enriched) {
+      names = random.nextBoolean() ? List.of("priced", "folded") : List.of("", "ranked", "folded");
+    }
+    for (SinkRoute route : names.isEmpty() ? List.<SinkRoute>of() : routes(owner, names)) {
       var layout =
           new SimSink.Layout(
               Pick.of(random, 1, 2, 5, 20),
@@ -31,12 +59,12 @@ final class Sinks {
               Pick.of(random, 4, 1_000),
               Pick.of(random, 1, 3),
               Pick.of(random, 2_000L, 1L << 20));
-      add(trial, owner, layout)
+      add(trial, owner, layout, route)
           .trouble(troubleMs, owner.job().settings().retainMs() == Settings.DAY_MS);
     }
   }
 
-  private static SplittableRandom random(Trial trial) {
-    return new SplittableRandom(trial.sim().seed() * 31 + trial.owners().size());
+  private static long seed(Trial trial) {
+    return trial.sim().seed() * 31 + trial.owners().size();
   }
 }

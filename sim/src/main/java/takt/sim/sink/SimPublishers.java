@@ -1,6 +1,7 @@
 package takt.sim.sink;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
@@ -8,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 import takt.base.World;
 import takt.engine.job.JobRecord;
 import takt.engine.job.LoadedJob;
+import takt.engine.job.SinkRoute;
+import takt.engine.meta.Countdown;
 import takt.engine.publish.Outlet;
 import takt.engine.publish.Publisher;
 import takt.engine.publish.Publishing;
@@ -16,12 +19,12 @@ import takt.engine.worker.Followers;
 /** Has a simulated worker publish the jobs that have a {@link SimSink}. */
 public final class SimPublishers implements Followers {
   private final World world;
-  private final Function<String, @Nullable SimSink> sinks;
-  private final Map<LoadedJob, Publisher> loadings = new HashMap<>();
+  private final Function<String, List<SimSink>> sinks;
+  private final Map<LoadedJob, List<Publisher>> loadings = new HashMap<>();
   private @Nullable Publishing publishing;
 
-  /** Finds a job's sink by the job's name. */
-  public SimPublishers(World world, Function<String, @Nullable SimSink> sinks) {
+  /** Finds a job's sinks by the job's name. */
+  public SimPublishers(World world, Function<String, List<SimSink>> sinks) {
     this.world = world;
     this.sinks = sinks;
   }
@@ -33,29 +36,39 @@ public final class SimPublishers implements Followers {
 
   @Override
   public void follow(JobRecord job, LoadedJob code, Place place) {
-    SimSink sink = sinks.apply(job.spec().name());
-    Publisher running = loadings.get(code);
+    List<Publisher> running = loadings.get(code);
     if (running != null) {
-      running.place(place);
-    } else if (sink != null) {
-      Outlet outlet =
-          new Outlet(
-              new SimLogs(sink, world.network().address()),
-              SimCursor::new,
-              sink.layout().threads(),
-              sink.layout().memoryBytes(),
-              batch -> {});
-      loadings.put(code, Objects.requireNonNull(publishing).start(job, outlet, place));
+      running.forEach(publisher -> publisher.place(place));
+    } else {
+      loadings.put(
+          code, SinkRoute.of(job).stream().map(route -> start(job, route, place)).toList());
     }
+  }
+
+  private Publisher start(JobRecord job, SinkRoute route, Place place) {
+    SimSink sink = sinks.apply(job.spec().name()).get(route.index());
+    Outlet outlet =
+        new Outlet(
+            route,
+            new SimLogs(sink, world.network().address()),
+            SimCursor::new,
+            sink.layout().threads(),
+            sink.layout().memoryBytes(),
+            batch -> {});
+    return Objects.requireNonNull(publishing).start(job, outlet, place);
   }
 
   @Override
   public void unfollow(LoadedJob code, Runnable done) {
-    Publisher publisher = loadings.remove(code);
-    if (publisher == null) {
+    end(Objects.requireNonNullElse(loadings.remove(code), List.of()), done);
+  }
+
+  private void end(List<Publisher> publishers, Runnable done) {
+    if (publishers.isEmpty()) {
       done.run();
-    } else {
-      Objects.requireNonNull(publishing).end(publisher, done);
+      return;
     }
+    Runnable one = Countdown.of(publishers.size(), done);
+    publishers.forEach(publisher -> Objects.requireNonNull(publishing).end(publisher, one));
   }
 }

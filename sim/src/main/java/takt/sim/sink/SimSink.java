@@ -14,17 +14,18 @@ import takt.api.connector.Logs.Append;
 import takt.api.connector.Logs.Entry;
 import takt.api.connector.Logs.Loose;
 import takt.api.connector.Logs.Tip;
+import takt.engine.job.SinkRoute;
 import takt.engine.log.Published;
-import takt.engine.meta.Paths;
+import takt.runtime.OutputSchema;
 import takt.sim.check.Ledger;
 import takt.sim.check.Violation;
 import takt.sim.check.Writes;
 import takt.sim.world.Simulation;
 
 /**
- * The brokers of one job's sink. While they are in trouble, requests and answers are lost or come
- * seconds late, leaders change and drop what was not replicated, and a deposed one tells an old
- * end.
+ * The brokers of one of a job's sinks. While they are in trouble, requests and answers are lost or
+ * come seconds late, leaders change and drop what was not replicated, and a deposed one tells an
+ * old end.
  */
 public final class SimSink {
   private static final long TIMEOUT_MS = 1_000;
@@ -43,6 +44,7 @@ public final class SimSink {
   private final Simulation sim;
   private final RandomGenerator random;
   private final Layout layout;
+  private final SinkRoute route;
   private final Ledger ledger;
   private final List<SimPartition> logs = new ArrayList<>();
   private final Set<String> cutOff = new HashSet<>();
@@ -52,15 +54,20 @@ public final class SimSink {
 
   /** Call it before the job's first commit. */
   public SimSink(
-      Simulation sim, RandomGenerator random, Layout layout, int outputs, Ledger ledger) {
+      Simulation sim, RandomGenerator random, Layout layout, SinkRoute route, Ledger ledger) {
+    this.route = route;
     this.sim = sim;
     this.random = random;
     this.layout = layout;
     this.ledger = ledger;
-    while (logs.size() <= outputs * layout.partitions()) {
+    while (logs.size() <= route.outputs().size() * layout.partitions()) {
       logs.add(new SimPartition());
     }
-    check = new SinkCheck(ledger.job().name(), logs.size());
+    check =
+        new SinkCheck(
+            ledger.job().name(),
+            route.outputs().stream().map(OutputSchema::name).toList(),
+            logs.size());
     sim.metastore().observe((writer, changes) -> noteWrite(Writes.dataByPath(changes)));
     ledger.onCommit(fresh::add);
   }
@@ -118,6 +125,10 @@ public final class SimSink {
   /** How many of a log's first entries were not written again after it had lost all. */
   public int skipped(int log) {
     return logs.get(log).skipped();
+  }
+
+  public SinkRoute route() {
+    return route;
   }
 
   Layout layout() {
@@ -233,7 +244,7 @@ public final class SimSink {
         !record.traits().iterates() ? 0 : firstIteration < 0 ? Long.MAX_VALUE : firstIteration;
     fresh.forEach(commit -> check.committed(commit, zero));
     fresh.clear();
-    byte[] stored = written.get(Paths.published(record.id()));
+    byte[] stored = written.get(route.publishedPath(record.id()));
     if (stored != null) {
       long through = Published.FORMAT.decode(stored).throughBatch();
       Violation.unless(

@@ -17,6 +17,7 @@ import takt.sim.check.Violation;
 /** Sees each entry of a sink at the instant it is durable, and holds it against the commits. */
 final class SinkCheck {
   private final String job;
+  private final List<String> outputs;
   private final List<List<Entry>> logs = new ArrayList<>();
 
   /** The committed rows that have not shown yet, by their batch as users count them. */
@@ -26,7 +27,8 @@ final class SinkCheck {
   private long loadDigest;
   private long nextListed;
 
-  SinkCheck(String job, int logCount) {
+  SinkCheck(String job, List<String> outputs, int logCount) {
+    this.outputs = outputs;
     this.job = job;
     for (int log = 0; log < logCount; log++) {
       logs.add(new ArrayList<>());
@@ -36,8 +38,8 @@ final class SinkCheck {
   /** An iterative job's load counts in its iteration 0. */
   void committed(Ledger.Commit commit, long zero) {
     long batch = Math.max(0, commit.manifest().batch() - zero);
-    commit
-        .rows()
+    commit.rows().stream()
+        .filter(row -> outputs.contains(row.output()))
         .forEach(
             row ->
                 owed.computeIfAbsent(batch, any -> new HashMap<>())

@@ -1,0 +1,143 @@
+package takt.server.job;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import takt.api.connector.LogSink;
+import takt.api.connector.ShardProgress;
+import takt.api.connector.ShardWriter;
+import takt.api.connector.Sink;
+import takt.api.connector.SinkContext;
+import takt.api.connector.SinkProvider;
+import takt.connectors.Providers;
+import takt.engine.job.Endpoint;
+import takt.engine.job.Export;
+import takt.engine.job.JobSpec;
+import takt.engine.job.SinkRoute;
+import takt.engine.job.Submission;
+import takt.runtime.OutputSchema;
+
+/** Matches a job's outputs with the addresses of their sinks. */
+final class JobSinks {
+  private static final String STORE = Endpoint.STORE.label();
+  private static final String DISCARD = Endpoint.DISCARD.label();
+
+  private final JobCode code;
+  private final List<OutputSchema> outputs;
+
+  JobSinks(JobCode code) {
+    this.code = code;
+    outputs = code.program().outputs();
+  }
+
+  Endpoint pin(long jobId, Submission submission) throws IOException {
+    Map<String, String> addresses = addresses(submission);
+    List<String> names = List.copyOf(addresses.keySet());
+    Export from = submission.from();
+    long firstId = from == null ? jobId : from.descent().firstId();
+    List<Endpoint.Member> parts = new ArrayList<>();
+    for (Map.Entry<String, String> each : addresses.entrySet()) {
+      String name = each.getKey();
+      SinkContext context =
+          context(submission.name(), firstId, name, SinkRoute.outputsOf(name, names, outputs));
+      try {
+        parts.add(pin(name, each.getValue(), context, from));
+      } catch (IllegalArgumentException e) {
+        throw Addresses.naming("the sink of output", name, e);
+      }
+    }
+    Endpoint all = Endpoint.of(parts);
+    return all.isOutside() || parts.size() == 1 ? all : Endpoint.STORE;
+  }
+
+  Sink open(JobSpec spec, SinkRoute route) throws IOException {
+    Endpoint.Member sink = route.sink();
+    return provider(sink.scheme())
+        .open(sink.pinned(), context(spec.name(), spec.firstId(), sink.name(), route.outputs()));
+  }
+
+  /** By the output's name, and by the empty name for all others. */
+  private Map<String, String> addresses(Submission submission) {
+    List<String> known = outputs.stream().map(OutputSchema::name).toList();
+    Map<String, String> all = new TreeMap<>(submission.sinks());
+    for (String name : all.keySet()) {
+      if (!known.contains(name)) {
+        throw new IllegalArgumentException(
+            "the job has no output '%s' to give a sink; it has %s".formatted(name, known));
+      }
+    }
+    if (all.size() == known.size() && !submission.sink().equals(STORE)) {
+      throw new IllegalArgumentException(
+          "every output has a sink of its own, so none is left for the --sink without a name");
+    }
+    all.put("", submission.sink());
+    if (all.size() > 1 && all.containsValue(DISCARD)) {
+      throw new IllegalArgumentException(
+          "discard keeps no rows, and all sinks are filled from the kept rows; use store in its place");
+    }
+    return all;
+  }
+
+  private Endpoint.Member pin(
+      String name, String address, SinkContext context, @Nullable Export from) throws IOException {
+    if (address.equals(STORE) || address.equals(DISCARD)) {
+      return Addresses.member(name, address, "");
+    }
+    SinkProvider provider = provider(address);
+    Endpoint.Member part = Addresses.member(name, address, provider.pin(address, context));
+    if (from != null) {
+      try (Sink sink = provider.open(part.pinned(), context)) {
+        requireSeam(from, part, filled(sink));
+      }
+    }
+    return part;
+  }
+
+  /** Every sink is told of {@code rejects}, since it may put there the rows that it cannot take. */
+  private SinkContext context(String job, long jobId, String name, List<OutputSchema> taken) {
+    return new SinkContext(
+        Endpoint.partName(job, name),
+        SinkRoute.idOf(jobId, name),
+        Stream.concat(taken.stream(), Stream.of(outputs.get(outputs.size() - 1)))
+            .distinct()
+            .map(OutputSchema::forSink)
+            .toList());
+  }
+
+  private SinkProvider provider(String address) {
+    return Providers.sink(code.providers(SinkProvider.class), address);
+  }
+
+  private static ShardProgress filled(Sink sink) throws IOException {
+    if (sink instanceof LogSink logs) {
+      return logs.filled();
+    }
+    try (ShardWriter first = sink.claim(0)) {
+      return first.claimedAt();
+    }
+  }
+
+  /**
+   * A sink that the exported job filled must end exactly at the export. Batches that are run again
+   * may be cut elsewhere, so passing over those that it has could lose or repeat records.
+   */
+  private static void requireSeam(Export from, Endpoint.Member sink, ShardProgress found) {
+    long first = from.descent().firstBatch();
+    if (!found.equals(ShardProgress.START)
+        && !(from.settled() && found.equals(new ShardProgress(first, first)))) {
+      throw new IllegalArgumentException(
+          ("%s has the output of job '%s' through batch %d, and the export %s batch %d, so rows could be repeated or lost;"
+                  + " stop the job that fills it with 'takt stop' and export that, or give another sink")
+              .formatted(
+                  sink.label(),
+                  from.job(),
+                  found.nextBatch() - 1,
+                  from.settled() ? "ends with" : "was taken as the job ran, after",
+                  first - 1));
+    }
+  }
+}

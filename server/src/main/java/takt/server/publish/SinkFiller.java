@@ -1,0 +1,135 @@
+package takt.server.publish;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import takt.api.connector.LogSink;
+import takt.api.connector.Sink;
+import takt.engine.job.SinkRoute;
+import takt.engine.log.Head;
+import takt.engine.log.Published;
+import takt.engine.worker.Followers.Place;
+import takt.server.job.OpenJob;
+
+/**
+ * One worker's share of filling one sink. The engine fills a {@link LogSink}. Of any other sink,
+ * shard s belongs to the worker of rank s modulo their number, and rank 0 stores the progress. A
+ * shard that stays here carries on through a recovery. Used on its {@link JobPublisher}'s thread.
+ */
+final class SinkFiller {
+  private static final Logger LOG = LoggerFactory.getLogger(SinkFiller.class);
+  private static final long RECLAIM_MS = 10;
+  private static final long STORE_EVERY_MS = 500;
+
+  private final JobLog log;
+  private final OpenJob code;
+  private final SinkRoute route;
+  private final LogFiller logs;
+
+  /** The first batch that shard 0 does not know to be whole in the sink. */
+  private final AtomicLong nextWhole = new AtomicLong();
+
+  private final Map<Integer, Chore> shards = new TreeMap<>();
+  private final List<Chore> stopping = new ArrayList<>();
+  private @Nullable Sink sink;
+  private @Nullable Chore storing;
+  private @Nullable CountDownLatch logsEnded;
+  private volatile long stored = -1;
+
+  SinkFiller(JobLog log, OpenJob code, SinkRoute route, LogFiller logs) {
+    this.log = log;
+    this.code = code;
+    this.route = route;
+    this.logs = logs;
+  }
+
+  /** The last batch, as the log counts them, that is whole in the sink. For any thread. */
+  long doneThrough(Head head) {
+    return Published.before(nextWhole.get(), head, log.job().traits().iterates()).throughBatch();
+  }
+
+  /** Stops what does not belong to this place. */
+  void leaveFor(Place next) {
+    stopping.removeIf(Chore::hasEnded);
+    for (int shard : List.copyOf(shards.keySet())) {
+      if (shard % next.workers().size() != next.rank()) {
+        stop(shards.remove(shard));
+      }
+    }
+    if (next.rank() != 0) {
+      stop(storing);
+      storing = null;
+    }
+  }
+
+  /** Starts what belongs to this place. False if that is to be tried again. */
+  boolean start(Place at) {
+    try {
+      Sink open = sink != null ? sink : code.openSink(log.job().spec(), route);
+      sink = open;
+      if (open instanceof LogSink logSink) {
+        logs.place(
+            log.job(), at, route, logSink, batch -> nextWhole.accumulateAndGet(batch, Math::max));
+        return true;
+      }
+      for (int shard = at.rank(); shard < open.shards(); shard += at.workers().size()) {
+        if (!shards.containsKey(shard)) {
+          ShardPublisher publisher = new ShardPublisher(log, route, open, shard, nextWhole);
+          shards.put(shard, Chore.start(task("Publishing shard " + shard), RECLAIM_MS, publisher));
+        }
+      }
+      if (at.rank() == 0 && storing == null) {
+        storing = Chore.start(task("Storing the progress"), STORE_EVERY_MS, this::storeProgress);
+      }
+      return true;
+    } catch (IOException | RuntimeException | LinkageError e) {
+      LOG.warn("{} failed, and is tried again: {}", task("Opening the sink"), e.toString());
+      return false;
+    }
+  }
+
+  /** Stops writing, without waiting for that. */
+  void stop() {
+    logsEnded = logs.end();
+    shards.values().forEach(this::stop);
+  }
+
+  /** Follows {@link #stop()}, and returns once no thread uses the sink. */
+  void close() throws IOException, InterruptedException {
+    stop(storing);
+    for (Chore chore : stopping) {
+      chore.finish();
+    }
+    if (logsEnded != null) {
+      logsEnded.await();
+    }
+    if (sink != null) {
+      sink.close();
+    }
+  }
+
+  private void storeProgress() throws IOException {
+    long done = doneThrough(log.head());
+    if (done > stored && log.storePublished(route, done)) {
+      stored = done;
+    }
+  }
+
+  private void stop(@Nullable Chore chore) {
+    if (chore != null) {
+      chore.stop();
+      stopping.add(chore);
+    }
+  }
+
+  private String task(String doing) {
+    return route.about(doing + " of job '" + log.job().spec().name() + "'");
+  }
+}
