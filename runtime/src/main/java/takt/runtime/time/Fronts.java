@@ -173,10 +173,11 @@ public final class Fronts implements Operator.Task {
         remainder == Remainder.BACKLOG || (remainder != Remainder.NONE && step.batch() < idleBatch);
     // Even an idle front is heard first, so that another's wrong start cannot date the job.
     holds |= now.setsCalendar();
-    if (now.setsCalendar() || now.isEarly()) {
+    long allowedMs = now.allowedMs();
+    // A watermark that moves has the next batch run anyway. This one is about to move by the clock.
+    if (now.isEarly() && allowedMs <= EventTime.of(step).watermarkMs()) {
       nextBatch = step.batch() + 1;
     }
-    long allowedMs = now.allowedMs();
     reach =
         reach.and(new Reach(holds ? allowedMs : Long.MAX_VALUE, allowedMs, patientBefore, false));
     for (long wake : new long[] {idleBatch, patientBefore, now.nextLeapBatch()}) {
