@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
  * Lays a roster out in rows and columns. A worker keeps links open to those in its row and its
  * column, so a large cluster needs about 2·√n links a worker. A small cluster is one row. A worker
  * that is down leaves a hole, and a new host goes at the end, so that nobody else's neighbours
- * change.
+ * change. Spares stand after the last worker, and are nobody's neighbours.
  */
 public final class Grid {
   /** The largest cluster that is one row unless a job asks otherwise. */
@@ -22,13 +22,16 @@ public final class Grid {
   private final int columns;
 
   public static Grid of(Roster roster) {
-    return new Grid(roster, roster.seats(s -> s != Roster.Standing.GONE).length > DIRECT_LIMIT);
+    return new Grid(roster, roster.placed().length > DIRECT_LIMIT);
   }
 
   public Grid(Roster roster, boolean routed) {
     Map<String, List<Integer>> byHost = new LinkedHashMap<>();
     for (int seat : roster.seats(s -> s != Roster.Standing.GONE)) {
-      byHost.computeIfAbsent(roster.member(seat).host(), host -> new ArrayList<>()).add(seat);
+      List<Integer> ofHost = byHost.computeIfAbsent(roster.member(seat).host(), host -> new ArrayList<>());
+      if (!roster.isSpare(seat)) {
+        ofHost.add(seat);
+      }
     }
     seatAt = byHost.values().stream().flatMap(List::stream).mapToInt(seat -> seat).toArray();
     placeOf = new int[roster.members().size()];
@@ -36,7 +39,11 @@ public final class Grid {
     for (int place = 0; place < seatAt.length; place++) {
       placeOf[seatAt[place]] = place;
     }
-    columns = Math.max(1, routed ? widthForWholeHosts(byHost.size()) : seatAt.length);
+    int places = seatAt.length;
+    for (int spare : roster.spares().stream().toArray()) {
+      placeOf[spare] = places++;
+    }
+    columns = Math.max(1, routed ? widthForWholeHosts(byHost.size()) : places);
   }
 
   /**
@@ -73,10 +80,10 @@ public final class Grid {
 
   /**
    * The other seats in a seat's row and column, whatever their standing. None for a seat that is
-   * gone.
-   */
+   * gone or spare.
+ */
   public int[] neighbours(int seat) {
-    if (placeOf[seat] < 0) {
+    if (placeOf[seat] < 0 || placeOf[seat] >= seatAt.length) {
       return new int[0];
     }
     return IntStream.concat(

@@ -1,5 +1,6 @@
 package takt.base;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -10,10 +11,15 @@ import java.util.stream.IntStream;
  *
  * @param version rises with every change
  * @param copies how many copies of stored data the user asked for
+ * @param spares the seats whose machine has no core left for them. They have no place in the {@link Grid} and hold no copies.
  */
 @Message(tag = 3)
-public record Roster(long version, int copies, List<Member> members) {
+public record Roster(long version, int copies, List<Member> members, @Since(2) BitSet spares) {
   public static final Roster EMPTY = new Roster(0, 1, List.of());
+
+  public Roster(long version, int copies, List<Member> members) {
+    this(version, copies, members, new BitSet());
+  }
 
   /**
    * One worker.
@@ -24,6 +30,11 @@ public record Roster(long version, int copies, List<Member> members) {
    */
   public record Member(
       String id, String address, String host, int lanes, long incarnation, Standing standing) {
+    /** Names the machine whose cores it shares. A host may be a whole rack or zone. */
+    public String machine() {
+      return host + "/" + address.substring(0, Math.max(0, address.lastIndexOf(':')));
+    }
+
     public Member with(Standing next) {
       return new Member(id, address, host, lanes, incarnation, next);
     }
@@ -47,6 +58,20 @@ public record Roster(long version, int copies, List<Member> members) {
 
   public Member member(int seat) {
     return members.get(seat);
+  }
+
+  public boolean isSpare(int seat) {
+    return spares.get(seat);
+  }
+
+  /** The same workers, as if each had cores of its own. */
+  public Roster withoutSpares() {
+    return new Roster(version, copies, members);
+  }
+
+  /** The seats that have a place in the {@link Grid}, in rising order. */
+  public int[] placed() {
+    return IntStream.of(seats(s -> s != Standing.GONE)).filter(seat -> !isSpare(seat)).toArray();
   }
 
   /** The seats whose standing passes the test, in rising order. */

@@ -1,5 +1,8 @@
 package takt.store;
 
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -21,6 +24,10 @@ final class Placement {
   private final int[] leaving;
   private final int[] answering;
   private final int[] hostOf;
+
+/** By seat, itself, or for a spare the worker of its machine that holds its shelves. */
+private final int[] standIn;
+
   private final int hostsUp;
   private final int quorum;
   private final Map<Integer, int[]> neighboursUp = new HashMap<>();
@@ -31,7 +38,7 @@ final class Placement {
     this.roster = roster;
     grid = Grid.of(roster);
     homes = Homes.of(Math.max(1, roster.members().size()));
-    up = roster.seats(s -> s == Standing.UP);
+    up = Arrays.stream(roster.seats(s -> s == Standing.UP)).filter(this::isUp).toArray();
     leaving = roster.seats(s -> s == Standing.LEAVING);
     answering = roster.seats(Standing::answers);
     Map<String, Integer> hosts = new HashMap<>();
@@ -40,16 +47,32 @@ final class Placement {
       int next = hosts.size();
       hostOf[seat] = hosts.computeIfAbsent(roster.member(seat).host(), unused -> next);
     }
-    triples = new Triples(grid, hostOf);
+    standIn = standIns();
+triples = new Triples(grid, hostOf);
     hostsUp = hosts(up);
     int seated = roster.seats(s -> s != Standing.GONE).length;
     quorum = Math.max(1, Math.min(2, Math.min(roster.copies(), seated)));
   }
 
+  private int[] standIns() {
+    Map<String, List<Integer>> placed =
+        Arrays.stream(roster.placed()).boxed().collect(Collectors.groupingBy(seat -> roster.member(seat).machine()));
+    int[] all = IntStream.range(0, hostOf.length).toArray();
+    for (int spare : roster.spares().stream().toArray()) {
+      List<Integer> mates = placed.getOrDefault(roster.member(spare).machine(), List.of(spare));
+      all[spare] = mates.get(Math.floorMod(weight(0, spare) >>> 32, mates.size()));
+    }
+    return all;
+  }
+
+  private int home(int shelf) {
+    return standIn[homes.home(shelf)];
+  }
+
   /** A shelf that spells its holders out, if it can, so that a change of the grid moves nothing. */
   int shelfOf(int seat, long turn) {
     int shelf = Shelves.own(seat, turn);
-    int[] triple = seat < hostOf.length ? triple(shelf, seat) : new int[0];
+    int[] triple = seat < hostOf.length ? triple(shelf, standIn[seat]) : new int[0];
     return Shelves.canSpell(triple) ? Shelves.spell(triple) : shelf;
   }
 
@@ -93,7 +116,7 @@ final class Placement {
 
   /** Where copies that have not reached the holders yet most likely are. */
   int[] nearHome(int shelf) {
-    return hostOf.length == 0 ? up : neighboursUp(homes.home(shelf));
+    return hostOf.length == 0 ? up : neighboursUp(home(shelf));
   }
 
   int[] neighboursUp(int seat) {
@@ -106,11 +129,11 @@ final class Placement {
     if (Shelves.isWide(shelf)) {
       copies = Math.max(copies, Math.min(2 * copies - 1, up.length));
     }
-    int[] chosen = new int[Math.min(copies, answering.length)];
+    int[] chosen = new int[Math.min(copies, up.length + leaving.length)];
     if (chosen.length == 0) {
       return chosen;
     }
-    int home = homes.home(shelf);
+    int home = home(shelf);
     int[] near = neighboursUp(home);
     int[] triple = triple(shelf, home);
     boolean isOnGrid = triple.length > 1 && isSeated(home) && isSeated(triple[1]);
@@ -133,7 +156,7 @@ final class Placement {
   /** A seat's own shelves take its triples in turn, and key groups at random. */
   private int[] triple(int shelf, int home) {
     if (shelf < 0) {
-      return Arrays.stream(Shelves.spelled(shelf)).filter(seat -> seat < hostOf.length).toArray();
+      return Arrays.stream(Shelves.spelled(shelf)).filter(seat -> seat < hostOf.length).map(seat -> standIn[seat]).toArray();
     } else if (!isSeated(home)) {
       return new int[0];
     }
@@ -196,11 +219,11 @@ final class Placement {
   }
 
   private boolean isSeated(int seat) {
-    return roster.member(seat).standing() != Standing.GONE;
+    return roster.member(seat).standing() != Standing.GONE && !roster.isSpare(seat);
   }
 
   private boolean isUp(int seat) {
-    return roster.member(seat).standing() == Standing.UP;
+    return roster.member(seat).standing() == Standing.UP && !roster.isSpare(seat);
   }
 
   private int hosts(int[] seats) {

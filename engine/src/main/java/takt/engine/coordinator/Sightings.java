@@ -1,5 +1,6 @@
 package takt.engine.coordinator;
 
+import takt.engine.plan.Machine;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -93,5 +94,10 @@ final class Sightings {
     Map<String, Heartbeat> all = new TreeMap<>();
     byWorker.forEach((id, sighting) -> all.put(id, sighting.heartbeat()));
     return all;
+  }
+
+  Machine machineOf(Roster.Member member) {
+    Heartbeat heartbeat = of(member);
+    return heartbeat == null ? Machine.UNKNOWN : heartbeat.machine();
   }
 }

@@ -37,7 +37,13 @@ final class Spread {
 
   private static final double MOSTLY_WORKING = 0.8;
 
-  private static final long FIRST_WIDENING_MS = 1000;
+  /** Lanes that are this busy get the spares' cores too, and keep them until they are light. */
+private static final double SHORT_OF_CORES = 0.6;
+
+/** Until then busy lanes may only be cold. */
+private static final long COMPILED_MS = 10_000;
+
+private static final long FIRST_WIDENING_MS = 1000;
 
   /** The part of a heap that state may take before all workers are needed, and to do with fewer. */
   private static final double HEAP_TIGHT = 0.3;
@@ -51,6 +57,7 @@ final class Spread {
   private boolean measured;
   private boolean heavy;
   private boolean needsMemory;
+private boolean needsCores;
   private int iteratingWorkers = ALL;
   private long wideningMs = FIRST_WIDENING_MS;
 
@@ -90,7 +97,7 @@ final class Spread {
         || needsMemory) {
       return workers;
     }
-    BitSet loaders = first(ALL, withOwnCores(inOrder(workers, loaded, 0), loaded, 1));
+    BitSet loaders = first(ALL, withOwnCores(inOrder(withoutSpares(workers), loaded, 0), loaded, 1));
     loaders.or(loaded);
     return loaders;
   }
@@ -112,7 +119,7 @@ final class Spread {
     if (wanted == Settings.AUTOMATIC) {
       return first(
           automaticCount(holders),
-          withOwnCores(inOrder(candidates, holders, 0), holders, twinsAHost));
+          withOwnCores(inOrder(withoutSpares(candidates), holders, 0), holders, twinsAHost));
     }
     int count = Math.max(1, wanted / twins);
     return first(count, inOrder(candidates, holders, count));
@@ -135,9 +142,11 @@ final class Spread {
     double lanesEach =
         holders.stream().map(seat -> roster.member(seat).lanes()).average().orElse(1);
     measured = true;
+double busy = busyLanes / (workers * lanesEach);
+needsCores = needsCores ? busy > LIGHT : busy > SHORT_OF_CORES && calmMs >= COMPILED_MS;
     heavy = busyLanes / (fairShare() * lanesEach) > (heavy ? LIGHT : HEAVY);
     if (job.get().traits().iterates()) {
-      reviewIterations(workers, busyLanes / (workers * lanesEach), calmMs);
+      reviewIterations(workers, busy, calmMs);
     }
     reviewMemory(holders);
   }
@@ -215,23 +224,27 @@ final class Spread {
     Map<String, BitSet> cores = new HashMap<>();
     for (int seat : seats) {
       cores
-          .computeIfAbsent(roster.member(seat).host(), h -> new BitSet())
-          .or(machine(seat).cores());
+          .computeIfAbsent(roster.member(seat).machine(), unused -> new BitSet())
+          .or(term.office().sightings().machineOf(roster.member(seat)).cores());
     }
     Map<String, Integer> taken = new HashMap<>();
     BitSet kept = new BitSet();
     for (int seat : seats) {
       Roster.Member member = roster.member(seat);
-      int lanesBefore = taken.merge(member.host(), member.lanes(), Integer::sum) - member.lanes();
-      int all = cores.getOrDefault(member.host(), new BitSet()).cardinality();
+      int lanesBefore = taken.merge(member.machine(), member.lanes(), Integer::sum) - member.lanes();
+      int all = cores.getOrDefault(member.machine(), new BitSet()).cardinality();
       kept.set(seat, all == 0 || lanesBefore * sharers < all);
     }
     return inOrder(kept, holders, automaticCount(holders));
   }
 
-  private Machine machine(int seat) {
-    Heartbeat heartbeat = term.office().sightings().of(term.roster().member(seat));
-    return heartbeat == null ? Machine.UNKNOWN : heartbeat.machine();
+  /** Drops the roster's spares, unless the job has work for every core or nobody else. */
+  private BitSet withoutSpares(BitSet seats) {
+    JobRecord record = job.get();
+    BitSet placed = (BitSet) seats.clone();
+    placed.andNot(term.roster().spares());
+    boolean wantsAllCores = needsCores || !record.traits().onSchedule() || record.spec().settings().twin() == Settings.Twin.ON;
+    return wantsAllCores || placed.isEmpty() ? seats : placed;
   }
 
   /**
@@ -239,11 +252,12 @@ final class Spread {
    * their links. Jobs of a few workers each begin at different places.
    */
   private int[] inOrder(BitSet seats, BitSet holders, int count) {
-    Grid grid = Grid.of(term.roster());
+    Roster roster = term.roster();
+Grid grid = Grid.of(roster);
     List<Integer> placed =
         seats.stream()
             .boxed()
-            .sorted(Comparator.comparingInt(grid::row).thenComparingInt(grid::column))
+            .sorted(Comparator.comparing(roster::isSpare).thenComparingInt(grid::row).thenComparingInt(grid::column))
             .toList();
     long submittedAtMs = job.get().traits().submittedAtMs();
     long earlier =

@@ -83,7 +83,7 @@ final class CoordinatorLink {
             world.random().nextLong(),
             Roster.Standing.UP);
     store = new BlockServer(world, post, config.id(), () -> scope.execute(this::storeOpened));
-    standby = new Standby(scope, this, machine);
+    standby = new Standby(scope, this);
     on(Control.RosterIs.class, Control.RosterIs::epoch, this::use);
     on(Control.Ping.class, Control.Ping::epoch, this::answer);
     world.metastore().watch(Paths.COORDINATORS, this::findCoordinators);
@@ -103,7 +103,11 @@ final class CoordinatorLink {
     return store;
   }
 
-  long incarnation() {
+  Roster.Member self() {
+return self;
+}
+
+long incarnation() {
     return self.incarnation();
   }
 

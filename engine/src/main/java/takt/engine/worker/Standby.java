@@ -11,13 +11,13 @@ import takt.engine.plan.Machine;
 final class Standby {
   private final Scope scope;
   private final CoordinatorLink link;
-  private final Machine machine;
+  
   private long orderedUntilMs = Long.MIN_VALUE;
 
-  Standby(Scope scope, CoordinatorLink link, Machine machine) {
+  Standby(Scope scope, CoordinatorLink link) {
     this.scope = scope;
     this.link = link;
-    this.machine = machine;
+    
     link.on(Control.StandBy.class, Control.StandBy::epoch, order -> ordered());
   }
 
@@ -26,21 +26,9 @@ final class Standby {
     return scope.millis() < orderedUntilMs;
   }
 
-  /** Whether a job will say so, since workers that joined earlier have all the cores. */
+  /** Whether a job will probably say so. */
   boolean isLikely() {
-    Roster roster = link.roster();
-    int seat = link.seat();
-    if (seat < 0 || machine.cores().isEmpty()) {
-      return false;
-    }
-    String host = roster.member(seat).host();
-    int lanesBefore =
-        IntStream.range(0, seat)
-            .mapToObj(roster::member)
-            .filter(other -> other.standing().answers() && other.host().equals(host))
-            .mapToInt(Roster.Member::lanes)
-            .sum();
-    return lanesBefore >= machine.cores().cardinality();
+    return link.seat() >= 0 && link.roster().isSpare(link.seat());
   }
 
   /** The order comes again with each heartbeat, for as long as it holds. */

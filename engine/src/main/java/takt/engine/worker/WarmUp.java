@@ -167,14 +167,16 @@ final class WarmUp {
     return part;
   }
 
-  /** A rehearsal would also take cores from other workers of this host. */
+  /** A rehearsal would also take cores from other workers of this machine. */
   private boolean isDispensable() {
+String own = node.coordinators().self().machine();
     return members().count() >= MANY_WORKERS
-        && members().filter(member -> member.host().equals(node.config().host())).count() == 1;
+        && members().filter(member -> member.machine().equals(own)).count() == 1;
   }
 
   private Stream<Roster.Member> members() {
-    return node.coordinators().roster().members().stream()
+    Roster roster = node.coordinators().roster();
+return IntStream.of(roster.placed()).mapToObj(roster::member)
         .filter(member -> member.standing().answers());
   }
 

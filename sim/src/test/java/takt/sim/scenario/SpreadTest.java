@@ -1,5 +1,9 @@
 package takt.sim.scenario;
 
+import takt.base.Grid;
+import takt.base.Roster;
+import java.util.Map;
+import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.BitSet;
@@ -34,10 +38,10 @@ class SpreadTest {
   }
 
   @Test
-  void noMoreWorkersOfAHostComputeThanItHasCores() {
+  void aCrowdedMachineComputesOnHalfOfItsCoresButFourWorkersDo() {
     Trial trial = crowded(Long.MAX_VALUE);
-    assertThat(computing(paced(trial, Settings.DEFAULT, 20).until(10))).hasSize(2 * 3);
-    Settings all = Settings.DEFAULT.withSpread(Settings.ALL_WORKERS);
+    assertThat(computing(paced(trial, Settings.DEFAULT, 20).until(10))).hasSize(4);
+Settings all = Settings.DEFAULT.withSpread(Settings.ALL_WORKERS);
     assertThat(computing(paced(trial, all, 20).until(10))).hasSize(15);
   }
 
@@ -48,14 +52,40 @@ class SpreadTest {
     List<String> first = computing(run);
     assertThat(Runs.insight(trial).heartbeats().values())
         .filteredOn(beat -> !beat.jobs().isEmpty())
-        .hasSize(2 * 3);
+        .hasSize(4);
 
-    trial.cluster().workers().stream()
+trial.cluster().workers().stream()
         .filter(worker -> first.contains(worker.id()))
         .forEach(worker -> worker.machine().kill());
     run.until(190);
-    assertThat(computing(run)).hasSize(2 * 3).doesNotContainAnyElementsOf(first);
+    assertThat(computing(run)).hasSize(4).doesNotContainAnyElementsOf(first);
     run.finish();
+  }
+
+  @Test
+  void sparesHoldNoBlocksAndOneTakesALostWorkersPlaceInTheGrid() {
+    Trial trial = new Trial(new Simulation(1), Shape.of(60).onHostsOf(2).on(new Machine(BitSet.valueOf(new long[] {1}), Long.MAX_VALUE)));
+    Run run = paced(trial, Runs.ONE_ATTEMPT, 80).until(20);
+    Roster before = Runs.insight(trial).roster();
+    assertThat(computing(run)).hasSize(30);
+    assertThat(Runs.insight(trial).heartbeats().values())
+        .filteredOn(beat -> before.isSpare(before.seatOf(beat.self().id())))
+        .hasSize(30)
+        .allMatch(beat -> beat.disk().storedBytes() == 0 && beat.jobs().isEmpty());
+
+    Roster.Member lost = before.member(before.placed()[7]);
+    trial.cluster().workers().stream()
+        .filter(worker -> worker.id().equals(lost.id()))
+        .forEach(worker -> worker.machine().kill());
+    run.until(60);
+    assertThat(hostsInGrid(Runs.insight(trial).roster())).isEqualTo(hostsInGrid(before));
+    assertThat(Runs.insight(trial).roster().isSpare(before.seatOf(lost.id()))).isTrue();
+    run.finish();
+  }
+
+  private static Map<String, List<Integer>> hostsInGrid(Roster roster) {
+    Grid grid = Grid.of(roster);
+    return IntStream.of(roster.placed()).boxed().collect(Collectors.toMap(seat -> roster.member(seat).host(), seat -> List.of(grid.row(seat), grid.column(seat))));
   }
 
   @Test
