@@ -1,5 +1,6 @@
 package takt.engine.worker;
 
+import java.util.stream.Collectors;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -230,7 +231,7 @@ return IntStream.of(roster.placed()).mapToObj(roster::member)
 
   /** Every other batch is of one partition alone, since most lanes get few records. */
   private void runBatch(Samples.Batch sample, long batch) throws IOException {
-    List<Position> from = sample.from();
+    Map<Integer, Position> from = sample.from().stream().collect(Collectors.toMap(Position::partition, start -> start));
     List<Position> to = batch % 2 == 0 ? sample.to() : sample.to().stream().limit(1).toList();
     if (reader == null) {
       reader = code.source().open(sample.to(), context);
@@ -244,9 +245,10 @@ return IntStream.of(roster.placed()).mapToObj(roster::member)
         lane.runFirst(
             step,
             sinks -> {
-              for (int i = 0; i < Math.min(from.size(), to.size()); i++) {
-                if (to.get(i).offset() > from.get(i).offset()) {
-                  input.reread(from.get(i), to.get(i), sinks.apply(to.get(i).partition()));
+              for (Position end : to) {
+                Position start = from.get(end.partition());
+                if (start != null && end.offset() > start.offset()) {
+                  input.reread(start, end, sinks.apply(end.partition()));
                 }
               }
             });
