@@ -28,7 +28,8 @@ public final class Grid {
   public Grid(Roster roster, boolean routed) {
     Map<String, List<Integer>> byHost = new LinkedHashMap<>();
     for (int seat : roster.seats(s -> s != Roster.Standing.GONE)) {
-      List<Integer> ofHost = byHost.computeIfAbsent(roster.member(seat).host(), host -> new ArrayList<>());
+      List<Integer> ofHost =
+          byHost.computeIfAbsent(roster.member(seat).host(), host -> new ArrayList<>());
       if (!roster.isSpare(seat)) {
         ofHost.add(seat);
       }
@@ -81,7 +82,7 @@ public final class Grid {
   /**
    * The other seats in a seat's row and column, whatever their standing. None for a seat that is
    * gone or spare.
- */
+   */
   public int[] neighbours(int seat) {
     if (placeOf[seat] < 0 || placeOf[seat] >= seatAt.length) {
       return new int[0];

@@ -11,7 +11,8 @@ import java.util.stream.IntStream;
  *
  * @param version rises with every change
  * @param copies how many copies of stored data the user asked for
- * @param spares the seats whose machine has no core left for them. They have no place in the {@link Grid} and hold no copies.
+ * @param spares the seats whose machine has no core left for them. They have no place in the {@link
+ *     Grid} and hold no copies.
  */
 @Message(tag = 3)
 public record Roster(long version, int copies, List<Member> members, @Since(2) BitSet spares) {

@@ -7,6 +7,8 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,6 +21,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements Handshake
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
   /** Long, since a cold JVM on a busy core is slow. A dead path is found sooner, by TCP. */
+  /** A handshake takes milliseconds, and a crowd of clients would hold the loop up with theirs. */
+  private static final Executor HANDSHAKES =
+      Executors.newSingleThreadExecutor(Daemons.named("handshakes"));
+
   private static final long HANDSHAKE_TIMEOUT_MS = 10_000;
 
   /** Shorter messages are copied together, so that they share a system call and a TLS record. */
@@ -51,7 +57,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Handshake
     if (tls == null) {
       channel.config().setRecvByteBufAllocator(reader.inPlace());
     } else {
-      SslHandler handler = tls.newHandler(channel.alloc());
+      SslHandler handler = tls.newHandler(channel.alloc(), HANDSHAKES);
       handler.setCloseNotifyFlushTimeoutMillis(100);
       channel.pipeline().addLast(handler);
     }

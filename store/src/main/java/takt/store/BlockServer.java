@@ -1,6 +1,8 @@
 package takt.store;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -60,6 +62,11 @@ public final class BlockServer {
   private final Pace pace;
   private final Repair repair;
   private final Intake intake;
+  private final FetchQueue readers;
+
+  /** What a crowd of readers has just fetched, since they all want the same. */
+  private final EarlyBlocks recent;
+
   private final Map<Route, List<Receipt>> receipts = new LinkedHashMap<>();
   private final Set<Map.Entry<Route, Long>> fetching = new HashSet<>();
   private long fetchingBytes;
@@ -77,9 +84,11 @@ public final class BlockServer {
     pace = new Pace(loop);
     repair = new Repair(world, post, workerId, storage, ledger, pace);
     intake = new Intake(loop, workerId, storage, pace);
+    readers = new FetchQueue(loop, post, pace, this::serve);
+    recent = new EarlyBlocks(loop);
     on(Put.class, this::put);
     on(Ask.class, this::ask);
-    on(Fetch.class, (from, fetch) -> fetch(from, fetch, new HashSet<>()));
+    on(Fetch.class, this::fetch);
     on(Seek.class, this::seek);
     on(Offer.class, this::offer);
     on(Copies.class, (from, copies) -> intake.take(copies));
@@ -173,7 +182,27 @@ public final class BlockServer {
     }
   }
 
-  private void fetch(Route from, Fetch fetch, Set<Run.Place> tried) {
+  /** Workers fetch for a job: to rebuild its state, or to publish its rows. */
+  private void fetch(Route from, Fetch fetch) {
+    if (fetch.ref().id().kind() == BlockId.Kind.OUTPUT
+        && !ledger.placement().isWorker(from.address())) {
+      readers.add(from, fetch);
+    } else {
+      serve(from, fetch, () -> {});
+    }
+  }
+
+  private void serve(Route from, Fetch fetch, Runnable done) {
+    byte[] bytes = recent.find(fetch.ref());
+    if (bytes == null) {
+      read(from, fetch, new HashSet<>(), done);
+    } else {
+      post.send(from, new Fetched(fetch.ticket(), null, Unpooled.wrappedBuffer(bytes)));
+      done.run();
+    }
+  }
+
+  private void read(Route from, Fetch fetch, Set<Run.Place> tried, Runnable done) {
     Run.Place place =
         storage.catalog.servable(fetch.ref()).stream()
             .filter(p -> !tried.contains(p))
@@ -181,10 +210,12 @@ public final class BlockServer {
             .orElse(null);
     if (place == null) {
       post.send(from, new NotHere(fetch.ticket()));
+      done.run();
       return;
     }
     Map.Entry<Route, Long> request = Map.entry(from, fetch.ticket());
     if (fetchingBytes >= READ_QUEUE_BYTES || !fetching.add(request)) {
+      done.run();
       return;
     }
     long costBytes = READ_OVERHEAD_BYTES + (long) fetch.ref().sizeBytes();
@@ -198,12 +229,16 @@ public final class BlockServer {
           ByteBuf bytes = results.get(0);
           if (bytes == null) {
             tried.add(place);
-            fetch(from, fetch, tried);
+            read(from, fetch, tried, done);
           } else {
             BlockRef served = place.ref();
+            if (readers.isCrowded()) {
+              recent.add(served, ByteBufUtil.getBytes(bytes));
+            }
             post.send(
                 from,
                 new Fetched(fetch.ticket(), served.equals(fetch.ref()) ? null : served, bytes));
+            done.run();
           }
         });
   }

@@ -25,6 +25,7 @@ import takt.store.Messages.Fetch;
 import takt.store.Messages.Fetched;
 import takt.store.Messages.Here;
 import takt.store.Messages.NotHere;
+import takt.store.Messages.Queued;
 import takt.store.Messages.Seek;
 
 /**
@@ -43,6 +44,7 @@ final class Downloads {
   private static final long HEDGE_MS = 30;
 
   private static final long BUSY_PATIENCE_MS = 1000;
+  private static final long QUEUED_PATIENCE_MS = 30_000;
   private static final long ASSUMED_BYTES_PER_MS = 100_000;
   private static final int ASSUMED_OVERHEAD_BYTES = 8 << 10;
 
@@ -59,6 +61,9 @@ final class Downloads {
 
   /** When each address last delivered a block. */
   private final Map<String, Long> deliveredAtMs = new HashMap<>();
+
+  /** Until when each address that has many readers is known to work through its queue. */
+  private final Map<String, Long> queuedUntilMs = new HashMap<>();
 
   /** The gets that search, in the order in which they began to. */
   private final Set<Download> searching = new LinkedHashSet<>();
@@ -78,6 +83,9 @@ final class Downloads {
     post.on(Fetched.class, (from, m) -> with(m.ticket(), d -> d.fetched(from, m)));
     post.on(Remaking.Progress.class, (from, m) -> with(m.ticket(), d -> d.remaking = m.sentence()));
     post.on(NotHere.class, (from, m) -> with(m.ticket(), d -> d.notHere(from)));
+    post.on(
+        Queued.class,
+        (from, m) -> queuedUntilMs.put(from.address(), loop.millis() + Queued.GOOD_FOR_MS));
     post.on(Here.class, (from, m) -> with(m.ticket(), d -> d.here(from)));
   }
 
@@ -110,6 +118,7 @@ final class Downloads {
     placement = next;
     silent.clear();
     deliveredAtMs.clear();
+    queuedUntilMs.values().removeIf(untilMs -> untilMs <= loop.millis());
     for (Download download : List.copyOf(byTicket.values())) {
       download.rosterChanged();
     }
@@ -189,6 +198,10 @@ final class Downloads {
     private long soonestRoundMs;
     private boolean askedEveryone;
     private boolean isMissing;
+
+    /** Whether a holder has answered. Until then it may be this node that is slow or cut off. */
+    private boolean isDenied;
+
     private String remaking = "";
 
     Download(BlockRef ref, Consumer<ByteBuf> found) {
@@ -257,6 +270,7 @@ final class Downloads {
     }
 
     void notHere(Route from) {
+      isDenied = true;
       claims.remove(from.address());
       if (from.equals(awaited)) {
         advance();
@@ -308,14 +322,22 @@ final class Downloads {
           && loop.millis() - askedAtMs < BUSY_PATIENCE_MS;
     }
 
+    /** How long the holder's word that it has a queue is still good. */
+    private long queuedForMs() {
+      Long untilMs = awaited == null ? null : queuedUntilMs.get(awaited.address());
+      return untilMs == null || loop.millis() - askedAtMs > QUEUED_PATIENCE_MS
+          ? 0
+          : untilMs - loop.millis();
+    }
+
     private void advanceIn(long delayMs) {
       timer.cancel();
       timer =
           loop.schedule(
               delayMs,
               () -> {
-                if (awaitsBusyHolder()) {
-                  advanceIn(HEDGE_MS);
+                if (queuedForMs() > 0 || awaitsBusyHolder()) {
+                  advanceIn(Math.max(HEDGE_MS, queuedForMs()));
                   return;
                 }
                 if (awaited != null && !awaited.address().equals(post.address())) {
@@ -329,7 +351,7 @@ final class Downloads {
       leaveWindow();
       isMissing = askedEveryone && claims.isEmpty();
       claims.clear();
-      int remaker = isMissing ? placement.remaker(ref.id().job()) : -1;
+      int remaker = isMissing && isDenied ? placement.remaker(ref.id().job()) : -1;
       if (remaker >= 0 && ref.id().kind() == BlockId.Kind.OUTPUT) {
         post.send(routes.to(remaker, rounds), new Remaking.Lost(ticket, ref.id()));
       }

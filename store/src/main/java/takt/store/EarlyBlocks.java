@@ -6,7 +6,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import takt.base.Loop;
 
-/** Keeps pushed blocks for a moment, for any reader here that a manifest may send for them. */
+/** Keeps blocks in memory for a moment, for the readers that are about to ask for them. */
 final class EarlyBlocks {
   private static final long KEEP_MS = 1000;
   private static final long MAX_BYTES = 32 << 20;

@@ -77,6 +77,12 @@ final class Messages {
   @Message(tag = 40)
   record Here(long ticket) {}
 
+  /** Tells a reader that its fetches wait their turn, so that it asks nobody else for a while. */
+  @Message(tag = 151)
+  record Queued() {
+    static final long GOOD_FOR_MS = 500;
+  }
+
   /**
    * Tells a holder of blocks that it should have.
    *

@@ -22,8 +22,12 @@ final class Pace {
     giveWayUntilMs = loop.millis() + GIVE_WAY_MS;
   }
 
+  boolean givesWay() {
+    return loop.millis() < giveWayUntilMs;
+  }
+
   /** The time that these bytes are due to take. */
   long msFor(long sizeBytes) {
-    return sizeBytes / (loop.millis() < giveWayUntilMs ? GIVING_WAY_BYTES_PER_MS : BYTES_PER_MS);
+    return sizeBytes / (givesWay() ? GIVING_WAY_BYTES_PER_MS : BYTES_PER_MS);
   }
 }

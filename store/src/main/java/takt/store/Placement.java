@@ -1,11 +1,12 @@
 package takt.store;
 
-import java.util.List;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import takt.base.Grid;
 import takt.base.Roster;
 import takt.base.Roster.Standing;
@@ -23,10 +24,11 @@ final class Placement {
   private final int[] up;
   private final int[] leaving;
   private final int[] answering;
+  private final Set<String> addresses;
   private final int[] hostOf;
 
-/** By seat, itself, or for a spare the worker of its machine that holds its shelves. */
-private final int[] standIn;
+  /** By seat, itself, or for a spare the worker of its machine that holds its shelves. */
+  private final int[] standIn;
 
   private final int hostsUp;
   private final int quorum;
@@ -41,6 +43,7 @@ private final int[] standIn;
     up = Arrays.stream(roster.seats(s -> s == Standing.UP)).filter(this::isUp).toArray();
     leaving = roster.seats(s -> s == Standing.LEAVING);
     answering = roster.seats(Standing::answers);
+    addresses = roster.members().stream().map(Roster.Member::address).collect(Collectors.toSet());
     Map<String, Integer> hosts = new HashMap<>();
     hostOf = new int[roster.members().size()];
     for (int seat = 0; seat < hostOf.length; seat++) {
@@ -48,7 +51,7 @@ private final int[] standIn;
       hostOf[seat] = hosts.computeIfAbsent(roster.member(seat).host(), unused -> next);
     }
     standIn = standIns();
-triples = new Triples(grid, hostOf);
+    triples = new Triples(grid, hostOf);
     hostsUp = hosts(up);
     int seated = roster.seats(s -> s != Standing.GONE).length;
     quorum = Math.max(1, Math.min(2, Math.min(roster.copies(), seated)));
@@ -56,7 +59,9 @@ triples = new Triples(grid, hostOf);
 
   private int[] standIns() {
     Map<String, List<Integer>> placed =
-        Arrays.stream(roster.placed()).boxed().collect(Collectors.groupingBy(seat -> roster.member(seat).machine()));
+        Arrays.stream(roster.placed())
+            .boxed()
+            .collect(Collectors.groupingBy(seat -> roster.member(seat).machine()));
     int[] all = IntStream.range(0, hostOf.length).toArray();
     for (int spare : roster.spares().stream().toArray()) {
       List<Integer> mates = placed.getOrDefault(roster.member(spare).machine(), List.of(spare));
@@ -90,6 +95,10 @@ triples = new Triples(grid, hostOf);
     return seat < hostOf.length
         && roster.member(seat).standing().answers()
         && roster.member(seat).with(known.standing()).equals(known);
+  }
+
+  boolean isWorker(String address) {
+    return addresses.contains(address);
   }
 
   int[] answering() {
@@ -156,7 +165,10 @@ triples = new Triples(grid, hostOf);
   /** A seat's own shelves take its triples in turn, and key groups at random. */
   private int[] triple(int shelf, int home) {
     if (shelf < 0) {
-      return Arrays.stream(Shelves.spelled(shelf)).filter(seat -> seat < hostOf.length).map(seat -> standIn[seat]).toArray();
+      return Arrays.stream(Shelves.spelled(shelf))
+          .filter(seat -> seat < hostOf.length)
+          .map(seat -> standIn[seat])
+          .toArray();
     } else if (!isSeated(home)) {
       return new int[0];
     }

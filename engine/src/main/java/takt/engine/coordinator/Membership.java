@@ -323,7 +323,9 @@ final class Membership {
 
   private void store() {
     boolean jobsRun = term.jobs().stream().anyMatch(job -> job.record().state().isActive());
-    BitSet spares = new Crowding(roster, wanted, member -> sightings.machineOf(member).cores(), jobsRun).spares();
+    BitSet spares =
+        new Crowding(roster, wanted, member -> sightings.machineOf(member).cores(), jobsRun)
+            .spares();
     Roster next = new Roster(roster.version() + 1, roster.copies(), List.copyOf(wanted), spares);
     byte[] bytes = Paths.ROSTER_FORMAT.encode(next);
     Metastore.Change change =

@@ -1,6 +1,5 @@
 package takt.engine.coordinator;
 
-import takt.engine.plan.Machine;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -9,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import takt.base.Roster;
 import takt.engine.meta.Scope;
 import takt.engine.plan.Heartbeat;
+import takt.engine.plan.Machine;
 
 /** The latest heartbeat of each worker. */
 final class Sightings {

@@ -13,7 +13,6 @@ import takt.base.Roster;
 import takt.engine.job.JobRecord;
 import takt.engine.job.Settings;
 import takt.engine.plan.Heartbeat;
-import takt.engine.plan.Machine;
 
 /**
  * Chooses the workers that compute a job. Every hop of a batch waits for each of them, and each
@@ -38,12 +37,12 @@ final class Spread {
   private static final double MOSTLY_WORKING = 0.8;
 
   /** Lanes that are this busy get the spares' cores too, and keep them until they are light. */
-private static final double SHORT_OF_CORES = 0.6;
+  private static final double SHORT_OF_CORES = 0.6;
 
-/** Until then busy lanes may only be cold. */
-private static final long COMPILED_MS = 10_000;
+  /** Until then busy lanes may only be cold. */
+  private static final long COMPILED_MS = 10_000;
 
-private static final long FIRST_WIDENING_MS = 1000;
+  private static final long FIRST_WIDENING_MS = 1000;
 
   /** The part of a heap that state may take before all workers are needed, and to do with fewer. */
   private static final double HEAP_TIGHT = 0.3;
@@ -57,7 +56,7 @@ private static final long FIRST_WIDENING_MS = 1000;
   private boolean measured;
   private boolean heavy;
   private boolean needsMemory;
-private boolean needsCores;
+  private boolean needsCores;
   private int iteratingWorkers = ALL;
   private long wideningMs = FIRST_WIDENING_MS;
 
@@ -97,7 +96,8 @@ private boolean needsCores;
         || needsMemory) {
       return workers;
     }
-    BitSet loaders = first(ALL, withOwnCores(inOrder(withoutSpares(workers), loaded, 0), loaded, 1));
+    BitSet loaders =
+        first(ALL, withOwnCores(inOrder(withoutSpares(workers), loaded, 0), loaded, 1));
     loaders.or(loaded);
     return loaders;
   }
@@ -142,8 +142,8 @@ private boolean needsCores;
     double lanesEach =
         holders.stream().map(seat -> roster.member(seat).lanes()).average().orElse(1);
     measured = true;
-double busy = busyLanes / (workers * lanesEach);
-needsCores = needsCores ? busy > LIGHT : busy > SHORT_OF_CORES && calmMs >= COMPILED_MS;
+    double busy = busyLanes / (workers * lanesEach);
+    needsCores = needsCores ? busy > LIGHT : busy > SHORT_OF_CORES && calmMs >= COMPILED_MS;
     heavy = busyLanes / (fairShare() * lanesEach) > (heavy ? LIGHT : HEAVY);
     if (job.get().traits().iterates()) {
       reviewIterations(workers, busy, calmMs);
@@ -231,7 +231,8 @@ needsCores = needsCores ? busy > LIGHT : busy > SHORT_OF_CORES && calmMs >= COMP
     BitSet kept = new BitSet();
     for (int seat : seats) {
       Roster.Member member = roster.member(seat);
-      int lanesBefore = taken.merge(member.machine(), member.lanes(), Integer::sum) - member.lanes();
+      int lanesBefore =
+          taken.merge(member.machine(), member.lanes(), Integer::sum) - member.lanes();
       int all = cores.getOrDefault(member.machine(), new BitSet()).cardinality();
       kept.set(seat, all == 0 || lanesBefore * sharers < all);
     }
@@ -243,7 +244,10 @@ needsCores = needsCores ? busy > LIGHT : busy > SHORT_OF_CORES && calmMs >= COMP
     JobRecord record = job.get();
     BitSet placed = (BitSet) seats.clone();
     placed.andNot(term.roster().spares());
-    boolean wantsAllCores = needsCores || !record.traits().onSchedule() || record.spec().settings().twin() == Settings.Twin.ON;
+    boolean wantsAllCores =
+        needsCores
+            || !record.traits().onSchedule()
+            || record.spec().settings().twin() == Settings.Twin.ON;
     return wantsAllCores || placed.isEmpty() ? seats : placed;
   }
 
@@ -253,11 +257,14 @@ needsCores = needsCores ? busy > LIGHT : busy > SHORT_OF_CORES && calmMs >= COMP
    */
   private int[] inOrder(BitSet seats, BitSet holders, int count) {
     Roster roster = term.roster();
-Grid grid = Grid.of(roster);
+    Grid grid = Grid.of(roster);
     List<Integer> placed =
         seats.stream()
             .boxed()
-            .sorted(Comparator.comparing(roster::isSpare).thenComparingInt(grid::row).thenComparingInt(grid::column))
+            .sorted(
+                Comparator.comparing(roster::isSpare)
+                    .thenComparingInt(grid::row)
+                    .thenComparingInt(grid::column))
             .toList();
     long submittedAtMs = job.get().traits().submittedAtMs();
     long earlier =

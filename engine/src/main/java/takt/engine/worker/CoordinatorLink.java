@@ -104,10 +104,10 @@ final class CoordinatorLink {
   }
 
   Roster.Member self() {
-return self;
-}
+    return self;
+  }
 
-long incarnation() {
+  long incarnation() {
     return self.incarnation();
   }
 

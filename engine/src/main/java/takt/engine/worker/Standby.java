@@ -1,23 +1,20 @@
 package takt.engine.worker;
 
-import java.util.stream.IntStream;
-import takt.base.Roster;
 import takt.engine.meta.Scope;
 import takt.engine.plan.Control;
 import takt.engine.plan.Heartbeat;
-import takt.engine.plan.Machine;
 
 /** Whether a worker should leave its machine's cores to the other workers there. */
 final class Standby {
   private final Scope scope;
   private final CoordinatorLink link;
-  
+
   private long orderedUntilMs = Long.MIN_VALUE;
 
   Standby(Scope scope, CoordinatorLink link) {
     this.scope = scope;
     this.link = link;
-    
+
     link.on(Control.StandBy.class, Control.StandBy::epoch, order -> ordered());
   }
 

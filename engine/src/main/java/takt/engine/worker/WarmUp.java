@@ -1,12 +1,12 @@
 package takt.engine.worker;
 
-import java.util.stream.Collectors;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -170,14 +170,15 @@ final class WarmUp {
 
   /** A rehearsal would also take cores from other workers of this machine. */
   private boolean isDispensable() {
-String own = node.coordinators().self().machine();
+    String own = node.coordinators().self().machine();
     return members().count() >= MANY_WORKERS
         && members().filter(member -> member.machine().equals(own)).count() == 1;
   }
 
   private Stream<Roster.Member> members() {
     Roster roster = node.coordinators().roster();
-return IntStream.of(roster.placed()).mapToObj(roster::member)
+    return IntStream.of(roster.placed())
+        .mapToObj(roster::member)
         .filter(member -> member.standing().answers());
   }
 
@@ -231,7 +232,8 @@ return IntStream.of(roster.placed()).mapToObj(roster::member)
 
   /** Every other batch is of one partition alone, since most lanes get few records. */
   private void runBatch(Samples.Batch sample, long batch) throws IOException {
-    Map<Integer, Position> from = sample.from().stream().collect(Collectors.toMap(Position::partition, start -> start));
+    Map<Integer, Position> from =
+        sample.from().stream().collect(Collectors.toMap(Position::partition, start -> start));
     List<Position> to = batch % 2 == 0 ? sample.to() : sample.to().stream().limit(1).toList();
     if (reader == null) {
       reader = code.source().open(sample.to(), context);

@@ -1,15 +1,15 @@
 package takt.sim.scenario;
 
-import takt.base.Grid;
-import takt.base.Roster;
-import java.util.Map;
-import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import takt.base.Grid;
+import takt.base.Roster;
 import takt.engine.job.Settings;
 import takt.engine.plan.Heartbeat;
 import takt.engine.plan.Machine;
@@ -41,7 +41,7 @@ class SpreadTest {
   void aCrowdedMachineComputesOnHalfOfItsCoresButFourWorkersDo() {
     Trial trial = crowded(Long.MAX_VALUE);
     assertThat(computing(paced(trial, Settings.DEFAULT, 20).until(10))).hasSize(4);
-Settings all = Settings.DEFAULT.withSpread(Settings.ALL_WORKERS);
+    Settings all = Settings.DEFAULT.withSpread(Settings.ALL_WORKERS);
     assertThat(computing(paced(trial, all, 20).until(10))).hasSize(15);
   }
 
@@ -54,7 +54,7 @@ Settings all = Settings.DEFAULT.withSpread(Settings.ALL_WORKERS);
         .filteredOn(beat -> !beat.jobs().isEmpty())
         .hasSize(4);
 
-trial.cluster().workers().stream()
+    trial.cluster().workers().stream()
         .filter(worker -> first.contains(worker.id()))
         .forEach(worker -> worker.machine().kill());
     run.until(190);
@@ -64,7 +64,12 @@ trial.cluster().workers().stream()
 
   @Test
   void sparesHoldNoBlocksAndOneTakesALostWorkersPlaceInTheGrid() {
-    Trial trial = new Trial(new Simulation(1), Shape.of(60).onHostsOf(2).on(new Machine(BitSet.valueOf(new long[] {1}), Long.MAX_VALUE)));
+    Trial trial =
+        new Trial(
+            new Simulation(1),
+            Shape.of(60)
+                .onHostsOf(2)
+                .on(new Machine(BitSet.valueOf(new long[] {1}), Long.MAX_VALUE)));
     Run run = paced(trial, Runs.ONE_ATTEMPT, 80).until(20);
     Roster before = Runs.insight(trial).roster();
     assertThat(computing(run)).hasSize(30);
@@ -85,7 +90,12 @@ trial.cluster().workers().stream()
 
   private static Map<String, List<Integer>> hostsInGrid(Roster roster) {
     Grid grid = Grid.of(roster);
-    return IntStream.of(roster.placed()).boxed().collect(Collectors.toMap(seat -> roster.member(seat).host(), seat -> List.of(grid.row(seat), grid.column(seat))));
+    return IntStream.of(roster.placed())
+        .boxed()
+        .collect(
+            Collectors.toMap(
+                seat -> roster.member(seat).host(),
+                seat -> List.of(grid.row(seat), grid.column(seat))));
   }
 
   @Test

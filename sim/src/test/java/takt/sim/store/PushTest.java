@@ -116,19 +116,48 @@ class PushTest {
 
   @Test
   void ofAHundredFollowersTheFirstArePushedToAndTheOthersFetch() {
-    List<Node> many = new ArrayList<>();
-    for (int i = 0; i < 100; i++) {
-      Node node = new Node(cluster.sim.addMachine("f" + i), "elsewhere", false);
-      node.start();
-      node.run(() -> node.use(cluster.roster));
-      follow(node);
-      many.add(node);
-    }
+    List<Node> many = aHundredClients();
+    many.forEach(this::follow);
     Written put = write(Kind.OUTPUT, 2000);
     assertThat(pushed).hasSize(32);
     List<Reading> readings = many.stream().map(node -> cluster.get(node, put.ref)).toList();
     cluster.await("all have the block", 100, () -> readings.stream().allMatch(Reading::isDone));
     cluster.requireNoLeaks();
+  }
+
+  @Test
+  void aCrowdWithABacklogAsksForEachBlockOnceAndAWorkerGoesAheadOfIt() {
+    List<BlockRef> backlog =
+        IntStream.range(0, 100).mapToObj(i -> write(Kind.OUTPUT, 2000).ref).toList();
+    BlockRef state = write(Kind.CHECKPOINT, 2000).ref;
+    List<Node> many = aHundredClients();
+    long[] blocksSent = {0};
+    cluster
+        .sim
+        .network()
+        .tap(
+            (from, to, bytes) ->
+                blocksSent[0] += to.startsWith("f") && bytes.length > 2000 ? 1 : 0);
+    List<Reading> readings =
+        many.stream().flatMap(node -> backlog.stream().map(ref -> cluster.get(node, ref))).toList();
+    cluster.sim.runFor(100);
+    Reading rebuilding = cluster.get(writer, state);
+    cluster.await("the worker has its block", 20, rebuilding::isDone);
+    assertThat(readings).anyMatch(reading -> !reading.isDone());
+    cluster.await("all have their blocks", 5000, () -> readings.stream().allMatch(Reading::isDone));
+    assertThat(blocksSent[0]).isEqualTo(readings.size());
+    cluster.requireNoLeaks();
+  }
+
+  private List<Node> aHundredClients() {
+    List<Node> many = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      Node node = new Node(cluster.sim.addMachine("f" + i), "elsewhere", false);
+      node.start();
+      node.run(() -> node.use(cluster.roster));
+      many.add(node);
+    }
+    return many;
   }
 
   @Test
