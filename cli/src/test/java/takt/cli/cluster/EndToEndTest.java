@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
+import java.io.File;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketException;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import takt.base.Protocol;
 import takt.cli.Main;
 import takt.cli.cluster.LocalCluster.Options;
 import takt.client.TaktClient;
@@ -72,6 +74,42 @@ class EndToEndTest {
       assertServesNoStranger(node);
     }
     assertThat(cluster.nodes()).allMatch(node -> cluster.pid(node.id()).isPresent());
+  }
+
+  /** The client, which is this process, stays on the earlier build throughout. */
+  @Test
+  void aJobRunsOnWhileTheNodesAreUpgradedToABuildWithOtherMessages(@TempDir Path later)
+      throws Exception {
+    LaterBuild.writeTo(later);
+    Options options = Options.workers(3).withCores(1).temporary();
+    LocalCluster cluster = LocalCluster.up(dir, options);
+    Profile profile = submit(15);
+    awaitBatch(cluster, 5);
+    String classPath = System.getProperty("java.class.path");
+    System.setProperty("java.class.path", later + File.pathSeparator + classPath);
+    try (TaktClient client = new TaktClient(cluster.access())) {
+      for (int index = 0; index < 3; index++) {
+        for (LocalNode node : cluster.nodes()) {
+          if (node.id().endsWith("-" + index)) {
+            cluster.kill(node.id());
+          }
+        }
+        LocalCluster.up(dir, options);
+        awaitBatch(cluster, Math.min(149, client.job("job").committedBatch() + 10));
+      }
+    } finally {
+      System.setProperty("java.class.path", classPath);
+    }
+
+    assertEqualsPlainLoop(profile);
+    for (LocalNode node : cluster.nodes()) {
+      assertThat(cluster.dir(node.id()).resolve("stderr.log"))
+          .content()
+          .contains(LaterBuild.GREETING, " to " + (Protocol.VERSION + 1));
+      assertThat(cluster.dir(node.id()).resolve("node.log"))
+          .content()
+          .doesNotContain("Dropped a message", "Refused ", "Stopping");
+    }
   }
 
   @Test
