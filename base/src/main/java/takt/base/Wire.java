@@ -164,8 +164,9 @@ public final class Wire<M extends Record> {
       for (int i = 0; i < known; i++) {
         values[i] = fields[i].reader().apply(in);
       }
-      if (form.open) {
-        readAdded(in, values);
+      int written = form.open ? known + WireField.length(in) : known;
+      if (Math.max(written, fields.length) > known) {
+        readAdded(in, written, values);
       }
       return constructor.newInstance(values);
     } catch (IndexOutOfBoundsException | ReflectiveOperationException e) {
@@ -175,8 +176,7 @@ public final class Wire<M extends Record> {
   }
 
   /** The writer may have had fewer components than this build has, or more. */
-  private void readAdded(ByteBuf in, @Nullable Object[] values) {
-    int written = known + WireField.length(in);
+  private void readAdded(ByteBuf in, int written, @Nullable Object[] values) {
     for (int i = known; i < written; i++) {
       ByteBuf bytes = in.readSlice(WireField.length(in));
       if (i < fields.length) {

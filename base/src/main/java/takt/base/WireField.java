@@ -157,8 +157,9 @@ record WireField(
           }
         },
         in -> {
-          List<Object> values = new ArrayList<>();
-          for (int left = length(in); left > 0; left--) {
+          int left = length(in);
+          List<Object> values = new ArrayList<>(Math.min(left, 64));
+          for (; left > 0; left--) {
             values.add(element.reader.apply(in));
           }
           return Collections.unmodifiableList(values);

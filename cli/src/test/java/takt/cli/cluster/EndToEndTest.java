@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
@@ -28,7 +29,6 @@ import takt.client.TaktClient;
 import takt.connectors.synthetic.Profile;
 import takt.connectors.synthetic.SyntheticLog;
 import takt.platform.Endpoint;
-import takt.reference.BatchResult;
 import takt.reference.FraudLoop;
 import takt.reference.Row;
 import takt.reference.TimedLog;
@@ -83,7 +83,7 @@ class EndToEndTest {
     LaterBuild.writeTo(later);
     Options options = Options.workers(3).withCores(1).temporary();
     LocalCluster cluster = LocalCluster.up(dir, options);
-    Profile profile = submit(15);
+    Profile profile = submit(200);
     awaitBatch(cluster, 5);
     String classPath = System.getProperty("java.class.path");
     System.setProperty("java.class.path", later + File.pathSeparator + classPath);
@@ -95,13 +95,16 @@ class EndToEndTest {
           }
         }
         LocalCluster.up(dir, options);
-        awaitBatch(cluster, Math.min(149, client.job("job").committedBatch() + 10));
+        awaitBatch(cluster, client.job("job").committedBatch() + 5);
       }
     } finally {
       System.setProperty("java.class.path", classPath);
     }
 
-    assertEqualsPlainLoop(profile);
+    List<String> committed = committedBatches();
+    assertThat(plainLoop(profile, row -> {}))
+        .hasSizeGreaterThan(committed.size())
+        .startsWith(committed.toArray(String[]::new));
     for (LocalNode node : cluster.nodes()) {
       assertThat(cluster.dir(node.id()).resolve("stderr.log"))
           .content()
@@ -133,12 +136,10 @@ class EndToEndTest {
   }
 
   private void assertEqualsPlainLoop(Profile profile) {
-    SyntheticLog log = new SyntheticLog(profile);
     List<String> rows = new ArrayList<>(List.of("batch,partition,offset,txn_id,score,decision"));
-    List<BatchResult> batches =
-        FraudLoop.run(
-            new TimedLog(log.partitions(), log.batches(100), 100, log::firstOffsetAt, log::read),
-            Weights.DEFAULT,
+    List<String> batches =
+        plainLoop(
+            profile,
             row -> {
               if (row instanceof Row.Decision d) {
                 rows.add(
@@ -154,12 +155,26 @@ class EndToEndTest {
             });
     assertThat(takt("read", "--name", "job", "--output", "decisions", "--follow").stream().sorted())
         .isEqualTo(rows.stream().sorted().toList());
-    assertThat(takt("read", "--name", "job", "--batches").stream().skip(1))
+    assertThat(committedBatches()).isEqualTo(batches);
+  }
+
+  /** Each batch's number, count and digest. */
+  private List<String> committedBatches() {
+    return takt("read", "--name", "job", "--batches").stream()
+        .skip(1)
         .map(line -> line.replaceFirst(",\\d+,\\d+$", ""))
-        .isEqualTo(
-            batches.stream()
-                .map(b -> "%d,%d,%016x".formatted(b.batch(), b.records(), b.digest()))
-                .toList());
+        .toList();
+  }
+
+  private static List<String> plainLoop(Profile profile, Consumer<Row> rows) {
+    SyntheticLog log = new SyntheticLog(profile);
+    return FraudLoop.run(
+            new TimedLog(log.partitions(), log.batches(100), 100, log::firstOffsetAt, log::read),
+            Weights.DEFAULT,
+            rows)
+        .stream()
+        .map(b -> "%d,%d,%016x".formatted(b.batch(), b.records(), b.digest()))
+        .toList();
   }
 
   /** On each of the node's ports: noise, a request for the jobs, and ZooKeeper's own commands. */
