@@ -80,8 +80,8 @@ public final class BlockServer {
     this.post = post;
     this.workerId = workerId;
     ledger = new Ledger(loop, workerId);
-    storage = new Storage(world, ledger);
     pace = new Pace(loop);
+    storage = new Storage(world, pace, ledger);
     repair = new Repair(world, post, workerId, storage, ledger, pace);
     intake = new Intake(loop, workerId, storage, pace);
     readers = new FetchQueue(loop, post, pace, this::serve);
@@ -119,6 +119,11 @@ public final class BlockServer {
   /** Lets blocks go. Floors are not stored, so they must be told again after a restart. */
   public void trim(Floors floors) {
     storage.trim(floors);
+  }
+
+  /** Lets the output go that another attempt made of these batches. */
+  public void heard(long job, Winners winners) {
+    storage.losers.merge(job, winners);
   }
 
   /** The jobs of which it has blocks, in rising order. */

@@ -17,7 +17,7 @@ final class Messages {
 
   /** What a server has of a block. */
   enum Status {
-    /** It is fsynced here. */
+    /** It is fsynced here, or a twin's block was committed in its place. */
     STORED,
     /** It is on its way to the disk. */
     WRITING,

@@ -105,13 +105,9 @@ final class Placement {
     return answering;
   }
 
-  /** The seat that makes a job's lost output again, or -1. Lanes are the only sign of memory. */
+  /** The seat that leads the making of a job's lost output, or -1. */
   int remaker(long job) {
-    int[] candidates = up.length > 0 ? up : answering;
-    int most = Arrays.stream(candidates).map(s -> roster.member(s).lanes()).max().orElse(0);
-    int[] largest =
-        Arrays.stream(candidates).filter(s -> roster.member(s).lanes() == most).toArray();
-    return best(Long.hashCode(job), largest, new int[0], 0, false);
+    return best(Long.hashCode(job), up.length > 0 ? up : answering, new int[0], 0, false);
   }
 
   int[] holders(int shelf) {

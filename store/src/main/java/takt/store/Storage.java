@@ -49,6 +49,8 @@ final class Storage implements Appender.Owner {
 
   final Catalog catalog = new Catalog();
   final Wanted wanted = new Wanted();
+  final Losers losers = new Losers();
+  private final Compaction compaction;
   private final Loop loop;
   private final SegmentFiles files;
   private final Listener listener;
@@ -62,9 +64,10 @@ final class Storage implements Appender.Owner {
   private Space space = Space.NONE;
   private boolean isMeasuring;
 
-  Storage(World world, Listener listener) {
+  Storage(World world, Pace pace, Listener listener) {
     this.listener = listener;
     loop = world.loop();
+    compaction = new Compaction(loop, this, pace);
     files = new SegmentFiles(world.disk(), world.allocator());
     output = new Appender(world, files, this, "blocks-output", OUTPUT_PIECE_BYTES);
     bulk = new Appender(world, files, this, "blocks-bulk", BULK_PIECE_BYTES);
@@ -92,6 +95,7 @@ final class Storage implements Appender.Owner {
   void tick() {
     output.advance();
     bulk.advance();
+    compaction.tick();
     measure();
   }
 
@@ -127,7 +131,8 @@ final class Storage implements Appender.Owner {
     if (!wanted.wants(ref.id())) {
       return Status.TRIMMED;
     }
-    if (catalog.has(ref)) {
+    // The twin that has lost a batch still waits to hear that its block is stored.
+    if (catalog.has(ref) || losers.has(ref.id())) {
       return Status.STORED;
     }
     if (writing.containsKey(ref)) {
@@ -153,6 +158,17 @@ final class Storage implements Appender.Owner {
     }
   }
 
+  /** Stores a second copy of a block that has just been read here. The bytes are only lent. */
+  void writeAgain(Block block, Consumer<Status> outcome) {
+    if (!bulk.accepts() || writing.containsKey(block.ref())) {
+      outcome.accept(Status.REFUSED);
+      return;
+    }
+    writing.put(block.ref(), new ArrayList<>(List.of(outcome)));
+    block.bytes().retain();
+    bulk.add(block);
+  }
+
   /**
    * Reads and checks copies that are in the catalog. The callback gets null for each that is
    * damaged. The others are only lent to it.
@@ -173,6 +189,9 @@ final class Storage implements Appender.Owner {
   }
 
   void trim(Floors floors) {
+    if (floors.deleted()) {
+      losers.forget(floors.job());
+    }
     if (wanted.merge(floors)) {
       for (BlockId.Kind kind : BlockId.Kind.values()) {
         removeUnwanted(catalog.runs(new Series(floors.job(), kind)));
@@ -210,6 +229,7 @@ final class Storage implements Appender.Owner {
     if (!index.isEmpty()) {
       chores.execute(() -> files.writeIndex(segment.name, index));
     }
+    compaction.ended(segment);
     maybeDelete(segment);
   }
 

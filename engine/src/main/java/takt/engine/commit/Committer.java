@@ -81,6 +81,7 @@ public final class Committer {
   private final RootBlocks blocks;
   private final LogReader reader;
   private final Hedge hedge;
+  private final RecentWinners winners = new RecentWinners();
   private final CheckpointPolicy policy;
   private final OwnerNotes owners;
   private final Punctuality punctuality;
@@ -372,8 +373,10 @@ public final class Committer {
     if (log.role() != Role.ALONE) {
       hasTwin = true;
       logged.forEach(manifest -> hedge.seen(manifest, clock.millis()));
+      logged.forEach(winners::committed);
     } else if (hasTwin) {
       hasTwin = false;
+      winners.clear();
       policy.isAloneNow(log.head().checkpoint(), clock.millis());
       reportAt = log.head().committed() + 3;
     }
@@ -473,6 +476,10 @@ public final class Committer {
             order,
             checkpointed,
             head.floors(job.id(), start.spent()),
-            new Progress.Twin(head.committed(), log.leads() ? 0 : hedge.waitMs(), sealer != null)));
+            new Progress.Twin(
+                head.committed(),
+                log.leads() ? 0 : hedge.waitMs(),
+                sealer != null,
+                winners.latest())));
   }
 }

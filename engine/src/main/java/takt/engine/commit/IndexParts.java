@@ -26,7 +26,7 @@ public record IndexParts(List<byte[]> encoded, long sizeBytes) {
         all.stream().mapToLong(IndexParts::sizeBytes).sum());
   }
 
-  Checkpoint.Index whole() {
+  public Checkpoint.Index whole() {
     return new Checkpoint.Index(
         encoded.stream()
             .flatMap(part -> MessageCodec.decode(Checkpoint.Index.class, part).chunks().stream())

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import takt.base.Message;
 import takt.engine.plan.CheckpointOrder;
 import takt.store.Floors;
+import takt.store.Winners;
 
 /**
  * The committer's news. Each says everything, so only the newest matters.
@@ -40,8 +41,9 @@ public record Progress(
    * @param committed the last batch that either has committed
    * @param storeAfterMs how long after a batch's close its rows are stored; 0 for at once
    * @param isFirst whether this attempt's workers do the work that only one twin should
+   * @param winners of the latest batches
    */
-  public record Twin(long committed, long storeAfterMs, boolean isFirst) {}
+  public record Twin(long committed, long storeAfterMs, boolean isFirst, List<Winners> winners) {}
 
   /** Empty batches that need not be run. Every worker has begun the batch before them. */
   public record Leap(long after, long through) {}

@@ -14,11 +14,11 @@ import takt.store.Shelves;
  * Stores the committer's own blocks. They replace something that has all its copies, so they count
  * only once they have theirs. Lost state and output are made again from them, so they get more.
  */
-record RootBlocks(Scope scope, Puts puts, JobRecord job, int seat) {
+public record RootBlocks(Scope scope, Puts puts, JobRecord job, int seat) {
   /**
    * @param encoder runs beside the loop, since on a large cluster it takes tens of milliseconds
    */
-  void put(
+  public void put(
       BlockId.Kind kind,
       long batch,
       int index,

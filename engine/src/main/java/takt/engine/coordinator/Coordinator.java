@@ -25,6 +25,7 @@ import takt.engine.plan.Heartbeat;
 import takt.engine.plan.Layout;
 import takt.engine.plan.Reasons;
 import takt.engine.plan.Start;
+import takt.engine.remake.RemakeMessages;
 import takt.store.BlockClient;
 import takt.store.Blocks;
 
@@ -87,6 +88,7 @@ public final class Coordinator {
         FileLoader.Opened.class,
         (from, m) ->
             office.fileOpeners().getOrDefault(m.reference(), new HashSet<>()).add(m.address()));
+    post.on(RemakeMessages.StateIs.class, (from, m) -> inTerm(now -> now.heard(m)));
     post.on(Control.Suspect.class, (from, m) -> inTerm(now -> now.suspect(m)));
     post.on(
         Control.StandstillsAsked.class,

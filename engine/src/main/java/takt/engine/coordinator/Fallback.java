@@ -1,6 +1,7 @@
 package takt.engine.coordinator;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,12 +12,15 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import takt.base.Fence;
+import takt.base.Roster;
 import takt.engine.job.JobRecord;
 import takt.engine.log.Checkpoint;
 import takt.engine.log.Head;
 import takt.engine.log.Page;
 import takt.engine.meta.Scope;
 import takt.engine.plan.Heartbeat;
+import takt.engine.remake.RemakeMessages;
 import takt.store.BlockId;
 import takt.store.BlockRef;
 import takt.store.Shelves;
@@ -25,6 +29,9 @@ import takt.store.Shelves;
  * Chooses the state that a job's lost key groups are rebuilt from: its checkpoint, or if a block of
  * that has no copy in reach, an older one or its start. The log's head is left as it is, and the
  * search for the block goes on, so a wrong verdict costs only time.
+ *
+ * <p>An attempt replays with one revision of the code, and gets all its lineage at its start. Where
+ * that fails, the workers are asked to make the lost checkpoint again, which has neither limit.
  */
 final class Fallback {
   private static final long REVIEW_MS = 250;
@@ -78,6 +85,15 @@ final class Fallback {
   private Scope searches;
   private @Nullable Choice choice;
   private boolean hasChosen;
+
+  /** Stands in for the head's checkpoint, though the head never names it. */
+  private @Nullable Checkpoint remade;
+
+  private int remakerSeat = -1;
+
+  /** Why the workers cannot make it; empty unless they have said so. */
+  private String refusal = "";
+
   private long damagedBaseBatch = Long.MIN_VALUE;
 
   Fallback(Term term, Scope scope, long job, Consumer<Wish> restart) {
@@ -93,7 +109,14 @@ final class Fallback {
   Checkpoint choose(JobRecord record, Head head) {
     hasChosen = true;
     List<Checkpoint> bases = head.bases(record.spec().descent() == null);
-    Optional<Checkpoint> usable = bases.stream().filter(base -> flawOf(base).isEmpty()).findFirst();
+    Optional<Checkpoint> usable =
+        bases.stream()
+            .filter(base -> flawOf(base).isEmpty())
+            .findFirst()
+            .or(
+                () ->
+                    Optional.ofNullable(remade)
+                        .filter(made -> made.batch() == head.checkpoint().batch()));
     Choice next = new Choice(head, bases, usable, scope.millis());
     choice = next;
     return next.base;
@@ -156,6 +179,8 @@ final class Fallback {
       missingSinceMs.clear();
       lost.clear();
       failures.clear();
+      remade = null;
+      refusal = "";
     }
   }
 
@@ -165,17 +190,22 @@ final class Fallback {
     if (now == null || lost.isEmpty()) {
       return Optional.empty();
     }
-    if (!now.isHopeless) {
+    if (!now.isHopeless || (!failures.isEmpty() && refusal.isEmpty())) {
       return Optional.of(
           new Cause(
               "its state to be made again from %s, since %s"
-                  .formatted(nameOf(now.base), flawOf(now.head.checkpoint()).orElse("")),
+                  .formatted(
+                      now.fallsBack() ? nameOf(now.base) : "its input",
+                      flawOf(now.head.checkpoint()).orElse("")),
               "That ends by itself, and sooner if workers that are down come back with their disks."));
     }
     List<String> flaws =
         new ArrayList<>(now.bases.stream().flatMap(b -> flawOf(b).stream()).distinct().toList());
     if (!now.bases.contains(Checkpoint.NONE)) {
       flaws.add("its lineage before batch " + now.head.firstKept() + " is not kept");
+    }
+    if (flaws.stream().noneMatch(flaw -> flaw.contains(refusal))) {
+      flaws.add("and beside the job, " + refusal);
     }
     return Optional.of(
         new Cause(
@@ -184,6 +214,9 @@ final class Fallback {
   }
 
   private Optional<String> flawOf(Checkpoint base) {
+    if (base.equals(remade)) {
+      return Optional.empty();
+    }
     return base.layers().stream()
         .flatMap(layer -> Stream.ofNullable(lost.get(layer.index().id().batch())))
         .findFirst()
@@ -249,17 +282,46 @@ final class Fallback {
     missingSinceMs.forEach(
         (id, sinceMs) -> {
           if (sinceMs <= nowMs - LOST_AFTER_MS) {
+            remade = remade != null && id.fence().equals(fenceOf(remade)) ? null : remade;
             lost.putIfAbsent(id.batch(), id);
           }
         });
     reviewLineage(now, missing, nowMs);
     Optional<String> flaw = flawOf(now.base);
-    if (now.isHopeless && !failures.isEmpty() && nowMs - now.madeAtMs >= RETRY_MS) {
+    if (now.isHopeless && !refusal.isEmpty() && nowMs - now.madeAtMs >= RETRY_MS) {
       failures.clear();
+      refusal = "";
       again("the input may be back");
+    } else if (now.isHopeless && !failures.isEmpty()) {
+      askForState(now.base);
     } else if (!now.isHopeless && flaw.isPresent()) {
       damagedBaseBatch = now.head.checkpoint().baseBatch();
       again(flaw.get());
+    }
+  }
+
+  private static Fence fenceOf(Checkpoint full) {
+    return full.layers().get(0).index().id().fence();
+  }
+
+  /** The same worker for as long as it is up, since another would begin anew. */
+  private void askForState(Checkpoint wanted) {
+    RemakeMessages.StateIs answer = term.takeStateAnswer(job);
+    if (answer != null && answer.batch() == wanted.batch()) {
+      refusal = answer.refusal().isEmpty() ? refusal : answer.refusal();
+      remade = answer.made();
+      if (remade != null) {
+        again(nameOf(wanted) + " has been made again");
+        return;
+      }
+    }
+    int[] up = term.roster().seats(standing -> standing == Roster.Standing.UP);
+    if (up.length > 0) {
+      remakerSeat =
+          Arrays.binarySearch(up, remakerSeat) >= 0
+              ? remakerSeat
+              : up[Math.floorMod(job, up.length)];
+      term.send(remakerSeat, new RemakeMessages.StateAsked(job, wanted.batch()));
     }
   }
 

@@ -17,6 +17,7 @@ import takt.base.Roster;
 import takt.engine.job.JobRecord;
 import takt.engine.plan.Control;
 import takt.engine.plan.Layout;
+import takt.engine.plan.Places;
 import takt.engine.plan.Start;
 import takt.store.Blocks;
 import takt.store.Shelves;

@@ -24,6 +24,7 @@ import takt.engine.meta.Paths;
 import takt.engine.meta.Scope;
 import takt.engine.plan.Control;
 import takt.engine.plan.Heartbeat;
+import takt.engine.remake.RemakeMessages.StateIs;
 import takt.store.Floors;
 
 /**
@@ -41,6 +42,10 @@ final class Term {
   private final Map<Long, String> reserved = new TreeMap<>();
 
   private final Set<CompletableFuture<?>> open = new LinkedHashSet<>();
+
+  /** By job, what a worker last answered about its lost state. */
+  private final Map<Long, StateIs> stateAnswers = new TreeMap<>();
+
   private @Nullable Membership membership;
   private @Nullable Room room;
 
@@ -148,6 +153,7 @@ final class Term {
 
   void remove(JobDriver job) {
     jobs.remove(job.record().id());
+    stateAnswers.remove(job.record().id());
     job.close();
   }
 
@@ -156,6 +162,14 @@ final class Term {
     if (job != null) {
       action.accept(job);
     }
+  }
+
+  void heard(StateIs answer) {
+    withJob(answer.job(), job -> stateAnswers.put(answer.job(), answer));
+  }
+
+  @Nullable StateIs takeStateAnswer(long job) {
+    return stateAnswers.remove(job);
   }
 
   void heard(Heartbeat heartbeat) {

@@ -2,49 +2,45 @@ package takt.engine.remake;
 
 import static java.util.Objects.requireNonNull;
 
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import takt.base.Strand;
-import takt.base.Wire;
-import takt.engine.job.Code;
-import takt.engine.job.JarBlocks;
+import takt.base.Roster;
+import takt.engine.commit.IndexParts;
+import takt.engine.commit.Puts;
+import takt.engine.commit.RootBlocks;
 import takt.engine.job.JobRecord;
-import takt.engine.job.LoadedJob;
 import takt.engine.log.Checkpoint;
 import takt.engine.log.Head;
 import takt.engine.log.LogReader;
 import takt.engine.log.Manifest;
-import takt.engine.log.Owners;
 import takt.engine.meta.Scope;
+import takt.engine.plan.Start;
+import takt.engine.remake.RemakeMessages.Answer;
+import takt.engine.remake.RemakeMessages.Outcome;
+import takt.engine.remake.RemakeMessages.Round;
+import takt.engine.remake.RemakeMessages.Save;
+import takt.engine.remake.RemakeMessages.Sum;
+import takt.engine.remake.RemakeMessages.Trouble;
 import takt.store.BlockId;
 import takt.store.BlockRef;
-import takt.store.Blocks;
-import takt.store.Shelves;
 
 /**
- * One replay of a job on one thread, from the nearest state before a batch whose output is lost. It
- * stores a substitute for every block from that batch on, once the batch's digests are confirmed.
- * Holders that have the original keep only that.
+ * Leads one replay of a job, from the nearest state that is whole. It reads the lineage, hands it
+ * to a {@link RemakeTeam} in rounds, and compares the digests that come back. The team then stores
+ * a substitute for every block of output from the first wanted batch on, or in the end a
+ * checkpoint. Holders that have the original of a block keep only that.
  */
 final class Remake {
-  static final String MORE_MEMORY =
-      "Add a worker with more cores and memory than the others, which then takes this on, or bring back workers that are down with their disks.";
-
   private static final Logger LOG = LoggerFactory.getLogger(Remake.class);
   private static final String DISKS_OR_SKIP =
       "Bring back workers that are down with their disks; or read on from a later batch, and submit anew a job that publishes.";
@@ -52,86 +48,122 @@ final class Remake {
   /** Blocks are lost in long rows, and a reader needs seconds to find that out again. */
   private static final int BATCHES_AHEAD = 600;
 
-  private static final long OPEN_BYTES = 8 << 20;
-  private static final int MOST_OPEN = 256;
-  private static final long CHECK_MS = 500;
-  private static final int CHECKS_UNTIL_LOST = 3;
-
-  /** A put is given up after this. It may never end, if retention has passed its batch. */
-  private static final long PUT_MS = 10_000;
+  private static final int ROUND_BATCHES = 64;
+  private static final long ROUND_RECORDS_A_WORKER = 16_000;
+  private static final int MOST_TEAMS = 4;
 
   /** Why a range of batches cannot be made, as a clause, and what would help, as a sentence. */
   record Failure(long firstBatch, long lastBatch, String why, String remedy) {}
 
-  private record Put(Blocks.Request request, int sizeBytes, long sinceMs) {}
-
   private final Bench bench;
+  private final RemakeParts parts;
   private final JobRecord job;
   private final Head head;
   private final long firstBatch;
 
-  /** Later batches have a nearer state to start from. */
-  private final long lastOwnBatch;
+  /** Whether it makes the state before {@link #firstBatch}, and no output. */
+  private final boolean makesState;
 
-  private final Scope scope;
-  private final Strand strand;
+  private final List<Checkpoint> allBases;
+
+  /** Those that are not known to be lost, the nearest first. */
   private final Deque<Checkpoint> bases;
-  private final Map<Integer, byte[]> jars = new ConcurrentHashMap<>();
-  private final Deque<Manifest> manifests = new ArrayDeque<>();
-  private final Map<BlockId, Put> open = new LinkedHashMap<>();
 
-  /** Lasts as long as the try from one base. */
+  private final Deque<Manifest> manifests = new ArrayDeque<>();
+  private final Set<BlockId> awaited = new HashSet<>();
+  private final Set<Integer> shunned = new HashSet<>();
+  private final Puts puts;
+
+  /** Lasts as long as one try. */
   private Scope trying;
 
-  /** Used on the strand alone. */
-  private @Nullable Rerun rerun;
-
-  private byte[] owners = {};
-  private long next = Long.MIN_VALUE;
-  private long throughBatch;
+  private @Nullable RemakeTeam team;
+  private int teamsLost;
+  private boolean knowsOwners;
   private boolean busy;
-  private @Nullable BlockId awaited;
-  private int checksMissing;
-  private @Nullable Failure failure;
+  private boolean isSaving;
 
-  Remake(Bench bench, JobRecord job, Head head, long firstBatch) {
+  /** The first batch that no round has had. */
+  private long next;
+
+  private List<Manifest> running = List.of();
+  private long confirmedThrough;
+  private long storingThrough;
+  private long storedThrough;
+  private long wantedThrough;
+
+  /** How many more batches that are not empty to make, past the last that is wanted. */
+  private long ahead;
+
+  private long madeBatches;
+
+  /** Ends the remake once the batches before it are stored. */
+  private @Nullable Trouble mismatch;
+
+  private @Nullable Failure failure;
+  private @Nullable Checkpoint state;
+
+  Remake(
+      Bench bench,
+      RemakeParts parts,
+      JobRecord job,
+      Head head,
+      long firstBatch,
+      boolean makesState) {
     this.bench = bench;
+    this.parts = parts;
     this.job = job;
     this.head = head;
     this.firstBatch = firstBatch;
-    scope = new Scope(bench.world());
-    trying = scope.child();
-    strand = bench.world().strand("remake-" + job.spec().name());
-    List<Checkpoint> all = head.bases(job.spec().descent() == null);
-    bases = new ArrayDeque<>(all.stream().filter(base -> base.batch() < firstBatch).toList());
-    lastOwnBatch =
-        all.stream()
-            .mapToLong(Checkpoint::batch)
-            .filter(b -> b >= firstBatch)
-            .min()
-            .orElse(head.committed());
-    want(firstBatch);
-    scope.every(CHECK_MS, this::check);
-    tryNextBase("no checkpoint before it is kept, nor the lineage from the job's start");
+    this.makesState = makesState;
+    puts = new Puts(bench.blocks());
+    trying = new Scope(bench.world());
+    allBases = head.bases(job.spec().descent() == null);
+    long before = makesState ? firstBatch - 1 : firstBatch;
+    bases = new ArrayDeque<>(allBases.stream().filter(base -> base.batch() < before).toList());
+    storedThrough = firstBatch - 1;
+    wantedThrough = makesState ? firstBatch - 1 : firstBatch;
+    ahead = makesState ? 0 : BATCHES_AHEAD;
+    begin("no checkpoint before it is kept, nor the lineage from the job's start");
   }
 
   JobRecord job() {
     return job;
   }
 
+  long firstBatch() {
+    return firstBatch;
+  }
+
+  boolean makesState() {
+    return makesState;
+  }
+
   @Nullable Failure failure() {
     return failure;
   }
 
-  /** Whether this is the run to wait for. Another might start from a nearer state. */
+  /** The checkpoint that was asked for, once it has all its copies. */
+  @Nullable Checkpoint state() {
+    return state;
+  }
+
+  /**
+   * Whether this is the run to wait for. A later checkpoint may be lost as well, so it is worth a
+   * new run only if it saves more batches than this one would have to repeat.
+   */
   boolean makes(long batch) {
-    return batch >= firstBatch && batch <= Math.max(lastOwnBatch, throughBatch);
+    long reached = Math.max(next, firstBatch);
+    long covered = reached - (bases.isEmpty() ? 0 : bases.element().batch());
+    return !makesState
+        && batch >= firstBatch
+        && batch <= head.committed()
+        && allBases.stream()
+            .noneMatch(b -> b.batch() < batch && b.batch() - reached > covered + BATCHES_AHEAD);
   }
 
   boolean hasMade(long batch) {
-    return batch >= firstBatch
-        && batch < next
-        && open.keySet().stream().allMatch(id -> id.batch() > batch);
+    return batch >= firstBatch && batch <= storedThrough;
   }
 
   /** Whether it has stored the batch that it was started for. */
@@ -139,217 +171,277 @@ final class Remake {
     return hasMade(firstBatch);
   }
 
+  /** The more has turned out to be lost, the further it goes on unasked. */
   void want(long batch) {
-    throughBatch = Math.max(throughBatch, Math.min(head.committed(), batch + BATCHES_AHEAD));
-    proceed();
+    if (batch > wantedThrough) {
+      wantedThrough = batch;
+      ahead = Math.max(BATCHES_AHEAD, madeBatches);
+      proceed();
+    }
   }
 
-  void fail(String why, String remedy) {
-    if (failure == null) {
-      long from = Math.max(firstBatch, next);
-      failure = new Failure(from, Math.max(from, lastOwnBatch), why, remedy);
-      trying.close();
-      strand.execute(this::closeRerun);
+  void heard(Answer answer) {
+    if (team != null) {
+      team.heard(answer);
     }
   }
 
   void close() {
-    scope.close();
-    open.values().forEach(put -> put.request().cancel());
-    strand.execute(this::closeRerun);
-    strand.close();
+    trying.close();
+    puts.cancelAfter(-1);
+    if (team != null) {
+      team.close();
+      team = null;
+    }
   }
 
-  private void tryNextBase(String otherwise) {
-    trying.close();
-    trying = scope.child();
-    awaited = null;
-    busy = true;
-    Checkpoint base = bases.poll();
+  /** Starts a try from the nearest base. */
+  private void begin(String otherwise) {
+    close();
+    trying = new Scope(bench.world());
+    Checkpoint base = bases.peek();
     if (base == null) {
-      fail(otherwise, DISKS_OR_SKIP);
+      fail(new Trouble(Trouble.Kind.DISKS, otherwise, 0));
       return;
     }
     LOG.info(
-        "Job {} makes batch {} again, starting at batch {}",
+        "Job {} makes {} again, starting at batch {}",
         job.spec().name(),
-        firstBatch,
+        makesState ? "its state after batch " + wantedThrough : "batch " + (storedThrough + 1),
         base.batch() + 1);
+    busy = true;
+    isSaving = false;
+    knowsOwners = false;
+    mismatch = null;
+    running = List.of();
     next = base.batch() + 1;
-    onStrand(
-        () -> {
-          closeRerun();
-          rerun = new Rerun(job, this::load, bench.clockMs());
-        },
-        () -> {
-          if (base.batch() < 0) {
-            rest();
-          } else {
-            read(
-                base.batch(),
-                last -> read(next, after -> startAfter(base, last.get(0), after.get(0))));
-          }
-        });
+    confirmedThrough = storedThrough;
+    storingThrough = storedThrough;
+    manifests.clear();
+    awaited.clear();
+    new LossWatch(
+        trying,
+        bench.blocks(),
+        id -> awaited.contains(id) || (id.job() == job.id() && id.kind() == BlockId.Kind.LINEAGE),
+        trouble -> troubled(trouble, -1));
+    withPoint(
+        base,
+        point ->
+            readMore(
+                () -> withChunks(base.layers(), List.of(), chunks -> gatherTeam(point, chunks))));
   }
 
-  private void startAfter(Checkpoint base, Manifest last, Manifest following) {
-    withJar(
-        following.revision(),
-        () ->
-            onStrand(
-                () -> requireNonNull(rerun).startAfter(base.batch(), last, following.revision()),
-                () -> loadLayers(new ArrayDeque<>(base.layers()))));
+  private void withPoint(Checkpoint base, Consumer<Start.Point> then) {
+    if (base.batch() < 0) {
+      then.accept(new Start.Point(base.batch(), null, List.of()));
+    } else {
+      read(
+          base.batch(),
+          from ->
+              then.accept(new Start.Point(base.batch(), from.get(0).carry(), from.get(0).cuts())));
+    }
   }
 
-  private void loadLayers(Deque<Checkpoint.Layer> layers) {
+  private void withChunks(
+      List<Checkpoint.Layer> layers, List<BlockRef> earlier, Consumer<List<BlockRef>> then) {
     if (layers.isEmpty()) {
-      rest();
+      then.accept(earlier);
       return;
     }
-    fetch(
-        layers.remove().index(),
-        index ->
-            loadChunks(
-                new ArrayDeque<>(Checkpoint.Index.FORMAT.decode(index).chunks()),
-                () -> loadLayers(layers)));
+    awaited.add(layers.get(0).index().id());
+    new LogReader(trying, bench.blocks(), job.id())
+        .fetch(
+            layers.get(0).index(),
+            Checkpoint.Index.FORMAT,
+            index -> {
+              awaited.clear();
+              List<BlockRef> chunks = new ArrayList<>(earlier);
+              chunks.addAll(index.chunks());
+              withChunks(layers.subList(1, layers.size()), chunks, then);
+            });
   }
 
-  private void loadChunks(Deque<BlockRef> chunks, Runnable done) {
-    if (chunks.isEmpty()) {
-      done.run();
+  private void gatherTeam(Start.Point point, List<BlockRef> chunks) {
+    int[] up = bench.roster().get().seats(standing -> standing == Roster.Standing.UP);
+    int[] fit = Arrays.stream(up).filter(seat -> !shunned.contains(seat)).toArray();
+    int[] takers = fit.length > 0 ? fit : up.length > 0 ? up : new int[] {bench.seat()};
+    byte[] owners =
+        manifests.stream()
+            .map(Manifest::owners)
+            .filter(o -> o.length > 0)
+            .findFirst()
+            .orElse(new byte[0]);
+    RemakeTeam.Origin origin =
+        new RemakeTeam.Origin(point, manifests.element().revision(), chunks, owners);
+    team = new RemakeTeam(bench, parts, job, takers, origin, this::roundEnded, this::troubled);
+  }
+
+  private void troubled(Trouble trouble, int seat) {
+    if (trouble.kind() == Trouble.Kind.EARLIER_STATE) {
+      bases.removeIf(
+          base ->
+              base.layers().stream().anyMatch(l -> l.index().id().batch() == trouble.subject()));
+      begin(trouble.why());
+    } else if (trouble.kind() == Trouble.Kind.OTHER_WORKERS && ++teamsLost < MOST_TEAMS) {
+      // Of two workers that cannot reach each other, either may be the one at fault.
+      LOG.info("A replay of job {} begins anew, as {}", job.spec().name(), trouble.why());
+      shunned.addAll(List.of(seat, (int) trouble.subject()));
+      begin(trouble.why());
+    } else {
+      fail(trouble);
+    }
+  }
+
+  private void fail(Trouble trouble) {
+    long from = storedThrough + 1;
+    // Later batches have a nearer state to start from.
+    long last =
+        allBases.stream()
+            .mapToLong(Checkpoint::batch)
+            .filter(b -> b >= from)
+            .min()
+            .orElse(head.committed());
+    String remedy =
+        switch (trouble.kind()) {
+          case MEMORY ->
+              "Add workers or stop running jobs for a while, or bring back workers that are down with their disks.";
+          case INPUT, OTHER_WORKERS -> "Restore the input, if that is the cause. " + DISKS_OR_SKIP;
+          case EARLIER_STATE, DISKS -> DISKS_OR_SKIP;
+        };
+    failure = new Failure(from, Math.max(from, last), trouble.why(), remedy);
+    close();
+  }
+
+  private void roundEnded(Outcome outcome) {
+    storedThrough = storingThrough;
+    if (isSaving) {
+      storeIndex(outcome.chunks());
       return;
     }
-    BlockRef chunk = chunks.remove();
-    fetch(
-        chunk,
-        bytes ->
-            onStrand(
-                () -> requireNonNull(rerun).restore(Shelves.groupOf(chunk.id().shelf()), bytes),
-                () -> loadChunks(chunks, done)));
-  }
-
-  private void rest() {
+    long through = next - 1;
+    for (int i = 0; i < running.size() && mismatch == null; i++) {
+      mismatch = compare(running.get(i), outcome.batches().get(i)).orElse(null);
+      through = mismatch == null ? through : running.get(i).batch() - 1;
+    }
+    if (!running.isEmpty()) {
+      confirmedThrough = Math.max(confirmedThrough, through);
+    }
+    running = List.of();
     busy = false;
     proceed();
   }
 
+  private Optional<Trouble> compare(Manifest manifest, Sum made) {
+    String name = "batch " + manifest.batch();
+    long[] work = manifest.replay().work();
+    // The root's own rows are in the manifest, and their digest is not known apart.
+    boolean rowsDiffer = manifest.rows().length == 0 && made.output() != manifest.digest();
+    String why = "";
+    if (made.replay().input() != manifest.replay().input()) {
+      why = "the input of " + name + " has changed since it was committed";
+    } else if (rowsDiffer
+        || !Arrays.equals(work, Arrays.copyOf(made.replay().work(), work.length))) {
+      why = name + " came out differently from the same input, so the job is not deterministic";
+    } else if (!made.fitsBlocks()) {
+      why = "the rows of " + name + " came from other key groups than before";
+    }
+    return why.isEmpty() ? Optional.empty() : Optional.of(new Trouble(Trouble.Kind.INPUT, why, 0));
+  }
+
   private void proceed() {
-    if (busy
-        || failure != null
-        || next == Long.MIN_VALUE
-        || next > throughBatch
-        || open.size() >= MOST_OPEN
-        || open.values().stream().mapToLong(Put::sizeBytes).sum() >= OPEN_BYTES) {
+    if (busy || team == null) {
       return;
     }
-    busy = true;
-    Manifest manifest = manifests.poll();
-    if (manifest == null) {
-      read(
-          next,
-          some -> {
-            manifests.addAll(some);
-            rest();
-          });
-    } else if (manifest.isRun()) {
-      onStrand(() -> requireNonNull(rerun).passOver(manifest), () -> passed(manifest));
-    } else {
-      withJar(manifest.revision(), () -> run(manifest));
-    }
-  }
-
-  private void run(Manifest manifest) {
-    owners = manifest.owners().length > 0 ? manifest.owners() : owners;
-    boolean isWanted = manifest.batch() >= firstBatch;
-    if (isWanted && owners.length == 0) {
-      fail(
-          "an earlier release wrote it, and did not record which rows were in which block",
-          DISKS_OR_SKIP);
-      return;
-    }
-    byte[] placement = owners;
-    Map<Integer, byte[]> rowsBySeat = new HashMap<>();
-    onStrand(
-        () -> {
-          String name = "batch " + manifest.batch();
-          if (isWanted) {
-            Owners its = Wire.unpack(Owners.class, placement);
-            rowsBySeat.putAll(requireNonNull(rerun).confirmBySeat(manifest, name, its));
-          } else {
-            requireNonNull(rerun).confirm(manifest, name);
-          }
-        },
-        () -> {
-          if (isWanted) {
-            store(manifest, rowsBySeat);
-          } else {
-            passed(manifest);
-          }
-        });
-  }
-
-  /** A block's index is the seat that made it. */
-  private void store(Manifest manifest, Map<Integer, byte[]> rowsBySeat) {
-    Set<Integer> seats =
-        manifest.blocks().stream().map(b -> b.id().index()).collect(Collectors.toSet());
-    if (!seats.equals(rowsBySeat.keySet())) {
-      fail(
-          "the rows of batch " + manifest.batch() + " came from other key groups than before",
-          DISKS_OR_SKIP);
-      return;
-    }
-    for (BlockRef block : manifest.blocks()) {
-      BlockId id = block.id().substitute();
-      byte[] rows = requireNonNull(rowsBySeat.get(block.id().index()));
-      Runnable copied =
+    if (mismatch == null && isDue(next) && manifests.isEmpty()) {
+      busy = true;
+      readMore(
           () -> {
-            open.remove(id);
+            busy = false;
             proceed();
-          };
-      Blocks.Request request =
-          bench.blocks().put(id, Unpooled.wrappedBuffer(rows), ref -> {}, copied);
-      open.put(id, new Put(request, rows.length, scope.millis()));
+          });
+      return;
     }
-    passed(manifest);
+    boolean keepsRows = !makesState && next > confirmedThrough;
+    running = mismatch == null ? takeRound(team.size(), keepsRows) : List.of();
+    if (running.isEmpty() && mismatch == null) {
+      confirmedThrough = Math.max(confirmedThrough, next - 1);
+    }
+    if (!running.isEmpty() || (!makesState && storedThrough < confirmedThrough)) {
+      lead(new Round(confirmedThrough, running, keepsRows, null));
+    } else if (mismatch != null) {
+      fail(mismatch);
+    } else if (isDue(next)) {
+      proceed();
+    } else if (makesState) {
+      isSaving = true;
+      lead(new Round(-1, List.of(), false, new Save(wantedThrough, head.checkpoint().side())));
+    }
   }
 
-  private void passed(Manifest manifest) {
-    next = manifest.lastBatch() + 1;
-    rest();
+  private void lead(Round round) {
+    busy = true;
+    storingThrough = makesState ? storedThrough : confirmedThrough;
+    requireNonNull(team).lead(round);
   }
 
-  private void check() {
-    for (Map.Entry<BlockId, Put> put : new ArrayList<>(open.entrySet())) {
-      if (scope.millis() - put.getValue().sinceMs() > PUT_MS) {
-        put.getValue().request().cancel();
-        open.remove(put.getKey());
+  private boolean isDue(long batch) {
+    return batch <= wantedThrough || (ahead > 0 && batch <= head.committed());
+  }
+
+  /** Batches of one revision, all of whose rows are kept or none. Iterations cannot overlap. */
+  private List<Manifest> takeRound(int workers, boolean keepsRows) {
+    List<Manifest> round = new ArrayList<>();
+    int most = job.traits().iterates() ? 1 : ROUND_BATCHES;
+    long records = 0;
+    while (!manifests.isEmpty()
+        && isDue(next)
+        && round.size() < most
+        && records < ROUND_RECORDS_A_WORKER * workers
+        && (keepsRows || makesState || next <= confirmedThrough)
+        && (round.isEmpty() || round.get(0).revision() == manifests.element().revision())) {
+      Manifest manifest = manifests.element();
+      knowsOwners |= manifest.owners().length > 0;
+      if (keepsRows && !knowsOwners && !manifest.isRun()) {
+        String why =
+            "an earlier release wrote it, and did not record which rows were in which block";
+        mismatch = round.isEmpty() ? new Trouble(Trouble.Kind.DISKS, why, 0) : null;
+        break;
       }
-    }
-    BlockId block =
-        bench.blocks().missing().stream()
-            .filter(
-                id ->
-                    id.equals(awaited)
-                        || (id.job() == job.id() && id.kind() == BlockId.Kind.LINEAGE))
-            .findFirst()
-            .orElse(null);
-    checksMissing = block == null ? 0 : checksMissing + 1;
-    if (block != null && checksMissing >= CHECKS_UNTIL_LOST && failure == null) {
-      checksMissing = 0;
-      if (block.kind() == BlockId.Kind.CHECKPOINT) {
-        bases.removeIf(
-            base -> base.layers().stream().anyMatch(l -> l.index().id().batch() == block.batch()));
-        tryNextBase(
-            "the checkpoint after batch "
-                + block.batch()
-                + " is lost too, and no earlier state is kept");
-      } else {
-        String what =
-            block.kind() == BlockId.Kind.CODE ? "jar" : "lineage from batch " + block.batch();
-        fail("the job's " + what + " is lost too", DISKS_OR_SKIP);
+      if (!manifests.remove().isRun()) {
+        round.add(manifest);
+        records += manifest.totals().records();
+        madeBatches += keepsRows ? 1 : 0;
+        ahead -= next > wantedThrough ? 1 : 0;
       }
+      next = manifest.lastBatch() + 1;
     }
-    proceed();
+    return round;
+  }
+
+  private void storeIndex(IndexParts chunks) {
+    Checkpoint lost = head.checkpoint();
+    JobRecord own = job.withAttempts(requireNonNull(team).fence(), null);
+    new RootBlocks(trying, puts, own, bench.seat())
+        .put(
+            BlockId.Kind.CHECKPOINT,
+            wantedThrough,
+            Checkpoint.indexBlockOn(lost.side()),
+            () -> Checkpoint.Index.FORMAT.encode(chunks.whole()),
+            index -> {
+              List<Checkpoint.Layer> layers =
+                  List.of(new Checkpoint.Layer(index, chunks.sizeBytes()));
+              state = new Checkpoint(wantedThrough, lost.revision(), lost.startedAtMs(), layers);
+              close();
+            });
+  }
+
+  private void readMore(Runnable then) {
+    read(
+        next,
+        some -> {
+          manifests.addAll(some);
+          then.run();
+        });
   }
 
   private void read(long batch, Consumer<List<Manifest>> found) {
@@ -360,98 +452,9 @@ final class Remake {
               if (result instanceof LogReader.Batches batches) {
                 found.accept(batches.manifests());
               } else {
-                fail("the lineage of batch " + batch + " is no longer kept", DISKS_OR_SKIP);
+                String why = "the lineage of batch " + batch + " is no longer kept";
+                fail(new Trouble(Trouble.Kind.DISKS, why, 0));
               }
             });
-  }
-
-  private void fetch(BlockRef block, Consumer<byte[]> found) {
-    awaited = block.id();
-    trying.fetch(
-        bench.blocks(),
-        block,
-        bytes -> {
-          awaited = null;
-          found.accept(ByteBufUtil.getBytes(bytes));
-        });
-  }
-
-  private void withJar(int revision, Runnable then) {
-    Code code = Rerun.codeOf(job, revision).orElse(null);
-    if (code == null || code.jar() == null || jars.containsKey(revision)) {
-      then.run();
-      return;
-    }
-    awaited = code.jar().id();
-    new JarBlocks(trying, bench.blocks())
-        .fetch(
-            code,
-            bytes -> {
-              awaited = null;
-              jars.clear();
-              jars.put(revision, bytes);
-              then.run();
-            });
-  }
-
-  /** Runs on the strand. */
-  private LoadedJob load(Code code) throws IOException {
-    return bench
-        .loader()
-        .load(job.spec().with(code), jars.getOrDefault(code.revision(), new byte[0]));
-  }
-
-  private interface Work {
-    void run() throws IOException;
-  }
-
-  /** Live jobs come first, so the state may take half of the heap that they leave. */
-  private void onStrand(Work work, Runnable done) {
-    Scope during = trying;
-    strand.execute(
-        () -> {
-          try {
-            if (during.isOpen()) {
-              work.run();
-              long stateBytes = requireNonNull(rerun).stateBytes();
-              during.execute(() -> afterWork(stateBytes, done));
-            }
-          } catch (OutOfMemoryError e) {
-            closeRerun();
-            during.execute(this::failForMemory);
-          } catch (Exception | LinkageError | StackOverflowError | AssertionError e) {
-            String why = e.getMessage() != null ? e.getMessage() : e.toString();
-            during.execute(
-                () ->
-                    fail(
-                        "its replay fails: " + why,
-                        "Restore the input, if that is the cause. " + DISKS_OR_SKIP));
-          }
-        });
-  }
-
-  private void afterWork(long stateBytes, Runnable done) {
-    if (2 * stateBytes > bench.world().heapBytes() - bench.liveStateBytes().getAsLong()) {
-      failForMemory();
-    } else {
-      done.run();
-    }
-  }
-
-  private void failForMemory() {
-    fail("the job's whole state does not fit beside the work of " + bench.workerId(), MORE_MEMORY);
-  }
-
-  /** Runs on the strand. */
-  private void closeRerun() {
-    Rerun over = rerun;
-    rerun = null;
-    try {
-      if (over != null) {
-        over.close();
-      }
-    } catch (IOException | RuntimeException e) {
-      LOG.warn("A replay of job {} did not close cleanly", job.spec().name(), e);
-    }
   }
 }

@@ -1,26 +1,33 @@
 package takt.engine.remake;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.base.Post;
 import takt.engine.job.JobRecord;
+import takt.engine.log.Checkpoint;
 import takt.engine.log.Head;
 import takt.engine.log.Published;
 import takt.engine.meta.Meta;
 import takt.engine.meta.Paths;
 import takt.engine.meta.Scope;
+import takt.engine.remake.RemakeMessages.Answer;
+import takt.engine.remake.RemakeMessages.StateAsked;
+import takt.engine.remake.RemakeMessages.StateIs;
 import takt.store.Remaking;
 
 /**
- * Hears from readers of output that has no copy in reach, and has it made again. One {@link Remake}
- * runs at a time, beside the live jobs, and for the batch that has been wanted longest.
+ * Hears from readers of output that has no copy in reach, and from a coordinator that cannot
+ * rebuild a job, and has what they lack made again. A worker leads one {@link Remake} at a time:
+ * for a job's state, or else for the batch that has been wanted longest.
  */
 public final class Remakes {
   private static final Logger LOG = LoggerFactory.getLogger(Remakes.class);
@@ -44,9 +51,16 @@ public final class Remakes {
 
   private final Bench bench;
   private final Scope scope;
+  private final RemakeParts parts;
 
   /** By job and batch, when it was last asked for. Readers have a bounded window. */
   private final Map<Long, NavigableMap<Long, Long>> wanted = new LinkedHashMap<>();
+
+  /** When each was last asked for. A coordinator asks for one state of a job. */
+  private final Map<StateAsked, Long> wantedStates = new LinkedHashMap<>();
+
+  /** Each is kept for {@link #WANTED_MS}, since the state may be lost again. */
+  private final Map<StateAsked, StateIs> stateAnswers = new HashMap<>();
 
   private final List<Refusal> refusals = new ArrayList<>();
   private @Nullable Remake running;
@@ -54,9 +68,11 @@ public final class Remakes {
   private boolean reviewing;
   private long usedAtMs;
 
-  public Remakes(Bench bench, Post post) {
+  public Remakes(Bench bench) {
     this.bench = bench;
     scope = new Scope(bench.world());
+    parts = new RemakeParts(bench);
+    Post post = bench.post();
     post.on(
         Remaking.Lost.class,
         (from, lost) ->
@@ -64,14 +80,28 @@ public final class Remakes {
                 from,
                 new Remaking.Progress(
                     lost.ticket(), asked(lost.block().job(), lost.block().batch()))));
+    post.on(StateAsked.class, (from, ask) -> post.send(from, asked(ask)));
+    post.on(
+        Answer.class,
+        (from, answer) -> {
+          if (running != null) {
+            running.heard(answer);
+          }
+        });
   }
 
-  /** Frees the memory of the run under way, and returns whether there was one. */
-  public boolean shed() {
-    if (running != null) {
-      running.fail("the heap of " + bench.workerId() + " is full", Remake.MORE_MEMORY);
+  public RemakeParts parts() {
+    return parts;
+  }
+
+  private StateIs asked(StateAsked ask) {
+    StateIs known = stateAnswers.get(ask);
+    if (known != null) {
+      return known;
     }
-    return running != null;
+    wantedStates.put(ask, scope.millis());
+    reviewSoon();
+    return new StateIs(ask.job(), ask.batch(), null, "");
   }
 
   private String asked(long job, long batch) {
@@ -84,7 +114,7 @@ public final class Remakes {
       wanted.computeIfAbsent(job, unused -> new TreeMap<>()).put(batch, scope.millis());
       reviewSoon();
     }
-    return "It is being made again from the input, on " + bench.workerId() + ".";
+    return "It is being made again from the input, under the lead of " + bench.workerId() + ".";
   }
 
   /** The pause also lets a reader's other requests arrive, so that the lowest is known. */
@@ -105,16 +135,38 @@ public final class Remakes {
       }
     }
     wanted.values().forEach(all -> all.values().removeIf(askedMs -> nowMs - askedMs > WANTED_MS));
-    if (running != null) {
+    wantedStates.values().removeIf(askedMs -> nowMs - askedMs > WANTED_MS);
+    if (running != null && running.makesState()) {
+      steerState(running);
+    } else if (running != null) {
       steer(running, nowMs);
     }
     wanted.values().removeIf(Map::isEmpty);
-    if (running == null && !starting && !wanted.isEmpty()) {
-      start(wanted.keySet().iterator().next());
+    if (running == null && !starting && bench.seat() >= 0) {
+      Stream.concat(wantedStates.keySet().stream().map(StateAsked::job), wanted.keySet().stream())
+          .findFirst()
+          .ifPresent(this::start);
     }
     if (running != null || starting || !refusals.isEmpty()) {
       reviewSoon();
     }
+  }
+
+  private void steerState(Remake run) {
+    StateAsked ask = new StateAsked(run.job().id(), run.firstBatch() - 1);
+    Remake.Failure failure = run.failure();
+    if (run.state() != null || failure != null) {
+      answer(ask, run.state(), failure == null ? "" : failure.why());
+    }
+    if (!wantedStates.containsKey(ask)) {
+      end(run);
+    }
+  }
+
+  private void answer(StateAsked ask, @Nullable Checkpoint made, String refusal) {
+    wantedStates.remove(ask);
+    stateAnswers.put(ask, new StateIs(ask.job(), ask.batch(), made, refusal));
+    scope.after(WANTED_MS, () -> stateAnswers.remove(ask));
   }
 
   private void steer(Remake run, long nowMs) {
@@ -135,7 +187,8 @@ public final class Remakes {
     boolean othersWait =
         usedAtMs < nowMs && wanted.values().stream().anyMatch(some -> !some.isEmpty());
     if (nowMs - usedAtMs > (run.isStored() ? IDLE_MS : DESERTED_MS)
-        || (othersWait && run.isStored())) {
+        || (othersWait && run.isStored())
+        || !wantedStates.isEmpty()) {
       end(run);
     }
   }
@@ -196,6 +249,7 @@ public final class Remakes {
     if (names.isEmpty()) {
       starting = false;
       wanted.remove(job);
+      wantedStates.keySet().removeIf(ask -> ask.job() == job);
       return;
     }
     new Meta(scope)
@@ -213,12 +267,19 @@ public final class Remakes {
 
   private void begin(JobRecord job, Head head) {
     starting = false;
+    wantedStates
+        .keySet()
+        .removeIf(ask -> ask.job() == job.id() && ask.batch() != head.checkpoint().batch());
+    if (wantedStates.containsKey(new StateAsked(job.id(), head.checkpoint().batch()))) {
+      running = new Remake(bench, parts, job, head, head.checkpoint().batch() + 1, true);
+      return;
+    }
     NavigableMap<Long, Long> batches = wanted.getOrDefault(job.id(), new TreeMap<>());
     // A reader finds out by itself that retention has overtaken it.
     batches.keySet().removeIf(batch -> batch < head.firstKept() || batch > head.committed());
     if (!batches.isEmpty()) {
       usedAtMs = scope.millis();
-      running = new Remake(bench, job, head, batches.firstKey());
+      running = new Remake(bench, parts, job, head, batches.firstKey(), false);
     }
   }
 }

@@ -22,9 +22,7 @@ import takt.engine.job.LoadedJob;
 import takt.engine.job.Parameter;
 import takt.engine.job.Settings;
 import takt.engine.log.Manifest;
-import takt.engine.log.Owners;
 import takt.runtime.LocalRun;
-import takt.runtime.Splitting;
 
 /**
  * Runs committed batches again in their order, each with the code, parameters and cuts that it had.
@@ -70,26 +68,6 @@ public final class Rerun implements Closeable {
 
   public void restore(int group, byte[] chunk) {
     requireNonNull(current).run.restore(new LocalRun.Chunk(group, chunk));
-  }
-
-  long stateBytes() {
-    return current == null ? 0 : current.run.stateBytes();
-  }
-
-  /** Like {@link #confirm}, but gives the rows of each worker that had any. */
-  Map<Integer, byte[]> confirmBySeat(Manifest manifest, String name, Owners owners)
-      throws IOException {
-    LocalRun lanes = use(manifest.revision()).run;
-    lanes.place(owners.seatOfGroup());
-    lanes.split(Splitting.exactly(owners.seatOfHelper(), manifest.splitKeys()));
-    Map<Integer, byte[]> rows = new TreeMap<>();
-    List<byte[]> byLane = run(manifest, name).rowsByLane();
-    for (int seat = 0; seat < byLane.size(); seat++) {
-      if (byLane.get(seat).length > 0) {
-        rows.put(seat, byLane.get(seat));
-      }
-    }
-    return rows;
   }
 
   /**

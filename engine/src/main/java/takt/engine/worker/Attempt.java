@@ -274,6 +274,7 @@ final class Attempt implements Committer.Host {
   private void actOn(Progress news) {
     long base = site.start.committed().batch();
     site.gate.heard(news.twin());
+    news.twin().winners().forEach(winners -> site.node.store().heard(site.job.id(), winners));
     if (news.twin().isFirst() && !follows) {
       follow();
     }

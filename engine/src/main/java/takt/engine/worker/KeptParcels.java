@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import takt.engine.shuffle.Parcels;
+import takt.engine.shuffle.Series;
 import takt.runtime.Parcel;
 
 /**

@@ -16,6 +16,7 @@ import takt.engine.commit.Replayed;
 import takt.engine.meta.Countdown;
 import takt.engine.meta.Scope;
 import takt.engine.plan.Start;
+import takt.engine.shuffle.Bundles;
 import takt.engine.shuffle.Keys;
 import takt.engine.shuffle.Parcels;
 import takt.engine.shuffle.Shuffle;

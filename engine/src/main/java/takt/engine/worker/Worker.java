@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import takt.base.Fence;
 import takt.base.Post;
 import takt.base.World;
 import takt.engine.job.FileLoader;
@@ -18,6 +19,7 @@ import takt.engine.plan.Control;
 import takt.engine.plan.Preload;
 import takt.engine.plan.Start;
 import takt.engine.remake.Bench;
+import takt.engine.remake.RemakeParts;
 import takt.engine.remake.Remakes;
 import takt.engine.shuffle.Frame;
 import takt.engine.shuffle.Neighbours;
@@ -60,8 +62,15 @@ public final class Worker {
     remakes =
         new Remakes(
             new Bench(
-                world, config.id(), blocks, loader, node.reasons(), clock::millis, stateBytes),
-            post);
+                world,
+                config.id(),
+                post,
+                clock,
+                link::roster,
+                blocks,
+                loader,
+                node.reasons(),
+                stateBytes));
     new Neighbours(new Scope(world), config.id(), link::roster).start();
 
     link.on(Control.Load.class, Control.Load::epoch, this::load);
@@ -75,9 +84,17 @@ public final class Worker {
         Control.LayoutAsked::epoch,
         m -> withJob(m.job(), JobHost::tellLayout));
     link.on(Control.Plan.class, Control.Plan::epoch, m -> withJob(m.job(), job -> job.plan(m)));
-    post.on(Frame.class, (from, m) -> withJob(m.job(), job -> job.receive(m)));
-    post.on(Frame.Ask.class, (from, m) -> withJob(m.job(), job -> job.receive(from, m)));
-    post.on(Frame.NotYet.class, (from, m) -> withJob(m.job(), job -> job.receive(m)));
+    RemakeParts parts = remakes.parts();
+    post.on(
+        Frame.class,
+        (from, m) -> route(m.job(), m.fence(), () -> parts.receive(m), job -> job.receive(m)));
+    post.on(
+        Frame.Ask.class,
+        (from, m) ->
+            route(m.job(), m.fence(), () -> parts.receive(from, m), job -> job.receive(from, m)));
+    post.on(
+        Frame.NotYet.class,
+        (from, m) -> route(m.job(), m.fence(), () -> parts.receive(m), job -> job.receive(m)));
     post.onBroken((address, refused) -> jobs.values().forEach(job -> job.linkBroke(address)));
   }
 
@@ -90,6 +107,12 @@ public final class Worker {
   public boolean isUp() {
     return node.coordinators().roster().members().stream()
         .anyMatch(member -> member.incarnation() == incarnation() && member.standing().answers());
+  }
+
+  /** The attempt of a job that this worker runs, or none. */
+  public Fence attemptOf(long job) {
+    JobHost host = jobs.get(job);
+    return host == null ? Fence.NONE : host.state().started();
   }
 
   /** Whether any job is loaded here, or has this worker as a spare. */
@@ -114,13 +137,13 @@ public final class Worker {
   }
 
   /**
-   * Stops the making of lost output, or else one job, to free memory, unless one has just let go of
+   * Stops the making of lost blocks, or else one job, to free memory, unless one has just let go of
    * its own. The heap cannot tell whose its objects are, so this may be a guess: the job whose lane
    * ran out; or the one with most state, if state is what fills the heap; or the jar that was
    * loaded last.
    */
   public void shedJob(long usedBytes) {
-    if (remakes.shed()) {
+    if (remakes.parts().shed()) {
       unloadedAtMs = node.world().loop().millis();
       return;
     }
@@ -160,6 +183,14 @@ public final class Worker {
       node.reasons().clearAll(id);
       unloadedAtMs = Math.max(unloadedAtMs, job.closedAtMs());
       node.coordinators().report();
+    }
+  }
+
+  private void route(long id, Fence fence, Runnable toRemake, Consumer<JobHost> toJob) {
+    if (RemakeParts.isRemake(fence)) {
+      toRemake.run();
+    } else {
+      withJob(id, toJob);
     }
   }
 

@@ -7,9 +7,11 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.WeakHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import takt.base.Fence;
 import takt.base.Metastore;
 import takt.base.Wire;
 import takt.engine.job.JobRecord;
@@ -21,6 +23,7 @@ import takt.engine.meta.Paths;
 import takt.sim.cluster.SimCluster;
 import takt.sim.cluster.SimJob;
 import takt.sim.workload.Row;
+import takt.sim.world.SimProcess;
 
 /**
  * Watches every write to one job's commit log at the instant it is applied. It checks fence, order
@@ -40,8 +43,8 @@ public final class Ledger {
   private final List<Consumer<Commit>> listeners = new ArrayList<>();
   private @Nullable JobRecord record;
 
-  /** Then a write that commits nothing leaves the head's writer as it was. */
-  private boolean hadTwin;
+  /** The attempt that the sender of each write to the log then ran. A write may arrive late. */
+  private final Map<List<Metastore.Change>, Fence> senders = new WeakHashMap<>();
 
   private Head head = Head.EMPTY;
   private long clockErrorMs = 50;
@@ -51,6 +54,7 @@ public final class Ledger {
     this.job = job;
     oracle = new Oracle(job);
     cluster.sim().metastore().observe((writer, changes) -> applied(changes));
+    cluster.sim().metastore().observeSends(this::sent);
   }
 
   public SimJob job() {
@@ -103,6 +107,12 @@ public final class Ledger {
         () -> what + " has the rows " + rows + ", not " + commit.rows());
   }
 
+  private void sent(SimProcess writer, List<Metastore.Change> changes) {
+    if (record != null && Writes.dataByPath(changes).containsKey(Paths.head(record.id()))) {
+      senders.put(changes, cluster.attemptOn(writer.machine(), record.id()));
+    }
+  }
+
   private void applied(List<Metastore.Change> changes) {
     Map<String, byte[]> written = Writes.dataByPath(changes);
     byte[] nextRecord = written.get(Paths.job(job.name()));
@@ -144,13 +154,13 @@ public final class Ledger {
               .equals(Parameter.valuesAt(before.parameters(), head.committed())),
           () -> "a parameter of " + job.name() + " changed for a committed batch");
     }
-    hadTwin |= next.twin() != null;
     record = next;
   }
 
   /**
-   * A twin's write that commits nothing may keep the name of the head's last writer, which may be
-   * fenced by now. So each write of an attempt must also depend on the job's current record.
+   * A write must come from an attempt that the job's record names, and depend on that record. One
+   * that commits nothing may keep the name of the head's last writer. The leader may shorten the
+   * log in a write of the record.
    */
   private void fenced(
       JobRecord now,
@@ -162,11 +172,16 @@ public final class Ledger {
     Metastore.Found current = cluster.sim().metastore().peek(path);
     boolean checksRecord =
         current != null && changes.contains(new Metastore.Check(path, current.version()));
-    boolean keepsWriter = commitsNothing && hadTwin && next.writtenBy().equals(head.writtenBy());
-    Violation.unless(
-        (commitsNothing && withRecord)
-            || (checksRecord && (keepsWriter || now.names(next.writtenBy()))),
-        () -> "a commit under the stale fence " + next.writtenBy() + "; it is " + now.fence());
+    Fence sender = senders.getOrDefault(changes, Fence.NONE);
+    boolean keepsWriter = commitsNothing && next.writtenBy().equals(head.writtenBy());
+    if (!commitsNothing || !withRecord) {
+      Violation.unless(
+          checksRecord && now.names(sender),
+          () -> "a write under the stale fence " + sender + "; it is " + now.fence());
+      Violation.unless(
+          keepsWriter || next.writtenBy().equals(sender),
+          () -> "attempt " + sender + " wrote in the name of " + next.writtenBy());
+    }
   }
 
   private void committed(JobRecord now, Head next, List<Manifest> manifests) {

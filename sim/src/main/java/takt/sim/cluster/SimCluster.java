@@ -11,6 +11,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import takt.base.Fence;
 import takt.base.Metastore;
 import takt.base.Roster;
 import takt.base.StoredFormat;
@@ -27,6 +28,7 @@ import takt.engine.plan.Machine;
 import takt.engine.worker.Worker;
 import takt.engine.worker.WorkerConfig;
 import takt.sim.sink.SimPublishers;
+import takt.sim.world.SimMachine;
 import takt.sim.world.Simulation;
 
 /** The nodes of one cluster, and what its metastore holds at this instant. */
@@ -37,6 +39,7 @@ public final class SimCluster {
   private final int copies;
   private final SimLoader loader = new SimLoader();
   private final List<Node> coordinators = new ArrayList<>();
+  private final Map<String, Worker> latestWorkers = new HashMap<>();
   private final List<Node> workers = new ArrayList<>();
   private final List<Node> all = new ArrayList<>();
   private final Map<String, Coordinator> latestCoordinators = new HashMap<>();
@@ -75,9 +78,18 @@ public final class SimCluster {
         add(
             config.id(),
             host,
-            world -> new Worker(world, config, loader, new SimPublishers(world, loader::sinksOf)));
+            world ->
+                latestWorkers.put(
+                    world.network().address(),
+                    new Worker(world, config, loader, new SimPublishers(world, loader::sinksOf))));
     workers.add(node);
     return node;
+  }
+
+  /** The attempt of a job that a machine runs now, or none. */
+  public Fence attemptOn(SimMachine machine, long job) {
+    Worker worker = latestWorkers.get(machine.address());
+    return worker == null || !machine.isRunning() ? Fence.NONE : worker.attemptOf(job);
   }
 
   /** Starts a program on a new machine. */

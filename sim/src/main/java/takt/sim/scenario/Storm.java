@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import takt.base.Fence;
 import takt.base.Metastore;
+import takt.engine.job.JobRecord;
 import takt.engine.meta.Paths;
 import takt.sim.cluster.Node;
 import takt.sim.cluster.SimCluster;
@@ -139,6 +141,7 @@ final class Storm {
       case KILL_WORKER -> kill(worker);
       case KILL_LEADER -> kill(leader());
       case KILL_WORKER_AND_LEADER -> List.of(worker, leader()).forEach(this::kill);
+      case STRIKE_BOTH_TWINS -> strikeBothTwins();
       case KILL_READER -> cluster.nodes().stream().filter(this::isReader).forEach(this::kill);
       case FREEZE -> during(any::freeze, any::thaw);
       case FREEZE_LEADER -> during(leader().machine()::freeze, leader().machine()::thaw);
@@ -196,6 +199,39 @@ final class Storm {
       case FLAKY_LOG -> during(() -> log.setFlaky(true), () -> log.setFlaky(false));
       case LOG_CUT -> later(log.cutOff(worker.machine()));
       case ADD_PARTITIONS -> log.addPartitions(1 + random.nextInt(3));
+    }
+  }
+
+  /** One worker of each twin at the same instant, in every job that has twins. */
+  private void strikeBothTwins() {
+    for (Owner owner : trial.owners()) {
+      JobRecord job = owner.ledger().record();
+      Fence twin = job == null ? null : job.twin();
+      if (job != null && twin != null) {
+        List<Node> first = workersOf(job, job.fence());
+        List<Node> second = workersOf(job, twin);
+        if (!first.isEmpty() && !second.isEmpty()) {
+          sim.log("both twins of " + owner.job().name() + " are struck");
+          List.of(Pick.from(random, first), Pick.from(random, second)).forEach(this::stopSomehow);
+        }
+      }
+    }
+  }
+
+  private List<Node> workersOf(JobRecord job, Fence attempt) {
+    return cluster.workers().stream()
+        .filter(worker -> cluster.attemptOn(worker.machine(), job.id()).equals(attempt))
+        .toList();
+  }
+
+  private void stopSomehow(Node worker) {
+    SimMachine machine = worker.machine();
+    switch (random.nextInt(5)) {
+      case 0 -> kill(worker);
+      case 1 -> during(machine::freeze, machine::thaw);
+      case 2 -> isolate(machine);
+      case 3 -> cutFromMetastore(machine);
+      default -> losePower(List.of(worker));
     }
   }
 

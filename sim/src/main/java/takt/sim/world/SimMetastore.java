@@ -22,9 +22,9 @@ public final class SimMetastore {
   /** How many writes back a stale read can be. */
   private static final int HISTORY = 64;
 
-  /** Sees each write just after it was applied, whatever its writer is told. */
+  /** Sees a write, whatever its writer is told. */
   public interface Observer {
-    void applied(SimProcess writer, List<Change> changes);
+    void see(SimProcess writer, List<Change> changes);
   }
 
   private final Simulation sim;
@@ -35,6 +35,7 @@ public final class SimMetastore {
 
   private final Map<String, List<SimSession.Watcher>> watchers = new HashMap<>();
   private final List<Observer> observers = new ArrayList<>();
+  private final List<Observer> sendObservers = new ArrayList<>();
   private final BitSet cutOff = new BitSet();
   private Predicate<Change> ignored = change -> false;
   private long writes;
@@ -78,6 +79,12 @@ public final class SimMetastore {
     ignored = changes;
   }
 
+  /** Shows each write as it is sent. The same list is seen again if the write is applied. */
+  public void observeSends(Observer observer) {
+    sendObservers.add(observer);
+  }
+
+  /** Shows each write just after it was applied. */
   public void observe(Observer observer) {
     observers.add(observer);
   }
@@ -141,6 +148,10 @@ public final class SimMetastore {
     watchers.values().forEach(standing -> standing.removeIf(SimSession.Watcher::isOver));
   }
 
+  void sent(SimProcess writer, List<Change> changes) {
+    sendObservers.forEach(observer -> observer.see(writer, changes));
+  }
+
   boolean apply(SimProcess writer, List<Change> changes) {
     Map<String, @Nullable Found> replaced = new LinkedHashMap<>();
     for (Change change : changes) {
@@ -154,7 +165,7 @@ public final class SimMetastore {
     if (history.size() > HISTORY) {
       history.remove();
     }
-    observers.forEach(observer -> observer.applied(writer, changes));
+    observers.forEach(observer -> observer.see(writer, changes));
     for (String path : replaced.keySet()) {
       List<SimSession.Watcher> standing = watchers.get(path);
       if (standing != null) {

@@ -53,6 +53,7 @@ final class SimSession implements Metastore {
     if (sizeBytes > MAX_WRITE_BYTES) {
       throw new IllegalArgumentException("a write of " + sizeBytes + " bytes is over the limit");
     }
+    store.sent(process, fixed);
     call(
         () -> latest(store.apply(process, fixed) ? Outcome.DONE : Outcome.REFUSED),
         Outcome.UNKNOWN,

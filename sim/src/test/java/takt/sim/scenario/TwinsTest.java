@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -20,10 +21,14 @@ import takt.sim.cluster.Node;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;
+import takt.sim.world.SimDisk;
+import takt.sim.world.SimMachine;
 import takt.sim.world.Simulation;
 
 /** A job that runs twice, on two halves of its workers. */
 class TwinsTest {
+  private static final int BLOCK_HEADER_BYTES = 58;
+
   private final Trial trial = Runs.cluster(1, 8);
 
   @ParameterizedTest
@@ -151,6 +156,54 @@ class TwinsTest {
     assertThatThrownBy(run::finish)
         .isInstanceOf(Violation.class)
         .hasMessageMatching(".*(the head jumped to batch \\d+|batch \\d+ is out of order)");
+  }
+
+  @Test
+  void anEditOfTheHeadByAFencedTwinIsCaughtThoughItHoldsTheCurrentRecord() {
+    Run run = inStep(submit(Settings.Twin.AUTO, 900));
+    Fence fenced = run.ledger().record().twin();
+    SimMachine stale = committerOf(fenced).machine();
+    run.sim().network().isolate(List.of(stale));
+    trial.await(() -> !run.ledger().record().names(fenced), 10_000, () -> "it is not fenced");
+    String record = Paths.job(run.owner().job().name());
+    String head = Paths.head(run.ledger().record().id());
+    Runnable edit =
+        () -> {
+          Metastore.Found found = run.sim().metastore().peek(head);
+          List<Metastore.Change> changes =
+              List.of(
+                  new Metastore.Check(record, run.sim().metastore().peek(record).version()),
+                  new Metastore.Update(head, found.version(), found.data()));
+          stale.process().metastore().write(changes, outcome -> {});
+        };
+    LongStream.range(0, 10).forEach(turn -> stale.process().loop().schedule(37 * turn, edit));
+    assertThatThrownBy(run::finish)
+        .isInstanceOf(Violation.class)
+        .hasMessageContaining("a write under the stale fence " + fenced);
+  }
+
+  @Test
+  void rowsThatLostTheRaceDoNotStayOnTheDisks() {
+    // With so slow a commit, both twins store every batch.
+    trial.sim().network().setLatency(10_000, 14_000);
+    Run run = inStep(submit(Settings.Twin.ON, 400)).finish();
+    trial.sim().runFor(20_000);
+    long committedBytes =
+        run.manifests().stream()
+            .flatMap(manifest -> manifest.blocks().stream())
+            .mapToLong(block -> 3L * (block.sizeBytes() + BLOCK_HEADER_BYTES))
+            .sum();
+    long keptBytes = 0;
+    for (Node worker : trial.cluster().workers()) {
+      SimDisk disk = worker.machine().disk();
+      keptBytes +=
+          disk.names().stream()
+              .filter(name -> name.contains("OUTPUT") && name.endsWith(".seg"))
+              .mapToLong(disk::sizeBytes)
+              .sum();
+    }
+    assertThat(keptBytes).isBetween(committedBytes, committedBytes * 9 / 8);
+    trial.audit();
   }
 
   @Test

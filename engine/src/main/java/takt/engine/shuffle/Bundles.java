@@ -1,4 +1,4 @@
-package takt.engine.worker;
+package takt.engine.shuffle;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -13,18 +13,18 @@ import takt.runtime.Parcel;
  * Packs the parcels of many batches into one for each lane, so that a single shuffle carries them.
  * A bundle is a {@link Series} whose keys are batches.
  */
-final class Bundles {
+public final class Bundles {
   private record Entry(long batch, ByteBuf bytes) {}
 
   private final Map<Integer, List<Entry>> byLane = new TreeMap<>();
 
   /** The bytes must stay valid until {@link #pack}. */
-  void add(int lane, long batch, ByteBuf bytes) {
+  public void add(int lane, long batch, ByteBuf bytes) {
     byLane.computeIfAbsent(lane, unused -> new ArrayList<>()).add(new Entry(batch, bytes));
   }
 
   /** The caller owns the results. */
-  List<Parcel> pack(ByteBufAllocator allocator) {
+  public List<Parcel> pack(ByteBufAllocator allocator) {
     List<Parcel> bundles = new ArrayList<>();
     byLane.forEach(
         (lane, entries) -> {
@@ -37,7 +37,7 @@ final class Bundles {
   }
 
   /** The parcels by their batch, valid as long as the bundles are. */
-  static Map<Long, List<Parcel>> open(List<Parcel> bundles) {
+  public static Map<Long, List<Parcel>> open(List<Parcel> bundles) {
     Map<Long, List<Parcel>> byBatch = new HashMap<>();
     for (Parcel bundle : bundles) {
       Series.forEach(

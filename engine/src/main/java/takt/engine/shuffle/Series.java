@@ -1,4 +1,4 @@
-package takt.engine.worker;
+package takt.engine.shuffle;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -6,24 +6,25 @@ import java.util.function.LongPredicate;
 import java.util.function.ObjLongConsumer;
 
 /** Many buffers in one. Each is a key (int64), a length (int32), and that many bytes. */
-final class Series {
+public final class Series {
   private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
 
   private Series() {}
 
   /** An empty series with room for so many buffers, of so many bytes in all. */
-  static ByteBuf allocate(ByteBufAllocator allocator, int count, long sizeBytes) {
+  public static ByteBuf allocate(ByteBufAllocator allocator, int count, long sizeBytes) {
     return allocator.buffer(Math.toIntExact(sizeBytes + (long) HEADER_BYTES * count));
   }
 
   /** Copies the bytes, and leaves them as they are. */
-  static void append(ByteBuf series, long key, ByteBuf bytes) {
+  public static void append(ByteBuf series, long key, ByteBuf bytes) {
     series.writeLong(key).writeInt(bytes.readableBytes());
     series.writeBytes(bytes, bytes.readerIndex(), bytes.readableBytes());
   }
 
   /** Gives slices that are valid as long as the series is. */
-  static void forEach(ByteBuf series, LongPredicate wanted, ObjLongConsumer<ByteBuf> visitor) {
+  public static void forEach(
+      ByteBuf series, LongPredicate wanted, ObjLongConsumer<ByteBuf> visitor) {
     for (ByteBuf in = series.duplicate(); in.isReadable(); ) {
       long key = in.readLong();
       int length = in.readInt();

@@ -1,4 +1,4 @@
-package takt.engine.coordinator;
+package takt.engine.plan;
 
 import java.util.Arrays;
 import takt.base.Grid;
@@ -9,10 +9,10 @@ import takt.engine.job.Settings;
  * Where an attempt's workers stand in its routes: as in the cluster's grid, whose links are open,
  * but without the rows and columns in which none of them is.
  *
- * @param places see {@link takt.engine.plan.Layout}
+ * @param places see {@link Layout}
  */
-record Places(int[] places, int columns) {
-  static Places of(Roster roster, int[] seats, Settings.Shuffling shuffling) {
+public record Places(int[] places, int columns) {
+  public static Places of(Roster roster, int[] seats, Settings.Shuffling shuffling) {
     boolean routed =
         switch (shuffling) {
           case AUTOMATIC -> Grid.of(roster).rows() > 1 && !isFew(roster, seats);

@@ -1,0 +1,291 @@
+package takt.engine.remake;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import takt.api.connector.ReaderContext;
+import takt.base.Wire;
+import takt.engine.job.JobRecord;
+import takt.engine.job.LoadedJob;
+import takt.engine.job.Parameter;
+import takt.engine.log.Digests;
+import takt.engine.log.Manifest;
+import takt.engine.log.Owners;
+import takt.engine.plan.Layout;
+import takt.engine.remake.RemakeMessages.Invite;
+import takt.engine.remake.RemakeMessages.Round;
+import takt.engine.remake.RemakeMessages.Sum;
+import takt.engine.shuffle.Bundles;
+import takt.engine.shuffle.Parcels;
+import takt.runtime.Lane;
+import takt.runtime.Parcel;
+import takt.runtime.Routing;
+import takt.runtime.Splitting;
+import takt.runtime.StageResult;
+import takt.runtime.Step;
+import takt.store.BlockId;
+import takt.store.BlockRef;
+
+/**
+ * Runs one worker's share of a remake's rounds, a stage at a time over all of a round's batches.
+ * Used on the remake's thread. It takes and gives bundles whose lanes are those of the layout.
+ */
+final class RemakeLanes {
+  /**
+   * What a stage made. The caller owns the bundles.
+   *
+   * @param handedOut for the stage's second round
+   */
+  record Made(List<Parcel> forNext, List<Parcel> handedOut, List<Parcel> rows) {
+    List<Parcel> all() {
+      List<Parcel> all = new ArrayList<>(forNext);
+      all.addAll(handedOut);
+      all.addAll(rows);
+      return all;
+    }
+  }
+
+  /** This worker's digests of a round, and the substitutes that it is to store. */
+  record Finished(List<Sum> sums, Map<BlockId, byte[]> blocks) {}
+
+  /** Who ran what, with the lowest key group of each seat, whose worker now stores its block. */
+  private record Placed(Owners owners, Map<Integer, Integer> firstGroupOfSeat) {
+    static Placed of(byte[] packed) {
+      Owners owners = Wire.unpack(Owners.class, packed);
+      Map<Integer, Integer> first = new HashMap<>();
+      for (int group = 0; group < owners.seatOfGroup().length; group++) {
+        first.putIfAbsent(owners.seatOfGroup()[group], group);
+      }
+      return new Placed(owners, first);
+    }
+
+    /** The lowest group of a seat has a lane of its own number. */
+    int laneOfSeat(int seat) {
+      return requireNonNull(firstGroupOfSeat.get(seat));
+    }
+  }
+
+  /** One batch of the round under way. */
+  private static final class Batch {
+    final Manifest manifest;
+    final Step step;
+
+    /** Null unless its rows are kept. */
+    final @Nullable Placed placed;
+
+    final Splitting splitting;
+    Sum sum = Sum.ZERO;
+
+    Batch(Manifest manifest, Step step, @Nullable Placed placed) {
+      this.manifest = manifest;
+      this.step = step;
+      this.placed = placed;
+      splitting =
+          placed == null
+              ? Splitting.NEVER
+              : Splitting.exactly(
+                  IntStream.of(placed.owners().seatOfHelper()).map(placed::laneOfSeat).toArray(),
+                  manifest.splitKeys());
+    }
+  }
+
+  final RemakeState state;
+
+  private final JobRecord job;
+  private final Layout layout;
+  private final ByteBufAllocator allocator;
+  private final RemakeInput input;
+  private final List<Batch> batches = new ArrayList<>();
+  private byte @Nullable [] carry;
+  private byte[] owners = {};
+  private Map<String, String> parameters = Map.of();
+
+  RemakeLanes(
+      Invite invite, Layout layout, int seat, ByteBufAllocator allocator, LongSupplier clockMs) {
+    this.layout = layout;
+    this.allocator = allocator;
+    job = invite.job();
+    carry = invite.base().carry();
+    state = new RemakeState(layout, seat, job.spec().settings().intervalMs());
+    input =
+        new RemakeInput(
+            job.partitionSet()
+                .numbers()
+                .filter(partition -> layout.seatOfPartition(partition) == seat)
+                .toArray(),
+            invite.base().cuts(),
+            new ReaderContext(job.originMs(), clockMs, () -> {}));
+  }
+
+  /** Goes on after a batch with this revision of the code. */
+  void use(LoadedJob code, long afterBatch) throws IOException {
+    carry = carry != null ? carry : code.program().firstCarry();
+    state.use(() -> code.program().newLane(keyGroups(), code.source(), allocator), afterBatch);
+    input.open(code.source());
+  }
+
+  void begin(Round round) {
+    batches.clear();
+    Placed placed = null;
+    for (Manifest manifest : round.batches()) {
+      if (manifest.owners().length > 0 && !Arrays.equals(owners, manifest.owners())) {
+        owners = manifest.owners();
+        placed = null;
+      }
+      if (placed == null && round.keepsRows()) {
+        placed = Placed.of(owners);
+        state.separate(placed.owners().seatOfGroup());
+      }
+      batches.add(new Batch(manifest, stepOf(manifest.batch()), placed));
+      carry = manifest.carry();
+    }
+    state.assign(round.keepsRows());
+  }
+
+  /** Runs a stage, or its second round, on bundles that the caller still owns. */
+  Made run(int stage, boolean second, List<Parcel> bundles) throws IOException {
+    Map<Long, List<Parcel>> arrived = Bundles.open(bundles);
+    List<StageResult> results = new ArrayList<>();
+    Bundles forNext = new Bundles();
+    Bundles handedOut = new Bundles();
+    Bundles rows = new Bundles();
+    try {
+      for (Batch batch : batches) {
+        long number = batch.step.batch();
+        Map<Integer, List<Parcel>> byLane = byLane(arrived.getOrDefault(number, List.of()));
+        for (int lane : second ? byLane.keySet() : state.lanesHere()) {
+          StageResult result =
+              run(batch, stage, second, lane, byLane.getOrDefault(lane, List.of()));
+          results.add(result);
+          batch.sum = batch.sum.plus(sumOf(result, stage));
+          result.parcels().forEach(parcel -> add(forNext, parcel.lane(), number, parcel.bytes()));
+          result.handedOut().forEach(share -> add(handedOut, share.lane(), number, share.bytes()));
+          if (batch.placed != null && result.rows().isReadable()) {
+            int seat = batch.placed.owners().seatOfGroup()[lane];
+            add(rows, batch.placed.laneOfSeat(seat), number, result.rows());
+          }
+        }
+      }
+      return new Made(forNext.pack(allocator), handedOut.pack(allocator), rows.pack(allocator));
+    } finally {
+      for (StageResult result : results) {
+        Parcels.release(result.allParcels());
+        result.rows().release();
+      }
+    }
+  }
+
+  /** Ends the round, with the rows that all workers have sent for this one's blocks. */
+  Finished finish(List<Parcel> rows) {
+    Map<Long, List<Parcel>> arrived = Bundles.open(rows);
+    Map<BlockId, byte[]> blocks = new LinkedHashMap<>();
+    for (Batch batch : batches) {
+      long number = batch.step.batch();
+      state.lanesHere().forEach(lane -> state.lane(lane).committed(number));
+      if (batch.placed != null) {
+        Map<Integer, List<Parcel>> byLane = byLane(arrived.getOrDefault(number, List.of()));
+        boolean fits = join(batch.manifest, batch.placed, byLane, blocks);
+        batch.sum = batch.sum.plus(new Sum(Digests.NONE, 0, fits));
+      }
+    }
+    return new Finished(batches.stream().map(batch -> batch.sum).toList(), blocks);
+  }
+
+  void close() throws IOException {
+    state.close();
+    input.close();
+  }
+
+  /** A block's index is the seat that made it. Returns whether rows and blocks match. */
+  private boolean join(
+      Manifest manifest,
+      Placed placed,
+      Map<Integer, List<Parcel>> rowsByLane,
+      Map<BlockId, byte[]> into) {
+    Map<Integer, BlockId> expected = new TreeMap<>();
+    for (BlockRef block : manifest.blocks()) {
+      Integer lane = placed.firstGroupOfSeat().get(block.id().index());
+      if (lane == null) {
+        return false;
+      } else if (state.isHere(lane)) {
+        expected.put(lane, block.id());
+      }
+    }
+    if (!expected.keySet().equals(rowsByLane.keySet())) {
+      return false;
+    }
+    expected.forEach(
+        (lane, id) -> {
+          ByteArrayOutputStream all = new ByteArrayOutputStream();
+          requireNonNull(rowsByLane.get(lane))
+              .forEach(part -> all.writeBytes(ByteBufUtil.getBytes(part.bytes())));
+          into.put(id.substitute(), all.toByteArray());
+        });
+    return true;
+  }
+
+  private StageResult run(Batch batch, int stage, boolean second, int number, List<Parcel> parcels)
+      throws IOException {
+    Lane lane = state.lane(number);
+    lane.allow(batch.splitting);
+    if (stage > 0) {
+      return second
+          ? lane.runSplit(batch.step, stage, parcels)
+          : lane.run(batch.step, stage, parcels);
+    }
+    return lane.runFirst(
+        batch.step,
+        sinks ->
+            input.read(
+                batch.manifest.cuts(),
+                p -> state.laneOfGroup(Routing.groupOfPartition(p, keyGroups())) == number,
+                sinks));
+  }
+
+  /** Steps share their parameters while those are equal, so that lanes do not parse them again. */
+  private Step stepOf(long batch) {
+    Map<String, String> values = Parameter.valuesAt(job.parameters(), batch);
+    parameters = values.equals(parameters) ? parameters : values;
+    return new Step(
+        batch,
+        job.spec().settings().intervalMs(),
+        requireNonNull(carry),
+        parameters,
+        job.originMs());
+  }
+
+  private static Sum sumOf(StageResult result, int stage) {
+    long[] work = new long[stage + 1];
+    work[stage] = result.workDigest();
+    return new Sum(new Digests(result.inputDigest(), work), result.outputDigest(), true);
+  }
+
+  private void add(Bundles bundles, int lane, long batch, ByteBuf bytes) {
+    bundles.add(layout.laneOfGroup()[lane], batch, bytes);
+  }
+
+  private Map<Integer, List<Parcel>> byLane(List<Parcel> parcels) {
+    return parcels.stream()
+        .map(parcel -> new Parcel(parcel.lane() % keyGroups(), parcel.bytes()))
+        .collect(Collectors.groupingBy(Parcel::lane, TreeMap::new, Collectors.toList()));
+  }
+
+  private int keyGroups() {
+    return layout.laneOfGroup().length;
+  }
+}

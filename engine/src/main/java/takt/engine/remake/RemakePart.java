@@ -1,0 +1,403 @@
+package takt.engine.remake;
+
+import io.netty.buffer.Unpooled;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+import takt.base.MessageCodec;
+import takt.engine.commit.IndexParts;
+import takt.engine.job.Code;
+import takt.engine.job.JobCode;
+import takt.engine.job.JobRecord;
+import takt.engine.job.LoadedJob;
+import takt.engine.log.Manifest;
+import takt.engine.meta.Countdown;
+import takt.engine.meta.Scope;
+import takt.engine.plan.Layout;
+import takt.engine.remake.RemakeMessages.Invite;
+import takt.engine.remake.RemakeMessages.Outcome;
+import takt.engine.remake.RemakeMessages.Round;
+import takt.engine.remake.RemakeMessages.Save;
+import takt.engine.remake.RemakeMessages.Sum;
+import takt.engine.remake.RemakeMessages.Trouble;
+import takt.engine.shuffle.Keys;
+import takt.engine.shuffle.Mail;
+import takt.engine.shuffle.Parcels;
+import takt.engine.shuffle.Routes;
+import takt.engine.shuffle.Shuffle;
+import takt.engine.shuffle.Tree;
+import takt.runtime.Parcel;
+import takt.store.BlockId;
+import takt.store.BlockRef;
+import takt.store.Shelves;
+
+/**
+ * One worker's part in a remake. It loads its key groups, and then runs the rounds that come down
+ * the tree: a shuffle after each stage, and a last one that takes rows to the worker which stores
+ * their block. Frames have the number of their round in the place of a batch.
+ */
+final class RemakePart {
+  /**
+   * A remake has no deadline, and begins anew if it loses a worker, so it is slow to give one up.
+   */
+  static final long SILENT_MS = 5000;
+
+  /** A peer that is silent is reported more often than this. */
+  private static final long DOUBT_GAP_MS = 1000;
+
+  private static final int OPEN_CHUNKS = 8;
+
+  private record Silence(long sinceMs, long lastMs) {}
+
+  private final Bench bench;
+  private final Scope scope;
+  private final JobRecord job;
+  private final Mail mail;
+  private final Tree tree;
+  private final RemakeThread thread;
+  private final RemakePuts puts;
+  private final Consumer<Trouble> onTrouble;
+  private final Set<BlockId> awaited = new HashSet<>();
+  private final Map<Integer, Silence> silences = new HashMap<>();
+
+  /** What this round has sent. Peers may ask for it again until the next one. */
+  private final List<Parcel> sent = new ArrayList<>();
+
+  private final List<Parcel> rows = new ArrayList<>();
+  private final List<JobCode> codes = new ArrayList<>();
+  private Consumer<Outcome> atRoot = outcome -> {};
+  private Map<BlockId, byte[]> unconfirmed = Map.of();
+  private @Nullable Scope codeScope;
+  private int revision = -1;
+  private long round;
+  private int chunksMade;
+
+  /**
+   * @param hasRoomFor hears how many bytes the state takes here
+   */
+  RemakePart(
+      Bench bench, Invite invite, int seat, LongPredicate hasRoomFor, Consumer<Trouble> onTrouble) {
+    this.bench = bench;
+    this.onTrouble = onTrouble;
+    job = invite.job();
+    scope =
+        new Scope(bench.world())
+            .catching(
+                e ->
+                    onTrouble.accept(
+                        new Trouble(Trouble.Kind.INPUT, "its replay fails: " + e.getMessage(), 0)));
+    Layout layout = MessageCodec.unpack(Layout.class, invite.layout());
+    Routes routes = new Routes(layout, seat);
+    mail = new Mail(scope, bench.post(), bench.clock(), job, bench.roster(), routes, this::doubt);
+    tree = new Tree(mail);
+    puts = new RemakePuts(scope, bench.blocks());
+    RemakeLanes lanes =
+        new RemakeLanes(invite, layout, seat, bench.world().allocator(), bench.clock()::millis);
+    thread = new RemakeThread(scope, bench, job.spec().name(), lanes, hasRoomFor, onTrouble);
+    new LossWatch(
+        scope,
+        bench.blocks(),
+        id -> awaited.contains(id) || (id.job() == job.id() && id.kind() == BlockId.Kind.CODE),
+        onTrouble);
+    scope.execute(
+        () -> {
+          awaitRound();
+          use(invite.revision(), invite.base().batch(), () -> load(invite.chunks()));
+        });
+  }
+
+  Mail mail() {
+    return mail;
+  }
+
+  /** On the leader's worker: gets the whole team's outcome of each round. */
+  void atRoot(Consumer<Outcome> listener) {
+    atRoot = listener;
+  }
+
+  /** On the leader's worker: starts the next round, once the last has had its outcome. */
+  void lead(Round next) {
+    scope.run(
+        () -> {
+          tree.spread(Keys.carry(round + 1), next);
+          run(next);
+        });
+  }
+
+  /** Runs a task unless this part has ended. */
+  void guard(Runnable task) {
+    scope.run(task);
+  }
+
+  void close() {
+    if (scope.isOpen()) {
+      scope.close();
+      mail.close();
+      puts.close();
+      Parcels.release(sent);
+      unconfirmed = Map.of();
+      List<JobCode> loaded = List.copyOf(codes);
+      thread.close(() -> loaded.forEach(JobCode::close));
+    }
+  }
+
+  private void doubt(int seat, boolean silent) {
+    if (silent) {
+      long nowMs = scope.millis();
+      Silence before = silences.get(seat);
+      long sinceMs =
+          before == null || nowMs - before.lastMs() > DOUBT_GAP_MS ? nowMs : before.sinceMs();
+      silences.put(seat, new Silence(sinceMs, nowMs));
+      if (nowMs - sinceMs >= SILENT_MS) {
+        String why = bench.roster().get().member(seat).id() + " does not answer";
+        scope.execute(() -> onTrouble.accept(new Trouble(Trouble.Kind.OTHER_WORKERS, why, seat)));
+      }
+    }
+  }
+
+  /** Goes on after a batch with a revision of the code, which is loaded if it is another. */
+  private void use(int number, long afterBatch, Runnable then) {
+    if (number == revision) {
+      then.run();
+      return;
+    }
+    revision = number;
+    Code code = Rerun.codeOf(job, number).orElse(null);
+    if (code == null) {
+      String why = "revision %d of the job's code is no longer kept, after many upgrades";
+      onTrouble.accept(new Trouble(Trouble.Kind.DISKS, why.formatted(number), 0));
+      return;
+    }
+    if (codeScope != null) {
+      codeScope.close();
+    }
+    codeScope = scope.child();
+    codes.add(
+        new JobCode(
+            codeScope,
+            bench.blocks(),
+            bench.loader(),
+            job.spec().with(code),
+            loaded -> switchTo(loaded, afterBatch, then),
+            why -> onTrouble.accept(new Trouble(Trouble.Kind.OTHER_WORKERS, why, -1))));
+  }
+
+  private void switchTo(LoadedJob code, long afterBatch, Runnable then) {
+    thread.run(
+        List.of(),
+        lanes -> {
+          lanes.use(code, afterBatch);
+          return true;
+        },
+        switched -> {
+          while (codes.size() > 1) {
+            codes.remove(0).close();
+          }
+          then.run();
+        });
+  }
+
+  private void load(List<BlockRef> chunks) {
+    Map<Integer, Deque<BlockRef>> byFetcher = new TreeMap<>();
+    Map<Integer, Integer> fetcherOfGroup = new HashMap<>();
+    for (BlockRef chunk : chunks) {
+      fetcherOfGroup.putIfAbsent(groupOf(chunk), fetcherOfGroup.size() % OPEN_CHUNKS);
+      byFetcher
+          .computeIfAbsent(fetcherOfGroup.get(groupOf(chunk)), unused -> new ArrayDeque<>())
+          .add(chunk);
+    }
+    Runnable one = Countdown.of(byFetcher.size(), () -> report(List.of()));
+    byFetcher.values().forEach(some -> loadInOrder(some, one));
+  }
+
+  private void loadInOrder(Deque<BlockRef> chunks, Runnable done) {
+    BlockRef chunk = chunks.poll();
+    if (chunk == null) {
+      done.run();
+      return;
+    }
+    awaited.add(chunk.id());
+    scope.fetch(
+        bench.blocks(),
+        chunk,
+        bytes -> {
+          awaited.remove(chunk.id());
+          thread.run(
+              List.of(new Parcel(0, bytes)),
+              lanes -> {
+                lanes.state.restore(groupOf(chunk), bytes);
+                return true;
+              },
+              restored -> loadInOrder(chunks, done));
+        });
+  }
+
+  private static int groupOf(BlockRef chunk) {
+    return Shelves.groupOf(chunk.id().shelf());
+  }
+
+  /** A worker always waits for its parent, so that it notices when the remake has gone. */
+  private void awaitRound() {
+    if (!mail.routes().isRoot()) {
+      tree.await(Keys.carry(round + 1), Round.class, this::run);
+    }
+  }
+
+  private void run(Round next) {
+    mail.forgetThrough(Keys.receipt(round++));
+    Parcels.release(sent);
+    sent.clear();
+    rows.clear();
+    unconfirmed.forEach(
+        (id, bytes) -> {
+          if (id.batch() <= next.confirmedThrough()) {
+            puts.put(id, Unpooled.wrappedBuffer(bytes));
+          }
+        });
+    unconfirmed = Map.of();
+    awaitRound();
+    Save save = next.saveAfter();
+    if (save != null) {
+      thread.run(
+          List.of(),
+          lanes -> {
+            lanes.state.beginCheckpoint(save.batch());
+            return true;
+          },
+          begun -> save(save));
+    } else if (next.batches().isEmpty()) {
+      report(List.of());
+    } else {
+      Manifest first = next.batches().get(0);
+      use(first.revision(), first.batch() - 1, () -> runStage(next, 0, List.of()));
+    }
+  }
+
+  private void runStage(Round its, int stage, List<Parcel> input) {
+    boolean splits =
+        stage > 0
+            && its.keepsRows()
+            && its.batches().stream().anyMatch(manifest -> manifest.splitKeys().length > 0);
+    RemakeThread.Task<RemakeLanes.Made> task =
+        lanes -> {
+          if (stage == 0) {
+            lanes.begin(its);
+          }
+          return lanes.run(stage, false, input);
+        };
+    compute(
+        input,
+        task,
+        made -> {
+          if (splits) {
+            runSecondRound(its, stage, made);
+          } else {
+            stageDone(its, stage, made.forNext());
+          }
+        });
+  }
+
+  private void runSecondRound(Round its, int stage, RemakeLanes.Made first) {
+    Shuffle.exchangeAside(
+        mail,
+        round,
+        stage,
+        first.handedOut(),
+        shares ->
+            compute(
+                shares.parcels(),
+                lanes -> lanes.run(stage, true, shares.parcels()),
+                second -> {
+                  List<Parcel> both = new ArrayList<>(first.forNext());
+                  both.addAll(second.forNext());
+                  stageDone(its, stage, both);
+                }));
+  }
+
+  private void compute(
+      List<Parcel> input,
+      RemakeThread.Task<RemakeLanes.Made> task,
+      Consumer<RemakeLanes.Made> done) {
+    thread.run(
+        input,
+        task,
+        made -> {
+          sent.addAll(made.all());
+          rows.addAll(made.rows());
+          done.accept(made);
+        },
+        made -> Parcels.release(made.all()));
+  }
+
+  private void stageDone(Round its, int stage, List<Parcel> forNext) {
+    if (stage + 1 < its.batches().get(0).replay().work().length) {
+      shuffle(stage + 1, forNext, input -> runStage(its, stage + 1, input));
+    } else if (its.keepsRows()) {
+      shuffle(stage + 1, List.copyOf(rows), this::finish);
+    } else {
+      finish(List.of());
+    }
+  }
+
+  private void shuffle(int toStage, List<Parcel> bundles, Consumer<List<Parcel>> done) {
+    Shuffle.exchange(mail, round, toStage, bundles, 0, false, got -> done.accept(got.parcels()));
+  }
+
+  private void finish(List<Parcel> ownRows) {
+    thread.run(
+        ownRows,
+        lanes -> lanes.finish(ownRows),
+        finished -> {
+          unconfirmed = finished.blocks();
+          report(finished.sums());
+        });
+  }
+
+  private void save(Save save) {
+    thread.run(
+        List.of(),
+        lanes -> lanes.state.continueCheckpoint(),
+        chunks -> {
+          for (Parcel chunk : chunks) {
+            int shelf = Shelves.ofGroup(chunk.lane(), save.side());
+            puts.put(
+                new BlockId(
+                    job.id(),
+                    job.fence(),
+                    BlockId.Kind.CHECKPOINT,
+                    save.batch(),
+                    shelf,
+                    chunksMade++),
+                chunk.bytes());
+          }
+          if (chunks.isEmpty()) {
+            report(List.of());
+          } else {
+            puts.whenAtMost(OPEN_CHUNKS, () -> save(save));
+          }
+        },
+        Parcels::release);
+  }
+
+  private void report(List<Sum> sums) {
+    puts.whenAtMost(
+        0,
+        () ->
+            tree.gather(
+                Keys.receipt(round),
+                Outcome.class,
+                new Outcome(
+                    sums, chunksMade == 0 ? Outcome.NO_CHUNKS : IndexParts.of(puts.chunks())),
+                (all, slowest) -> Outcome.merge(all),
+                outcome -> atRoot.accept(outcome)));
+  }
+}

@@ -1,0 +1,149 @@
+package takt.engine.remake;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import takt.base.Fence;
+import takt.base.Post;
+import takt.engine.meta.Scope;
+import takt.engine.remake.RemakeMessages.Answer;
+import takt.engine.remake.RemakeMessages.Dismiss;
+import takt.engine.remake.RemakeMessages.Invite;
+import takt.engine.remake.RemakeMessages.Trouble;
+import takt.engine.shuffle.Frame;
+
+/** A worker's parts in the remakes under way. It passes each message to the one that it is for. */
+public final class RemakeParts {
+  /** No attempt has this epoch, so the fence of a remake tells its frames from the job's. */
+  private static final long EPOCH = -1;
+
+  /** Remakes and live jobs together may have state in this part of the heap. */
+  private static final double HEAP_SHARE = 0.7;
+
+  private static final long REPEAT_MS = 500;
+
+  /** A part that has given up says so for this long. Then its peers find it silent. */
+  private static final long LINGER_MS = 5000;
+
+  private static final class Entry {
+    final Scope scope;
+    Post.Route leader;
+    @Nullable RemakePart part;
+    @Nullable Trouble trouble;
+    long stateBytes;
+
+    Entry(Scope scope, Post.Route leader) {
+      this.scope = scope;
+      this.leader = leader;
+    }
+  }
+
+  private final Bench bench;
+  private final Map<Fence, Entry> entries = new LinkedHashMap<>();
+
+  RemakeParts(Bench bench) {
+    this.bench = bench;
+    bench.post().on(Invite.class, this::join);
+    bench.post().on(Dismiss.class, (from, message) -> dismiss(message.fence()));
+  }
+
+  public static boolean isRemake(Fence fence) {
+    return fence.epoch() == EPOCH;
+  }
+
+  static Fence newFence(RandomGenerator random) {
+    return new Fence(EPOCH, random.nextLong() >>> 1);
+  }
+
+  public void receive(Frame frame) {
+    withPart(frame.fence(), part -> part.mail().receive(frame));
+  }
+
+  public void receive(Post.Route from, Frame.Ask ask) {
+    withPart(ask.fence(), part -> part.mail().receive(from, ask));
+    if (ask.needsAnswer() && entries.containsKey(ask.fence())) {
+      bench.post().send(from, new Frame.NotYet(ask.job(), ask.fence(), bench.seat()));
+    }
+  }
+
+  public void receive(Frame.NotYet answer) {
+    withPart(answer.fence(), part -> part.mail().receive(answer));
+  }
+
+  /** Frees the memory of all parts, and returns whether there were any. */
+  public boolean shed() {
+    boolean any = entries.values().stream().anyMatch(entry -> entry.trouble == null);
+    List.copyOf(entries.keySet()).forEach(fence -> giveUp(fence, RemakeThread.outOfMemory(bench)));
+    return any;
+  }
+
+  /** Null while this worker's roster is too old. The leader then invites it again. */
+  @Nullable RemakePart join(Post.Route leader, Invite invite) {
+    Fence fence = invite.job().fence();
+    if (bench.roster().get().version() < invite.rosterVersion()) {
+      return null;
+    }
+    Entry entry =
+        entries.computeIfAbsent(fence, unused -> new Entry(new Scope(bench.world()), leader));
+    entry.leader = leader;
+    if (entry.part == null && entry.trouble == null) {
+      entry.part =
+          new RemakePart(
+              bench,
+              invite,
+              bench.seat(),
+              stateBytes -> hasRoom(entry, stateBytes),
+              trouble -> giveUp(fence, trouble));
+    }
+    answer(fence, entry);
+    return entry.part;
+  }
+
+  void dismiss(Fence fence) {
+    Entry entry = entries.remove(fence);
+    if (entry != null) {
+      entry.scope.close();
+      closePart(entry);
+    }
+  }
+
+  private boolean hasRoom(Entry entry, long stateBytes) {
+    entry.stateBytes = stateBytes;
+    long allBytes = entries.values().stream().mapToLong(each -> each.stateBytes).sum();
+    return allBytes + bench.liveStateBytes().getAsLong() <= HEAP_SHARE * bench.world().heapBytes();
+  }
+
+  private void giveUp(Fence fence, Trouble trouble) {
+    Entry entry = entries.get(fence);
+    if (entry != null && entry.trouble == null) {
+      entry.trouble = trouble;
+      closePart(entry);
+      answer(fence, entry);
+      entry.scope.every(REPEAT_MS, () -> answer(fence, entry));
+      entry.scope.after(LINGER_MS, () -> dismiss(fence));
+    }
+  }
+
+  private static void closePart(Entry entry) {
+    if (entry.part != null) {
+      entry.part.close();
+    }
+    entry.part = null;
+    entry.stateBytes = 0;
+  }
+
+  private void answer(Fence fence, Entry entry) {
+    bench.post().send(entry.leader, new Answer(fence, bench.seat(), entry.trouble));
+  }
+
+  private void withPart(Fence fence, Consumer<RemakePart> action) {
+    Entry entry = entries.get(fence);
+    RemakePart part = entry == null ? null : entry.part;
+    if (part != null) {
+      part.guard(() -> action.accept(part));
+    }
+  }
+}

@@ -1,0 +1,188 @@
+package takt.engine.remake;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import takt.base.Fence;
+import takt.base.MessageCodec;
+import takt.base.Post;
+import takt.base.Roster;
+import takt.base.Wire;
+import takt.engine.job.JobRecord;
+import takt.engine.log.Owners;
+import takt.engine.meta.Scope;
+import takt.engine.plan.Layout;
+import takt.engine.plan.Places;
+import takt.engine.plan.Start;
+import takt.engine.remake.RemakeMessages.Answer;
+import takt.engine.remake.RemakeMessages.Dismiss;
+import takt.engine.remake.RemakeMessages.Invite;
+import takt.engine.remake.RemakeMessages.Trouble;
+import takt.store.BlockRef;
+import takt.store.Shelves;
+
+/** The workers of one try of a remake, as its leader sees them. */
+final class RemakeTeam {
+  private static final long REVIEW_MS = 500;
+
+  /**
+   * The state that a try starts from.
+   *
+   * @param revision of the batch after it
+   * @param owners packed {@link Owners} of a batch soon after it, or empty
+   */
+  record Origin(Start.Point point, int revision, List<BlockRef> chunks, byte[] owners) {}
+
+  /** Hears of a trouble, and of the seat that had it. */
+  interface Listener {
+    void troubled(Trouble trouble, int seat);
+  }
+
+  private final Bench bench;
+  private final RemakeParts parts;
+  private final Scope scope;
+  private final Roster roster;
+  private final Fence fence;
+  private final Layout layout;
+  private final Listener listener;
+  private final RemakePart root;
+  private final Map<Integer, Invite> unanswered = new TreeMap<>();
+  private final long begunAtMs;
+  private int reviews;
+
+  /**
+   * @param takers the seats that get key groups, in rising order
+   */
+  RemakeTeam(
+      Bench bench,
+      RemakeParts parts,
+      JobRecord job,
+      int[] takers,
+      Origin origin,
+      Consumer<RemakeMessages.Outcome> onOutcome,
+      Listener listener) {
+    this.bench = bench;
+    this.parts = parts;
+    this.listener = listener;
+    scope = new Scope(bench.world());
+    begunAtMs = scope.millis();
+    roster = bench.roster().get();
+    fence = RemakeParts.newFence(bench.world().random());
+    layout = layOut(job, takers, origin.owners());
+    byte[] packed = MessageCodec.pack(layout);
+    Map<Integer, List<BlockRef>> chunks =
+        origin.chunks().stream()
+            .collect(
+                Collectors.groupingBy(c -> layout.seatOfGroup(Shelves.groupOf(c.id().shelf()))));
+    JobRecord own = job.withAttempts(fence, null);
+    for (int seat : layout.seats()) {
+      Start.Point all = origin.point();
+      Start.Point base =
+          new Start.Point(
+              all.batch(),
+              all.carry(),
+              all.cuts().stream()
+                  .filter(c -> layout.seatOfPartition(c.partition()) == seat)
+                  .toList());
+      List<BlockRef> its = chunks.getOrDefault(seat, List.of());
+      unanswered.put(seat, new Invite(own, roster.version(), packed, origin.revision(), base, its));
+    }
+    Invite here = requireNonNull(unanswered.remove(bench.seat()));
+    root = requireNonNull(parts.join(Post.Route.to(bench.post().address()), here));
+    root.atRoot(scope.guarded(onOutcome));
+    invite();
+    scope.every(REVIEW_MS, this::review);
+  }
+
+  Fence fence() {
+    return fence;
+  }
+
+  int size() {
+    return layout.seats().length;
+  }
+
+  void lead(RemakeMessages.Round round) {
+    root.lead(round);
+  }
+
+  void heard(Answer answer) {
+    if (scope.isOpen() && answer.fence().equals(fence)) {
+      unanswered.remove(answer.seat());
+      if (answer.trouble() != null) {
+        listener.troubled(answer.trouble(), answer.seat());
+      }
+    }
+  }
+
+  void close() {
+    scope.close();
+    parts.dismiss(fence);
+    for (int seat : layout.seats()) {
+      bench.post().send(roster.member(seat).address(), new Dismiss(fence));
+    }
+  }
+
+  /** Groups that ran together stay together where they can, since each such set needs a lane. */
+  private Layout layOut(JobRecord job, int[] takers, byte[] owners) {
+    int keyGroups = job.spec().settings().keyGroups();
+    int[] ranOn =
+        owners.length > 0 ? Wire.unpack(Owners.class, owners).seatOfGroup() : new int[keyGroups];
+    List<Integer> groups =
+        IntStream.range(0, keyGroups).boxed().sorted(Comparator.comparing(g -> ranOn[g])).toList();
+    int[] laneOfGroup = new int[keyGroups];
+    BitSet seats = new BitSet();
+    seats.set(bench.seat());
+    for (int i = 0; i < keyGroups; i++) {
+      int seat = takers[(int) ((long) i * takers.length / keyGroups)];
+      laneOfGroup[groups.get(i)] = seat * keyGroups + groups.get(i);
+      seats.set(seat);
+    }
+    int[] ranked = seats.stream().toArray();
+    Places places = Places.of(roster, ranked, job.spec().settings().shuffling());
+    int leader = Arrays.binarySearch(ranked, bench.seat());
+    return new Layout(
+        ranked, places.places(), places.columns(), leader, keyGroups, laneOfGroup, new BitSet());
+  }
+
+  /** Every other time through a third worker, in case a link is dead. */
+  private void invite() {
+    int[] seats = layout.seats();
+    String third = roster.member(seats[reviews / 2 % seats.length]).address();
+    unanswered.forEach(
+        (seat, invite) ->
+            bench
+                .post()
+                .send(
+                    new Post.Route(roster.member(seat).address(), reviews % 2 == 0 ? null : third),
+                    invite));
+  }
+
+  private void review() {
+    reviews++;
+    Roster now = bench.roster().get();
+    boolean isOverdue = scope.millis() - begunAtMs >= RemakePart.SILENT_MS;
+    for (int seat : layout.seats()) {
+      Roster.Member member = roster.member(seat);
+      if (now.member(seat).incarnation() != member.incarnation()) {
+        listener.troubled(
+            new Trouble(Trouble.Kind.OTHER_WORKERS, member.id() + " restarted", -1), -1);
+        return;
+      }
+      if (isOverdue && unanswered.containsKey(seat)) {
+        listener.troubled(
+            new Trouble(Trouble.Kind.OTHER_WORKERS, member.id() + " does not answer", seat), seat);
+        return;
+      }
+    }
+    invite();
+  }
+}

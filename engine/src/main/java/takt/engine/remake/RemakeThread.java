@@ -1,0 +1,124 @@
+package takt.engine.remake;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import takt.api.connector.InputLostException;
+import takt.base.Strand;
+import takt.engine.job.Watchdog;
+import takt.engine.meta.Scope;
+import takt.engine.remake.RemakeMessages.Trouble;
+import takt.engine.shuffle.Parcels;
+import takt.runtime.Parcel;
+
+/** The thread on which one worker runs its lanes of a remake, and what a failure there means. */
+final class RemakeThread {
+  private static final Logger LOG = LoggerFactory.getLogger(RemakeThread.class);
+
+  /** Runs on the thread. */
+  interface Task<T> {
+    T run(RemakeLanes lanes) throws IOException;
+  }
+
+  private final Scope scope;
+  private final Bench bench;
+  private final Strand strand;
+  private final RemakeLanes lanes;
+  private final LongPredicate hasRoomFor;
+  private final Consumer<Trouble> onTrouble;
+
+  /**
+   * @param hasRoomFor hears after each task how many bytes the state takes
+   */
+  RemakeThread(
+      Scope scope,
+      Bench bench,
+      String job,
+      RemakeLanes lanes,
+      LongPredicate hasRoomFor,
+      Consumer<Trouble> onTrouble) {
+    this.scope = scope;
+    this.bench = bench;
+    this.lanes = lanes;
+    this.hasRoomFor = hasRoomFor;
+    this.onTrouble = onTrouble;
+    strand = bench.world().strand("remake-" + job);
+  }
+
+  static Trouble outOfMemory(Bench bench) {
+    String why = "its share of the job's state does not fit beside the work of " + bench.workerId();
+    return new Trouble(Trouble.Kind.MEMORY, why, 0);
+  }
+
+  <T> void run(List<Parcel> lent, Task<T> task, Consumer<T> done) {
+    run(lent, task, done, result -> {});
+  }
+
+  /**
+   * Runs a task unless the scope ends first.
+   *
+   * @param lent parcels that stay valid until the task has run or been skipped
+   * @param done gets the result on the loop, if the scope is still open
+   * @param discard gets it otherwise
+   */
+  <T> void run(List<Parcel> lent, Task<T> task, Consumer<T> done, Consumer<T> discard) {
+    Parcels.retain(lent);
+    strand.execute(
+        () -> {
+          try {
+            if (scope.isOpen()) {
+              T result = task.run(lanes);
+              long stateBytes = lanes.state.sizeBytes();
+              bench.world().loop().execute(() -> hand(result, stateBytes, done, discard));
+            }
+          } catch (Exception | LinkageError | VirtualMachineError e) {
+            closeLanes();
+            Trouble trouble = troubleOf(e);
+            scope.execute(() -> onTrouble.accept(trouble));
+          } finally {
+            Parcels.release(lent);
+          }
+        });
+  }
+
+  /**
+   * @param last runs on the thread, once the lanes are closed
+   */
+  void close(Runnable last) {
+    strand.execute(this::closeLanes);
+    strand.execute(last);
+    strand.close();
+    new Watchdog(strand, () -> null).reclaim(bench.world());
+  }
+
+  private <T> void hand(T result, long stateBytes, Consumer<T> done, Consumer<T> discard) {
+    if (scope.isOpen() && !hasRoomFor.test(stateBytes)) {
+      onTrouble.accept(outOfMemory(bench));
+    }
+    (scope.isOpen() ? scope.guarded(done) : discard).accept(result);
+  }
+
+  /** A source that this worker cannot read may serve the others. */
+  private Trouble troubleOf(Throwable thrown) {
+    if (thrown instanceof OutOfMemoryError || thrown.getCause() instanceof OutOfMemoryError) {
+      return outOfMemory(bench);
+    }
+    String why =
+        "its replay fails: " + (thrown.getMessage() != null ? thrown.getMessage() : thrown);
+    Throwable cause = thrown instanceof UncheckedIOException ? thrown.getCause() : thrown;
+    boolean mayBeLocal = cause instanceof IOException && !(cause instanceof InputLostException);
+    return new Trouble(mayBeLocal ? Trouble.Kind.OTHER_WORKERS : Trouble.Kind.INPUT, why, -1);
+  }
+
+  private void closeLanes() {
+    try {
+      lanes.close();
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("A replay did not close cleanly", e);
+    }
+  }
+}
