@@ -14,8 +14,7 @@ import takt.reference.Weights;
  * Which batch a record falls in is the job's choice, so the loop takes the batches from the
  * answers.
  */
-final class Audit {
-  private static final int MAX_PROBLEMS = 20;
+final class Audit extends AnswerCheck {
   private static final int BYTES_A_RECORD = Integer.BYTES + Short.BYTES;
   private static final List<String> DECISIONS = List.of("APPROVE", "REVIEW", "DECLINE");
   private static final short REJECTED = -1;
@@ -29,7 +28,6 @@ final class Audit {
 
   private final short[][] outcomes;
   private final long[] txnIdSums;
-  private final List<String> problems = new ArrayList<>();
   private volatile long answered;
 
   Audit(Feed feed) {
@@ -39,7 +37,7 @@ final class Audit {
         Math.min(Integer.MAX_VALUE - 8, Runtime.getRuntime().maxMemory() / 2 / BYTES_A_RECORD);
     if (log.profile().records() > most) {
       throw new IllegalArgumentException(
-          "the profile has %d records, and this process has memory to check %d; shorten it"
+          "the profile has %d records, and this process has memory to check %d; shorten it, or use --part"
               .formatted(log.profile().records(), most));
     }
     batches = new int[log.partitions()][];
@@ -49,22 +47,15 @@ final class Audit {
     Arrays.setAll(outcomes, partition -> new short[(int) log.endOffset(partition)]);
   }
 
+  @Override
   long answered() {
     return answered;
   }
 
-  /** The record's offset in the log, or -1 if it is not one of this feed's. */
-  int indexOf(Answer answer) {
-    if (answer.partition < 0 || answer.partition >= batches.length) {
-      return -1;
-    }
-    long index = answer.offset - feed.firstOffsets().get(answer.partition);
-    return (index >= 0 && index < batches[answer.partition].length) ? (int) index : -1;
-  }
-
-  /** Takes the answer to one of the feed's records. For one thread. */
+  @Override
   @SuppressWarnings("NonAtomicVolatileUpdate")
-  void take(Answer answer, int index) {
+  void take(Answer answer, long offset) {
+    int index = (int) offset;
     if (batches[answer.partition][index] != UNANSWERED) {
       problem(place(answer.partition, index) + " is answered twice");
       return;
@@ -76,26 +67,15 @@ final class Audit {
     answered++;
   }
 
-  synchronized void problem(String text) {
-    if (problems.size() < MAX_PROBLEMS) {
-      problems.add(text);
-    }
-  }
-
-  /** Whether the job has seen nothing but this feed, so that its scores can be worked out. */
-  boolean checksValues() {
-    return feed.firstOffsets().stream().allMatch(offset -> offset == 0);
-  }
-
-  /** Call once no more answers are taken. */
-  synchronized List<String> finish(long intervalMs) {
+  @Override
+  List<String> finish(long intervalMs) {
     for (int partition = 0; partition < batches.length; partition++) {
       checkOrder(partition);
     }
-    if (problems.isEmpty() && checksValues()) {
+    if (problems().isEmpty() && feed.isAllOfTopic()) {
       checkValues(intervalMs);
     }
-    return List.copyOf(problems);
+    return problems();
   }
 
   private void checkOrder(int partition) {

@@ -44,4 +44,18 @@ public record Feed(
               .toList());
     }
   }
+
+  /** Whether a job has seen nothing but this feed, so that its scores can be worked out. */
+  boolean isAllOfTopic() {
+    return firstOffsets.stream().allMatch(offset -> offset == 0);
+  }
+
+  /** The offset in the log of an answer's record, or -1 if it is not one of this feed's. */
+  long indexOf(Answer answer) {
+    if (answer.partition < 0 || answer.partition >= firstOffsets.size()) {
+      return -1;
+    }
+    long index = answer.offset - firstOffsets.get(answer.partition);
+    return (index >= 0 && index < log.endOffset(answer.partition)) ? index : -1;
+  }
 }

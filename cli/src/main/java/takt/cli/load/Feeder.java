@@ -1,5 +1,7 @@
 package takt.cli.load;
 
+import java.util.Arrays;
+import java.util.stream.IntStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,6 +28,8 @@ public final class Feeder implements AutoCloseable {
   private static final long TICK_NANOS = 1_000_000;
 
   private final Feed feed;
+  private final LoadPart part;
+  private final long records;
   private final List<Producer<byte[], byte[]>> producers = new ArrayList<>();
   private final List<Thread> threads = new ArrayList<>();
   private final LongAdder acknowledged = new LongAdder();
@@ -34,20 +38,28 @@ public final class Feeder implements AutoCloseable {
 
   /** Connects, but does not start. */
   public Feeder(Feed feed) throws IOException {
+    this(feed, LoadPart.WHOLE);
+  }
+
+  /** Produces only a part of the partitions. */
+  Feeder(Feed feed, LoadPart part) throws IOException {
     this.feed = feed;
+    this.part = part;
+    int[] own = IntStream.range(0, feed.log().partitions()).filter(part::has).toArray();
+    records = Arrays.stream(own).mapToLong(feed.log()::endOffset).sum();
     long peakRate =
         feed.log().profile().phases().stream()
             .mapToLong(phase -> phase.records() * 1000 / Math.max(1, phase.durationMs()))
             .max()
             .orElse(0);
-    long count = 1 + peakRate / RECORDS_A_SECOND_A_THREAD;
+    long count = 1 + peakRate / part.count() / RECORDS_A_SECOND_A_THREAD;
     Map<String, Object> patient =
         Map.of(
             "client.id", "takt-load",
             "linger.ms", 15,
             "max.block.ms", 600_000,
             "delivery.timeout.ms", 600_000);
-    while (producers.size() < Math.min(count, Math.min(MAX_THREADS, feed.log().partitions()))) {
+    while (producers.size() < Math.min(count, Math.min(MAX_THREADS, own.length))) {
       Producer<byte[], byte[]> producer = feed.connection().producer(patient, Map.of());
       producers.add(producer);
       producer.partitionsFor(feed.topic());
@@ -71,7 +83,7 @@ public final class Feeder implements AutoCloseable {
     if (failure.get() != null) {
       throw failure.get();
     }
-    return acknowledged() == feed.log().profile().records();
+    return acknowledged() == records;
   }
 
   @Override
@@ -87,12 +99,13 @@ public final class Feeder implements AutoCloseable {
     TxnText text = new TxnText(feed.format());
     byte[] chunk = new byte[CHUNK_RECORDS * SyntheticLog.RECORD_BYTES];
     long[] next = new long[log.partitions()];
+    LoadPart own = part.piece(index, producers.size());
     try {
       for (boolean left = true; left && !Thread.currentThread().isInterrupted(); ) {
         long logMs = Math.max(0, System.currentTimeMillis() - startMs);
         boolean behind = false;
         left = false;
-        for (int partition = index; partition < next.length; partition += producers.size()) {
+        for (int partition = own.index(); partition < next.length; partition += own.count()) {
           long due = log.firstOffsetAt(partition, logMs) - next[partition];
           int count = (int) Math.min(due, CHUNK_RECORDS);
           log.read(partition, next[partition], count, chunk, 0);

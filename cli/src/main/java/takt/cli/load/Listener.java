@@ -1,5 +1,6 @@
 package takt.cli.load;
 
+import java.util.concurrent.atomic.AtomicLong;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
@@ -32,16 +33,12 @@ import takt.platform.Daemons;
  */
 public final class Listener implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(100);
-  private static final long PROMISE_MS = 400;
-
-  /** Slow answers this close together count as one stall. */
-  private static final long STALL_GAP_MS = 1_000;
 
   /** What the consumer got at a moment of the log's time. */
   private record Poll(ConsumerRecords<byte[], byte[]> records, long logMs) {}
 
   private final Feed feed;
-  private final Audit audit;
+  private final AnswerCheck audit;
   private final Connection connection;
   private final String markers;
   private final Consumer<byte[], byte[]> consumer;
@@ -52,8 +49,9 @@ public final class Listener implements AutoCloseable {
   private final Thread checker = Daemons.unstarted("check", this::check);
   private final BlockingQueue<Poll> polls = new ArrayBlockingQueue<>(256);
   private final Answer answer = new Answer();
-  private final Histogram latencyMicros = new Histogram(3);
-  private final List<LoadReport.Stall> stalls = new ArrayList<>();
+  private final Latencies latencies = new Latencies();
+  private final AtomicLong recentWorstMs = new AtomicLong();
+  private final AtomicLong listedRecords = new AtomicLong();
   private final Map<TopicPartition, Long> lastBatches = new HashMap<>();
   private long startMs;
   private long warmUpMs;
@@ -62,12 +60,17 @@ public final class Listener implements AutoCloseable {
 
   /** Connects to a sink, to hear what it gets from now on. */
   public Listener(String sink, Feed feed) throws IOException {
+    this(sink, feed, new Audit(feed), LoadPart.WHOLE);
+  }
+
+  /** Hears the list of whole batches, and a part of the other topics' partitions. */
+  Listener(String sink, Feed feed, AnswerCheck audit, LoadPart part) throws IOException {
     KafkaAddress from = KafkaAddress.parse(sink, List.of("format", "config"));
     if (from.format() != Format.JSON) {
       throw new IllegalArgumentException("only a sink with format=json can be timed");
     }
     this.feed = feed;
-    audit = new Audit(feed);
+    this.audit = audit;
     connection = from.connection();
     markers = from.topic() + "._batches";
     Map<TopicPartition, Long> ends = new HashMap<>();
@@ -81,7 +84,8 @@ public final class Listener implements AutoCloseable {
                 .partitions()
                 .size();
         List<Topics.Offset> found = topics.offsets(topic, count, OffsetSpec.latest());
-        Topics.partitions(topic, count)
+        Topics.partitions(topic, count).stream()
+            .filter(each -> topic.equals(markers) || part.has(each.partition()))
             .forEach(each -> ends.put(each, found.get(each.partition()).offset()));
       }
     }
@@ -107,6 +111,21 @@ public final class Listener implements AutoCloseable {
     return lastWhole;
   }
 
+  /** How many records the batches have that the sink lists as whole. */
+  long listedRecords() {
+    return listedRecords.get();
+  }
+
+  /** The worst latency since the last call. */
+  long takeWorstMs() {
+    return recentWorstMs.getAndSet(0);
+  }
+
+  /** Call once the listener is closed. */
+  Latencies latencies() {
+    return latencies;
+  }
+
   public void problem(String text) {
     audit.problem(text);
   }
@@ -117,10 +136,9 @@ public final class Listener implements AutoCloseable {
     return new LoadReport(
         acknowledged,
         answered(),
-        new Report.Latency(
-            percentileMs(50), percentileMs(99), percentileMs(99.9), percentileMs(100)),
-        List.copyOf(stalls),
-        audit.checksValues(),
+        latencies.summary(),
+        latencies.stalls(),
+        feed.isAllOfTopic(),
         audit.finish(intervalMs));
   }
 
@@ -180,6 +198,7 @@ public final class Listener implements AutoCloseable {
         problem("topic '" + markers + "' lists " + marker + " after batch " + lastWhole);
       }
       lastWhole = marker.path("last_batch").asLong();
+      listedRecords.addAndGet(marker.path("records").asLong());
     }
   }
 
@@ -188,42 +207,27 @@ public final class Listener implements AutoCloseable {
       throws IOException {
     long lastBatch = lastBatches.getOrDefault(from, -1L);
     long oldestMs = Long.MAX_VALUE;
+    long worstMs = 0;
     for (ConsumerRecord<byte[], byte[]> record : records) {
       answer.read(record.value());
       if (answer.batch < lastBatch) {
         problem(from + " shows batch " + answer.batch + " after batch " + lastBatch);
       }
       lastBatch = answer.batch;
-      int index = audit.indexOf(answer);
+      long index = feed.indexOf(answer);
       if (index >= 0) {
         audit.take(answer, index);
         long dueMicros = feed.log().logTimeMicros(answer.partition, index);
+        worstMs = Math.max(worstMs, logMs - dueMicros / 1000);
         if (dueMicros >= warmUpMs * 1000) {
-          latencyMicros.recordValue(Math.max(0, logMs * 1000 - dueMicros));
+          latencies.record(logMs * 1000 - dueMicros);
           oldestMs = Math.min(oldestMs, dueMicros / 1000);
         }
       }
     }
     lastBatches.put(from, lastBatch);
-    if (oldestMs < logMs - PROMISE_MS) {
-      noteStall(oldestMs, logMs);
-    }
+    latencies.came(oldestMs, logMs);
+    recentWorstMs.accumulateAndGet(worstMs, Math::max);
   }
 
-  private void noteStall(long dueMs, long seenMs) {
-    LoadReport.Stall stall = new LoadReport.Stall(dueMs, seenMs, seenMs - dueMs);
-    LoadReport.Stall last = stalls.isEmpty() ? null : stalls.get(stalls.size() - 1);
-    if (last != null && dueMs < last.untilMs() + STALL_GAP_MS) {
-      stalls.set(
-          stalls.size() - 1,
-          new LoadReport.Stall(
-              Math.min(last.fromMs(), dueMs), seenMs, Math.max(last.worstMs(), stall.worstMs())));
-    } else {
-      stalls.add(stall);
-    }
-  }
-
-  private double percentileMs(double percentile) {
-    return Math.round(latencyMicros.getValueAtPercentile(percentile) / 100.0) / 10.0;
-  }
 }

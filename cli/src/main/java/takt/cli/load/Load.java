@@ -1,5 +1,7 @@
 package takt.cli.load;
 
+import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.io.IOException;
 import java.util.Locale;
 import java.util.function.Consumer;
@@ -17,18 +19,25 @@ public final class Load implements AutoCloseable {
 
   private final Feed feed;
   private final Feeder feeder;
-  private final @Nullable Listener listener;
+  private final List<Listener> listeners;
   private final long startMs;
 
   /** Starts at once. */
   public Load(Feed feed, @Nullable Listener listener, long warmUpMs) throws IOException {
+    this(
+        feed,
+        new Feeder(feed),
+        listener == null ? List.of() : List.of(listener),
+        System.currentTimeMillis(),
+        warmUpMs);
+  }
+
+  Load(Feed feed, Feeder feeder, List<Listener> listeners, long startMs, long warmUpMs) {
     this.feed = feed;
-    this.listener = listener;
-    feeder = new Feeder(feed);
-    startMs = System.currentTimeMillis();
-    if (listener != null) {
-      listener.start(startMs, warmUpMs);
-    }
+    this.feeder = feeder;
+    this.listeners = listeners;
+    this.startMs = startMs;
+    listeners.forEach(listener -> listener.start(startMs, warmUpMs));
     feeder.start(startMs);
   }
 
@@ -43,30 +52,47 @@ public final class Load implements AutoCloseable {
 
   /** Waits until all is acknowledged, and answered unless answers have long ceased. */
   public void await(Consumer<String> tell) throws IOException {
+    await(() -> listeners.isEmpty() || answered() >= acknowledged(), tell);
+  }
+
+  void await(BooleanSupplier isAnswered, Consumer<String> tell) throws IOException {
     long toldMs = System.currentTimeMillis();
     long movedMs = toldMs;
     long answered = 0;
-    while (!feeder.isDone() || (listener != null && answered < acknowledged())) {
+    for (long quietMs = 0; quietMs < patienceMs(isAnswered); ) {
       Rig.sleep(POLL_MS);
       long nowMs = System.currentTimeMillis();
-      if (!feeder.isDone() || (listener != null && listener.answered() > answered)) {
+      if (!feeder.isDone() || answered() > answered) {
         movedMs = nowMs;
-      } else if (nowMs - movedMs > PATIENCE_MS) {
-        return;
       }
-      answered = listener == null ? 0 : listener.answered();
+      quietMs = nowMs - movedMs;
+      answered = answered();
       if (nowMs - toldMs >= PROGRESS_MS) {
         toldMs = nowMs;
-        tell.accept(
-            String.format(
-                    Locale.ROOT,
-                    "%4d s  %,d acknowledged",
-                    (nowMs - startMs) / 1000,
-                    acknowledged())
-                + (listener == null ? "" : String.format(Locale.ROOT, ", %,d answered", answered)));
+        tell.accept(progress(nowMs));
       }
     }
-    Rig.sleep(listener == null ? 0 : REPEAT_WAIT_MS);
+  }
+
+  private long patienceMs(BooleanSupplier isAnswered) throws IOException {
+    if (!feeder.isDone() || !isAnswered.getAsBoolean()) {
+      return PATIENCE_MS;
+    }
+    return listeners.isEmpty() ? 0 : REPEAT_WAIT_MS;
+  }
+
+  private long answered() {
+    return listeners.stream().mapToLong(Listener::answered).sum();
+  }
+
+  private String progress(long nowMs) {
+    String sent =
+        String.format(
+            Locale.ROOT, "%4d s  %,d acknowledged", (nowMs - startMs) / 1000, acknowledged());
+    long worstMs = listeners.stream().mapToLong(Listener::takeWorstMs).max().orElse(0);
+    return listeners.isEmpty()
+        ? sent
+        : sent + String.format(Locale.ROOT, ", %,d answered, worst %d ms", answered(), worstMs);
   }
 
   @Override

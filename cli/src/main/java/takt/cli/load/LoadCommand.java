@@ -1,5 +1,6 @@
 package takt.cli.load;
 
+import java.util.Optional;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -48,25 +49,52 @@ public final class LoadCommand extends Subcommand {
       description = "That job's batch interval. Default: 100ms.")
   long intervalMs = Settings.DEFAULT.intervalMs();
 
+  @Option(
+      names = "--part",
+      paramLabel = "I/N",
+      description =
+          "Runs part I of a load that N machines share, with --listen. Part 1 prints the report.")
+  @Nullable String part;
+
   @Option(names = "--json", description = "Prints the report of --listen as JSON.")
   boolean json;
 
   @Override
   public Integer call() throws IOException {
     Profile profile = Profile.read(profileFile);
+    long warmUp = warmUpMs != null ? warmUpMs : profile.durationMs() / 10;
+    if (part != null) {
+      runPart(profile, LoadPart.parse(part), warmUp);
+      return 0;
+    }
     Feed feed = Feed.prepare(topic, profile);
     try (Listener listener = sink == null ? null : new Listener(sink, feed);
         Load load =
-            new Load(feed, listener, warmUpMs != null ? warmUpMs : profile.durationMs() / 10)) {
+            new Load(feed, listener, warmUp)) {
       load.await(this::tell);
       if (listener == null) {
         print(load.acknowledged() + " records acknowledged");
         return 0;
       }
-      LoadReport report = listener.finish(load.acknowledged(), intervalMs);
-      write(report.shown(json));
-      report.requirePassed();
+      show(listener.finish(load.acknowledged(), intervalMs));
       return 0;
     }
+  }
+
+  private void runPart(Profile profile, LoadPart own, long warmUp) throws IOException {
+    if (sink == null) {
+      throw new IllegalArgumentException("--part needs --listen");
+    }
+    try (SplitLoad load = new SplitLoad(Feed.prepare(topic, profile), sink, own)) {
+      Optional<LoadReport> report = load.run(warmUp, intervalMs, this::tell);
+      if (report.isPresent()) {
+        show(report.get());
+      }
+    }
+  }
+
+  private void show(LoadReport report) throws IOException {
+    write(report.shown(json));
+    report.requirePassed();
   }
 }
