@@ -1,5 +1,6 @@
 package takt.engine.publish;
 
+import java.util.Set;
 import io.netty.buffer.ByteBufUtil;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -74,7 +75,7 @@ final class Pass {
 
   private void fetch() {
     if (waiting.isEmpty() && open == 0) {
-      sortPiles();
+      pack();
     }
     while (!waiting.isEmpty() && open < MOST_PIECES && openBytes < MOST_BYTES) {
       Piece piece = waiting.remove();
@@ -113,71 +114,48 @@ final class Pass {
         site.failed());
   }
 
-  private void sortPiles() {
-    if (piles.size() == 1) {
-      merge();
-      return;
-    }
-    open = piles.size();
-    for (int i = 0; i < piles.size(); i++) {
-      benches
-          .get(i)
-          .run(
-              site.scope(),
-              piles.get(i)::sort,
-              sorted -> {
-                if (--open == 0) {
-                  merge();
-                }
-              },
-              site.failed());
-    }
-  }
-
-  private void merge() {
-    Pile all = piles.get(0);
-    List<Pile> others = List.copyOf(piles.subList(1, piles.size()));
+  /** Has each log's rows sorted and packed, side by side. */
+  private void pack() {
+    List<Pile> all = List.copyOf(piles);
     piles.clear();
-    benches
-        .get(0)
-        .run(
-            site.scope(),
-            () -> {
-              others.forEach(all::absorb);
-              return all.byLog();
-            },
-            entries -> pack(entries, all.counts, all.through()),
-            site.failed());
-  }
-
-  /** A few rows in a sole log stay loose, so that they can share a write with later batches. */
-  private void pack(Map<Integer, List<Entry>> entries, long[] counts, @Nullable Rank through) {
+    long[] counts = new long[site.shop().logCount];
+    Arrays.setAll(counts, log -> all.stream().mapToLong(pile -> pile.counts[log]).sum());
     boolean mayShare = Arrays.stream(counts).filter(count -> count > 0).count() == 1;
+    Rank through = Pile.through(all);
+    Set<Integer> logs = Pile.logs(all);
     Map<Integer, List<Chunk>> chunks = new TreeMap<>();
     long[] sizeBytes = {0};
     Runnable packed =
         Countdown.of(
-            entries.size(),
+            logs.size() + 1,
             () -> done.accept(new Step(output, counts, chunks, through, sizeBytes[0])));
-    entries.forEach(
-        (log, rows) -> {
-          turn = (turn + 1) % benches.size();
-          benches
-              .get(turn)
-              .run(
-                  site.scope(),
-                  () ->
-                      Packed.of(
-                          mayShare && rows.size() < ROWS_A_WRITE
-                              ? List.of(new Logs.Loose(rows))
-                              : site.shop().logs.pack(log, rows)),
-                  made -> {
-                    chunks.put(log, made.chunks());
-                    sizeBytes[0] += made.sizeBytes();
-                    packed.run();
-                  },
-                  site.failed());
-        });
+    for (int log : logs) {
+      turn = (turn + 1) % benches.size();
+      benches
+          .get(turn)
+          .run(
+              site.scope(),
+              () -> Packed.of(chunksOf(log, Pile.entries(all, log), mayShare)),
+              made -> {
+                if (!made.chunks().isEmpty()) {
+                  chunks.put(log, made.chunks());
+                }
+                sizeBytes[0] += made.sizeBytes();
+                packed.run();
+              },
+              site.failed());
+    }
+    site.scope().execute(packed);
+  }
+
+  /** A few rows in a sole log stay loose, so that they can share a write with later batches. */
+  private List<Chunk> chunksOf(int log, List<Entry> entries, boolean mayShare) {
+    if (entries.isEmpty()) {
+      return List.of();
+    }
+    return mayShare && entries.size() < ROWS_A_WRITE
+        ? List.of(new Logs.Loose(entries))
+        : site.shop().logs.pack(log, entries);
   }
 
   private record Packed(List<Chunk> chunks, long sizeBytes) {

@@ -1,5 +1,11 @@
 package takt.engine.publish;
 
+import java.util.HashMap;
+import java.util.Objects;
+import java.util.Comparator;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -35,7 +41,7 @@ final class Pile {
   /** The rows of the whole batch for each log, also of those that others publish. */
   final long[] counts;
 
-  private final List<Row> rows = new ArrayList<>();
+  private final Map<Integer, List<Row>> rows = new HashMap<>();
   private final @Nullable Rank after;
   private @Nullable Rank through;
   private long limitBytes;
@@ -55,60 +61,51 @@ final class Pile {
 
   void add(Rank rank, Entry entry) {
     Row row = new Row(rank, entry);
-    rows.add(row);
+    rows.computeIfAbsent(rank.log(), log -> new ArrayList<>()).add(row);
     sizeBytes += row.sizeBytes();
     if (sizeBytes > limitBytes) {
-      sort();
-      cutAt(rows.get(rows.size() / 2).rank());
+      List<Row> all = all().sorted().toList();
+      Rank last = all.get(all.size() / 2).rank();
+      through = last;
+      rows.values().forEach(its -> its.removeIf(each -> each.rank().compareTo(last) > 0));
+      sizeBytes = all().mapToLong(Row::sizeBytes).sum();
       // Rows of one rank cannot be parted.
       limitBytes = Math.max(limitBytes, sizeBytes + sizeBytes / 2);
     }
   }
 
-  Pile sort() {
-    rows.sort(null);
-    return this;
+  /** The last rank that all piles of a pass cover; null if they have all the rest of the batch. */
+  static @Nullable Rank through(List<Pile> piles) {
+    return piles.stream()
+        .map(pile -> pile.through)
+        .filter(Objects::nonNull)
+        .min(Comparator.naturalOrder())
+        .orElse(null);
   }
 
-  /** Takes in what another thread has met in the same pass. */
-  void absorb(Pile other) {
-    Arrays.setAll(counts, log -> counts[log] + other.counts[log]);
-    rows.addAll(other.rows);
-    sizeBytes += other.sizeBytes;
-    Rank lowest =
-        other.through == null || (through != null && through.compareTo(other.through) < 0)
-            ? through
-            : other.through;
-    if (lowest != null) {
-      cutAt(lowest);
-    }
-  }
-
-  /** The last rank that the pile covers; null if it has all the rest of the batch. */
-  @Nullable Rank through() {
-    return through;
-  }
-
-  /** The entries of each log that has any, in order. */
-  Map<Integer, List<Entry>> byLog() {
-    sort();
-    Map<Integer, List<Entry>> logs = new LinkedHashMap<>();
-    List<Entry> entries = new ArrayList<>();
-    int log = -1;
-    for (Row row : rows) {
-      if (row.rank().log() != log) {
-        log = row.rank().log();
-        entries = new ArrayList<>();
-        logs.put(log, entries);
-      }
-      entries.add(row.entry());
-    }
+  /** The logs for which the piles may have entries. */
+  static SortedSet<Integer> logs(List<Pile> piles) {
+    SortedSet<Integer> logs = new TreeSet<>();
+    piles.forEach(pile -> logs.addAll(pile.rows.keySet()));
     return logs;
   }
 
-  private void cutAt(Rank last) {
-    through = last;
-    rows.removeIf(row -> row.rank().compareTo(last) > 0);
-    sizeBytes = rows.stream().mapToLong(Row::sizeBytes).sum();
+  /** A log's entries, in order. Once the piles are complete, any number of threads may ask. */
+  static List<Entry> entries(List<Pile> piles, int log) {
+    List<Row> sorted = new ArrayList<>();
+    piles.forEach(pile -> sorted.addAll(pile.rows.getOrDefault(log, List.of())));
+    sorted.sort(null);
+    Rank last = through(piles);
+    List<Entry> entries = new ArrayList<>(sorted.size());
+    for (Row row : sorted) {
+      if (last == null || row.rank().compareTo(last) <= 0) {
+        entries.add(row.entry());
+      }
+    }
+    return entries;
+  }
+
+  private Stream<Row> all() {
+    return rows.values().stream().flatMap(List::stream);
   }
 }

@@ -1,5 +1,11 @@
 package takt.kafka.sink;
 
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import static org.apache.kafka.common.utils.internals.ByteUtils.sizeOfVarint;
+import static org.apache.kafka.common.utils.internals.ByteUtils.writeVarint;
+import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
@@ -29,6 +35,7 @@ final class Packer {
   private static final int FRAME_BYTES = 32;
 
   private static final int MOST_RAW_BYTES = 8 << 20;
+  private static final int RAW_BUFFER_BYTES = 32 << 10;
 
   /** One record batch. */
   record Packed(int count, MemoryRecords records) implements Chunk {
@@ -54,7 +61,7 @@ final class Packer {
 
   private final int maxBatchBytes;
   private final Compression compression;
-  private final Header[] plainHeaders;
+  private final byte[] plainHeaders;
 
   /** How many bytes are expected to fit a record batch once they are compressed. */
   private volatile long rawBytes;
@@ -66,37 +73,20 @@ final class Packer {
         topic.compression().equals("zstd")
             ? Compression.zstd().level(1).build()
             : Compression.of(topic.compression()).build();
-    plainHeaders = header == null ? new Header[0] : new Header[] {header};
+    plainHeaders = spell(header);
     rawBytes = maxBatchBytes;
   }
 
   /** Packs as many of the entries as fit one record batch, and at least one. */
   Packed packFirst(List<Entry> entries) {
     for (long limitBytes = rawBytes; ; ) {
-      MemoryRecordsBuilder builder =
-          MemoryRecords.builder(
-              ByteBuffer.allocate((int) Math.min(maxBatchBytes, 1024L + 32L * entries.size())),
-              compression,
-              TimestampType.CREATE_TIME,
-              0);
-      Header[] ofBatch = plainHeaders;
-      long batch = -1;
       long bytes = 0;
       int count = 0;
-      for (Entry entry : entries) {
-        if (count > 0 && bytes + sizeOf(entry) > limitBytes) {
-          break;
-        }
-        if (entry.batch() >= 0 && entry.batch() != batch) {
-          batch = entry.batch();
-          ofBatch =
-              new Header[] {new RecordHeader(BATCH_HEADER, Long.toString(batch).getBytes(UTF_8))};
-        }
-        builder.append(0, entry.key(), entry.value(), entry.batch() < 0 ? plainHeaders : ofBatch);
-        bytes += sizeOf(entry);
-        count++;
+      while (count < entries.size()
+          && (count == 0 || bytes + sizeOf(entries.get(count)) <= limitBytes)) {
+        bytes += sizeOf(entries.get(count++));
       }
-      MemoryRecords records = builder.build();
+      MemoryRecords records = compress(entries.subList(0, count));
       boolean fits = records.sizeInBytes() <= maxBatchBytes;
       if (!fits || count < entries.size()) {
         limitBytes =
@@ -112,10 +102,80 @@ final class Packer {
   /** A copy, since an earlier try may still be on its way. */
   MemoryRecords stamp(Packed packed, long producerId, int sequence, long timeMs) {
     ByteBuffer bytes = ByteBuffer.wrap(Utils.toArray(packed.records().buffer()));
+    return withHeader(bytes, packed.count(), producerId, sequence, timeMs);
+  }
+
+  /** Kafka's own builder passes each number of a record through several streams, byte by byte. */
+  private MemoryRecords compress(List<Entry> entries) {
+    var out = new ByteBufferOutputStream(Math.min(maxBatchBytes, 1024 + 32 * entries.size()));
+    out.position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
+    ByteBuffer raw = ByteBuffer.allocate(Math.min(RAW_BUFFER_BYTES, 128 * entries.size()));
+    try (OutputStream stream = compression.wrapForOutput(out, RecordBatch.CURRENT_MAGIC_VALUE)) {
+      byte[] headers = plainHeaders;
+      long batch = -1;
+      for (int index = 0; index < entries.size(); index++) {
+        Entry entry = entries.get(index);
+        if (entry.batch() != batch) {
+          batch = entry.batch();
+          headers =
+              batch < 0
+                  ? plainHeaders
+                  : spell(new RecordHeader(BATCH_HEADER, Long.toString(batch).getBytes(UTF_8)));
+        }
+        int mostBytes = (int) sizeOf(entry) + headers.length;
+        if (raw.remaining() < mostBytes) {
+          stream.write(raw.array(), 0, raw.position());
+          raw = raw.capacity() < mostBytes ? ByteBuffer.allocate(mostBytes) : raw.clear();
+        }
+        putRecord(raw, index, entry, headers);
+      }
+      stream.write(raw.array(), 0, raw.position());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return withHeader(out.buffer().flip(), entries.size(), RecordBatch.NO_PRODUCER_ID, 0, 0);
+  }
+
+  /** The two zeros are the record's attributes, and its time less the batch's. */
+  private static void putRecord(ByteBuffer to, int index, Entry entry, byte[] headers) {
+    int bodyBytes = 2 + sizeOfVarint(index) + sizeOf(entry.key()) + sizeOf(entry.value());
+    writeVarint(bodyBytes + headers.length, to);
+    writeVarint(index, to.putShort((short) 0));
+    put(to, entry.key());
+    put(to, entry.value());
+    to.put(headers);
+  }
+
+  /** The end of a record that has this header, or none. */
+  private static byte[] spell(@Nullable Header header) {
+    if (header == null) {
+      return new byte[] {0};
+    }
+    byte[] name = header.key().getBytes(UTF_8);
+    ByteBuffer bytes = ByteBuffer.allocate(1 + sizeOf(name) + sizeOf(header.value()));
+    writeVarint(1, bytes);
+    put(bytes, name);
+    put(bytes, header.value());
+    return bytes.array();
+  }
+
+  private static void put(ByteBuffer to, byte @Nullable [] bytes) {
+    writeVarint(bytes == null ? -1 : bytes.length, to);
+    if (bytes != null) {
+      to.put(bytes);
+    }
+  }
+
+  private static int sizeOf(byte @Nullable [] bytes) {
+    return bytes == null ? 1 : sizeOfVarint(bytes.length) + bytes.length;
+  }
+
+  private MemoryRecords withHeader(
+      ByteBuffer bytes, int count, long producerId, int sequence, long timeMs) {
     DefaultRecordBatch.writeHeader(
         bytes.duplicate(),
         0,
-        packed.count() - 1,
+        count - 1,
         bytes.limit(),
         RecordBatch.CURRENT_MAGIC_VALUE,
         compression.type(),
@@ -129,7 +189,7 @@ final class Packer {
         false,
         false,
         RecordBatch.NO_PARTITION_LEADER_EPOCH,
-        packed.count());
+        count);
     return MemoryRecords.readableRecords(bytes);
   }
 

@@ -195,6 +195,7 @@ final class TopicLink implements AutoCloseable {
       List<Call> calls = next.computeIfAbsent(leader, broker -> new ArrayList<>());
       return (calls.isEmpty() || mayJoin(calls, call)) && calls.add(call);
     }
+    wire.passLeadOn(call.partition);
     if (waitedMs < (sent.containsKey(leader) ? STALE_MS : SILENCE_MS)) {
       return false;
     }
