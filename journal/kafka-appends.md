@@ -36,6 +36,21 @@ Stock 2.8.2 and 3.9.1, with ACLs and keys, stayed exact through a dead broker, a
   Small batches without keys stay in one partition, where they can share a write.
 - **A batch beyond the publisher's memory is read in passes,** each of which keeps the lowest rows. That is quadratic, and was not timed.
 
+## Brokers that take any sequence
+
+A broker that has lost a partition, or has forgotten the producer, takes any sequence. At first the sink found that out from the offset of
+a write that had already landed, and failed the job.
+
+| option | verdict |
+| --- | --- |
+| Repair afterwards, with a new producer id | The rows that landed first stay out of order, and stale publishers know the old id. |
+| Require the topic's bound on timestamps | It covers only forgetting, and would refuse every topic that a user has made with Kafka's defaults. |
+| **Write only over the connection that confirmed the end** | A loss restarts the broker, and a long stall lets it close the idle connection. Either way the publisher looks first. It costs nothing in steady state. |
+
+The last still needs the expiry to outlast the idle limit, so a submit that cannot see both is refused. After a total loss the partition starts
+at offset 0 with a later index, since expired rows are left out. So a count no longer follows from offsets, and `TipSearch` takes the one nearest
+to what it knew. Beyond 2^30 kept rows in one partition that can be ambiguous for a publisher that starts during the refill, and it then waits.
+
 ## Speed
 
 `benchmarks/publish` times the sink alone, from a batch's commit until a consumer has its marker. With several shards, 0dc1a56 lists a batch

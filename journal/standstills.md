@@ -41,10 +41,16 @@ whose committer could not reach the metastore chose that same worker for ever; i
 One earlier seed had a job that never finished stopping. A stopping attempt reads nothing, so a worker's old complaint about the source was never
 cleared. With one real complaint more, over half of the workers complained, and nobody was left out. Such an attempt now probes the source.
 
-With that fix, seeds 10,000 to 21,999 had nine failures. Seeds 5,000 to 6,499 had none just before it. None of the nine was a wrong row, and all are open.
+With that fix, seeds 10,000 to 21,999 had nine failures. Seeds 5,000 to 6,499 had none just before it. None of the nine was a wrong row.
 
 | seeds | what happens | cause |
 | --- | --- | --- |
-| 11387, 14412 | The sink stands still for as long as one publisher is cut off from all workers. | The job runs no more batches, so no shuffle notices the cut, and a publisher does not complain of silent partners. It should use the shuffle's verdict. |
 | 18185, 19024, 20060 | Lost output is not all read within 60 s. | It is being made again, but each stretch tries the lost checkpoints and then starts at batch 0. A remake should go on from its last state. |
-| 11575, 13306, 15499, 21008 | The sink is not caught up 10 s after the storm. | Not found. In the first three a worker stays dead or without its source. |
+
+In seeds 11387 and 14412 the sink stood still while one publisher was cut off from all workers. The job ran no more batches, so no shuffle
+noticed. A publisher that is held up now calls the workers that it waits for, and accuses them as the shuffle does.
+
+We took 11575, 13306, 15499 and 21008 for a slow sink, but three of them had none. All had tasks of up to 3 ms, so a batch took about 500 ms to
+its commit, and the window of 12 batches allowed 24 to 50 a second with lanes half idle. A wider window alone changed nothing, since a worker
+also overlapped at most 12. Both now grow in a deep backlog of light batches, and the last three seeds pass. **11575 still fails**, at 178 of
+203 batches: it is resumed 2.1 s after the storm, takes 4.7 s to leave out a worker without its source, and its lanes are then the limit.

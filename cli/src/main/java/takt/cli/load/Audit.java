@@ -1,6 +1,5 @@
 package takt.cli.load;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import takt.connectors.synthetic.SyntheticLog;

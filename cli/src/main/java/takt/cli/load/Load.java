@@ -1,9 +1,9 @@
 package takt.cli.load;
 
-import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.io.IOException;
+import java.util.List;
 import java.util.Locale;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import takt.cli.bench.Rig;

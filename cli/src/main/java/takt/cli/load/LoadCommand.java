@@ -1,8 +1,8 @@
 package takt.cli.load;
 
-import java.util.Optional;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -69,8 +69,7 @@ public final class LoadCommand extends Subcommand {
     }
     Feed feed = Feed.prepare(topic, profile);
     try (Listener listener = sink == null ? null : new Listener(sink, feed);
-        Load load =
-            new Load(feed, listener, warmUp)) {
+        Load load = new Load(feed, listener, warmUp)) {
       load.await(this::tell);
       if (listener == null) {
         print(load.acknowledged() + " records acknowledged");

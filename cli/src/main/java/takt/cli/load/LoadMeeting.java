@@ -1,6 +1,5 @@
 package takt.cli.load;
 
-import takt.cli.bench.Rig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,13 +14,14 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
+import takt.cli.bench.Rig;
 import takt.client.Json;
 import takt.kafka.Connection;
 import takt.kafka.Topics;
 
 /**
- * The topic {@code TOPIC.load}, through which the parts of a load agree on a start and pass on their
- * results. Its broker's clock is the common one.
+ * The topic {@code TOPIC.load}, through which the parts of a load agree on a start and pass on
+ * their results. Its broker's clock is the common one.
  */
 final class LoadMeeting implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(100);

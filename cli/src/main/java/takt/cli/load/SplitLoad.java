@@ -8,8 +8,9 @@ import java.util.function.Consumer;
 import takt.cli.bench.Rig;
 
 /**
- * One machine's part of a load that is too much for one. It produces some of the topic's partitions,
- * and listens to some of the sink's. The first part adds up what all have heard, and checks it.
+ * One machine's part of a load that is too much for one. It produces some of the topic's
+ * partitions, and listens to some of the sink's. The first part adds up what all have heard, and
+ * checks it.
  */
 final class SplitLoad implements AutoCloseable {
   /** Each has two threads, and the producers need cores too. */

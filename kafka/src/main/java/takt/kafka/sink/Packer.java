@@ -1,13 +1,12 @@
 package takt.kafka.sink;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.apache.kafka.common.utils.internals.ByteUtils.sizeOfVarint;
+import static org.apache.kafka.common.utils.internals.ByteUtils.writeVarint;
+
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import static org.apache.kafka.common.utils.internals.ByteUtils.sizeOfVarint;
-import static org.apache.kafka.common.utils.internals.ByteUtils.writeVarint;
-import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,9 +16,9 @@ import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Logs.Chunk;
 import takt.api.connector.Logs.Entry;
