@@ -3,6 +3,7 @@ package takt.store;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import takt.base.Detour;
 import takt.base.Post.Route;
 import takt.base.Roster;
 import takt.base.World;
@@ -13,8 +14,6 @@ final class Routes {
 
   /** Up to this many tries, a detour keeps to links that the grid has open already. */
   private static final int NEAR_TRIES = 4;
-
-  private record Detour(Route route, long untilMs) {}
 
   private final World world;
   private final Map<String, Detour> detours = new HashMap<>();
@@ -46,15 +45,11 @@ final class Routes {
   Route to(int seat, int tries) {
     String address = address(seat);
     if (tries == 0) {
-      Detour detour = detours.get(address);
-      return detour != null && world.loop().millis() < detour.untilMs
-          ? detour.route
-          : Route.to(address);
+      Route known = detours.getOrDefault(address, Detour.NONE).at(world.loop().millis());
+      return known != null ? known : Route.to(address);
     }
     int[] thirds = tries % 3 == 0 || seat == ownSeat ? new int[0] : thirds(seat, tries);
-    return thirds.length == 0
-        ? Route.to(address)
-        : new Route(address, address(thirds[world.random().nextInt(thirds.length)]));
+    return new Route(address, Detour.anyOf(thirds, placement.roster(), world.random()));
   }
 
   /**
@@ -86,9 +81,7 @@ final class Routes {
         return shared;
       }
     }
-    return Arrays.stream(placement.answering())
-        .filter(third -> third != seat && third != ownSeat)
-        .toArray();
+    return Detour.thirds(placement.roster(), world.network().address(), address(seat));
   }
 
   private String address(int seat) {

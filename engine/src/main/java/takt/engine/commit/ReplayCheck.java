@@ -96,8 +96,7 @@ final class ReplayCheck {
               + "; restore that input, then resume the job"
               + WAY_FORWARD);
     }
-    int stage =
-        Arrays.mismatch(expected.work(), Arrays.copyOf(replayed.work(), expected.work().length));
+    int stage = expected.firstStageUnlike(replayed);
     if (stage >= 0) {
       throw new JobFailedException(
           "stage "
@@ -106,7 +105,8 @@ final class ReplayCheck {
               + program.stages(carry).get(stage)
               + ") is not deterministic: batch "
               + batch
-              + " gave another result when it was replayed; user code must not read the clock, random numbers or anything else outside its input and state"
+              + " gave another result when it was replayed; "
+              + Digests.DETERMINISM_RULE
               + WAY_FORWARD);
     }
   }

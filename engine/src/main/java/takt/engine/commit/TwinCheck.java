@@ -61,17 +61,15 @@ final class TwinCheck {
       throw new JobFailedException(
           "the twins read different input for " + batch + "; the source has changed or is damaged");
     }
-    int stages = Math.max(ours.work().length, other.work().length);
-    int stage =
-        Arrays.mismatch(Arrays.copyOf(ours.work(), stages), Arrays.copyOf(other.work(), stages));
+    int stage = ours.firstStageUnlike(other);
     boolean carriesDiffer =
         mine.lastBatch() == theirs.lastBatch() && !Arrays.equals(mine.carry(), theirs.carry());
     if (stage >= 0 || carriesDiffer || mine.digest() != theirs.digest()) {
       List<String> names = stagesOfCarry.apply(mine.carry());
       int culprit = stage >= 0 ? stage : names.size() - 1;
       throw new JobFailedException(
-          "stage %d (%s) is not deterministic: the twins got different results for %s; user code must not read the clock, random numbers or anything else outside its input and state"
-              .formatted(culprit, names.get(culprit), batch));
+          "stage %d (%s) is not deterministic: the twins got different results for %s; %s"
+              .formatted(culprit, names.get(culprit), batch, Digests.DETERMINISM_RULE));
     }
   }
 }

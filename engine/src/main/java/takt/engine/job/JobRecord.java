@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import takt.base.Fence;
@@ -139,19 +140,11 @@ public record JobRecord(
   }
 
   public JobRecord withAttempts(Fence first, @Nullable Fence second) {
-    return new JobRecord(
-        spec,
-        traits,
-        first,
-        state,
-        failure,
-        upgrade,
-        originMs,
-        partitions,
-        parameters,
-        earlierCode,
-        second,
-        laterSources);
+    return edit(
+        draft -> {
+          draft.fence = first;
+          draft.twin = second;
+        });
   }
 
   /** The record as the second twin's parts take it, with that twin's fence as the job's. */
@@ -160,35 +153,15 @@ public record JobRecord(
   }
 
   public JobRecord withSpec(JobSpec next) {
-    return new JobRecord(
-        next,
-        traits,
-        fence,
-        state,
-        failure,
-        upgrade,
-        originMs,
-        partitions,
-        parameters,
-        earlierCode,
-        twin,
-        laterSources);
+    return edit(draft -> draft.spec = next);
   }
 
   public JobRecord withState(JobState next, String why) {
-    return new JobRecord(
-        spec,
-        traits,
-        fence,
-        next,
-        why,
-        upgrade,
-        originMs,
-        partitions,
-        parameters,
-        earlierCode,
-        twin,
-        laterSources);
+    return edit(
+        draft -> {
+          draft.state = next;
+          draft.failure = why;
+        });
   }
 
   public JobRecord withCode(Code current, @Nullable Code next) {
@@ -201,19 +174,12 @@ public record JobRecord(
         earlier.remove(0);
       }
     }
-    return new JobRecord(
-        spec.with(current),
-        traits,
-        fence,
-        state,
-        failure,
-        next,
-        originMs,
-        partitions,
-        parameters,
-        List.copyOf(earlier),
-        twin,
-        laterSources);
+    return edit(
+        draft -> {
+          draft.spec = spec.with(current);
+          draft.upgrade = next;
+          draft.earlierCode = List.copyOf(earlier);
+        });
   }
 
   public JobRecord withOutputs(List<OutputSchema> outputs) {
@@ -227,51 +193,58 @@ public record JobRecord(
             traits.token,
             traits.input,
             traits.repeatable);
-    return new JobRecord(
-        spec,
-        next,
-        fence,
-        state,
-        failure,
-        upgrade,
-        originMs,
-        partitions,
-        parameters,
-        earlierCode,
-        twin,
-        laterSources);
+    return edit(draft -> draft.traits = next);
   }
 
   public JobRecord withInput(long origin, PartitionSet read) {
     List<LaterSource> later = read.counts().stream().skip(1).map(LaterSource::new).toList();
-    return new JobRecord(
-        spec,
-        traits,
-        fence,
-        state,
-        failure,
-        upgrade,
-        origin,
-        read.count(0),
-        parameters,
-        earlierCode,
-        twin,
-        later);
+    return edit(
+        draft -> {
+          draft.originMs = origin;
+          draft.partitions = read.count(0);
+          draft.laterSources = later;
+        });
   }
 
   public JobRecord withParameters(List<Parameter> next) {
-    return new JobRecord(
-        spec,
-        traits,
-        fence,
-        state,
-        failure,
-        upgrade,
-        originMs,
-        partitions,
-        next,
-        earlierCode,
-        twin,
-        laterSources);
+    return edit(draft -> draft.parameters = next);
+  }
+
+  private JobRecord edit(Consumer<Draft> change) {
+    Draft draft = new Draft();
+    change.accept(draft);
+    return draft.finish();
+  }
+
+  /** A copy whose components can be changed. */
+  private final class Draft {
+    JobSpec spec = JobRecord.this.spec;
+    Traits traits = JobRecord.this.traits;
+    Fence fence = JobRecord.this.fence;
+    JobState state = JobRecord.this.state;
+    String failure = JobRecord.this.failure;
+    @Nullable Code upgrade = JobRecord.this.upgrade;
+    long originMs = JobRecord.this.originMs;
+    int partitions = JobRecord.this.partitions;
+    List<Parameter> parameters = JobRecord.this.parameters;
+    List<Code> earlierCode = JobRecord.this.earlierCode;
+    @Nullable Fence twin = JobRecord.this.twin;
+    List<LaterSource> laterSources = JobRecord.this.laterSources;
+
+    JobRecord finish() {
+      return new JobRecord(
+          spec,
+          traits,
+          fence,
+          state,
+          failure,
+          upgrade,
+          originMs,
+          partitions,
+          parameters,
+          earlierCode,
+          twin,
+          laterSources);
+    }
   }
 }

@@ -1,5 +1,6 @@
 package takt.engine.job;
 
+import java.util.function.Consumer;
 import takt.base.Since;
 
 /**
@@ -100,44 +101,56 @@ public record Settings(
   }
 
   public Settings withSpread(int workers) {
-    return new Settings(
-        intervalMs,
-        group,
-        keyGroups,
-        checkpointMs,
-        retainMs,
-        shuffling,
-        partialRecovery,
-        workers,
-        twin);
+    return edit(draft -> draft.spread = workers);
   }
 
   public Settings withTwin(Twin next) {
-    return new Settings(
-        intervalMs,
-        group,
-        keyGroups,
-        checkpointMs,
-        retainMs,
-        shuffling,
-        partialRecovery,
-        spread,
-        next);
+    return edit(draft -> draft.twin = next);
   }
 
   public Settings withKeyGroups(int count) {
-    return new Settings(
-        intervalMs, group, count, checkpointMs, retainMs, shuffling, partialRecovery, spread, twin);
+    return edit(draft -> draft.keyGroups = count);
   }
 
   public Settings withRetain(long ms) {
-    return new Settings(
-        intervalMs, group, keyGroups, checkpointMs, ms, shuffling, partialRecovery, spread, twin);
+    return edit(draft -> draft.retainMs = ms);
   }
 
   private static void require(boolean holds, String problem) {
     if (!holds) {
       throw new IllegalArgumentException(problem);
+    }
+  }
+
+  private Settings edit(Consumer<Draft> change) {
+    Draft draft = new Draft();
+    change.accept(draft);
+    return draft.finish();
+  }
+
+  /** A copy whose components can be changed. */
+  private final class Draft {
+    long intervalMs = Settings.this.intervalMs;
+    int group = Settings.this.group;
+    int keyGroups = Settings.this.keyGroups;
+    long checkpointMs = Settings.this.checkpointMs;
+    long retainMs = Settings.this.retainMs;
+    Shuffling shuffling = Settings.this.shuffling;
+    boolean partialRecovery = Settings.this.partialRecovery;
+    int spread = Settings.this.spread;
+    Twin twin = Settings.this.twin;
+
+    Settings finish() {
+      return new Settings(
+          intervalMs,
+          group,
+          keyGroups,
+          checkpointMs,
+          retainMs,
+          shuffling,
+          partialRecovery,
+          spread,
+          twin);
     }
   }
 }

@@ -1,6 +1,7 @@
 package takt.engine.log;
 
 import java.util.List;
+import java.util.function.Consumer;
 import takt.api.connector.Position;
 import takt.base.Since;
 import takt.store.BlockRef;
@@ -45,64 +46,27 @@ public record Manifest(
   }
 
   public Manifest committedAt(long timeMs, Holdup wait) {
-    return new Manifest(
-        batch,
-        lastBatch,
-        closedAtMs,
-        timeMs,
-        totals,
-        digest,
-        blocks,
-        rows,
-        cuts,
-        carry,
-        replay,
-        holdup.max(wait),
-        revision,
-        inputEnded,
-        owners,
-        splitKeys);
+    return edit(
+        draft -> {
+          draft.committedAtMs = timeMs;
+          draft.holdup = holdup.max(wait);
+        });
   }
 
   public Manifest withOwners(byte[] packed) {
-    return new Manifest(
-        batch,
-        lastBatch,
-        closedAtMs,
-        committedAtMs,
-        totals,
-        digest,
-        blocks,
-        rows,
-        cuts,
-        carry,
-        replay,
-        holdup,
-        revision,
-        inputEnded,
-        packed,
-        splitKeys);
+    return edit(draft -> draft.owners = packed);
   }
 
   /** The part that a replay needs. */
   public Manifest lineage() {
-    return new Manifest(
-        batch,
-        lastBatch,
-        closedAtMs,
-        committedAtMs,
-        totals,
-        digest,
-        List.of(),
-        new byte[0],
-        cuts,
-        carry,
-        replay,
-        Holdup.NONE,
-        revision,
-        inputEnded,
-        new byte[0],
-        new long[0]);
+    return edit(
+        draft -> {
+          draft.blocks = List.of();
+          draft.rows = new byte[0];
+          draft.holdup = Holdup.NONE;
+          draft.owners = new byte[0];
+          draft.splitKeys = new long[0];
+        });
   }
 
   /** The run of empty batches from the one after this to {@code last}. */
@@ -129,5 +93,51 @@ public record Manifest(
         inputEnded,
         new byte[0],
         new long[0]);
+  }
+
+  private Manifest edit(Consumer<Draft> change) {
+    Draft draft = new Draft();
+    change.accept(draft);
+    return draft.finish();
+  }
+
+  /** A copy whose components can be changed. */
+  private final class Draft {
+    long batch = Manifest.this.batch;
+    long lastBatch = Manifest.this.lastBatch;
+    long closedAtMs = Manifest.this.closedAtMs;
+    long committedAtMs = Manifest.this.committedAtMs;
+    Totals totals = Manifest.this.totals;
+    long digest = Manifest.this.digest;
+    List<BlockRef> blocks = Manifest.this.blocks;
+    byte[] rows = Manifest.this.rows;
+    List<Position> cuts = Manifest.this.cuts;
+    byte[] carry = Manifest.this.carry;
+    Digests replay = Manifest.this.replay;
+    Holdup holdup = Manifest.this.holdup;
+    int revision = Manifest.this.revision;
+    boolean inputEnded = Manifest.this.inputEnded;
+    byte[] owners = Manifest.this.owners;
+    long[] splitKeys = Manifest.this.splitKeys;
+
+    Manifest finish() {
+      return new Manifest(
+          batch,
+          lastBatch,
+          closedAtMs,
+          committedAtMs,
+          totals,
+          digest,
+          blocks,
+          rows,
+          cuts,
+          carry,
+          replay,
+          holdup,
+          revision,
+          inputEnded,
+          owners,
+          splitKeys);
+    }
   }
 }

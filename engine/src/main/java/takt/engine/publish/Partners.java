@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import takt.base.Detour;
 import takt.base.Message;
 import takt.base.Post;
 import takt.base.Post.Route;
@@ -27,8 +28,6 @@ final class Partners {
   @Message(tag = 200)
   record News(
       long sink, int shares, int share, long nextBatch, List<Tails.End> tips, boolean asks) {}
-
-  private record Detour(Route route, long untilMs) {}
 
   private final Scope scope;
   private final Post post;
@@ -71,9 +70,9 @@ final class Partners {
       if (share != self) {
         News news = news(share, false);
         post.send(workers.get().get(share), news);
-        Detour detour = detours.get(share);
-        if (detour != null && scope.millis() < detour.untilMs()) {
-          post.send(detour.route(), news);
+        Route detour = detours.getOrDefault(share, Detour.NONE).at(scope.millis());
+        if (detour != null) {
+          post.send(detour, news);
         }
       }
     }

@@ -1,7 +1,7 @@
 package takt.engine.publish;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
+import takt.base.Detour;
 import takt.base.Metastore;
 import takt.base.Post;
 import takt.base.Post.Route;
@@ -16,7 +16,7 @@ final class Relays {
 
   private final Scope scope;
   private final Post post;
-  private List<String> workers = List.of();
+  private Roster roster = Roster.EMPTY;
   private long readAtMs = Long.MIN_VALUE;
 
   Relays(Scope scope, Post post) {
@@ -27,13 +27,11 @@ final class Relays {
   /** Sends directly, and through a random other worker of the cluster. */
   void sendBothWays(String address, Record message) {
     post.send(address, message);
-    List<String> thirds =
-        workers.stream()
-            .filter(each -> !each.equals(address) && !each.equals(post.address()))
-            .toList();
-    if (!thirds.isEmpty()) {
-      post.send(
-          new Route(address, thirds.get(scope.world().random().nextInt(thirds.size()))), message);
+    String via =
+        Detour.anyOf(
+            Detour.thirds(roster, post.address(), address), roster, scope.world().random());
+    if (via != null) {
+      post.send(new Route(address, via), message);
     }
     if (scope.millis() >= readAtMs) {
       readAtMs = scope.millis() + READ_EVERY_MS;
@@ -43,11 +41,7 @@ final class Relays {
 
   private void rosterRead(Metastore.@Nullable Found found) {
     if (found != null) {
-      workers =
-          Paths.ROSTER_FORMAT.decode(found.data()).members().stream()
-              .filter(member -> member.standing().answers())
-              .map(Roster.Member::address)
-              .toList();
+      roster = Paths.ROSTER_FORMAT.decode(found.data());
     }
   }
 }

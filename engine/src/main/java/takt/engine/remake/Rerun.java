@@ -21,6 +21,7 @@ import takt.engine.job.JobRecord;
 import takt.engine.job.LoadedJob;
 import takt.engine.job.Parameter;
 import takt.engine.job.Settings;
+import takt.engine.log.Digests;
 import takt.engine.log.Manifest;
 import takt.runtime.LocalRun;
 
@@ -112,7 +113,7 @@ public final class Rerun implements Closeable {
       run.setCarry(manifest.carry());
     }
     long[] work = made.workDigests().stream().mapToLong(Long::longValue).toArray();
-    int stage = Arrays.mismatch(work, manifest.replay().work());
+    int stage = manifest.replay().firstStageUnlike(new Digests(made.inputDigest(), work));
     if (stage >= 0
         || made.outputDigest() != manifest.digest()
         || !Arrays.equals(run.carry(), manifest.carry())) {
@@ -121,8 +122,9 @@ public final class Rerun implements Closeable {
               ? "stage " + stage + " (" + stages.get(stage) + ")"
               : "the job";
       throw new Mismatch(
-          "%s came out differently from the same input, so %s is not deterministic: the output's digest is %016x, and %016x was committed; user code must not read the clock, random numbers or anything else outside its input and state"
-              .formatted(name, where, made.outputDigest(), manifest.digest()));
+          "%s came out differently from the same input, so %s is not deterministic: the output's digest is %016x, and %016x was committed; %s"
+              .formatted(
+                  name, where, made.outputDigest(), manifest.digest(), Digests.DETERMINISM_RULE));
     }
     return made;
   }

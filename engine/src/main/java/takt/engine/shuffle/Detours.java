@@ -7,6 +7,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import takt.base.Detour;
 import takt.base.Roster;
 
 /** Picks the third worker through which to reach a peer. */
@@ -49,11 +50,7 @@ final class Detours {
   /** It need have no part in the attempt. */
   private @Nullable String anyBut(int peerSeat) {
     Roster now = roster.get();
-    int ownSeat = routes.seat(routes.self());
-    int[] seats =
-        Arrays.stream(now.seats(Roster.Standing::answers))
-            .filter(seat -> seat != ownSeat && seat != peerSeat)
-            .toArray();
-    return seats.length == 0 ? null : now.member(seats[random.nextInt(seats.length)]).address();
+    String own = now.member(routes.seat(routes.self())).address();
+    return Detour.anyOf(Detour.thirds(now, own, now.member(peerSeat).address()), now, random);
   }
 }

@@ -1,6 +1,7 @@
 package takt.engine.shuffle;
 
 import org.jspecify.annotations.Nullable;
+import takt.base.Detour;
 import takt.base.Post;
 
 /** What a worker knows of its paths to another. */
@@ -18,10 +19,8 @@ final class Peer {
   /** News is small, and its loss is noticed late. */
   private static final long NEWS_BOTH_WAYS_MS = 10_000;
 
-  private record Detour(Post.@Nullable Route way, long untilMs) {}
-
   final String address;
-  private Detour forFrames = new Detour(null, 0);
+  private Detour forFrames = Detour.NONE;
   private Detour forNews = forFrames;
 
   /** Whether nothing has come directly since the peer missed a frame. */
@@ -111,9 +110,7 @@ final class Peer {
   }
 
   Post.@Nullable Route detour(long key, long nowMs) {
-    if (seemsCut || nowMs < forFrames.untilMs()) {
-      return forFrames.way();
-    }
-    return key == Keys.NEWS && nowMs < forNews.untilMs() ? forNews.way() : null;
+    Post.Route way = seemsCut ? forFrames.route() : forFrames.at(nowMs);
+    return way == null && key == Keys.NEWS ? forNews.at(nowMs) : way;
   }
 }
