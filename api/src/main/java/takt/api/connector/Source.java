@@ -48,6 +48,14 @@ public interface Source extends Closeable {
   boolean bounded();
 
   /**
+   * About how many records a bounded source has, erring high, or empty if that is not known. An
+   * iterative job with few records then starts on few workers. Does not block.
+   */
+  default OptionalLong estimatedRecords() {
+    return OptionalLong.empty();
+  }
+
+  /**
    * Whether a record's batch tells when it arrived. If not, as in files, batches without records
    * say nothing about event time, so only records can confirm a leap. Does not block.
    */

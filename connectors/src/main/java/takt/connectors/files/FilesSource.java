@@ -1,5 +1,6 @@
 package takt.connectors.files;
 
+import java.util.OptionalLong;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,11 @@ final class FilesSource implements Source {
   @Override
   public boolean bounded() {
     return true;
+  }
+
+  @Override
+  public OptionalLong estimatedRecords() {
+return OptionalLong.of(files.stream().mapToLong(InputFile::estimatedRecords).sum());
   }
 
   @Override

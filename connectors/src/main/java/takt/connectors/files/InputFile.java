@@ -26,6 +26,9 @@ import takt.connectors.format.Format;
  * unpacking, and 0 lies before the header. Thread-safe.
  */
 final class InputFile {
+  private static final int SHORT_RECORD_BYTES = 32;
+  private static final int SHORT_COMPRESSED_RECORD_BYTES = 4;
+
   private final Path path;
   private final PinnedFile pinned;
   private final SourceContext job;
@@ -84,6 +87,10 @@ final class InputFile {
       requireUnchanged();
       return first;
     }
+  }
+
+  long estimatedRecords() {
+    return pinned.sizeBytes() / (isCompressed() ? SHORT_COMPRESSED_RECORD_BYTES : SHORT_RECORD_BYTES);
   }
 
   /** Hands over the first records for as long as they are wanted, and says whether more follow. */

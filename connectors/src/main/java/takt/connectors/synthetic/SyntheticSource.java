@@ -1,5 +1,6 @@
 package takt.connectors.synthetic;
 
+import java.util.OptionalLong;
 import static takt.connectors.synthetic.SyntheticLog.BLOCK_RECORDS;
 
 import java.util.List;
@@ -55,6 +56,11 @@ public final class SyntheticSource implements Source {
   @Override
   public boolean bounded() {
     return true;
+  }
+
+  @Override
+  public OptionalLong estimatedRecords() {
+return OptionalLong.of(log.profile().records());
   }
 
   @Override

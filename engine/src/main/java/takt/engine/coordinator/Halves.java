@@ -1,5 +1,6 @@
 package takt.engine.coordinator;
 
+import java.util.function.Function;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,7 +13,7 @@ import takt.engine.job.Settings;
 /** Splits the workers in two for a job's twins, and decides whether the job has room for twins. */
 final class Halves {
   /** On fewer machines a half is too small to be worth the other's cores. */
-  private static final int AUTOMATIC_HOSTS = 8;
+  private static final int AUTOMATIC_MACHINES = 8;
 
   /** How busy the lanes are, and what state takes of a heap, when twins are given up. */
   private static final double BUSY_TIGHT = 0.5;
@@ -69,7 +70,7 @@ final class Halves {
             && spread.hasFewJobs()
             && term.scope().millis() >= retryAtMs
             && (roomy || isInOneHalf(holders))
-            && hosts(candidates) >= AUTOMATIC_HOSTS);
+            && count(candidates, Roster.Member::machine) >= AUTOMATIC_MACHINES);
   }
 
   /** The candidates that should compute the twin which these holders belong to. */
@@ -143,7 +144,7 @@ final class Halves {
     for (int seat : roster.seats(standing -> standing != Roster.Standing.GONE)) {
       seats.set(seat);
     }
-    oneHost = hosts(seats) == 1;
+    oneHost = count(seats, Roster.Member::host) == 1;
     Map<String, Integer> sizes = new HashMap<>();
     seats.stream().forEach(seat -> sizes.merge(roster.member(seat).host(), 1, Integer::sum));
     boolean byRows =
@@ -158,7 +159,7 @@ final class Halves {
     }
   }
 
-  private long hosts(BitSet seats) {
-    return seats.stream().mapToObj(seat -> term.roster().member(seat).host()).distinct().count();
+  private long count(BitSet seats, Function<Roster.Member, String> name) {
+    return seats.stream().mapToObj(term.roster()::member).map(name).distinct().count();
   }
 }

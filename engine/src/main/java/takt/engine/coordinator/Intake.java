@@ -1,5 +1,6 @@
 package takt.engine.coordinator;
 
+import java.util.OptionalInt;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,10 +37,20 @@ import takt.store.Shelves;
 
 /** Tries out submitted code, stores its jar, and only then lets a job have it. */
 record Intake(Term term) {
-  private static final int MIN_KEY_GROUPS = 256;
   private static final long RESERVED_CHECK_MS = 50;
 
-  private record Tried(JobSpec spec, JobRecord.Traits traits) {}
+  private record Tried(JobSpec spec, JobRecord.Traits traits, OptionalInt lanes) {
+    Tried with(JobSpec next) {
+      return new Tried(next, traits, lanes);
+    }
+
+    /** With no more key groups than the lanes that it needs call for. */
+    Tried sized() {
+      int most = lanes.isEmpty() ? Settings.MAX_KEY_GROUPS : JobSizing.keyGroups(lanes.getAsInt());
+      Settings settings = spec.settings();
+      return with(spec.with(settings.withKeyGroups(Math.min(most, settings.keyGroups()))));
+    }
+  }
 
   void submit(Submission submission, CompletableFuture<Void> done) {
     String name = submission.name();
@@ -65,7 +76,7 @@ record Intake(Term term) {
     long id = JobSpec.newId(term.epoch(), term.scope().world().random());
     Heir heir = submission.from() == null ? null : new Heir(submission.from());
     Descent descent = heir == null ? null : heir.from().descent();
-    int keyGroups = keyGroups();
+    int keyGroups = JobSizing.keyGroups(term.roster());
     Code code =
         heir == null
             ? Code.untried(submission.code(), submission.options(), 0)
@@ -78,7 +89,7 @@ record Intake(Term term) {
           Settings settings =
               asked.keyGroups() == Settings.AUTOMATIC ? asked.withKeyGroups(keyGroups) : asked;
           JobLoader.Pinned pinned = term.office().loader().pin(id, submission);
-          return tryOut(
+          Tried tried = tryOut(
               new JobSpec(id, name, code, pinned.source(), pinned.sink(), settings, descent),
               submission.jar(),
               submission.token(),
@@ -92,6 +103,7 @@ record Intake(Term term) {
                   throw new IllegalArgumentException(e.getMessage(), e);
                 }
               });
+          return asked.keyGroups() == Settings.AUTOMATIC ? tried.sized() : tried;
         };
     prepare(
         trial,
@@ -201,17 +213,6 @@ record Intake(Term term) {
     }
   }
 
-  /** At least 16 for each lane, so that load can be evened out. */
-  private int keyGroups() {
-    Roster roster = term.roster();
-    int lanes =
-        Arrays.stream(roster.seats(s -> s != Roster.Standing.GONE))
-            .map(seat -> roster.member(seat).lanes())
-            .sum();
-    int wanted = Math.max(MIN_KEY_GROUPS, lanes * (lanes <= 64 ? 32 : 16));
-    return Math.min(Settings.MAX_KEY_GROUPS, Integer.highestOneBit(2 * wanted - 1));
-  }
-
   /** Blocks. */
   private Tried tryOut(JobSpec spec, byte[] jar, String token, Consumer<LoadedJob> check)
       throws IOException {
@@ -241,7 +242,7 @@ record Intake(Term term) {
       }
       Code code = spec.code();
       return new Tried(
-          spec.with(code.withShape(program.shape(), program.stages(program.firstCarry()))), traits);
+          spec.with(code.withShape(program.shape(), program.stages(program.firstCarry()))), traits, JobSizing.lanes(job));
     }
   }
 
@@ -267,14 +268,14 @@ record Intake(Term term) {
             new Fence(term.epoch(), 0),
             BlockId.Kind.CODE,
             code.revision(),
-            Shelves.wide(random.nextInt(MIN_KEY_GROUPS)),
+            Shelves.wide(random.nextInt(JobSizing.MIN_KEY_GROUPS)),
             random.nextInt(1 << 30));
     new JarBlocks(term.scope(), term.office().blocks())
         .store(
             jar,
             id,
             blocks ->
-                ready.accept(new Tried(tried.spec().with(code.withJar(blocks)), tried.traits())));
+                ready.accept(tried.with(tried.spec().with(code.withJar(blocks)))));
   }
 
   private void create(Tried tried, @Nullable Heir heir, CompletableFuture<Void> done) {

@@ -262,6 +262,11 @@ final class JobDriver implements SourceWatch.Job, AttemptOwner, Expiry.Job {
   }
 
   @Override
+  public void needsLanes(int lanes) {
+    crew.spread().startWith(lanes);
+  }
+
+  @Override
   public void inputIs(long sourceOriginMs, PartitionSet partitions) {
     Descent descent = record().spec().descent();
     long originMs = descent == null ? sourceOriginMs : descent.originMs();

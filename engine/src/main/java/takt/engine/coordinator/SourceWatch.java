@@ -39,6 +39,9 @@ final class SourceWatch {
 
     void inputIs(long originMs, PartitionSet partitions);
 
+    /** Hears that the job should start on about this many lanes. */
+    void needsLanes(int lanes);
+
     void fail(String why);
   }
 
@@ -103,6 +106,7 @@ final class SourceWatch {
   private void loaded(LoadedJob its) {
     loaded = its;
     answerWaiting();
+    JobSizing.lanes(its).ifPresent(job::needsLanes);
     ask(its.source());
   }
 

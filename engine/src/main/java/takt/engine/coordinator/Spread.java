@@ -42,6 +42,10 @@ final class Spread {
   /** Until then busy lanes may only be cold. */
   private static final long COMPILED_MS = 10_000;
 
+  /** An iterative job starts on no fewer, since its code may be dear however few its records. */
+  private static final int FEWEST_AT_FIRST = 6;
+
+  private static final int MOST_WIDENING = 8;
   private static final long FIRST_WIDENING_MS = 1000;
 
   /** The part of a heap that state may take before all workers are needed, and to do with fewer. */
@@ -102,6 +106,12 @@ final class Spread {
     return loaders;
   }
 
+  /** Has an iterative job begin on workers with about this many lanes. */
+  void startWith(int lanes) {
+    int lanesEach = term.roster().members().stream().mapToInt(Roster.Member::lanes).min().orElse(1);
+    iteratingWorkers = Math.max(FEWEST_AT_FIRST, (lanes + lanesEach - 1) / lanesEach);
+  }
+
   boolean hasFewJobs() {
     return fairShare() == ALL;
   }
@@ -157,11 +167,12 @@ final class Spread {
    * keep the job moving.
    */
   private void reviewIterations(int workers, double busy, long calmMs) {
+    double factor = Math.sqrt(busy / Math.max(1e-9, 1 - busy));
+    int best = (int) Math.ceil(workers * Math.min(MOST_WIDENING, factor));
     if (busy < MOSTLY_WAITING) {
-      int best = (int) Math.ceil(workers * Math.sqrt(busy / (1 - busy)));
       iteratingWorkers = Math.min(iteratingWorkers, Math.max(1, best));
     } else if (busy > MOSTLY_WORKING && iteratingWorkers <= workers && calmMs >= wideningMs) {
-      iteratingWorkers = 2 * workers;
+      iteratingWorkers = best;
       wideningMs *= 2;
     }
   }

@@ -134,6 +134,12 @@ public final class CombinedSource implements Source {
     return members.stream().allMatch(member -> member.source().bounded());
   }
 
+  @Override
+  public OptionalLong estimatedRecords() {
+List<OptionalLong> each = members.stream().map(member -> member.source().estimatedRecords()).toList();
+return each.stream().allMatch(OptionalLong::isPresent) ? OptionalLong.of(each.stream().mapToLong(OptionalLong::getAsLong).sum()) : OptionalLong.empty();
+  }
+
   /** The first member's names are as if it were alone, so an export's heir may add sources. */
   @Override
   public Map<String, String> identity() {

@@ -1,5 +1,6 @@
 package takt.sim.input;
 
+import java.util.OptionalLong;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -47,6 +48,7 @@ public final class SimLog {
   private long overloadUntilNanos;
   private long backlog;
   private long changes;
+  private OptionalLong estimate = OptionalLong.empty();
   private boolean flaky;
   private boolean alwaysReady;
 
@@ -63,6 +65,15 @@ public final class SimLog {
   /** Has the readers of a paced log say that they never wait. It must then stay in reach. */
   public void setAlwaysReady() {
     alwaysReady = true;
+  }
+
+  /** Has its sources tell this as their number of records. */
+  public void setEstimate(long records) {
+    estimate = OptionalLong.of(records);
+  }
+
+  OptionalLong estimate() {
+    return estimate;
   }
 
   boolean isAlwaysReady() {

@@ -56,6 +56,11 @@ record SimSource(SimLog log, LongFunction<? extends Record> decode, Dealing deal
   }
 
   @Override
+  public OptionalLong estimatedRecords() {
+    return log.estimate();
+  }
+
+  @Override
   public Position start(int partition) {
     return position(partition, 0);
   }

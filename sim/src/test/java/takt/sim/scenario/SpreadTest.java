@@ -117,6 +117,17 @@ class SpreadTest {
   }
 
   @Test
+  void anIterativeJobWithFewRecordsStartsOnFewWorkersAndKeyGroups() {
+    Trial trial = Runs.cluster(1, 40);
+    SimLog log = new SimLog(trial.sim(), SimLog.Kind.UNPACED, Runs.uneven(5), 100, 7);
+    log.setEstimate(1_000_000);
+    Run run = Runs.submit(trial, new Refit(1000, 1), log, Settings.DEFAULT).until(1);
+    assertThat(computing(run)).hasSize(7);
+    assertThat(run.ledger().record().spec().settings().keyGroups()).isEqualTo(256);
+    run.finish();
+  }
+
+  @Test
   void anIterativeJobThatMostlyWaitsTakesFewerWorkers() {
     Trial trial = Runs.cluster(1, 12);
     Run run =
