@@ -41,9 +41,15 @@ late batches. With a rehearsal on the computing workers, 26 still had 31. The sp
 compiles the block store's code for the copies that it holds. Keeping copies on the workers that compute is the next thing to try. In one run of
 the 26, no row after second 35 took over 155 ms, and a spare took 3% of a core.
 
-## The refit on 500 machines
+## The refit on a large cluster
 
-Narrowing was not enough. The refit still needed 23 to 50 ms an iteration, and did 1,435 in 70 s, where 2,000 should take 30 s. The job keeps
-the 16,384 key groups that it was given for the whole cluster. On 4 local workers that count cost 27 ms an iteration, and 256 cost 8.7 ms, in one run
-each on a busy machine. So some work is done for each key group in each iteration. Next we would find that work, or give an iterative job
-fewer key groups.
+Narrowing was not enough. On 500 machines the refit still needed 23 to 50 ms an iteration, and did 1,435 in 70 s, where 2,000 should take 30 s.
+There were two causes.
+
+- **Key groups.** The job kept the 16,384 that suit the whole cluster. An iteration has 10,000 records, so nearly every record met a table
+  and a cached slice of its own. On 4 local workers that took 10 ms an iteration, and looking slices up was 31% of the lanes' time.
+- **The way down.** On 75 machines with 1,024 groups it went from 75 workers to 24, 6 and 3, in steps of 5 s, and needed 25 s in all. A wide
+  attempt's lane time is mostly fixed cost, so the formula narrows too little. On 600, each step also waits 4.8 s for heartbeats.
+
+We weighed starting every iterative job narrow, with a guard against a load that fills the heap. That guard would have to act between two
+heartbeats, on workers that also run the fraud job. Asking the source for its size needs no guard: a source that does not know starts wide, as before.

@@ -1,9 +1,9 @@
 package takt.connectors.files;
 
-import java.util.OptionalLong;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import takt.api.connector.Decoder;
 import takt.api.connector.Position;
 import takt.api.connector.ReaderContext;
@@ -49,7 +49,7 @@ final class FilesSource implements Source {
 
   @Override
   public OptionalLong estimatedRecords() {
-return OptionalLong.of(files.stream().mapToLong(InputFile::estimatedRecords).sum());
+    return OptionalLong.of(files.stream().mapToLong(InputFile::estimatedRecords).sum());
   }
 
   @Override

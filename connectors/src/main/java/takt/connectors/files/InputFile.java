@@ -90,7 +90,8 @@ final class InputFile {
   }
 
   long estimatedRecords() {
-    return pinned.sizeBytes() / (isCompressed() ? SHORT_COMPRESSED_RECORD_BYTES : SHORT_RECORD_BYTES);
+    return pinned.sizeBytes()
+        / (isCompressed() ? SHORT_COMPRESSED_RECORD_BYTES : SHORT_RECORD_BYTES);
   }
 
   /** Hands over the first records for as long as they are wanted, and says whether more follow. */

@@ -1,10 +1,10 @@
 package takt.connectors.synthetic;
 
-import java.util.OptionalLong;
 import static takt.connectors.synthetic.SyntheticLog.BLOCK_RECORDS;
 
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import takt.api.connector.Cut;
 import takt.api.connector.Decoder;
 import takt.api.connector.Position;
@@ -60,7 +60,7 @@ public final class SyntheticSource implements Source {
 
   @Override
   public OptionalLong estimatedRecords() {
-return OptionalLong.of(log.profile().records());
+    return OptionalLong.of(log.profile().records());
   }
 
   @Override

@@ -1,9 +1,9 @@
 package takt.engine.coordinator;
 
-import java.util.function.Function;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import takt.base.Grid;
 import takt.base.Roster;

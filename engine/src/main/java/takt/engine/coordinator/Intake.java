@@ -1,11 +1,10 @@
 package takt.engine.coordinator;
 
-import java.util.OptionalInt;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -89,20 +88,21 @@ record Intake(Term term) {
           Settings settings =
               asked.keyGroups() == Settings.AUTOMATIC ? asked.withKeyGroups(keyGroups) : asked;
           JobLoader.Pinned pinned = term.office().loader().pin(id, submission);
-          Tried tried = tryOut(
-              new JobSpec(id, name, code, pinned.source(), pinned.sink(), settings, descent),
-              submission.jar(),
-              submission.token(),
-              job -> {
-                if (heir != null) {
-                  heir.check(job, pinned.source());
-                }
-                try {
-                  job.source().checkStart(heir == null ? List.of() : heir.from().cuts());
-                } catch (IOException e) {
-                  throw new IllegalArgumentException(e.getMessage(), e);
-                }
-              });
+          Tried tried =
+              tryOut(
+                  new JobSpec(id, name, code, pinned.source(), pinned.sink(), settings, descent),
+                  submission.jar(),
+                  submission.token(),
+                  job -> {
+                    if (heir != null) {
+                      heir.check(job, pinned.source());
+                    }
+                    try {
+                      job.source().checkStart(heir == null ? List.of() : heir.from().cuts());
+                    } catch (IOException e) {
+                      throw new IllegalArgumentException(e.getMessage(), e);
+                    }
+                  });
           return asked.keyGroups() == Settings.AUTOMATIC ? tried.sized() : tried;
         };
     prepare(
@@ -242,7 +242,9 @@ record Intake(Term term) {
       }
       Code code = spec.code();
       return new Tried(
-          spec.with(code.withShape(program.shape(), program.stages(program.firstCarry()))), traits, JobSizing.lanes(job));
+          spec.with(code.withShape(program.shape(), program.stages(program.firstCarry()))),
+          traits,
+          JobSizing.lanes(job));
     }
   }
 
@@ -272,10 +274,7 @@ record Intake(Term term) {
             random.nextInt(1 << 30));
     new JarBlocks(term.scope(), term.office().blocks())
         .store(
-            jar,
-            id,
-            blocks ->
-                ready.accept(tried.with(tried.spec().with(code.withJar(blocks)))));
+            jar, id, blocks -> ready.accept(tried.with(tried.spec().with(code.withJar(blocks)))));
   }
 
   private void create(Tried tried, @Nullable Heir heir, CompletableFuture<Void> done) {

@@ -136,8 +136,11 @@ public final class CombinedSource implements Source {
 
   @Override
   public OptionalLong estimatedRecords() {
-List<OptionalLong> each = members.stream().map(member -> member.source().estimatedRecords()).toList();
-return each.stream().allMatch(OptionalLong::isPresent) ? OptionalLong.of(each.stream().mapToLong(OptionalLong::getAsLong).sum()) : OptionalLong.empty();
+    List<OptionalLong> each =
+        members.stream().map(member -> member.source().estimatedRecords()).toList();
+    return each.stream().allMatch(OptionalLong::isPresent)
+        ? OptionalLong.of(each.stream().mapToLong(OptionalLong::getAsLong).sum())
+        : OptionalLong.empty();
   }
 
   /** The first member's names are as if it were alone, so an export's heir may add sources. */

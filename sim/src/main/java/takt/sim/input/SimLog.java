@@ -1,10 +1,10 @@
 package takt.sim.input;
 
-import java.util.OptionalLong;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.LongFunction;
