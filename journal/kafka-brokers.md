@@ -125,7 +125,7 @@ The notes cost two fsyncs for each partition at a change of leader, on each repl
 Marking a crash as clean, which the first table turned down, is safe once the copies have been compared. A folder of 0dc1a56 has no notes
 at its first start. It gets the right answer with good disks, and with an empty one.
 
-The rule still assumes one bad disk. With two, the cases cannot be told apart.
+That rule assumed one bad disk, and [a simpler one](#several-bad-disks) has replaced it.
 
 A broker that does not vote hung after it had skipped past the elections as a voter must: nobody follows it into a later epoch. It now starts
 with no election at all.
@@ -150,6 +150,43 @@ write to Kafka's folder, which was the danger.
 Fetches are checked by a patch, since users' consumers believe a batch's offset, and librdkafka skips checksums by default. We first spared
 fresh data by the file's time of change, and a test's own damage made the file look fresh. It is now by the size that Kafka knew two steps of the patrol
 ago. The marker patch stays although the sink has no transactions any more, since users' transactional producers write input here.
+
+## Several bad disks
+
+Records could still go in silence. A damaged last write looked like a torn one, so an only broker dropped it, and so did three with the same
+damage. A missing oldest segment looked like trimming. Two empty disks were filled from a third that might be behind.
+
+| option | why not, or why |
+| --- | --- |
+| Stop whenever every trusted copy has a broken end | A power loss can tear the same write on all of them, and must need no operator. A cut between two batches shows nothing. Not built. |
+| Note each log's end, and sync the note once a second | Free for appends, but after a power loss the last second is as unclear as before. Not built. |
+| Note the end in the log's own folder | A lost folder then looks like a new topic. Not built. |
+| **One ledger for the broker, synced after each append** | The two cases differ in every instance. It costs a second sync, in place and without a change of size. |
+
+With one producer that waits for each `acks=all` round of 10 kB a partition, and three brokers on three cores and one virtual disk that other
+work shared, three runs in turn gave these p50 and p99 in ms:
+
+| partitions | before | with the ledger |
+| --- | --- | --- |
+| 1 | 5.8, 13; 6.6, 14; 7.1, 16 | 7.9, 18; 9.7, 23; 8.1, 17 |
+| 12 | 20, 52; 24, 55; 18, 47 | 27, 52; 30, 62; 26, 54 |
+
+We had said that with two bad disks, the sides of a fork cannot be told apart. That was a fault of our notes. A follower noted an epoch when it heard of
+it, with its dead branch still there, because Kafka's first fetch both finds the fork and counts toward an acknowledgement. Followers now ask for the fork first,
+which Kafka still can, and note the epoch once they match. The highest such epoch then decides alone, and the metadata's trust only says who is a
+witness to the end. That costs a round trip at a change of leader, which was not timed.
+
+The model found three mistakes in the new rule, all where damage hides the epochs of records, so that two copies only seem to part. A witness that lost
+such a fork vouched for a shorter log, and then for a dead branch. Once it vouched for neither, one bad disk stopped the brokers for nothing. Copies now first
+learn their lost epochs from each other.
+
+An operator accepts a loss by renaming the file that lists it. An option, as `--without-missing` was, stays in a unit file and accepts the next loss too.
+
+On real brokers, with 5,000 records a second and all killed at once, none of 225,000 was lost through a start on folders of 0dc1a56, a flipped bit in every
+copy of every log and of the metadata, and an empty disk beside two damaged ones. Two empty disks stopped all three, and nothing was missing once that was accepted.
+So did the same last write damaged on all three: exactly its 10 named offsets were missing afterward, and none was used again.
+
+Two old disks beside one that is behind are exactly what the cluster held at an earlier time. No rule among the brokers can see that.
 
 ## Full disks
 
