@@ -27,17 +27,22 @@ public final class PaymentsJob implements Job {
   @Override
   public void define(Pipeline pipeline, Options options) {
     Stream<Merchant> merchants = pipeline.source("merchants", Merchant.class);
-    BroadcastTable<Long, Block> blocked =
-        pipeline
-            .source("blocklist", Block.class)
-            .broadcast("blocked", Long.class, Block::cardId, Block::lifted);
+    Stream<Block> blocks = pipeline.source("blocklist", Block.class);
     Duration lag = Duration.ofSeconds(5);
     Stream<Payment> payments =
         pipeline.source("payments", Payment.class).watermarks(Payment::timeMs, lag);
     Stream<Chargeback> chargebacks =
         pipeline.source("chargebacks", Chargeback.class).watermarks(Chargeback::timeMs, lag);
 
-    merchants
+    decide(merchants, blocks, payments).output("decisions");
+    dispute(payments, chargebacks).output("disputes");
+  }
+
+  static Stream<Decision> decide(
+      Stream<Merchant> merchants, Stream<Block> blocks, Stream<Payment> payments) {
+    BroadcastTable<Long, Block> blocked =
+        blocks.broadcast("blocked", Long.class, Block::cardId, Block::lifted);
+    return merchants
         .keyBy(Merchant::merchantId)
         .connect(payments.keyBy(Payment::merchantId))
         .flatMap(
@@ -46,10 +51,11 @@ public final class PaymentsJob implements Job {
             (merchant, limit, out) -> limit.set(merchant.limitCents()),
             (payment, limit, out) ->
                 out.emit(new Checked(payment, payment.cents() > limit.orElse(0L))))
-        .lookUp(blocked, Decision.class, PaymentsJob::decide)
-        .output("decisions");
+        .lookUp(blocked, Decision.class, PaymentsJob::verdict);
+  }
 
-    payments
+  static Stream<Dispute> dispute(Stream<Payment> payments, Stream<Chargeback> chargebacks) {
+    return payments
         .keyBy(Payment::id)
         .connect(chargebacks.keyBy(Chargeback::paymentId))
         .join(
@@ -59,11 +65,10 @@ public final class PaymentsJob implements Job {
             Duration.ZERO,
             Duration.ofHours(1),
             Dispute.class,
-            (payment, back) -> new Dispute(payment.id(), payment.cents(), back.reason()))
-        .output("disputes");
+            (payment, back) -> new Dispute(payment.id(), payment.cents(), back.reason()));
   }
 
-  private static Decision decide(Checked checked, BroadcastTable.Rows<Long, Block> blocked) {
+  private static Decision verdict(Checked checked, BroadcastTable.Rows<Long, Block> blocked) {
     Payment payment = checked.payment();
     if (blocked.get(payment.cardId()) != null) {
       return new Decision(payment.id(), "blocked");

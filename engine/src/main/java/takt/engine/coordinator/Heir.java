@@ -58,7 +58,9 @@ record Heir(Export from) {
     }
     requireSame("kind", from.source().scheme(), source.parts().get(0).scheme());
     Map<String, String> identity = job.source().identity();
-    from.source().identity().forEach((what, was) -> requireSame(what, was, identity.getOrDefault(what, "unknown")));
+    from.source()
+        .identity()
+        .forEach((what, was) -> requireSame(what, was, identity.getOrDefault(what, "unknown")));
   }
 
   /** Stores the checkpoint's index, and gives the writes that make the log. */

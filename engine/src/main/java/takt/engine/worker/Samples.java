@@ -11,6 +11,7 @@ import takt.api.connector.Source;
 import takt.api.connector.SourceReader;
 import takt.engine.log.Manifest;
 import takt.runtime.input.CombinedSource;
+import takt.runtime.input.PartitionSet;
 
 /**
  * Some batches of a few partitions, to warm a job's code up on.
@@ -43,8 +44,8 @@ record Samples(List<Batch> batches, long recordsABatch) {
       Manifest before = manifests.get(i - 1);
       batches.add(
           new Batch(
-              firstCuts(before, partitions),
-              firstCuts(manifests.get(i), partitions),
+              firstOf(before.cuts(), partitions),
+              firstOf(manifests.get(i).cuts(), partitions),
               before.carry()));
     }
     return new Samples(batches, records);
@@ -76,11 +77,9 @@ record Samples(List<Batch> batches, long recordsABatch) {
       throws IOException {
     List<Batch> batches = new ArrayList<>();
     List<Position> from =
-        CombinedSource.partitionsOf(source)
-            .numbers()
-            .limit(partitions)
-            .mapToObj(source::start)
-            .toList();
+        firstOf(
+            CombinedSource.partitionsOf(source).numbers().mapToObj(source::start).toList(),
+            partitions);
     try (SourceReader reader = source.open(from, context)) {
       boolean more = reader.isAlwaysReady();
       for (int batch = 0; batch < most && more; batch++) {
@@ -102,10 +101,15 @@ record Samples(List<Batch> batches, long recordsABatch) {
     return (int) Math.min(enough, Math.min(all, MOST_PARTITIONS));
   }
 
-  private static List<Position> firstCuts(Manifest manifest, int partitions) {
-    return manifest.cuts().stream()
-        .sorted(Comparator.comparingInt(Position::partition))
+  /** Takes the first partitions of each source in turn. */
+  private static List<Position> firstOf(List<Position> all, int partitions) {
+    Comparator<Position> byNumber = Comparator.comparingInt(Position::partition);
+    return all.stream()
+        .sorted(
+            Comparator.<Position>comparingInt(at -> at.partition() % PartitionSet.STRIDE)
+                .thenComparing(byNumber))
         .limit(partitions)
+        .sorted(byNumber)
         .toList();
   }
 }

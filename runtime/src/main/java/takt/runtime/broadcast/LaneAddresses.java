@@ -1,7 +1,7 @@
 package takt.runtime.broadcast;
 
-import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import takt.runtime.Routing;
@@ -22,12 +22,19 @@ public final class LaneAddresses {
     this.groups = groups;
   }
 
-  /** One for each lane that has a key group. */
+  /** One for each lane that has a key group. In a warm-up, this lane stands for several. */
   long[] all() {
     if (all == null) {
       BitSet left = new BitSet();
-      Arrays.stream(routing.laneOfGroup()).filter(lane -> lane >= 0).forEach(left::set);
+      IntStream.range(0, routing.laneOfGroup().length)
+          .filter(group -> !groups.get(group))
+          .map(group -> routing.laneOfGroup()[group])
+          .filter(lane -> lane >= 0)
+          .forEach(left::set);
       LongStream.Builder keys = LongStream.builder();
+      if (!groups.isEmpty()) {
+        keys.add(own());
+      }
       for (long key = 0; !left.isEmpty(); key++) {
         int lane = routing.laneOfGroup()[groupOf(key)];
         if (lane >= 0 && left.get(lane)) {
