@@ -46,7 +46,7 @@ public interface Lane extends AutoCloseable {
    * drops those whose key group goes to {@link Routing#NOWHERE}. The caller still owns the parcels,
    * and owns the results.
    */
-  List<Parcel> reroute(List<Parcel> kept, Routing routing);
+  List<Parcel> reroute(long batch, List<Parcel> kept, Routing routing);
 
   /**
    * Runs a stage's second round, in which this lane helps with hot keys. Every helper must run it
@@ -63,7 +63,7 @@ public interface Lane extends AutoCloseable {
   StageResult runSplit(Step step, int stage, List<Parcel> parcels);
 
   /** Like {@link #reroute}, for parcels that were set aside. They go to the present helpers. */
-  List<Parcel> rerouteAside(List<Parcel> kept);
+  List<Parcel> rerouteAside(long batch, List<Parcel> kept);
 
   /** Says that batches up to this one will never be undone. */
   void committed(long batch);
@@ -93,7 +93,9 @@ public interface Lane extends AutoCloseable {
 
   void abandonCheckpoint();
 
-  /** Says that a checkpoint counts, so that no later one builds on an older one. */
+  /**
+ * Says that a checkpoint counts, so that no later one builds on an older one, and no batch up to it is run again.
+ */
   void checkpointCounted(long batch);
 
   /**

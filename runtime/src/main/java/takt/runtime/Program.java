@@ -85,9 +85,21 @@ public interface Program {
    */
   void checkUpgrade(String olderShape);
 
+  /**
+   * Whether this program can work on the live state of one with that shape and those stages, and in
+   * the middle of its run. Its outputs and parameters may differ.
+   */
+  boolean sharesStateWith(String olderShape, List<String> olderStages);
+
   /** Closes the job's resources, once no lane runs any more. */
   void closeResources();
 
   /** Makes a lane that holds no state yet. */
   Lane newLane(int keyGroups, Source source, ByteBufAllocator allocator);
+
+  /**
+   * Makes a lane that takes the place of one whose program this {@linkplain #sharesStateWith shares its state with}.
+   * Batches up to {@code lastBatch} still run the earlier program, until a checkpoint of them counts.
+   */
+  Lane newLaneAfter(Lane earlier, long lastBatch, Source source);
 }

@@ -270,7 +270,7 @@ class LaneStormTest {
     for (long batch = countedBatch + 1; batch <= committed; batch++) {
       for (int stage = 1; stage < STAGES; stage++) {
         List<Parcel> parcels =
-            lanes.get(0).reroute(flights.get(batch).parcelsAfter.get(stage - 1), routing);
+            lanes.get(0).reroute(batch, flights.get(batch).parcelsAfter.get(stage - 1), routing);
         for (int lane = 0; lane < lanes.size(); lane++) {
           StageResult result = run(lane, heirs, batch, stage, parcels);
           result.rows().release();

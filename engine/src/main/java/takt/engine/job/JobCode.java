@@ -58,10 +58,15 @@ public final class JobCode {
         .loop()
         .execute(
             () -> {
-              strand.execute(this::unload);
+              strand.execute(() -> release(LoadedJob::close));
               strand.close();
               watchdog.reclaim(scope.world());
             });
+  }
+
+  /** Closes what the program has opened, once no lane runs it. Its source and sink stay usable. */
+  public void closeResources() {
+    strand.execute(() -> release(job -> job.program().closeResources()));
   }
 
   private void load(byte[] jar) {
@@ -92,10 +97,14 @@ public final class JobCode {
         });
   }
 
-  private void unload() {
+  private interface Release {
+ void of(LoadedJob job) throws IOException;
+}
+
+private void release(Release release) {
     try {
       if (loaded != null) {
-        loaded.close();
+        release.of(loaded);
       }
     } catch (IOException | RuntimeException e) {
       LOG.warn("Job {} did not close cleanly", spec.name(), e);

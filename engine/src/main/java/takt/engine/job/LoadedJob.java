@@ -9,4 +9,9 @@ public interface LoadedJob extends Closeable {
   Program program();
 
   Source source();
+
+  /** Whether the job's jar brings connectors, which an upgrade then has to replace too. */
+  default boolean bringsConnectors() {
+    return false;
+  }
 }

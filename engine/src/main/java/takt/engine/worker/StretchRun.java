@@ -178,10 +178,10 @@ final class StretchRun {
         addAll(step.batch(), result.handedOut(), handedOut);
       }
       for (Resend.Item item : kept) {
-        List<Parcel> sifted = lane.reroute(item.parcels(), replay.sifting);
+        List<Parcel> sifted = lane.reroute(item.batch(), item.parcels(), replay.sifting);
         lent.addAll(sifted);
         addForRebuilt(item.batch(), sifted, bundles);
-        List<Parcel> aside = lane.rerouteAside(item.setAside());
+        List<Parcel> aside = lane.rerouteAside(item.batch(), item.setAside());
         lent.addAll(aside);
         addAll(item.batch(), aside, setAside);
       }

@@ -1,5 +1,6 @@
 package takt.runtime.exec;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -70,18 +71,31 @@ public final class JobLane implements Lane {
   private boolean keepsRows = true;
   private @Nullable SourceFeed sourceFeed;
   private Routing routing = new Routing(new int[] {Routing.NOWHERE}, 0);
+
+  /** The lane of the code before an upgrade. It has the same state, and runs the batches up to its last. */
+  private volatile @Nullable JobLane earlier;
+
+  private long lastEarlierBatch;
   LaneAddresses addresses = new LaneAddresses(routing, new BitSet());
 
   public JobLane(
       Plan plan, int keyGroups, Source source, ByteBufAllocator allocator, LongSupplier nanoClock) {
+    this(plan, new LaneState(checked(keyGroups), allocator), source, allocator, nanoClock);
+  }
+
+  private static int checked(int keyGroups) {
     if (Integer.bitCount(keyGroups) != 1 || keyGroups > 1 << 16) {
       throw new IllegalArgumentException(keyGroups + " key groups: not a power of two to 65,536");
     }
+    return keyGroups;
+  }
+
+  private JobLane(Plan plan, LaneState state, Source source, ByteBufAllocator allocator, LongSupplier nanoClock) {
     this.plan = plan;
     this.source = source;
     this.allocator = allocator;
     this.nanoClock = nanoClock;
-    state = new LaneState(keyGroups, allocator);
+    this.state = state;
     inbox = new Inbox(plan.edges());
     router = new Router(plan.edges(), allocator);
     for (List<List<Operator>> phase : plan.phases()) {
@@ -99,8 +113,34 @@ public final class JobLane implements Lane {
     sourceFeed = new SourceFeed(first, plan, source);
   }
 
+  /** See {@link takt.runtime.Program#newLaneAfter}. */
+  public Lane followedBy(Plan next, Source source, long lastBatch) {
+    JobLane heir = new JobLane(next, state, source, allocator, nanoClock);
+    heir.routing = routing;
+heir.addresses = addresses;
+    heir.keepsRows = keepsRows;
+    heir.allow(splitting);
+    heir.lastEarlierBatch = lastBatch;
+    heir.earlier = this;
+    return heir;
+  }
+
+  /** The lane whose code runs a batch. */
+  private JobLane of(long batch) {
+    JobLane before = earlier;
+    return before != null && batch <= lastEarlierBatch ? before.of(batch) : this;
+  }
+
+  private void alsoEarlier(Consumer<JobLane> action) {
+    JobLane before = earlier;
+    if (before != null) {
+      action.accept(before);
+    }
+  }
+
   @Override
   public void assign(BitSet groups, Routing routing, boolean replaying) {
+    alsoEarlier(lane -> lane.assign(groups, routing, replaying));
     if (routing.laneOfGroup().length != state.keyGroups()) {
       throw new IllegalArgumentException("The routing is not for this job's key groups");
     }
@@ -114,6 +154,7 @@ public final class JobLane implements Lane {
 
   @Override
   public void allow(Splitting how) {
+ alsoEarlier(lane -> lane.allow(how));
     splitting = how;
     BitSet groups = state.groups();
     long partitions =
@@ -132,11 +173,16 @@ public final class JobLane implements Lane {
 
   @Override
   public void discardRows() {
+ alsoEarlier(JobLane::discardRows);
     keepsRows = false;
   }
 
   @Override
   public StageResult runFirst(Step step, Input input) throws IOException {
+    return of(step.batch()).read(step, input);
+  }
+
+  private StageResult read(Step step, Input input) throws IOException {
     SourceFeed feed = sourceFeed;
     if (feed == null) {
       throw new IllegalStateException("The lane is closed");
@@ -151,12 +197,14 @@ public final class JobLane implements Lane {
 
   @Override
   public StageResult run(Step step, int stage, List<Parcel> parcels) {
-    return runLater(stageOf(step, stage), step, parcels);
+    JobLane lane = of(step.batch());
+ return lane.runLater(lane.stageOf(step, stage), step, parcels);
   }
 
   @Override
   public StageResult runSplit(Step step, int stage, List<Parcel> parcels) {
-    return runLater(requireNonNull(secondRounds.get(stage)), step, parcels);
+    JobLane lane = of(step.batch());
+ return lane.runLater(requireNonNull(lane.secondRounds.get(stage)), step, parcels);
   }
 
   private Stage stageOf(Step step, int stage) {
@@ -190,7 +238,8 @@ public final class JobLane implements Lane {
   @Override
   public @Nullable Activity activity() {
     Stage stage = running;
-    return stage == null ? null : stage.activity();
+    JobLane before = earlier;
+ return stage != null ? stage.activity() : before == null ? null : before.activity();
   }
 
   /** Returns the records' digest. */
@@ -249,13 +298,13 @@ public final class JobLane implements Lane {
   }
 
   @Override
-  public List<Parcel> reroute(List<Parcel> kept, Routing by) {
-    return router.reroute(kept, by, Diversion.NONE);
+  public List<Parcel> reroute(long batch, List<Parcel> kept, Routing by) {
+ return of(batch).router.reroute(kept, by, Diversion.NONE);
   }
 
   @Override
-  public List<Parcel> rerouteAside(List<Parcel> kept) {
-    return removeDiverted(router.reroute(kept, routing, toHelpers(0)));
+  public List<Parcel> rerouteAside(long batch, List<Parcel> kept) {
+ return removeDiverted(of(batch).router.reroute(kept, routing, toHelpers(0)));
   }
 
   @Override
@@ -265,6 +314,7 @@ public final class JobLane implements Lane {
 
   @Override
   public void undoAfter(long batch) {
+ alsoEarlier(lane -> lane.undoAfter(batch));
     // A replay that was broken off leaves parcels of committed batches, too.
     releaseHeld(address -> true);
     state.undoAfter(batch);
@@ -293,6 +343,11 @@ public final class JobLane implements Lane {
   @Override
   public void checkpointCounted(long batch) {
     state.checkpointCounted(batch);
+    if (batch >= lastEarlierBatch) {
+      alsoEarlier(JobLane::close);
+      earlier = null;
+    }
+    alsoEarlier(lane -> lane.checkpointCounted(batch));
   }
 
   @Override
@@ -317,6 +372,7 @@ public final class JobLane implements Lane {
 
   @Override
   public void takeLoad(long[] nanosByGroup) {
+ alsoEarlier(lane -> lane.takeLoad(nanosByGroup));
     phases.forEach(stages -> stages.forEach(stage -> stage.takeLoad(nanosByGroup)));
   }
 
@@ -327,6 +383,7 @@ public final class JobLane implements Lane {
 
   @Override
   public void close() {
+ alsoEarlier(JobLane::close);
     releaseHeld(address -> true);
     phases.clear();
     secondRounds.clear();

@@ -1,5 +1,6 @@
 package takt.runtime.plan;
 
+import java.util.Set;
 import static takt.runtime.plan.Definition.require;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -66,6 +67,12 @@ public record JobShape(
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException("The job's stored shape is damaged", e);
     }
+  }
+
+  boolean hasStateOf(JobShape other) {
+    return Set.copyOf(stores).equals(Set.copyOf(other.stores))
+        && carry.equals(other.carry)
+        && oneZero == other.oneZero;
   }
 
   /** Throws {@link IllegalArgumentException} unless a job of this shape can take over. */

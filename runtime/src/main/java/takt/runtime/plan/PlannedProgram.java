@@ -173,6 +173,14 @@ final class PlannedProgram implements Program {
     jobShape().checkReplaces(JobShape.parse(olderShape), drops);
   }
 
+  @Override
+  public boolean sharesStateWith(String olderShape, List<String> olderStages) {
+    // A broadcast table's copies belong to the lane, and not to its state.
+return !iterates() && !plan.looksUp()
+        && stages(firstCarry()).equals(olderStages)
+        && jobShape().hasStateOf(JobShape.parse(olderShape));
+  }
+
   private JobShape jobShape() {
     List<JobShape.Typed> types =
         parameters.values().stream()
@@ -212,5 +220,10 @@ final class PlannedProgram implements Program {
   @Override
   public Lane newLane(int keyGroups, Source source, ByteBufAllocator allocator) {
     return new JobLane(plan, keyGroups, source, allocator, nanoClock);
+  }
+
+  @Override
+  public Lane newLaneAfter(Lane earlier, long lastBatch, Source source) {
+    return ((JobLane) earlier).followedBy(plan, source, lastBatch);
   }
 }

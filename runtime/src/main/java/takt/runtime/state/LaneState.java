@@ -41,7 +41,7 @@ public final class LaneState {
     this.checkpointChunks = new Chunks(allocator);
   }
 
-  /** Makes and adds a keyed store. */
+  /** Makes and adds a keyed store, unless the code before an upgrade has. */
   public KeyedStore addKeyed(StoreShape shape, Type key, Type value) {
     return addKeyed(shape, key.words(), KeyHash.WHOLE, value);
   }
@@ -50,6 +50,9 @@ public final class LaneState {
    * @param keyWords the size of every key, or {@link Type#VARIABLE}
    */
   KeyedStore addKeyed(StoreShape shape, int keyWords, KeyHash keyHash, Type value) {
+    if (stores.get(shape.name()) instanceof KeyedStore inherited && inherited.shape().equals(shape)) {
+      return inherited;
+    }
     return add(new KeyedStore(this, arena, shape, keyWords, keyHash, value));
   }
 

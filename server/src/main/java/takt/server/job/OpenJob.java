@@ -1,5 +1,9 @@
 package takt.server.job;
 
+import java.util.stream.Stream;
+import java.lang.reflect.Proxy;
+import takt.api.connector.SourceProvider;
+import takt.api.connector.SinkProvider;
 import java.io.IOException;
 import java.util.List;
 import takt.api.connector.Sink;
@@ -27,6 +31,12 @@ public final class OpenJob implements LoadedJob {
   @Override
   public Source source() {
     return source;
+  }
+
+  @Override
+  public boolean bringsConnectors() {
+    return Stream.concat(providers(SourceProvider.class).stream(), providers(SinkProvider.class).stream())
+        .anyMatch(provider -> Proxy.isProxyClass(provider.getClass()));
   }
 
   /** The implementations of a service that Takt and the job's jar hold. */

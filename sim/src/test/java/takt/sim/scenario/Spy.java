@@ -1,5 +1,6 @@
 package takt.sim.scenario;
 
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
@@ -22,6 +23,9 @@ final class Spy {
             Spy.class.getClassLoader(),
             new Class<?>[] {Program.class},
             (proxy, method, args) -> {
+              if (args != null && args[0] instanceof Lane earlier && Proxy.isProxyClass(earlier.getClass())) {
+                args[0] = ((Filtered) Proxy.getInvocationHandler(earlier)).lane();
+              }
               Object result = call(method, program, args);
               return result instanceof Lane lane ? filtered(lane, filter) : result;
             });
@@ -31,8 +35,14 @@ final class Spy {
     return Proxy.newProxyInstance(
         Spy.class.getClassLoader(),
         new Class<?>[] {Lane.class},
-        (proxy, method, args) ->
-            filter.test(method.getName(), args) ? call(method, lane, args) : null);
+        new Filtered(lane, filter));
+  }
+
+  private record Filtered(Lane lane, BiPredicate<String, Object[]> filter) implements InvocationHandler {
+    @Override
+    public Object invoke(Object proxy, Method method, Object[] args) throws Throwable {
+      return filter.test(method.getName(), args) ? call(method, lane, args) : null;
+    }
   }
 
   private static Object call(Method method, Object target, Object[] args) throws Throwable {
