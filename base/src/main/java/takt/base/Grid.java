@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
  * Lays a roster out in rows and columns. A worker keeps links open to those in its row and its
  * column, so a large cluster needs about 2·√n links a worker. A small cluster is one row. A worker
  * that is down leaves a hole, and a new host goes at the end, so that nobody else's neighbours
- * change. Spares stand after the last worker, and are nobody's neighbours.
+ * change. A spare has no place, and counts to the row of its host.
  */
 public final class Grid {
   /** The largest cluster that is one row unless a job asks otherwise. */
@@ -40,11 +40,10 @@ public final class Grid {
     for (int place = 0; place < seatAt.length; place++) {
       placeOf[seatAt[place]] = place;
     }
-    int places = seatAt.length;
     for (int spare : roster.spares().stream().toArray()) {
-      placeOf[spare] = places++;
+      byHost.getOrDefault(roster.member(spare).host(), List.of()).stream().findFirst().ifPresent(mate -> placeOf[spare] = placeOf[mate]);
     }
-    columns = Math.max(1, routed ? widthForWholeHosts(byHost.size()) : places);
+    columns = Math.max(1, routed ? widthForWholeHosts(byHost.size()) : seatAt.length);
   }
 
   /**
@@ -84,7 +83,7 @@ public final class Grid {
    * gone or spare.
    */
   public int[] neighbours(int seat) {
-    if (placeOf[seat] < 0 || placeOf[seat] >= seatAt.length) {
+    if (placeOf[seat] < 0 || seatAt[placeOf[seat]] != seat) {
       return new int[0];
     }
     return IntStream.concat(

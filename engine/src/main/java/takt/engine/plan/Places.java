@@ -7,12 +7,13 @@ import takt.engine.job.Settings;
 
 /**
  * Where an attempt's workers stand in its routes: as in the cluster's grid, whose links are open,
- * but without the rows and columns in which none of them is.
+ * but without the rows and columns in which none of them is. An attempt with spares has a grid of all workers.
  *
  * @param places see {@link Layout}
  */
 public record Places(int[] places, int columns) {
-  public static Places of(Roster roster, int[] seats, Settings.Shuffling shuffling) {
+  public static Places of(Roster all, int[] seats, Settings.Shuffling shuffling) {
+Roster roster = Arrays.stream(seats).anyMatch(all::isSpare) ? all.withoutSpares() : all;
     boolean routed =
         switch (shuffling) {
           case AUTOMATIC -> Grid.of(roster).rows() > 1 && !isFew(roster, seats);
@@ -34,7 +35,7 @@ public record Places(int[] places, int columns) {
 
   /** A few losses do not make a grid's workers open all links to each other. */
   private static boolean isFew(Roster roster, int[] seats) {
-    int members = roster.seats(standing -> standing != Roster.Standing.GONE).length;
+    int members = roster.placed().length;
     return seats.length <= Grid.DIRECT_LIMIT && 4 * seats.length <= 3 * members;
   }
 }
