@@ -41,7 +41,9 @@ public final class Grid {
       placeOf[seatAt[place]] = place;
     }
     for (int spare : roster.spares().stream().toArray()) {
-      byHost.getOrDefault(roster.member(spare).host(), List.of()).stream().findFirst().ifPresent(mate -> placeOf[spare] = placeOf[mate]);
+      byHost.getOrDefault(roster.member(spare).host(), List.of()).stream()
+          .findFirst()
+          .ifPresent(mate -> placeOf[spare] = placeOf[mate]);
     }
     columns = Math.max(1, routed ? widthForWholeHosts(byHost.size()) : seatAt.length);
   }

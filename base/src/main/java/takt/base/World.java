@@ -30,6 +30,9 @@ public interface World {
     return 0;
   }
 
+  /** Starts a short rehearsal, unless this process has had one or must have none. */
+  default void wantRehearsal() {}
+
   /** Whether this process still runs a rehearsal, to get the engine's code compiled. */
   default boolean isRehearsing() {
     return false;

@@ -62,6 +62,7 @@ public final class RealWorld implements World, AutoCloseable {
   private @Nullable Disk disk;
   private volatile byte @Nullable [] reserve;
   private volatile boolean rehearsing;
+  private volatile Runnable startRehearsal = () -> {};
 
   private RealWorld(Access access, Consumer<Throwable> onFailure) {
     loop =
@@ -203,6 +204,18 @@ public final class RealWorld implements World, AutoCloseable {
   @Override
   public int stolenPercent() {
     return stolen.percent();
+  }
+
+  /** Says what {@link #wantRehearsal} does, the first time. */
+  public void onRehearsalWanted(Runnable start) {
+    startRehearsal = start;
+  }
+
+  @Override
+  public void wantRehearsal() {
+    Runnable start = startRehearsal;
+    startRehearsal = () -> {};
+    start.run();
   }
 
   public void setRehearsing(boolean rehearsing) {

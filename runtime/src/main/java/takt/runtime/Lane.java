@@ -94,8 +94,9 @@ public interface Lane extends AutoCloseable {
   void abandonCheckpoint();
 
   /**
- * Says that a checkpoint counts, so that no later one builds on an older one, and no batch up to it is run again.
- */
+   * Says that a checkpoint counts, so that no later one builds on an older one, and no batch up to
+   * it is run again.
+   */
   void checkpointCounted(long batch);
 
   /**

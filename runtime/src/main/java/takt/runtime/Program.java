@@ -98,8 +98,9 @@ public interface Program {
   Lane newLane(int keyGroups, Source source, ByteBufAllocator allocator);
 
   /**
-   * Makes a lane that takes the place of one whose program this {@linkplain #sharesStateWith shares its state with}.
-   * Batches up to {@code lastBatch} still run the earlier program, until a checkpoint of them counts.
+   * Makes a lane that takes the place of one whose program this {@linkplain #sharesStateWith shares
+   * its state with}. Batches up to {@code lastBatch} still run the earlier program, until a
+   * checkpoint of them counts.
    */
   Lane newLaneAfter(Lane earlier, long lastBatch, Source source);
 }

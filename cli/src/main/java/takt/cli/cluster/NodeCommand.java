@@ -130,7 +130,8 @@ public final class NodeCommand {
         names = "--rehearse",
         arity = "1",
         paramLabel = "BOOL",
-        description = "Warms the engine up until a job comes (if the cluster spans machines).")
+        description =
+            "Warms the engine up until a job comes. Default: if the cluster spans machines, and else before a heavy job.")
     @Nullable Boolean rehearse;
 
     private final String prefix;
@@ -163,8 +164,12 @@ public final class NodeCommand {
       if (!name.matches("[\\w.-]{1,200}")) {
         throw new SetupException("the id '" + name + "' may have only letters, digits and _ . -");
       }
-      return new Nodes.Place(
-          access, name, dir, bound, known, rehearse != null ? rehearse : spansMachines);
+      Nodes.Rehearsing rehearsing =
+          spansMachines ? Nodes.Rehearsing.AT_ITS_START : Nodes.Rehearsing.FOR_A_HEAVY_JOB;
+      if (rehearse != null) {
+        rehearsing = rehearse ? Nodes.Rehearsing.AT_ITS_START : Nodes.Rehearsing.NEVER;
+      }
+      return new Nodes.Place(access, name, dir, bound, known, rehearsing);
     }
 
     private static boolean isWildcard(Endpoint endpoint) {

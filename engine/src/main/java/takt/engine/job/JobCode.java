@@ -98,10 +98,10 @@ public final class JobCode {
   }
 
   private interface Release {
- void of(LoadedJob job) throws IOException;
-}
+    void of(LoadedJob job) throws IOException;
+  }
 
-private void release(Release release) {
+  private void release(Release release) {
     try {
       if (loaded != null) {
         release.of(loaded);

@@ -7,13 +7,14 @@ import takt.engine.job.Settings;
 
 /**
  * Where an attempt's workers stand in its routes: as in the cluster's grid, whose links are open,
- * but without the rows and columns in which none of them is. An attempt with spares has a grid of all workers.
+ * but without the rows and columns in which none of them is. An attempt with spares has a grid of
+ * all workers.
  *
  * @param places see {@link Layout}
  */
 public record Places(int[] places, int columns) {
   public static Places of(Roster all, int[] seats, Settings.Shuffling shuffling) {
-Roster roster = Arrays.stream(seats).anyMatch(all::isSpare) ? all.withoutSpares() : all;
+    Roster roster = Arrays.stream(seats).anyMatch(all::isSpare) ? all.withoutSpares() : all;
     boolean routed =
         switch (shuffling) {
           case AUTOMATIC -> Grid.of(roster).rows() > 1 && !isFew(roster, seats);

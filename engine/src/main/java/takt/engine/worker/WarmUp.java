@@ -44,7 +44,10 @@ final class WarmUp {
   private static final long LOOK_MS = 50;
   private static final long ENOUGH_RECORDS = 1_500_000;
 
-  /** Cold code keeps up with this many records a second on each core. */
+  /**
+   * Cold code keeps up with this many records a second on one core, and half as many on each
+   * further.
+   */
   private static final long COLD_RATE = 25_000;
 
   /** A job with this many workers does not miss one that finishes its rehearsal first. */
@@ -61,8 +64,10 @@ final class WarmUp {
   private final Runnable done;
   private final ByteBufAllocator allocator;
   private final int routedLanes;
+  private final int cores;
   private final long manyRecordsABatch;
   private boolean needed;
+  private boolean awaitsRehearsal;
 
   // These belong to the first lane's thread.
   private @Nullable Lane lane;
@@ -81,8 +86,8 @@ final class WarmUp {
     context = new ReaderContext(originMs, node.clock()::millis, () -> {});
     int allLanes = members().mapToInt(Roster.Member::lanes).sum();
     routedLanes = Math.min(spec.settings().keyGroups(), Math.max(LEAST_LANES, allLanes));
-    int cores = Math.max(node.config().lanes(), node.config().machine().cores().cardinality());
-    manyRecordsABatch = COLD_RATE * cores * spec.settings().intervalMs() / 1000;
+    cores = Math.max(node.config().lanes(), node.config().machine().cores().cardinality());
+    manyRecordsABatch = COLD_RATE * (1 + cores) / 2 * spec.settings().intervalMs() / 1000;
     if (load.warmUp()) {
       sampleCommitted();
     } else {
@@ -112,6 +117,10 @@ final class WarmUp {
   }
 
   private void finish() {
+    if (awaitsRehearsal && scope.world().isRehearsing()) {
+      scope.after(LOOK_MS, this::finish);
+      return;
+    }
     close();
     done.run();
   }
@@ -189,9 +198,13 @@ final class WarmUp {
     }
     if (!needed && samples.recordsABatch() >= manyRecordsABatch) {
       needed = true;
+      if (afterRehearsal) {
+        scope.world().wantRehearsal();
+      }
       node.coordinators().report();
     }
-    if (needed && afterRehearsal && scope.world().isRehearsing()) {
+    awaitsRehearsal = needed && afterRehearsal;
+    if (awaitsRehearsal && cores == 1 && scope.world().isRehearsing()) {
       scope.after(LOOK_MS, () -> begin(samples, true, limitMs));
     } else {
       scope.after(limitMs, this::finish);

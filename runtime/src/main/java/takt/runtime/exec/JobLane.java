@@ -1,6 +1,5 @@
 package takt.runtime.exec;
 
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -12,6 +11,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +72,10 @@ public final class JobLane implements Lane {
   private @Nullable SourceFeed sourceFeed;
   private Routing routing = new Routing(new int[] {Routing.NOWHERE}, 0);
 
-  /** The lane of the code before an upgrade. It has the same state, and runs the batches up to its last. */
+  /**
+   * The lane of the code before an upgrade. It has the same state, and runs the batches up to its
+   * last.
+   */
   private volatile @Nullable JobLane earlier;
 
   private long lastEarlierBatch;
@@ -90,7 +93,12 @@ public final class JobLane implements Lane {
     return keyGroups;
   }
 
-  private JobLane(Plan plan, LaneState state, Source source, ByteBufAllocator allocator, LongSupplier nanoClock) {
+  private JobLane(
+      Plan plan,
+      LaneState state,
+      Source source,
+      ByteBufAllocator allocator,
+      LongSupplier nanoClock) {
     this.plan = plan;
     this.source = source;
     this.allocator = allocator;
@@ -117,7 +125,7 @@ public final class JobLane implements Lane {
   public Lane followedBy(Plan next, Source source, long lastBatch) {
     JobLane heir = new JobLane(next, state, source, allocator, nanoClock);
     heir.routing = routing;
-heir.addresses = addresses;
+    heir.addresses = addresses;
     heir.keepsRows = keepsRows;
     heir.allow(splitting);
     heir.lastEarlierBatch = lastBatch;
@@ -154,7 +162,7 @@ heir.addresses = addresses;
 
   @Override
   public void allow(Splitting how) {
- alsoEarlier(lane -> lane.allow(how));
+    alsoEarlier(lane -> lane.allow(how));
     splitting = how;
     BitSet groups = state.groups();
     long partitions =
@@ -173,7 +181,7 @@ heir.addresses = addresses;
 
   @Override
   public void discardRows() {
- alsoEarlier(JobLane::discardRows);
+    alsoEarlier(JobLane::discardRows);
     keepsRows = false;
   }
 
@@ -198,13 +206,13 @@ heir.addresses = addresses;
   @Override
   public StageResult run(Step step, int stage, List<Parcel> parcels) {
     JobLane lane = of(step.batch());
- return lane.runLater(lane.stageOf(step, stage), step, parcels);
+    return lane.runLater(lane.stageOf(step, stage), step, parcels);
   }
 
   @Override
   public StageResult runSplit(Step step, int stage, List<Parcel> parcels) {
     JobLane lane = of(step.batch());
- return lane.runLater(requireNonNull(lane.secondRounds.get(stage)), step, parcels);
+    return lane.runLater(requireNonNull(lane.secondRounds.get(stage)), step, parcels);
   }
 
   private Stage stageOf(Step step, int stage) {
@@ -239,7 +247,7 @@ heir.addresses = addresses;
   public @Nullable Activity activity() {
     Stage stage = running;
     JobLane before = earlier;
- return stage != null ? stage.activity() : before == null ? null : before.activity();
+    return stage != null ? stage.activity() : before == null ? null : before.activity();
   }
 
   /** Returns the records' digest. */
@@ -299,12 +307,12 @@ heir.addresses = addresses;
 
   @Override
   public List<Parcel> reroute(long batch, List<Parcel> kept, Routing by) {
- return of(batch).router.reroute(kept, by, Diversion.NONE);
+    return of(batch).router.reroute(kept, by, Diversion.NONE);
   }
 
   @Override
   public List<Parcel> rerouteAside(long batch, List<Parcel> kept) {
- return removeDiverted(of(batch).router.reroute(kept, routing, toHelpers(0)));
+    return removeDiverted(of(batch).router.reroute(kept, routing, toHelpers(0)));
   }
 
   @Override
@@ -314,7 +322,7 @@ heir.addresses = addresses;
 
   @Override
   public void undoAfter(long batch) {
- alsoEarlier(lane -> lane.undoAfter(batch));
+    alsoEarlier(lane -> lane.undoAfter(batch));
     // A replay that was broken off leaves parcels of committed batches, too.
     releaseHeld(address -> true);
     state.undoAfter(batch);
@@ -372,7 +380,7 @@ heir.addresses = addresses;
 
   @Override
   public void takeLoad(long[] nanosByGroup) {
- alsoEarlier(lane -> lane.takeLoad(nanosByGroup));
+    alsoEarlier(lane -> lane.takeLoad(nanosByGroup));
     phases.forEach(stages -> stages.forEach(stage -> stage.takeLoad(nanosByGroup)));
   }
 
@@ -383,7 +391,7 @@ heir.addresses = addresses;
 
   @Override
   public void close() {
- alsoEarlier(JobLane::close);
+    alsoEarlier(JobLane::close);
     releaseHeld(address -> true);
     phases.clear();
     secondRounds.clear();

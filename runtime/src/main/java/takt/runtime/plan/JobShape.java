@@ -1,11 +1,11 @@
 package takt.runtime.plan;
 
-import java.util.Set;
 import static takt.runtime.plan.Definition.require;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.util.List;
+import java.util.Set;
 import takt.runtime.Drops;
 import takt.runtime.OutputSchema;
 import takt.runtime.codec.Shapes;

@@ -176,7 +176,8 @@ final class PlannedProgram implements Program {
   @Override
   public boolean sharesStateWith(String olderShape, List<String> olderStages) {
     // A broadcast table's copies belong to the lane, and not to its state.
-return !iterates() && !plan.looksUp()
+    return !iterates()
+        && !plan.looksUp()
         && stages(firstCarry()).equals(olderStages)
         && jobShape().hasStateOf(JobShape.parse(olderShape));
   }

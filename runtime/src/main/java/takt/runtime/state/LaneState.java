@@ -50,7 +50,8 @@ public final class LaneState {
    * @param keyWords the size of every key, or {@link Type#VARIABLE}
    */
   KeyedStore addKeyed(StoreShape shape, int keyWords, KeyHash keyHash, Type value) {
-    if (stores.get(shape.name()) instanceof KeyedStore inherited && inherited.shape().equals(shape)) {
+    if (stores.get(shape.name()) instanceof KeyedStore inherited
+        && inherited.shape().equals(shape)) {
       return inherited;
     }
     return add(new KeyedStore(this, arena, shape, keyWords, keyHash, value));

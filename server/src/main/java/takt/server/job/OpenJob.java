@@ -1,13 +1,13 @@
 package takt.server.job;
 
-import java.util.stream.Stream;
-import java.lang.reflect.Proxy;
-import takt.api.connector.SourceProvider;
-import takt.api.connector.SinkProvider;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.util.List;
+import java.util.stream.Stream;
 import takt.api.connector.Sink;
+import takt.api.connector.SinkProvider;
 import takt.api.connector.Source;
+import takt.api.connector.SourceProvider;
 import takt.engine.job.JobSpec;
 import takt.engine.job.LoadedJob;
 import takt.engine.job.SinkRoute;
@@ -35,7 +35,8 @@ public final class OpenJob implements LoadedJob {
 
   @Override
   public boolean bringsConnectors() {
-    return Stream.concat(providers(SourceProvider.class).stream(), providers(SinkProvider.class).stream())
+    return Stream.concat(
+            providers(SourceProvider.class).stream(), providers(SinkProvider.class).stream())
         .anyMatch(provider -> Proxy.isProxyClass(provider.getClass()));
   }
 

@@ -42,30 +42,39 @@ public final class Nodes {
   /** A job that comes sooner may wait for this much of a worker's rehearsal. */
   private static final long LEAST_REHEARSAL_MS = 15_000;
 
-  /**
-   * Who a node is, and where.
-   *
-   * @param rehearses whether it begins with a {@link Rehearsal}
-   */
+  /** Enough to load and link all of the engine, which matters most. */
+  private static final long SHORT_REHEARSAL_MS = 6000;
+
+  /** When a node runs a {@link Rehearsal}. */
+  public enum Rehearsing {
+    AT_ITS_START,
+    FOR_A_HEAVY_JOB,
+    NEVER
+  }
+
+  /** Who a node is, and where. */
   public record Place(
-      Access access, String id, Path dir, Endpoint listen, Endpoint advertised, boolean rehearses) {
+      Access access,
+      String id,
+      Path dir,
+      Endpoint listen,
+      Endpoint advertised,
+      Rehearsing rehearsing) {
     private void rehearse(RealWorld world, int rounds, LongPredicate isOverAfterMs) {
-      if (rehearses) {
-        world.setRehearsing(true);
-        Daemons.start(
-            "rehearsal",
-            () -> {
-              try {
-                Rehearsal.run(
-                    access,
-                    dir.resolve("rehearsal"),
-                    rounds,
-                    ms -> ms > LONGEST_REHEARSAL_MS || isOverAfterMs.test(ms));
-              } finally {
-                world.setRehearsing(false);
-              }
-            });
-      }
+      world.setRehearsing(true);
+      Daemons.start(
+          "rehearsal",
+          () -> {
+            try {
+              Rehearsal.run(
+                  access,
+                  dir.resolve("rehearsal"),
+                  rounds,
+                  ms -> ms > LONGEST_REHEARSAL_MS || isOverAfterMs.test(ms));
+            } finally {
+              world.setRehearsing(false);
+            }
+          });
     }
 
     private RealWorld open() {
@@ -95,12 +104,18 @@ public final class Nodes {
     Loader loader = place.loader();
     Worker worker = world.call(() -> new Worker(world, config, loader, new Publishers(world)));
     world.loop().execute(new HeapGuard(world, lanes, worker::shedJob)::watch);
-    place.rehearse(
-        world,
-        WORKER_ROUNDS,
-        ms ->
-            world.call(worker::isSpare)
-                || world.call(ms < LEAST_REHEARSAL_MS ? worker::isReadyForAJob : worker::hasJobs));
+    if (place.rehearsing == Rehearsing.FOR_A_HEAVY_JOB) {
+      world.onRehearsalWanted(
+          () -> place.rehearse(world, WORKER_ROUNDS, ms -> ms > SHORT_REHEARSAL_MS));
+    } else if (place.rehearsing == Rehearsing.AT_ITS_START) {
+      place.rehearse(
+          world,
+          WORKER_ROUNDS,
+          ms ->
+              world.call(worker::isSpare)
+                  || world.call(
+                      ms < LEAST_REHEARSAL_MS ? worker::isReadyForAJob : worker::hasJobs));
+    }
     Tidier.start(() -> world.isRehearsing() || world.call(worker::hasJobs));
     LOG.info("{} listens on {}, with {} lanes", place.id, world.network().address(), lanes);
     try {
@@ -145,7 +160,7 @@ public final class Nodes {
                     .list(
                         Paths.JOBS,
                         jobs -> {
-                          if (jobs.isEmpty()) {
+                          if (jobs.isEmpty() && place.rehearsing == Rehearsing.AT_ITS_START) {
                             place.rehearse(world, COORDINATOR_ROUNDS, ms -> false);
                           }
                         }));

@@ -23,7 +23,9 @@ final class Spy {
             Spy.class.getClassLoader(),
             new Class<?>[] {Program.class},
             (proxy, method, args) -> {
-              if (args != null && args[0] instanceof Lane earlier && Proxy.isProxyClass(earlier.getClass())) {
+              if (args != null
+                  && args[0] instanceof Lane earlier
+                  && Proxy.isProxyClass(earlier.getClass())) {
                 args[0] = ((Filtered) Proxy.getInvocationHandler(earlier)).lane();
               }
               Object result = call(method, program, args);
@@ -33,12 +35,11 @@ final class Spy {
 
   private static Object filtered(Lane lane, BiPredicate<String, Object[]> filter) {
     return Proxy.newProxyInstance(
-        Spy.class.getClassLoader(),
-        new Class<?>[] {Lane.class},
-        new Filtered(lane, filter));
+        Spy.class.getClassLoader(), new Class<?>[] {Lane.class}, new Filtered(lane, filter));
   }
 
-  private record Filtered(Lane lane, BiPredicate<String, Object[]> filter) implements InvocationHandler {
+  private record Filtered(Lane lane, BiPredicate<String, Object[]> filter)
+      implements InvocationHandler {
     @Override
     public Object invoke(Object proxy, Method method, Object[] args) throws Throwable {
       return filter.test(method.getName(), args) ? call(method, lane, args) : null;
