@@ -58,7 +58,7 @@ final class Attempt implements Committer.Host {
   private @Nullable CheckpointTaker checkpoint;
   private @Nullable Progress newsBeforeReady;
   private boolean writesCheckpoint;
-  private boolean follows;
+  private boolean followsAsFirst;
   private boolean ready;
 
   Attempt(
@@ -92,11 +92,7 @@ final class Attempt implements Committer.Host {
         HOLDERS_MS,
         () -> Arrays.stream(node.blocks().silentHolders()).forEach(seat -> suspect(seat, true)));
     site.tree.onNews(Progress.class, this::announce);
-    if (site.job.twin() == null) {
-      follow();
-    } else {
-      node.followers().unfollow(holdings.code(), () -> {});
-    }
+    follow(site.job.twin() == null);
     if (start.checkpoint() == null) {
       holdings.abandonCheckpoint();
     } else {
@@ -191,9 +187,8 @@ final class Attempt implements Committer.Host {
     }
   }
 
-  /** Only one twin's workers publish the job's output. */
-  private void follow() {
-    follows = true;
+  private void follow(boolean first) {
+    followsAsFirst = first;
     Routes routes = site.mail.routes();
     List<String> workers =
         IntStream.range(0, routes.size())
@@ -205,7 +200,11 @@ final class Attempt implements Committer.Host {
             site.job,
             site.holdings.code(),
             new Followers.Place(
-                routes.self(), workers, onFailure, rank -> suspect(routes.seat(rank), true)));
+                routes.self(),
+                workers,
+                first,
+                onFailure,
+                rank -> suspect(routes.seat(rank), true)));
   }
 
   private void prepare() {
@@ -275,8 +274,8 @@ final class Attempt implements Committer.Host {
     long base = site.start.committed().batch();
     site.gate.heard(news.twin());
     news.twin().winners().forEach(winners -> site.node.store().heard(site.job.id(), winners));
-    if (news.twin().isFirst() && !follows) {
-      follow();
+    if (news.twin().isFirst() && !followsAsFirst) {
+      follow(true);
     }
     if (news.done() > done) {
       done = news.done();

@@ -36,10 +36,16 @@ public interface Followers {
    * A worker's place in an attempt.
    *
    * @param workers their addresses, by rank
+   * @param first false in a second twin, which does only what is safe to do twice at once
    * @param failJob stops the job with the exception's message
    * @param accuse tells the coordinator that the worker of a rank is silent on every path
    */
-  record Place(int rank, List<String> workers, Consumer<Exception> failJob, IntConsumer accuse) {}
+  record Place(
+      int rank,
+      List<String> workers,
+      boolean first,
+      Consumer<Exception> failJob,
+      IntConsumer accuse) {}
 
   /** Called once, as the worker starts. */
   void join(Host host);

@@ -89,7 +89,8 @@ final class Packer {
       boolean fits = records.sizeInBytes() <= maxBatchBytes;
       if (!fits || count < entries.size()) {
         limitBytes =
-            Math.min(MOST_RAW_BYTES, bytes * maxBatchBytes / records.sizeInBytes() * 9 / 10);
+            rounded(
+                Math.min(MOST_RAW_BYTES, bytes * maxBatchBytes / records.sizeInBytes() * 9 / 10));
         rawBytes = limitBytes;
       }
       if (fits || count == 1) {
@@ -190,6 +191,15 @@ final class Packer {
         RecordBatch.NO_PARTITION_LEADER_EPOCH,
         count);
     return MemoryRecords.readableRecords(bytes);
+  }
+
+  /**
+   * Keeps two bits. Publishers that race then mostly cut their writes alike, and a broker takes the
+   * later one for a repeat, where it would refuse any other.
+   */
+  private static long rounded(long bytes) {
+    long top = Long.highestOneBit(bytes);
+    return bytes & (top | top >> 1);
   }
 
   private static long sizeOf(Entry entry) {

@@ -75,7 +75,7 @@ final class JobPublisher {
     sinks.forEach(sink -> sink.leaveFor(next));
     // Only now, so that a shard which has left cannot pass for current and be claimed here.
     log.enter(attempt);
-    if (next.rank() != 0) {
+    if (!next.first() || next.rank() != 0) {
       stopReports();
     } else if (reporter == null) {
       startReports();

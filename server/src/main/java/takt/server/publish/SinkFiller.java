@@ -19,9 +19,10 @@ import takt.engine.worker.Followers.Place;
 import takt.server.job.OpenJob;
 
 /**
- * One worker's share of filling one sink. The engine fills a {@link LogSink}. Of any other sink,
- * shard s belongs to the worker of rank s modulo their number, and rank 0 stores the progress. A
- * shard that stays here carries on through a recovery. Used on its {@link JobPublisher}'s thread.
+ * One worker's share of filling one sink. The engine fills a {@link LogSink}, from both twins. Of
+ * any other sink, shard s belongs to the worker of rank s modulo their number, and rank 0 stores
+ * the progress. A shard that stays here carries on through a recovery. Used on its {@link
+ * JobPublisher}'s thread.
  */
 final class SinkFiller {
   private static final Logger LOG = LoggerFactory.getLogger(SinkFiller.class);
@@ -59,11 +60,11 @@ final class SinkFiller {
   void leaveFor(Place next) {
     stopping.removeIf(Chore::hasEnded);
     for (int shard : List.copyOf(shards.keySet())) {
-      if (shard % next.workers().size() != next.rank()) {
+      if (!next.first() || shard % next.workers().size() != next.rank()) {
         stop(shards.remove(shard));
       }
     }
-    if (next.rank() != 0) {
+    if (!next.first() || next.rank() != 0) {
       stop(storing);
       storing = null;
     }
@@ -77,6 +78,9 @@ final class SinkFiller {
       if (open instanceof LogSink logSink) {
         logs.place(
             log.job(), at, route, logSink, batch -> nextWhole.accumulateAndGet(batch, Math::max));
+        return true;
+      }
+      if (!at.first()) {
         return true;
       }
       for (int shard = at.rank(); shard < open.shards(); shard += at.workers().size()) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.engine.job.JobState;
 import takt.engine.job.Settings;
@@ -137,6 +138,16 @@ class PublishingTest {
         worker -> trial.sim().network().cut(workers.get(0).machine(), worker.machine()));
     workers.forEach(worker -> sink.setCutOff(worker.machine().address(), false));
     trial.await(() -> sink.nextListed() == 40, 10_000, () -> "publishing stands still");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DEAD", "FROZEN", "CUT_FROM_METASTORE"})
+  void twinsHideThePublisherThatFails(Scar scar) {
+    submit(6, 200, SETTINGS.withTwin(Settings.Twin.ON));
+    run.until(60);
+    scar.inflict(trial, workers.get(0));
+    assertThat(longestStallMs(10_000)).isLessThan(250);
+    assertThat(sink.nextListed()).isGreaterThan(run.ledger().head().committed() - 3);
   }
 
   @Test
