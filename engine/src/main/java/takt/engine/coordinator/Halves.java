@@ -1,10 +1,12 @@
 package takt.engine.coordinator;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import takt.base.Grid;
 import takt.base.Roster;
 import takt.engine.job.JobRecord;
@@ -146,13 +148,16 @@ final class Halves {
     }
     oneHost = count(seats, Roster.Member::host) == 1;
     Map<String, Integer> sizes = new HashMap<>();
-    seats.stream().forEach(seat -> sizes.merge(roster.member(seat).host(), 1, Integer::sum));
+    Arrays.stream(roster.placed())
+        .forEach(seat -> sizes.merge(roster.member(seat).host(), 1, Integer::sum));
     boolean byRows =
         grid.rows() > 1
             && (oneHost || sizes.values().stream().allMatch(size -> size <= grid.columns()));
     Map<String, Integer> turns = new HashMap<>();
     odd = new BitSet();
-    for (int seat : seats.stream().toArray()) {
+    // Spares come last, since they follow their hosts.
+    for (int seat :
+        IntStream.concat(Arrays.stream(roster.placed()), roster.spares().stream()).toArray()) {
       String host = roster.member(seat).host();
       int turn = byRows ? grid.row(seat) : oneHost ? seat : turns.size();
       odd.set(seat, (oneHost ? turn : turns.computeIfAbsent(host, first -> turn)) % 2 == 1);
