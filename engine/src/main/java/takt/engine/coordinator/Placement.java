@@ -19,6 +19,8 @@ import takt.engine.plan.Control;
 import takt.engine.plan.Layout;
 import takt.engine.plan.Places;
 import takt.engine.plan.Start;
+import takt.runtime.Routing;
+import takt.runtime.input.PartitionSet;
 import takt.store.Blocks;
 import takt.store.Shelves;
 
@@ -76,7 +78,7 @@ final class Placement {
         weights,
         takers,
         group -> blocks.holders(Shelves.ofGroup(group, side)),
-        job.partitions());
+        job.partitionSet());
     if (survivors.rebuilt().isEmpty() && earlier != null && earlier.laneStride() == laneStride) {
       wish.moves().forEach((group, lane) -> move(group, lane, takers));
     }
@@ -112,21 +114,23 @@ final class Placement {
   }
 
   /**
-   * Groups with source partitions are the heavier ones and have the lowest numbers, so they are
-   * evened out first, by themselves.
+   * Groups with source partitions are the heavier ones, so they are evened out first, by
+   * themselves.
    */
   private void spread(
       List<Integer> groups,
       long[] weights,
       int[] takers,
       IntFunction<int[]> holdersOf,
-      int partitions) {
+      PartitionSet partitions) {
     int[] everyLane = Arrays.stream(takers).flatMap(this::lanesOf).toArray();
     long[] taken = new long[roster.members().size() * laneStride];
     long hot = Math.max(1, HOT * Arrays.stream(weights).sum() / everyLane.length);
-    int reading = (int) groups.stream().filter(group -> group < partitions).count();
-    for (List<Integer> some :
-        List.of(groups.subList(0, reading), groups.subList(reading, groups.size()))) {
+    BitSet reading = new BitSet();
+    partitions.numbers().forEach(p -> reading.set(Routing.groupOfPartition(p, laneOfGroup.length)));
+    for (boolean reads : new boolean[] {true, false}) {
+      List<Integer> some = new ArrayList<>(groups);
+      some.removeIf(group -> reading.get(group) != reads);
       long total = Arrays.stream(taken).sum() + some.stream().mapToLong(g -> weights[g]).sum();
       long share = (total + everyLane.length - 1) / everyLane.length;
       some.sort(Comparator.comparingLong(group -> -weights[group]));
