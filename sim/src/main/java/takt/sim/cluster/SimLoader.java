@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.UnaryOperator;
+import java.util.function.BiFunction;
 import takt.api.connector.Source;
 import takt.engine.job.Endpoint;
 import takt.engine.job.JobLoader;
@@ -35,7 +35,7 @@ public final class SimLoader implements JobLoader {
 
   private final Map<String, SimJob> jobs = new HashMap<>();
   private final Map<String, List<SimSink>> sinks = new HashMap<>();
-  private UnaryOperator<Program> wrapper = UnaryOperator.identity();
+  private BiFunction<JobSpec, Program, Program> wrapper = (spec, program) -> program;
 
   public void add(SimJob job) {
     jobs.put(job.name(), job);
@@ -51,7 +51,7 @@ public final class SimLoader implements JobLoader {
   }
 
   /** Puts something between the engine and every program that is loaded from now on. */
-  public void wrapPrograms(UnaryOperator<Program> wrapper) {
+  public void wrapPrograms(BiFunction<JobSpec, Program, Program> wrapper) {
     this.wrapper = wrapper;
   }
 
@@ -76,6 +76,6 @@ public final class SimLoader implements JobLoader {
     }
     Simulation.spend(LOAD_NANOS);
     Program program = compile(job);
-    return new Loaded(wrapper.apply(program), job.log().open(job.workload().decoders()));
+    return new Loaded(wrapper.apply(spec, program), job.log().open(job.workload().decoders()));
   }
 }

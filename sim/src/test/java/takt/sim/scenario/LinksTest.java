@@ -32,7 +32,7 @@ class LinksTest {
         .cluster()
         .loader()
         .wrapPrograms(
-            slowToLoad -> {
+            (spec, slowToLoad) -> {
               Simulation.spend(30_000_000_000L);
               return slowToLoad;
             });

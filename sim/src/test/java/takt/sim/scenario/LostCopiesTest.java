@@ -3,6 +3,7 @@ package takt.sim.scenario;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.BitSet;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
@@ -90,6 +91,38 @@ class LostCopiesTest {
     run.owner().job().log().tamper();
     restartLosing(name -> false);
     trial.readAll(run.owner());
+  }
+
+  @Test
+  void stateIsMadeAgainAcrossAnUpgradeThatChangedTheDigests() {
+    Spy.varyDigestsByRevision(trial);
+    run.until(60).owner().upgrade();
+    long committed = run.until(150).ledger().head().committed();
+    restartLosing(name -> name.contains("CHECKPOINT"));
+    run.until(committed + 60);
+    assertThat(events()).anyMatch(text -> text.contains("has been made again"));
+    run.finish().trial().audit();
+  }
+
+  @Test
+  void everyWorkerHasAShareOfTheReplayAndItOutlastsTheLossOfOne() {
+    run.finish();
+    restartLosing(name -> name.contains("OUTPUT"));
+    List<Long> groupsOfLanes = new ArrayList<>();
+    Spy.onLanes(
+        trial,
+        (call, args) -> {
+          if (call.equals("assign")) {
+            groupsOfLanes.add((long) ((BitSet) args[0]).cardinality());
+          }
+          if (call.equals("committed") && args[0].equals(200L) && workers.get(3).machine().isRunning()) {
+            trial.sim().after(0, workers.get(3).machine()::kill);
+          }
+          return true;
+        });
+    trial.readAll(run.owner());
+    assertThat(workers.get(3).machine().isRunning()).isFalse();
+    assertThat(groupsOfLanes).isNotEmpty().allMatch(groups -> groups <= 256 / 5 + 1);
   }
 
   @Test
