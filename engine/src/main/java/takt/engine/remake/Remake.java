@@ -50,7 +50,6 @@ final class Remake {
 
   private static final int ROUND_BATCHES = 64;
   private static final long ROUND_RECORDS_A_WORKER = 16_000;
-  private static final int MOST_TEAMS = 4;
 
   /** Why a range of batches cannot be made, as a clause, and what would help, as a sentence. */
   record Failure(long firstBatch, long lastBatch, String why, String remedy) {}
@@ -71,14 +70,13 @@ final class Remake {
 
   private final Deque<Manifest> manifests = new ArrayDeque<>();
   private final Set<BlockId> awaited = new HashSet<>();
-  private final Set<Integer> shunned = new HashSet<>();
+  private final RemakeTakers takers;
   private final Puts puts;
 
   /** Lasts as long as one try. */
   private Scope trying;
 
   private @Nullable RemakeTeam team;
-  private int teamsLost;
   private boolean knowsOwners;
   private boolean busy;
   private boolean isSaving;
@@ -116,6 +114,7 @@ final class Remake {
     this.head = head;
     this.firstBatch = firstBatch;
     this.makesState = makesState;
+    takers = new RemakeTakers(bench);
     puts = new Puts(bench.blocks());
     trying = new Scope(bench.world());
     allBases = head.bases(job.spec().descent() == null);
@@ -262,9 +261,6 @@ final class Remake {
   }
 
   private void gatherTeam(Start.Point point, List<BlockRef> chunks) {
-    int[] up = bench.roster().get().seats(standing -> standing == Roster.Standing.UP);
-    int[] fit = Arrays.stream(up).filter(seat -> !shunned.contains(seat)).toArray();
-    int[] takers = fit.length > 0 ? fit : up.length > 0 ? up : new int[] {bench.seat()};
     byte[] owners =
         manifests.stream()
             .map(Manifest::owners)
@@ -273,7 +269,7 @@ final class Remake {
             .orElse(new byte[0]);
     RemakeTeam.Origin origin =
         new RemakeTeam.Origin(point, manifests.element().revision(), chunks, owners);
-    team = new RemakeTeam(bench, parts, job, takers, origin, this::roundEnded, this::troubled);
+    team = new RemakeTeam(bench, parts, job, takers.seats(), origin, this::roundEnded, this::troubled);
   }
 
   private void troubled(Trouble trouble, int seat) {
@@ -282,10 +278,8 @@ final class Remake {
           base ->
               base.layers().stream().anyMatch(l -> l.index().id().batch() == trouble.subject()));
       begin(trouble.why());
-    } else if (trouble.kind() == Trouble.Kind.OTHER_WORKERS && ++teamsLost < MOST_TEAMS) {
-      // Of two workers that cannot reach each other, either may be the one at fault.
+    } else if (takers.mayMend(trouble, seat)) {
       LOG.info("A replay of job {} begins anew, as {}", job.spec().name(), trouble.why());
-      shunned.addAll(List.of(seat, (int) trouble.subject()));
       begin(trouble.why());
     } else {
       fail(trouble);
