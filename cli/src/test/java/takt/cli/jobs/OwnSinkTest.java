@@ -18,7 +18,10 @@ import org.junit.jupiter.api.io.TempDir;
 @ExtendWith(Shared.class)
 @Timeout(180)
 class OwnSinkTest {
-  /** Commit n is the file n, which only one writer can create. Some commits throw, done or not. */
+  /**
+   * Commit n is the file n, which only one writer can create. Some commits throw, done or not. If
+   * there is a file named cut, the first process to claim the folder never reaches it.
+   */
   private static final String CLASSES =
       """
       public record Txn(long txnId, long timeMs, long card, long merchant, long amountCents, int mcc, short country, byte channel, byte label) {}
@@ -40,6 +43,12 @@ class OwnSinkTest {
 
         Writer(java.nio.file.Path folder) throws java.io.IOException {
           this.folder = folder;
+          var cut = folder.resolve("cut");
+          String self = "" + ProcessHandle.current().pid();
+          if (java.nio.file.Files.exists(cut)) {
+            if (java.nio.file.Files.size(cut) == 0) java.nio.file.Files.writeString(cut, self);
+            if (java.nio.file.Files.readString(cut).equals(self)) throw new java.net.ConnectException("no route to the folder");
+          }
           for (; java.nio.file.Files.exists(folder.resolve("" + file)); file++) {
             next = Long.parseLong(java.nio.file.Files.readAllLines(folder.resolve("" + file)).get(0));
           }
@@ -82,6 +91,21 @@ class OwnSinkTest {
     assertThat(rowsIn(sink))
         .isNotEmpty()
         .isEqualTo(takt("read", "--name=own", "--output=all").rows());
+  }
+
+  @Test
+  void aWorkerThatAloneCannotReachItMakesWay() throws IOException {
+    Path jar = jar("pipeline.source(Txn.class).outputWithOrigin(\"all\");");
+    Path sink = Files.createDirectory(folder.resolve("sink"));
+    Files.createFile(sink.resolve("cut"));
+    String source = "--source=synthetic:" + new Traffic(3, 1).profile().strip();
+    takt("submit", "--name=cut", jar.toString(), source, "--sink=folder:" + sink, "--wait").ok();
+
+    assertThat(sink.resolve("cut")).isNotEmptyFile();
+    assertThat(rowsIn(sink))
+        .isNotEmpty()
+        .isEqualTo(takt("read", "--name=cut", "--output=all").rows());
+    takt("delete", "--name=cut").ok();
   }
 
   @Test

@@ -69,7 +69,7 @@ public final class Publisher {
     attempt = scope.child();
     run = scope.child();
     strand = world.strand("sink-" + job.spec().name());
-    reach = new Reach(scope, host, job, outlet, strand);
+    reach = new Reach(scope, host, job, outlet.route(), shard -> outlet.sink().reach(), strand);
     relays = new Relays(scope, host.post());
     place(place);
   }

@@ -6,6 +6,7 @@ import java.util.stream.Stream;
 import takt.base.Post.Route;
 import takt.base.World;
 import takt.engine.job.JobRecord;
+import takt.engine.job.SinkRoute;
 import takt.engine.worker.Followers.Host;
 import takt.engine.worker.Followers.Place;
 
@@ -14,14 +15,14 @@ public final class Publishing {
   private final World world;
   private final Host host;
   private final List<Publisher> publishers = new ArrayList<>();
+  private final List<ShardReach> reaches = new ArrayList<>();
 
   public Publishing(World world, Host host) {
     this.world = world;
     this.host = host;
     host.post()
         .on(Partners.News.class, (from, m) -> of(m.sink()).forEach(each -> each.heard(from, m)));
-    host.post()
-        .on(Reach.Question.class, (from, m) -> of(m.sink()).forEach(each -> each.heard(from, m)));
+    host.post().on(Reach.Question.class, this::asked);
     host.post().on(RollCall.Call.class, this::called);
   }
 
@@ -35,6 +36,26 @@ public final class Publishing {
   public void end(Publisher publisher, Runnable done) {
     publishers.remove(publisher);
     publisher.close(done);
+  }
+
+  /** Begins to look after a sink that the engine does not fill itself. */
+  public ShardReach watch(JobRecord job, SinkRoute route, ShardReach.Probe probe) {
+    ShardReach reach = new ShardReach(world, host, job, route, probe);
+    reaches.add(reach);
+    return reach;
+  }
+
+  /** Calls back, on any thread, once the probe is no longer in use. */
+  public void end(ShardReach reach, Runnable done) {
+    reaches.remove(reach);
+    reach.close(done);
+  }
+
+  private void asked(Route from, Reach.Question question) {
+    of(question.sink()).forEach(each -> each.heard(from, question));
+    reaches.stream()
+        .filter(each -> each.sinkId() == question.sink())
+        .forEach(each -> each.heard(from, question));
   }
 
   private void called(Route from, RollCall.Call call) {

@@ -3,7 +3,6 @@ package takt.engine.publish;
 import java.util.List;
 import java.util.function.Consumer;
 import takt.api.connector.LogException;
-import takt.api.connector.LogSink;
 import takt.base.Message;
 import takt.base.Post.Route;
 import takt.base.Strand;
@@ -27,19 +26,22 @@ final class Reach {
    * Asks a worker whether it reaches a job's sink. The answer is the same, with {@code reached}.
    */
   @Message(tag = 201)
-  record Question(long sink, long outage, boolean reached) {}
+  record Question(long sink, long outage, boolean reached, int shard) {}
 
   private final Scope scope;
   private final Host host;
   private final JobRecord job;
   private final SinkRoute route;
-  private final LogSink sink;
+  private final ShardReach.Probe sink;
   private final String topic;
   private final String metastoreTopic;
   private final Strand strand;
 
   /** Counts the outages, so that a late answer is not taken for the current one. */
   private long outage;
+
+  /** The one that stands still, if the sink has shards. */
+  private int shard;
 
   private boolean unreachable;
   private boolean alone;
@@ -49,12 +51,18 @@ final class Reach {
   private String remedy = "";
 
   /** Calls the sink on the strand. */
-  Reach(Scope scope, Host host, JobRecord job, Outlet outlet, Strand strand) {
+  Reach(
+      Scope scope,
+      Host host,
+      JobRecord job,
+      SinkRoute route,
+      ShardReach.Probe sink,
+      Strand strand) {
     this.scope = scope;
     this.host = host;
     this.job = job;
-    route = outlet.route();
-    sink = outlet.sink();
+    this.route = route;
+    this.sink = sink;
     topic = route.about("sink");
     metastoreTopic = route.about("metastore for publishing");
     this.strand = strand;
@@ -69,7 +77,7 @@ final class Reach {
         () -> {
           if (unreachable && !alone && !others.isEmpty()) {
             String witness = others.get(scope.world().random().nextInt(others.size()));
-            host.post().send(witness, new Question(route.idOf(job.id()), outage, false));
+            host.post().send(witness, new Question(route.idOf(job.id()), outage, false, shard));
           }
         });
   }
@@ -116,6 +124,10 @@ final class Reach {
     report();
   }
 
+  void concerns(int stalledShard) {
+    shard = stalledShard;
+  }
+
   void recovered() {
     if (!what.isEmpty()) {
       what = "";
@@ -129,9 +141,14 @@ final class Reach {
   void heard(Route from, Question question) {
     if (!question.reached()) {
       probe(
+          question.shard(),
           reached -> {
             if (reached) {
-              host.post().send(from, new Question(route.idOf(job.id()), question.outage(), true));
+              host.post()
+                  .send(
+                      from,
+                      new Question(
+                          route.idOf(job.id()), question.outage(), true, question.shard()));
             }
           });
     } else if (unreachable && question.outage() == outage) {
@@ -154,7 +171,7 @@ final class Reach {
       done.run();
       return;
     }
-    probe(reached -> alone &= !reached);
+    probe(shard, reached -> alone &= !reached);
     new ProgressStore(scope, job, route)
         .readIfActive(
             record -> {
@@ -164,7 +181,7 @@ final class Reach {
   }
 
   /** Does nothing while an earlier probe lasts. */
-  private void probe(Consumer<Boolean> answer) {
+  private void probe(int which, Consumer<Boolean> answer) {
     if (probing) {
       return;
     }
@@ -178,7 +195,7 @@ final class Reach {
         strand,
         scope,
         () -> {
-          sink.reach();
+          sink.reach(which);
           return true;
         },
         ended,

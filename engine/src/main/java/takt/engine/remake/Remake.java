@@ -14,7 +14,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import takt.base.Roster;
 import takt.engine.commit.IndexParts;
 import takt.engine.commit.Puts;
 import takt.engine.commit.RootBlocks;
@@ -269,7 +268,8 @@ final class Remake {
             .orElse(new byte[0]);
     RemakeTeam.Origin origin =
         new RemakeTeam.Origin(point, manifests.element().revision(), chunks, owners);
-    team = new RemakeTeam(bench, parts, job, takers.seats(), origin, this::roundEnded, this::troubled);
+    team =
+        new RemakeTeam(bench, parts, job, takers.seats(), origin, this::roundEnded, this::troubled);
   }
 
   private void troubled(Trouble trouble, int seat) {

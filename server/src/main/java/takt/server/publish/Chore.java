@@ -60,6 +60,17 @@ final class Chore {
     }
   }
 
+  /** Like {@link #finish}, for a thread that is being stopped itself. */
+  void finishDespiteInterrupts() {
+    while (!hasEnded()) {
+      try {
+        finish();
+      } catch (InterruptedException e) {
+        // The caller's own end waits for this one.
+      }
+    }
+  }
+
   private void run() {
     while (!stopped) {
       try {

@@ -28,6 +28,11 @@ final class LogFiller {
     this.publishing = publishing;
   }
 
+  /** For a sink of another kind. */
+  SinkStalls newStalls() {
+    return new SinkStalls(loop, publishing);
+  }
+
   void place(JobRecord job, Place place, SinkRoute route, LogSink sink, LongConsumer wholeBefore) {
     Runtime jvm = Runtime.getRuntime();
     Outlet outlet =

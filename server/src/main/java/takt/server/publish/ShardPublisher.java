@@ -26,13 +26,21 @@ final class ShardPublisher implements Chore.Work {
   private final SinkRoute route;
   private final Sink sink;
   private final int shard;
+  private final WatchedWriter watched;
   private final AtomicLong nextWhole;
 
-  ShardPublisher(JobLog log, SinkRoute route, Sink sink, int shard, AtomicLong nextWhole) {
+  ShardPublisher(
+      JobLog log,
+      SinkRoute route,
+      Sink sink,
+      int shard,
+      WatchedWriter watched,
+      AtomicLong nextWhole) {
     this.log = log;
     this.route = route;
     this.sink = sink;
     this.shard = shard;
+    this.watched = watched;
     this.nextWhole = nextWhole;
   }
 
@@ -44,7 +52,7 @@ final class ShardPublisher implements Chore.Work {
         Thread.sleep(ASK_AGAIN_MS);
         return;
       }
-      try (ShardWriter writer = new LaterWriter(sink.claim(shard), log.job().spec().firstBatch());
+      try (ShardWriter writer = new LaterWriter(watched.claim(), log.job().spec().firstBatch());
           JobReader reader = log.read(from(writer.claimedAt().nextWhole()))) {
         LOG.info(
             "Publishing shard {} of job '{}' from batch {}",
@@ -53,6 +61,7 @@ final class ShardPublisher implements Chore.Work {
             writer.claimedAt().nextBatch());
         new Pump(reader, route.outputs(), writer, shard == 0, this::wholeBefore).run();
       }
+      watched.isDone();
       // The job has ended, but may be resumed before it has left this worker.
       while (log.job().fence().equals(attempt.fence())) {
         Thread.sleep(ASK_AGAIN_MS);

@@ -26,13 +26,13 @@ import takt.server.job.OpenJob;
  */
 final class SinkFiller {
   private static final Logger LOG = LoggerFactory.getLogger(SinkFiller.class);
-  private static final long RECLAIM_MS = 10;
   private static final long STORE_EVERY_MS = 500;
 
   private final JobLog log;
   private final OpenJob code;
   private final SinkRoute route;
   private final LogFiller logs;
+  private final SinkStalls stalls;
 
   /** The first batch that shard 0 does not know to be whole in the sink. */
   private final AtomicLong nextWhole = new AtomicLong();
@@ -41,7 +41,7 @@ final class SinkFiller {
   private final List<Chore> stopping = new ArrayList<>();
   private @Nullable Sink sink;
   private @Nullable Chore storing;
-  private @Nullable CountDownLatch logsEnded;
+  private List<CountDownLatch> ended = List.of();
   private volatile long stored = -1;
 
   SinkFiller(JobLog log, OpenJob code, SinkRoute route, LogFiller logs) {
@@ -49,6 +49,7 @@ final class SinkFiller {
     this.code = code;
     this.route = route;
     this.logs = logs;
+    stalls = logs.newStalls();
   }
 
   /** The last batch, as the log counts them, that is whole in the sink. For any thread. */
@@ -75,18 +76,19 @@ final class SinkFiller {
     try {
       Sink open = sink != null ? sink : code.openSink(log.job().spec(), route);
       sink = open;
+      stalls.forget(this);
       if (open instanceof LogSink logSink) {
         logs.place(
             log.job(), at, route, logSink, batch -> nextWhole.accumulateAndGet(batch, Math::max));
         return true;
       }
+      stalls.place(log.job(), at, route, this::probe);
       if (!at.first()) {
         return true;
       }
       for (int shard = at.rank(); shard < open.shards(); shard += at.workers().size()) {
         if (!shards.containsKey(shard)) {
-          ShardPublisher publisher = new ShardPublisher(log, route, open, shard, nextWhole);
-          shards.put(shard, Chore.start(task("Publishing shard " + shard), RECLAIM_MS, publisher));
+          shards.put(shard, startShard(open, shard));
         }
       }
       if (at.rank() == 0 && storing == null) {
@@ -95,13 +97,18 @@ final class SinkFiller {
       return true;
     } catch (IOException | RuntimeException | LinkageError e) {
       LOG.warn("{} failed, and is tried again: {}", task("Opening the sink"), e.toString());
+      stalls.place(log.job(), at, route, this::probe);
+      stalls.note(
+          this,
+          at.rank(),
+          new WatchedWriter.Stall("the sink to be opened, which fails with " + e, true));
       return false;
     }
   }
 
   /** Stops writing, without waiting for that. */
   void stop() {
-    logsEnded = logs.end();
+    ended = List.of(logs.end(), stalls.end());
     shards.values().forEach(this::stop);
   }
 
@@ -111,11 +118,37 @@ final class SinkFiller {
     for (Chore chore : stopping) {
       chore.finish();
     }
-    if (logsEnded != null) {
-      logsEnded.await();
+    for (CountDownLatch latch : ended) {
+      latch.await();
     }
     if (sink != null) {
       sink.close();
+    }
+  }
+
+  private Chore startShard(Sink open, int shard) {
+    String name = task("Publishing shard " + shard);
+    return Chore.start(
+        name,
+        0,
+        new ShardKeeper(
+            name,
+            open,
+            shard,
+            watched -> new ShardPublisher(log, route, open, shard, watched, nextWhole),
+            stalls));
+  }
+
+  /** The claim fences the shard's writer, but that is asked for only while it stands still. */
+  private void probe(int shard) throws IOException {
+    try (Sink own = code.openSink(log.job().spec(), route)) {
+      if (own instanceof LogSink logSink) {
+        logSink.reach();
+      } else if (shard < own.shards()) {
+        own.claim(shard).close();
+      } else {
+        throw new IOException("the sink has no shard " + shard);
+      }
     }
   }
 

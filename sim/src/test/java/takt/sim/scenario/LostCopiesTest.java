@@ -3,9 +3,9 @@ package takt.sim.scenario;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.BitSet;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -115,7 +115,9 @@ class LostCopiesTest {
           if (call.equals("assign")) {
             groupsOfLanes.add((long) ((BitSet) args[0]).cardinality());
           }
-          if (call.equals("committed") && args[0].equals(200L) && workers.get(3).machine().isRunning()) {
+          if (call.equals("committed")
+              && args[0].equals(200L)
+              && workers.get(3).machine().isRunning()) {
             trial.sim().after(0, workers.get(3).machine()::kill);
           }
           return true;

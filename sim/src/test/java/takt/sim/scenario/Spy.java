@@ -26,12 +26,27 @@ final class Spy {
         .loader()
         .wrapPrograms(
             (spec, program) ->
-                spied(program, (call, args) -> true, r -> scaled(r, 1 + 2 * spec.code().revision())));
+                spied(
+                    program, (call, args) -> true, r -> scaled(r, 1 + 2 * spec.code().revision())));
   }
 
   private static Object scaled(Object result, int factor) {
     return result instanceof StageResult r
-        ? new StageResult(r.parcels(), r.setAside(), r.handedOut(), r.splitKeys(), r.rows(), r.records(), r.rejects(), r.errors(), r.late(), r.inputDigest(), factor * r.workDigest(), r.outputDigest(), r.partial(), r.nextBatch())
+        ? new StageResult(
+            r.parcels(),
+            r.setAside(),
+            r.handedOut(),
+            r.splitKeys(),
+            r.rows(),
+            r.records(),
+            r.rejects(),
+            r.errors(),
+            r.late(),
+            r.inputDigest(),
+            factor * r.workDigest(),
+            r.outputDigest(),
+            r.partial(),
+            r.nextBatch())
         : result;
   }
 
