@@ -1,5 +1,6 @@
 package takt.cli;
 
+import takt.cli.jobs.ReconnectCommand;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.FileDescriptor;
@@ -70,6 +71,7 @@ public final class Main {
           SetCommand.class,
           StateCommand.class,
           RetainCommand.class,
+          ReconnectCommand.class,
           WeightsCommand.class,
           ExportCommand.class,
           ReplayCommand.class,

@@ -117,6 +117,10 @@ public final class Api {
   /** Changes how long a job's output is kept. */
   public record Retain(@Nullable Long retainMs) {}
 
+  /** New addresses, by name. The empty name is of the source or sink that has none. */
+  public record Reconnect(
+      @Nullable Map<String, String> sources, @Nullable Map<String, String> sinks) {}
+
   /** Names the refit whose weights a job is to score with. */
   public record Weights(@Nullable String refit) {}
 

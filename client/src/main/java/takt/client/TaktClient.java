@@ -274,6 +274,11 @@ public final class TaktClient implements AutoCloseable {
     act(name, "retain", Json.text(new Api.Retain(retainMs)), job -> false);
   }
 
+  /** Gives a job's sources and sinks new logins; see {@link Api.Reconnect}. */
+  public void reconnect(String name, Map<String, String> sources, Map<String, String> sinks) {
+    act(name, "reconnect", Json.text(new Api.Reconnect(sources, sinks)), job -> false);
+  }
+
   /** Removes a job that is not at work, with all its output. */
   public void delete(String name) {
     long id = catalog.jobOrThrow(name).id();

@@ -42,6 +42,14 @@ public final class Pins {
     return JSON.treeToValue(object, type);
   }
 
+  /** Sets one key of the object at a JSON pointer. The version and all else stay as they are. */
+  public static String with(String pinned, String pointer, String key, Record value)
+      throws IOException {
+    JsonNode tree = JSON.readTree(pinned);
+    ((ObjectNode) tree.at(pointer)).set(key, JSON.valueToTree(value));
+    return JSON.writeValueAsString(tree);
+  }
+
   /** Stands for a long text in {@link takt.api.connector.Source#identity}. */
   public static String fingerprint(String text) {
     CRC32C crc = new CRC32C();

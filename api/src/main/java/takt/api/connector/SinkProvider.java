@@ -18,6 +18,16 @@ public interface SinkProvider {
    */
   String pin(String address, SinkContext context) throws IOException;
 
+  /**
+   * Gives a pinned sink the login that an address now has, for {@code takt reconnect}. Override it
+   * if {@link #pin} fixes anything that a second call would fix otherwise.
+   *
+   * @throws IllegalArgumentException if the address is of another sink
+   */
+  default String repin(String pinned, String address, SinkContext context) throws IOException {
+    return pin(address, context);
+  }
+
   /** Opens a pinned sink, without waiting for the network. Any worker may do so. */
   Sink open(String pinned, SinkContext context) throws IOException;
 }

@@ -20,6 +20,16 @@ public interface SourceProvider {
    */
   String pin(String address, SourceContext context) throws IOException;
 
+  /**
+   * Gives a pinned source the login that an address now has, for {@code takt reconnect}. Override it
+   * if {@link #pin} fixes anything that a second call would fix otherwise.
+   *
+   * @throws IllegalArgumentException if the address is of another source
+   */
+  default String repin(String pinned, String address, SourceContext context) throws IOException {
+    return pin(address, context);
+  }
+
   /** Opens a pinned source. Every process that works on the job does so. */
   Source open(String pinned, SourceContext context) throws IOException;
 }

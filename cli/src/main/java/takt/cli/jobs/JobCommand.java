@@ -1,5 +1,10 @@
 package takt.cli.jobs;
 
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import takt.server.job.Addresses;
 import static java.util.stream.Collectors.joining;
 
 import java.util.Locale;
@@ -79,4 +84,23 @@ abstract class JobCommand extends ClientCommand {
         job.rejects(),
         late == 0 ? "" : String.format(Locale.ROOT, ", %,d late for their windows", late));
   }
+
+  /** An address has a colon before any equals sign. One without a name gets the empty name. */
+  Map<String, String> byName(String flag, List<String> given) {
+    Path here = Path.of("").toAbsolutePath();
+    Map<String, String> addresses = new HashMap<>();
+    for (String text : given) {
+      boolean named = text.matches("(?s)[\\w-]+=.*");
+      String name = named ? text.substring(0, text.indexOf('=')) : "";
+      String address = Addresses.absolute(named ? text.substring(name.length() + 1) : text, here);
+      if (addresses.put(name, address) != null) {
+        throw misuse(
+            named
+                ? "%s %s is given twice".formatted(flag, name)
+                : "%s is given twice without a name; write %s NAME=ADDRESS".formatted(flag, flag));
+      }
+    }
+    return addresses;
+  }
+
 }

@@ -66,10 +66,9 @@ public final class SubmitCommand extends JobCommand {
     ExportFolder folder = from == null ? null : ExportFolder.open(from);
     long usualIntervalMs =
         folder == null ? Settings.DEFAULT.intervalMs() : folder.export().intervalMs();
-    Path here = Path.of("").toAbsolutePath();
-    Map<String, String> namedSources = byName("--source", sources, here);
+    Map<String, String> namedSources = byName("--source", sources);
     String source = requireNonNullElse(namedSources.remove(""), "");
-    Map<String, String> namedSinks = byName("--sink", sinks, here);
+    Map<String, String> namedSinks = byName("--sink", sinks);
     String sink = requireNonNullElse(namedSinks.remove(""), "store");
     ExportFolder codeFrom = code.isGiven() ? null : folder;
     Submission submission =
@@ -102,23 +101,6 @@ public final class SubmitCommand extends JobCommand {
                 + " before its end; 'takt resume' goes on with it");
       }
     }
-  }
-
-  /** An address has a colon before any equals sign. One without a name gets the empty name. */
-  private Map<String, String> byName(String flag, List<String> given, Path here) {
-    Map<String, String> addresses = new HashMap<>();
-    for (String text : given) {
-      boolean named = text.matches("(?s)[\\w-]+=.*");
-      String name = named ? text.substring(0, text.indexOf('=')) : "";
-      String address = Addresses.absolute(named ? text.substring(name.length() + 1) : text, here);
-      if (addresses.put(name, address) != null) {
-        throw misuse(
-            named
-                ? "%s %s is given twice".formatted(flag, name)
-                : "%s is given twice without a name; write %s NAME=ADDRESS".formatted(flag, flag));
-      }
-    }
-    return addresses;
   }
 
   /** A default in the place of what the exported job was given would change the output unseen. */

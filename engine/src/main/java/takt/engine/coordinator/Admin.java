@@ -43,6 +43,10 @@ public interface Admin {
   /** Changes how long a job's output is kept. What is older then goes, whatever the job's state. */
   CompletableFuture<Void> retain(String job, long retainMs);
 
+  /** See {@link takt.engine.job.JobLoader#repin}. A job that runs is then loaded anew. */
+  CompletableFuture<Void> reconnect(
+      String job, Map<String, String> sources, Map<String, String> sinks);
+
   /** Removes a job that is not active, with all its output. */
   CompletableFuture<Void> delete(String job);
 

@@ -122,6 +122,13 @@ final class Requests implements Admin {
   }
 
   @Override
+  public CompletableFuture<Void> reconnect(
+      String job, Map<String, String> sources, Map<String, String> sinks) {
+    return inTerm(
+        (term, done) -> new Reconnection(term, find(term, job), done).apply(sources, sinks));
+  }
+
+  @Override
   public CompletableFuture<Void> delete(String job) {
     return inTerm((term, done) -> find(term, job).delete(done));
   }

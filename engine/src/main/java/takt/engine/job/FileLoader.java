@@ -68,6 +68,13 @@ public final class FileLoader implements JobLoader {
   }
 
   @Override
+  public Pinned repin(
+      JobSpec spec, byte[] jar, Map<String, String> sources, Map<String, String> sinks)
+      throws IOException {
+    return loader.repin(spec, jar, sources, sinks);
+  }
+
+  @Override
   public LoadedJob load(JobSpec spec, byte[] jar) throws IOException {
     LoadedJob job = loader.load(spec, jar);
     job.program().readFilesFrom(this::read);

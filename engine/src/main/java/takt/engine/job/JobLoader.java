@@ -1,5 +1,6 @@
 package takt.engine.job;
 
+import java.util.Map;
 import java.io.IOException;
 
 /**
@@ -10,6 +11,17 @@ import java.io.IOException;
 public interface JobLoader {
   /** Checks a submission's program, source and sink. */
   Pinned pin(long jobId, Submission submission) throws IOException;
+
+  /**
+   * Gives a job's sources and sinks new logins. Those that are not named stay as they are.
+   *
+   * @param sources addresses by the names of {@link Endpoint#parts}, and so for {@code sinks}
+   */
+  default Pinned repin(
+      JobSpec spec, byte[] jar, Map<String, String> sources, Map<String, String> sinks)
+      throws IOException {
+    throw new IllegalArgumentException("this job's connectors have no logins");
+  }
 
   /** Loads a job. The jar is empty for a built-in one. */
   LoadedJob load(JobSpec spec, byte[] jar) throws IOException;

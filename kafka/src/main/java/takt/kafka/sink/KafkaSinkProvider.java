@@ -1,5 +1,6 @@
 package takt.kafka.sink;
 
+import takt.connectors.Pins;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -103,6 +104,21 @@ public final class KafkaSinkProvider implements SinkProvider {
     sink.reach();
     long unused = sink.newProducerId();
     return pinned.write();
+  }
+
+  @Override
+  public String repin(String old, String text, SinkContext job) throws IOException {
+    Connection connection = KafkaAddress.parse(text, OPTIONS).connection();
+    checkSettings(connection.settings());
+    String next = Pins.with(old, "", "connection", connection);
+    PinnedSink pinned = PinnedSink.read(next);
+    new KafkaSink(pinned, job).reach();
+    try (Topics topics = new Topics(connection)) {
+      for (String name : pinned.allTopics()) {
+        topics.requireAllowed(name, Set.of(AclOperation.READ, AclOperation.WRITE));
+      }
+    }
+    return next;
   }
 
   @Override

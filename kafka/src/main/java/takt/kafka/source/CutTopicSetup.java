@@ -128,7 +128,7 @@ final class CutTopicSetup {
     return PREFIX + input.substring(0, Math.min(input.length(), MAX_INPUT_NAME)) + "-" + id;
   }
 
-  private static Connection otherBrokers(KafkaAddress address) {
+  static Connection otherBrokers(KafkaAddress address) {
     KafkaAddress other;
     try {
       other = KafkaAddress.parse("kafka://" + address.options().get("cuts") + "/cuts", List.of());

@@ -57,6 +57,11 @@ public final class Inlet implements Closeable {
     return pinned.backlog();
   }
 
+  /** Whether the job reads only what the topic had at its submit. */
+  public boolean isRange() {
+    return pinned.range() != null;
+  }
+
   /** How many offsets lie beyond the job's progress, as its consumer group shows it. */
   public long backlog() throws IOException {
     partitions = topic.verify();

@@ -99,6 +99,11 @@ public final class KafkaSourceProvider implements SourceProvider {
   }
 
   @Override
+  public String repin(String pinned, String text, SourceContext job) throws IOException {
+    return Relogin.of(pinned, KafkaAddress.parse(text, OPTIONS), job);
+  }
+
+  @Override
   public Source open(String pinned, SourceContext job) throws IOException {
     return new KafkaSource(PinnedTopic.read(pinned), job);
   }

@@ -1,5 +1,6 @@
 package takt.server.http;
 
+import java.util.TreeMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -49,6 +50,7 @@ final class JobRoutes {
         request -> act(request, name -> admin.resume(name, true)));
     routes.add("POST", "/v1/jobs/{name}/upgrade", withJar(this::upgrade));
     routes.add("POST", "/v1/jobs/{name}/retain", this::retain);
+    routes.add("POST", "/v1/jobs/{name}/reconnect", this::reconnect);
     routes.add("DELETE", "/v1/jobs/{name}", request -> act(request, admin::delete));
     routes.add("PUT", "/v1/jobs/{name}/parameters/{parameter}", this::setParameter);
     routes.add("PUT", "/v1/jobs/{name}/parameters/{parameter}/file", withJar(this::setFile));
@@ -88,6 +90,18 @@ final class JobRoutes {
     Api.Retain body = request.json(Api.Retain.class, MAX_JSON_BYTES);
     long retainMs = Api.required(body.retainMs(), "retain_ms");
     act(request, name -> admin.retain(name, retainMs));
+  }
+
+  private void reconnect(Request request) throws IOException {
+    Api.Reconnect body = request.json(Api.Reconnect.class, MAX_JSON_BYTES);
+    Map<String, String> sources = new TreeMap<>(requireNonNullElse(body.sources(), Map.of()));
+    Map<String, String> sinks = new TreeMap<>(requireNonNullElse(body.sinks(), Map.of()));
+    if (sources.size() + sinks.size() == 0
+        || sources.containsValue(null)
+        || sinks.containsValue(null)) {
+      throw new HttpError(400, "give the new address of a source or a sink");
+    }
+    act(request, name -> admin.reconnect(name, sources, sinks));
   }
 
   private void setParameter(Request request) throws IOException {

@@ -16,6 +16,7 @@ final class Backlog {
   final String source;
 
   final Inlet inlet;
+  final String pinned;
 
   /** How many requests for the job are under way. */
   final AtomicInteger requests = new AtomicInteger();
@@ -31,6 +32,7 @@ final class Backlog {
 
   Backlog(JobRecord job, Endpoint.Member part) throws IOException {
     source = part.name();
+    pinned = part.pinned();
     this.job = job;
     inlet = new Inlet(part.pinned(), Endpoint.partName(job.spec().name(), source), job.id());
   }
@@ -48,9 +50,9 @@ final class Backlog {
     job = now;
   }
 
-  /** Whether the job will read no more, unless it is resumed. */
+  /** Whether the job will read no new input, unless it is resumed. */
   boolean hasEnded() {
-    return job.state() == JobState.CANCELLED || job.state() == JobState.FINISHED;
+    return inlet.isRange() || job.state() == JobState.CANCELLED || job.state() == JobState.FINISHED;
   }
 
   void measure() throws IOException {

@@ -112,10 +112,13 @@ final class Backpressure implements AutoCloseable {
       for (Endpoint.Member part : job.spec().source().parts()) {
         Key key = new Key(job.id(), part.name());
         Backlog known = deleted.remove(key);
-        if (known != null) {
+        if (known != null && known.pinned.equals(part.pinned())) {
           known.update(job);
         } else if (part.scheme().equals(KafkaAddress.SCHEME)) {
           backlogs.put(key, new Backlog(job, part));
+          if (known != null) {
+            retire(known);
+          }
         }
       }
     }
@@ -151,6 +154,20 @@ final class Backpressure implements AutoCloseable {
     } else if (before != null) {
       LOG.info("Every backlog is within its bound: Kafka producers are no longer slowed");
     }
+  }
+
+  /** Closes the connections that have a former login, once the requests on them have ended. */
+  private void retire(Backlog replaced) {
+    threads.execute(
+        () -> {
+          try (var unused = replaced.inlet) {
+            do {
+              Thread.sleep(PERIOD_MS);
+            } while (replaced.requests.get() > 0);
+          } catch (InterruptedException closed) {
+            Thread.currentThread().interrupt();
+          }
+        });
   }
 
   private void forget(Backlog deleted) {

@@ -14,7 +14,7 @@ public final class Addresses {
   /** The schemes whose addresses are {@code scheme:PATH?options}. */
   private static final List<String> PATH_SCHEMES = List.of("files", "synthetic");
 
-  private static final Pattern CONFIG_FILE = Pattern.compile("(?<=[?&]config=)[^&]+");
+  private static final Pattern CONFIG_FILE = Pattern.compile("(?:(?<=[?&]config=)|(?<=[?&]cuts_config=))[^&]+");
 
   private Addresses() {}
 
@@ -24,7 +24,7 @@ public final class Addresses {
     if (scheme.equals("kafka")) {
       return CONFIG_FILE
           .matcher(address)
-          .replaceFirst(
+          .replaceAll(
               file ->
                   Matcher.quoteReplacement(
                       workingDirectory.resolve(LocalPaths.of(file.group())).toString()));

@@ -54,6 +54,22 @@ final class JobSinks {
     return all.isOutside() || parts.size() == 1 ? all : Endpoint.STORE;
   }
 
+  Endpoint repin(JobSpec spec, Map<String, String> addresses) throws IOException {
+    List<String> names = spec.sink().parts().stream().map(Endpoint.Member::name).toList();
+    Repinning each =
+        (index, part, address) -> {
+          Repinning.requireSamePlace(part, address);
+          if (address.equals(STORE) || address.equals(DISCARD)) {
+            return "";
+          }
+          List<OutputSchema> taken = SinkRoute.outputsOf(part.name(), names, outputs);
+          return provider(address)
+              .repin(
+                  part.pinned(), address, context(spec.name(), spec.firstId(), part.name(), taken));
+        };
+    return each.apply("sink", spec.sink(), addresses);
+  }
+
   Sink open(JobSpec spec, SinkRoute route) throws IOException {
     Endpoint.Member sink = route.sink();
     return provider(sink.scheme())

@@ -1,5 +1,6 @@
 package takt.server.job;
 
+import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -46,6 +47,37 @@ final class JobSources {
       }
     }
     return Endpoint.of(parts);
+  }
+
+  Endpoint repin(JobSpec spec, Map<String, String> addresses) throws IOException {
+    Repinning each =
+        (index, part, address) -> {
+          SourceContext context =
+              context(index, spec.name(), spec.id(), spec.settings().intervalMs());
+          SourceProvider provider = provider(address);
+          String pinned = provider.repin(part.pinned(), address, context);
+          try (Source before = provider.open(part.pinned(), context);
+              Source after = provider.open(pinned, context)) {
+            if (after.identity().isEmpty()) {
+              Repinning.requireSamePlace(part, address);
+            }
+            if (!isSame(before, after)) {
+              throw new IllegalArgumentException(
+                  "that is other input than the job's, which is " + part.label());
+            }
+          }
+          return pinned;
+        };
+    return each.apply("source", spec.source(), addresses);
+  }
+
+  /** Asks nothing of the old source that needs its login. */
+  private static boolean isSame(Source before, Source after) throws IOException {
+    return before.identity().equals(after.identity())
+        && before.paced() == after.paced()
+        && before.bounded() == after.bounded()
+        && IntStream.range(0, after.partitions())
+            .allMatch(partition -> before.start(partition).equals(after.start(partition)));
   }
 
   Source open(JobSpec spec) throws IOException {

@@ -1,5 +1,7 @@
 package takt.server.job;
 
+import java.util.Map;
+import takt.engine.job.Code;
 import java.io.IOException;
 import java.nio.file.Path;
 import takt.api.connector.Semantics;
@@ -28,14 +30,26 @@ public final class Loader implements JobLoader {
 
   @Override
   public OpenJob load(JobSpec spec, byte[] jar) throws IOException {
-    JobCode code =
-        JobCode.open(
-            spec.code().name(), jar, spec.code().options(), spec.code().semantics(), scratch);
+    JobCode code = open(spec.code(), jar);
     try {
       return new OpenJob(code, new JobSources(code).open(spec));
     } catch (IOException | RuntimeException | Error e) {
       code.close();
       throw e;
     }
+  }
+
+  @Override
+  public Pinned repin(
+      JobSpec spec, byte[] jar, Map<String, String> sources, Map<String, String> sinks)
+      throws IOException {
+    try (JobCode code = open(spec.code(), jar)) {
+      return new Pinned(
+          new JobSources(code).repin(spec, sources), new JobSinks(code).repin(spec, sinks));
+    }
+  }
+
+  private JobCode open(Code code, byte[] jar) throws IOException {
+    return JobCode.open(code.name(), jar, code.options(), code.semantics(), scratch);
   }
 }

@@ -1,0 +1,38 @@
+package takt.engine.coordinator;
+
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import takt.engine.job.JarBlocks;
+import takt.engine.job.JobLoader;
+import takt.engine.job.JobSpec;
+
+/**
+ * Stores new logins for a job's sources and sinks. It asks nothing of the workers, since the old
+ * logins may no longer let them do anything.
+ */
+record Reconnection(Term term, JobDriver job, CompletableFuture<Void> done) {
+  void apply(Map<String, String> sources, Map<String, String> sinks) {
+    JobSpec seen = job.record().spec();
+    new JarBlocks(term.scope(), term.office().blocks())
+        .fetch(
+            seen.code(),
+            jar ->
+                Errand.run(
+                    term,
+                    () -> term.office().loader().repin(seen, jar, sources, sinks),
+                    () -> null,
+                    pinned -> store(seen, pinned),
+                    done::completeExceptionally));
+  }
+
+  private void store(JobSpec seen, JobLoader.Pinned pinned) {
+    job.change(
+        now -> {
+          if (now.spec().loginHash() != seen.loginHash()) {
+            throw new IllegalArgumentException("the job was reconnected meanwhile; try again");
+          }
+          return now.withSpec(now.spec().with(pinned));
+        },
+        done);
+  }
+}

@@ -1,0 +1,64 @@
+package takt.kafka.source;
+
+import java.io.IOException;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import takt.api.connector.InputLostException;
+import takt.api.connector.SourceContext;
+import takt.connectors.Pins;
+import takt.kafka.Connection;
+import takt.kafka.KafkaAddress;
+import takt.kafka.Topics;
+
+/** Gives a pinned topic the brokers and client settings of a new address, once they work. */
+final class Relogin {
+  private static final Pattern LOGIN = Pattern.compile("(?i)password|secret|token|key|auth|user");
+
+  private Relogin() {}
+
+  static String of(String pinned, KafkaAddress address, SourceContext job) throws IOException {
+    PinnedTopic old = PinnedTopic.read(pinned);
+    Connection connection = address.connection();
+    if (!address.topic().equals(old.topic())) {
+      throw new IllegalArgumentException("the job reads topic '" + old.topic() + "'; name that");
+    }
+    if (!forDecoding(connection).equals(forDecoding(old.connection()))) {
+      throw new IllegalArgumentException(
+          "unknown_schema and the decoder's options decide what the job has read; give them as at submit, but for logins");
+    }
+    String next = Pins.with(pinned, "", "connection", connection);
+    try (InputTopic topic = new InputTopic(PinnedTopic.read(next))) {
+      var unused = topic.verify();
+    } catch (InputLostException e) {
+      throw new IllegalArgumentException("those brokers do not have the job's own topic", e);
+    }
+    new Decoders(connection, old.format(), old.decoder(), job).check(old.topic());
+    CutTopic.Pin cuts = old.cuts();
+    if (cuts == null) {
+      return next;
+    }
+    Connection toCuts =
+        !address.option("cuts").orElse("none").equals("none")
+            ? CutTopicSetup.otherBrokers(address)
+            : cuts.connection().equals(old.connection()) ? connection : cuts.connection();
+    try (Topics topics = new Topics(toCuts)) {
+      if (topics.describe(cuts.topic()).isEmpty()) {
+        throw new IllegalArgumentException(topics.missing(cuts.topic()));
+      }
+    }
+    return Pins.with(next, "/cuts", "connection", toCuts);
+  }
+
+  private static Map<String, String> forDecoding(Connection connection) {
+    Map<String, String> settings = new TreeMap<>(connection.settings());
+    settings
+        .keySet()
+        .removeIf(
+            name ->
+                name.startsWith(KafkaAddress.DECODER_PREFIX)
+                    ? LOGIN.matcher(name).find()
+                    : !name.endsWith("unknown.schema"));
+    return settings;
+  }
+}
