@@ -34,6 +34,7 @@ public final class RowReader {
   private int end;
   private int rows;
   private int row;
+  private int written;
 
   public RowReader(OutputSchema schema) {
     this.schema = schema;
@@ -66,6 +67,16 @@ public final class RowReader {
       readBlock();
     }
     return true;
+  }
+
+  /** How many columns the row's revision of the job had. Those after them are null. */
+  public int writtenColumns() {
+    return written;
+  }
+
+  /** Whether the row is of a revision with columns that the schema lacks. */
+  public boolean hasUnknownColumns() {
+    return block.remaining() > 0;
   }
 
   public boolean isNull(int column) {
@@ -142,6 +153,7 @@ public final class RowReader {
         columns[i].readNulls(count);
       } else {
         columns[i].read(schema.columns().get(i).type(), count);
+        written = i + 1;
       }
     }
     rows = count;

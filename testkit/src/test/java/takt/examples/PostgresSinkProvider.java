@@ -55,6 +55,22 @@ public final class PostgresSinkProvider implements SinkProvider {
   }
 
   @Override
+  public String widen(String pinned, SinkContext before, SinkContext after) throws IOException {
+    SinkContext.Output output = after.outputs().get(0);
+    try (Connection db = connect(pinned.substring(VERSION.length()));
+        Statement sql = db.createStatement()) {
+      for (Column column : output.columns()) {
+        sql.execute(
+            "alter table %s add column if not exists %s %s"
+                .formatted(quote(output.name()), quote(column.name()), sqlType(column)));
+      }
+    } catch (SQLException e) {
+      throw new IOException("cannot add columns in PostgreSQL: " + e.getMessage(), e);
+    }
+    return pinned;
+  }
+
+  @Override
   public Sink open(String pinned, SinkContext job) {
     return shard -> new Writer(connect(pinned.substring(VERSION.length())), job);
   }

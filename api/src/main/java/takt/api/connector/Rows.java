@@ -7,6 +7,14 @@ public interface Rows {
   /** Moves to the next row, if there is one. */
   boolean next();
 
+  /**
+   * At most how many of the output's first columns the row has. One from before an upgrade that
+   * added columns is null in those, and {@link #json} and {@link #csv} leave them out.
+   */
+  default int columns() {
+    return Integer.MAX_VALUE;
+  }
+
   boolean isNull(int column);
 
   /** The value of an {@code INTEGER} column that is not null; likewise the next two. */

@@ -28,6 +28,17 @@ public interface SinkProvider {
     return pin(address, context);
   }
 
+  /**
+   * Prepares a pinned sink for an upgrade that adds columns after the last ones of some outputs,
+   * and returns it pinned anew. It may be called again, and the upgrade may yet be refused.
+   *
+   * @throws IllegalArgumentException if the sink cannot take them
+   */
+  default String widen(String pinned, SinkContext before, SinkContext after) throws IOException {
+    throw new IllegalArgumentException(
+        "the new code adds columns, which the sink's provider does not take; implement its widen(), or stop and export the job, and submit the new code with --from");
+  }
+
   /** Opens a pinned sink, without waiting for the network. Any worker may do so. */
   Sink open(String pinned, SinkContext context) throws IOException;
 }

@@ -75,6 +75,12 @@ public final class FileLoader implements JobLoader {
   }
 
   @Override
+  public String widen(JobSpec spec, byte[] jar, SinkRoute before, SinkRoute after)
+      throws IOException {
+    return loader.widen(spec, jar, before, after);
+  }
+
+  @Override
   public LoadedJob load(JobSpec spec, byte[] jar) throws IOException {
     LoadedJob job = loader.load(spec, jar);
     job.program().readFilesFrom(this::read);

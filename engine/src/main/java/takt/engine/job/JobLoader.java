@@ -23,6 +23,12 @@ public interface JobLoader {
     throw new IllegalArgumentException("this job's connectors have no logins");
   }
 
+  /** Prepares one of a job's sinks for more columns, and gives its pinned form. */
+  default String widen(JobSpec spec, byte[] jar, SinkRoute before, SinkRoute after)
+      throws IOException {
+    throw new IllegalArgumentException("this job's sink takes no new columns");
+  }
+
   /** Loads a job. The jar is empty for a built-in one. */
   LoadedJob load(JobSpec spec, byte[] jar) throws IOException;
 

@@ -30,7 +30,7 @@ record Rank(int log, long partition, long offset, byte[] columns) implements Com
   /** Nulls come first. A text ends with 0, and its bytes are raised by one, as UTF-8 has no 255. */
   static byte[] spell(List<Column> columns, Rows row) {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
-    for (int i = 0; i < columns.size(); i++) {
+    for (int i = 0; i < Math.min(columns.size(), row.columns()); i++) {
       out.write(row.isNull(i) ? 0 : 1);
       if (row.isNull(i)) {
         continue;

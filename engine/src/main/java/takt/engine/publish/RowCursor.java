@@ -28,8 +28,17 @@ public abstract class RowCursor implements Rows {
   @Override
   public final boolean next() {
     boolean found = row.next();
+    if (found && row.hasUnknownColumns()) {
+      // Only a publisher that an upgrade has replaced gets here, and it must not write the row.
+      throw new IllegalStateException("an upgrade has added columns to the output");
+    }
     hadRows |= found;
     return found;
+  }
+
+  @Override
+  public final int columns() {
+    return row.writtenColumns();
   }
 
   @Override

@@ -34,7 +34,8 @@ final class KafkaLogs implements Logs {
                 new RowEncoding(
                     Format.named(pinned.format()),
                     job.outputs().get(topics.size()),
-                    pinned.schemaIds() == null ? 0 : pinned.schemaIds().get(topics.size())),
+                    pinned.schemaIds() == null ? 0 : pinned.schemaIds().get(topics.size()),
+ pinned.earlierSchemas() == null ? List.of() : pinned.earlierSchemas()),
                 pinned.key(),
                 planned.maxBatchBytes()));
       }

@@ -1,5 +1,6 @@
 package takt.kafka.sink;
 
+import static java.util.Objects.requireNonNullElse;
 import takt.connectors.Pins;
 import java.io.IOException;
 import java.time.Duration;
@@ -75,6 +76,7 @@ public final class KafkaSinkProvider implements SinkProvider {
             register(address.format(), connection, names, job),
             null,
             null,
+            null,
             null);
     try (Topics topics = new Topics(connection)) {
       Map<String, String> settings = new TreeMap<>();
@@ -119,6 +121,29 @@ public final class KafkaSinkProvider implements SinkProvider {
       }
     }
     return next;
+  }
+
+  @Override
+  public String widen(String text, SinkContext before, SinkContext after) throws IOException {
+    PinnedSink pinned = PinnedSink.read(text);
+    checkKey(pinned.key(), after);
+    List<Integer> oldIds = pinned.schemaIds();
+    List<Integer> newIds =
+        register(Format.named(pinned.format()), pinned.connection(), pinned.topics(), after);
+    if (oldIds == null || newIds == null) {
+      return text;
+    }
+    List<Integer> ids = new ArrayList<>(oldIds);
+    List<PinnedSink.EarlierSchema> earlier =
+        new ArrayList<>(requireNonNullElse(pinned.earlierSchemas(), List.of()));
+    for (int i = 0; i < ids.size(); i++) {
+      SinkContext.Output old = before.outputs().get(i);
+      if (!old.equals(after.outputs().get(i))) {
+        earlier.add(new PinnedSink.EarlierSchema(old.name(), old.columns().size(), ids.get(i)));
+        ids.set(i, newIds.get(i));
+      }
+    }
+    return pinned.withSchemas(ids, earlier).write();
   }
 
   @Override

@@ -16,6 +16,7 @@ import takt.kafka.Connection;
  * @param markers the topic that lists whole batches
  * @param key the column whose text is a record's key
  * @param schemaIds each topic's in the registry, if the format has one
+ * @param earlierSchemas those that upgrades have replaced, oldest first
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 record PinnedSink(
@@ -25,10 +26,19 @@ record PinnedSink(
     String format,
     @Nullable String key,
     @Nullable List<Integer> schemaIds,
+    @Nullable List<EarlierSchema> earlierSchemas,
     @Nullable String progress,
     @Nullable String progressId,
     @Nullable Integer shards) {
   private static final int VERSION = 2;
+
+  /** The schema that an output had while it had this many columns. */
+  record EarlierSchema(String output, int columns, int id) {}
+
+  PinnedSink withSchemas(List<Integer> ids, List<EarlierSchema> earlier) {
+    return new PinnedSink(
+        connection, topics, markers, format, key, ids, earlier, progress, progressId, shards);
+  }
 
   static PinnedSink read(String pinned) throws IOException {
     return Pins.read(pinned, VERSION, PinnedSink.class);

@@ -1,5 +1,6 @@
 package takt.kafka.sink;
 
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -25,22 +26,41 @@ final class RowEncoding {
   private final List<Column> columns;
   private final FramedRows framed;
 
+  /** The schemas from before upgrades added columns, the narrowest first. */
+  private final List<FramedRows> earlier = new ArrayList<>();
+
   /**
    * @param schemaId the output's in a registry, if the format has one
    */
-  RowEncoding(Format format, SinkContext.Output output, int schemaId) {
+  RowEncoding(Format format, SinkContext.Output output, int schemaId, List<PinnedSink.EarlierSchema> earlierSchemas) {
     this.format = format;
     columns = output.columns();
     framed = new FramedRows(format, output, schemaId);
+    for (PinnedSink.EarlierSchema schema : earlierSchemas) {
+      if (schema.output().equals(output.name())) {
+        var narrower = new SinkContext.Output(output.name(), columns.subList(0, schema.columns()));
+        earlier.add(new FramedRows(format, narrower, schema.id()));
+      }
+    }
   }
 
   byte[] encode(Rows row) {
     return switch (format) {
       case JSON -> row.json();
       case CSV -> row.csv();
-      case BINARY -> binary(columns, row);
-      case AVRO, PROTOBUF -> framed.encode(row);
+      case BINARY -> binary(columns.subList(0, Math.min(columns.size(), row.columns())), row);
+      case AVRO, PROTOBUF -> framedFor(row).encode(row);
     };
+  }
+
+  /** The narrowest schema that holds the row. Later ones are all wider, so this never changes. */
+  private FramedRows framedFor(Rows row) {
+    for (FramedRows narrower : earlier) {
+      if (row.columns() <= narrower.output().columns().size()) {
+        return narrower;
+      }
+    }
+    return framed;
   }
 
   byte[] encode(Reject reject) {

@@ -70,6 +70,15 @@ final class JobSinks {
     return each.apply("sink", spec.sink(), addresses);
   }
 
+  String widen(JobSpec spec, SinkRoute before, SinkRoute after) throws IOException {
+    Endpoint.Member sink = before.sink();
+    return provider(sink.scheme())
+        .widen(
+            sink.pinned(),
+            context(spec.name(), spec.firstId(), sink.name(), before.outputs()),
+            context(spec.name(), spec.firstId(), sink.name(), after.outputs()));
+  }
+
   Sink open(JobSpec spec, SinkRoute route) throws IOException {
     Endpoint.Member sink = route.sink();
     return provider(sink.scheme())

@@ -1,5 +1,6 @@
 package takt.server.job;
 
+import takt.engine.job.SinkRoute;
 import java.util.Map;
 import takt.engine.job.Code;
 import java.io.IOException;
@@ -46,6 +47,14 @@ public final class Loader implements JobLoader {
     try (JobCode code = open(spec.code(), jar)) {
       return new Pinned(
           new JobSources(code).repin(spec, sources), new JobSinks(code).repin(spec, sinks));
+    }
+  }
+
+  @Override
+  public String widen(JobSpec spec, byte[] jar, SinkRoute before, SinkRoute after)
+      throws IOException {
+    try (JobCode code = open(spec.code(), jar)) {
+      return new JobSinks(code).widen(spec, before, after);
     }
   }
 

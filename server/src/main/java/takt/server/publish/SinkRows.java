@@ -20,24 +20,37 @@ final class SinkRows extends RowCursor {
     }
   }
 
+  private record Spelling(RowWriter json, RowWriter csv) {}
+
   private final Line line = new Line();
-  private final RowWriter json;
-  private final RowWriter csv;
+  private final OutputSchema schema;
+
+  /** By the number of columns, so that a row has the same bytes after an upgrade as before. */
+  private final Spelling[] spellings;
 
   SinkRows(OutputSchema schema) {
     super(schema);
-    json = new JsonRows(schema, line);
-    csv = new CsvRows(schema, line);
+    this.schema = schema;
+    spellings = new Spelling[schema.columns().size() + 1];
   }
 
   @Override
   public byte[] json() {
-    return lineOf(json);
+    return lineOf(spelling().json());
   }
 
   @Override
   public byte[] csv() {
-    return lineOf(csv);
+    return lineOf(spelling().csv());
+  }
+
+  private Spelling spelling() {
+    int count = columns();
+    if (spellings[count] == null) {
+      OutputSchema written = new OutputSchema(schema.name(), schema.columns().subList(0, count));
+      spellings[count] = new Spelling(new JsonRows(written, line), new CsvRows(written, line));
+    }
+    return spellings[count];
   }
 
   private byte[] lineOf(RowWriter writer) {
