@@ -68,8 +68,12 @@ public final class Steering {
 
     @Override
     void run(TaktClient client) throws IOException {
+      String sinks = client.job(name).sink();
       JobStatus job = client.upgrade(name, code.name(), code.jar(), code.options());
       tell(name + ": " + job.stateName() + ", upgraded to revision " + job.revision());
+      if (!job.sink().equals(sinks)) {
+        tell(name + ": its new outputs stay in the store; the sinks are now " + job.sink());
+      }
     }
   }
 

@@ -337,6 +337,32 @@ class InputSafetyTest {
   }
 
   @Test
+  void aNewLoginIsTriedAndChangesNothingElse(@TempDir Path dir) throws Exception {
+    String topic = filled(1);
+    Path file = dir.resolve("client.properties");
+    String address = "kafka://" + SharedBroker.SASL_BOOTSTRAP + "/" + topic + "?config=" + file;
+    String login =
+        """
+        security.protocol=SASL_PLAINTEXT
+        sasl.mechanism=PLAIN
+        sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule required username="ann" password="%s";
+        """;
+    KafkaSourceProvider provider = new KafkaSourceProvider();
+    for (Run old : List.of(new Run(topic, ""), Run.ofVersion1(topic))) {
+      try (old) {
+        Files.writeString(file, login.formatted("wrong"));
+        assertThatThrownBy(() -> provider.repin(old.pinned, address, old.job))
+            .hasMessageContaining("Authentication");
+        Files.writeString(file, login.formatted(PASSWORD));
+        String next = provider.repin(old.pinned, address, old.job);
+        assertThat(next).contains(PASSWORD).doesNotContain(SharedBroker.BOOTSTRAP);
+        assertThat(provider.repin(next, SharedBroker.address(topic, ""), old.job))
+            .isEqualTo(old.pinned);
+      }
+    }
+  }
+
+  @Test
   void aMissingTopicIsNamedUnlessItIsToBeCreated() throws Exception {
     String topic = newName();
     assertThatIllegalArgumentException()
