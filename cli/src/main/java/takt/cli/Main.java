@@ -1,6 +1,5 @@
 package takt.cli;
 
-import takt.cli.jobs.ReconnectCommand;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.FileDescriptor;
@@ -28,6 +27,7 @@ import takt.cli.cluster.NodeCommand;
 import takt.cli.jobs.ExplainCommand;
 import takt.cli.jobs.ExportCommand;
 import takt.cli.jobs.ReadCommand;
+import takt.cli.jobs.ReconnectCommand;
 import takt.cli.jobs.ReplayCommand;
 import takt.cli.jobs.RetainCommand;
 import takt.cli.jobs.RetireCommand;

@@ -21,8 +21,8 @@ public interface SourceProvider {
   String pin(String address, SourceContext context) throws IOException;
 
   /**
-   * Gives a pinned source the login that an address now has, for {@code takt reconnect}. Override it
-   * if {@link #pin} fixes anything that a second call would fix otherwise.
+   * Gives a pinned source the login that an address now has, for {@code takt reconnect}. Override
+   * it if {@link #pin} fixes anything that a second call would fix otherwise.
    *
    * @throws IllegalArgumentException if the address is of another source
    */

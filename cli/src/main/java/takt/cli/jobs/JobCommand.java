@@ -1,17 +1,17 @@
 package takt.cli.jobs;
 
+import static java.util.stream.Collectors.joining;
+
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import takt.server.job.Addresses;
-import static java.util.stream.Collectors.joining;
-
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Supplier;
 import picocli.CommandLine.Option;
 import takt.client.JobStatus;
 import takt.client.TaktClient;
+import takt.server.job.Addresses;
 
 /** A command about one job. */
 @SuppressWarnings("NullAway.Init")
@@ -102,5 +102,4 @@ abstract class JobCommand extends ClientCommand {
     }
     return addresses;
   }
-
 }

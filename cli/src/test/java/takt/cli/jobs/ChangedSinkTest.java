@@ -73,7 +73,8 @@ class ChangedSinkTest {
     Path sink = Files.createDirectory(folder.resolve("sink"));
     Files.writeString(sink.resolve("password"), "first-secret");
     String address = "--sink=locked:" + sink;
-    String narrow = jar("narrow", "all.map(Narrow.class, t -> new Narrow(t.txnId())).output(\"o\");");
+    String narrow =
+        jar("narrow", "all.map(Narrow.class, t -> new Narrow(t.txnId())).output(\"o\");");
     String source = "--source=" + new Traffic(3, 600).paced();
     takt("submit", "--name=locked", narrow, source, address + "?first-secret").ok();
     Shared.await("rows in the sink", () -> !rowsIn(sink).isEmpty());

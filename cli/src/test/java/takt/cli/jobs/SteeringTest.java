@@ -156,7 +156,8 @@ class SteeringTest {
     takt("set", "--name", "live", "weights", "[1, 2]").failsWith("weights");
     takt("set", "--name", "live", "limit", "5").failsWith("limit");
     takt("weights", "--name", "live", "--refit", "live").failsWith("is not iterative");
-    takt("set", "--name=live", "weights", "--from-job=fit").failsWith("an array", "\"iteration\":29");
+    takt("set", "--name=live", "weights", "--from-job=fit")
+        .failsWith("an array", "\"iteration\":29");
     takt("set", "--name=live", "weights", "--from-job=fit", "--column=n").failsWith("an array");
     takt("set", "--name=live", "weights", "--from-job=fit", "--column=x").failsWith("theta8");
     Shared.awaitBatches("live", 3);

@@ -60,7 +60,11 @@ record Crew(
     Roster.Member member = term.roster().member(seat);
     Heartbeat heartbeat = member.standing().answers() ? term.office().sightings().of(member) : null;
     Heartbeat.Job state = heartbeat == null ? null : heartbeat.job(spec.get().id());
-    return state != null && state.revision() == spec.get().code().revision() ? state : null;
+    return state != null
+            && state.revision() == spec.get().code().revision()
+            && state.loginHash() == spec.get().loginHash()
+        ? state
+        : null;
   }
 
   Heartbeat.Load loadOn(int seat) {

@@ -143,25 +143,22 @@ record Intake(Term term) {
     Code from = old.spec().code();
     Callable<Tried> trial =
         () ->
-            tryOut(
-                next,
+            fitOutputs(
+                old,
                 jar,
-                old.traits().token(),
-                loaded -> {
-                  Program program = loaded.program();
-                  program.checkUpgrade(from.shape());
-                  var unused = OutputSchema.afterUpgrade(old.traits().outputs(), program.outputs());
-                  if (old.spec().sink().isOutside()
-                      && !program.outputs().equals(old.traits().outputs())) {
-                    throw new IllegalArgumentException(
-                        "the new code changes its outputs, and those of "
-                            + old.spec().sink().label()
-                            + " were fixed at submit; stop and export the job, and submit the new code with --from");
-                  }
-                  Parameter.valuesAt(old.parameters(), Long.MAX_VALUE)
-                      .forEach(program::checkParameter);
-                  onInput.check(loaded);
-                });
+                tryOut(
+                    next,
+                    jar,
+                    old.traits().token(),
+                    loaded -> {
+                      Program program = loaded.program();
+                      program.checkUpgrade(from.shape());
+                      var unused =
+                          OutputSchema.afterUpgrade(old.traits().outputs(), program.outputs());
+                      Parameter.valuesAt(old.parameters(), Long.MAX_VALUE)
+                          .forEach(program::checkParameter);
+                      onInput.check(loaded);
+                    }));
     prepare(
         trial,
         onInput::activity,
@@ -169,6 +166,17 @@ record Intake(Term term) {
         tried ->
             Preloading.run(term, job.record(), tried.spec(), () -> replace(job, old, tried, done)),
         done::completeExceptionally);
+  }
+
+  /** Blocks. It comes after all checks, since it may change the sinks. */
+  private Tried fitOutputs(JobRecord old, byte[] jar, Tried tried) throws IOException {
+    JobSpec spec = tried.spec();
+    UpgradedOutputs next =
+        UpgradedOutputs.of(old, tried.traits().outputs(), term.office().loader(), spec, jar);
+    return new Tried(
+        spec.with(new JobLoader.Pinned(spec.source(), next.sink())),
+        old.withOutputs(next.outputs()).traits(),
+        tried.lanes());
   }
 
   private static void replace(
@@ -179,10 +187,17 @@ record Intake(Term term) {
           if (!record.latestCode().equals(old.latestCode())) {
             throw new IllegalArgumentException("the job was upgraded meanwhile; try again");
           }
+          if (record.spec().loginHash() != old.spec().loginHash()) {
+            throw new IllegalArgumentException("the job was reconnected meanwhile; try again");
+          }
           Code code = tried.spec().code();
           JobRecord wider =
-              record.withOutputs(
-                  OutputSchema.afterUpgrade(record.traits().outputs(), tried.traits().outputs()));
+              record
+                  .withSpec(
+                      record
+                          .spec()
+                          .with(new JobLoader.Pinned(old.spec().source(), tried.spec().sink())))
+                  .withOutputs(tried.traits().outputs());
           if (record.state() == JobState.RUNNING) {
             return wider.withCode(record.spec().code(), code).withState(JobState.STOPPING, "");
           }

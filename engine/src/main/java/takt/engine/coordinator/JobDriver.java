@@ -12,6 +12,7 @@ import java.util.function.ObjIntConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import takt.api.connector.Semantics;
 import takt.base.Fence;
 import takt.base.Metastore;
 import takt.base.Roster;
@@ -54,6 +55,7 @@ final class JobDriver implements SourceWatch.Job, AttemptOwner, Expiry.Job {
   private boolean writing;
   private boolean checking;
   private @Nullable SourceWatch source;
+  private int loginHash;
   private long loadingSinceMs;
   private boolean cold;
 
@@ -371,6 +373,15 @@ final class JobDriver implements SourceWatch.Job, AttemptOwner, Expiry.Job {
       attempt = new Supervision(term, scope.child(), this, crew, record(), null);
       twins.adopt(record());
       attempt.adopt(anew);
+    } else if (!writing && attempt == null && record().spec().code().semantics() == Semantics.V1) {
+      // The first release stored its records in clear, and they are encrypted as they are written.
+      writing = true;
+      entry.store(
+          record(),
+          () -> {
+            writing = false;
+            proceed();
+          });
     }
   }
 
@@ -509,13 +520,17 @@ final class JobDriver implements SourceWatch.Job, AttemptOwner, Expiry.Job {
   /** Has the job's code loaded, here and on the workers, or unloaded. */
   private void fitToState() {
     boolean active = record().state().isActive();
-    if (source != null && (!active || source.revision() != record().spec().code().revision())) {
+    if (source != null
+        && (!active
+            || source.revision() != record().spec().code().revision()
+            || loginHash != record().spec().loginHash())) {
       closeSource();
       fallback.rebuildIsOver();
       previous = null;
     }
     if (active && source == null) {
       source = new SourceWatch(term, this);
+      loginHash = record().spec().loginHash();
       loadingSinceMs = scope.millis();
       cold = !crew.mostTakePart();
     }

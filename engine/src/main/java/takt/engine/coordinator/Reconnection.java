@@ -28,8 +28,9 @@ record Reconnection(Term term, JobDriver job, CompletableFuture<Void> done) {
   private void store(JobSpec seen, JobLoader.Pinned pinned) {
     job.change(
         now -> {
-          if (now.spec().loginHash() != seen.loginHash()) {
-            throw new IllegalArgumentException("the job was reconnected meanwhile; try again");
+          if (!now.spec().source().equals(seen.source())
+              || !now.spec().sink().equals(seen.sink())) {
+            throw new IllegalArgumentException("the job has changed meanwhile; try again");
           }
           return now.withSpec(now.spec().with(pinned));
         },

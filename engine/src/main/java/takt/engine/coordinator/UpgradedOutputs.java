@@ -20,7 +20,8 @@ record UpgradedOutputs(List<OutputSchema> outputs, Endpoint sink) {
   static UpgradedOutputs of(
       JobRecord old, List<OutputSchema> now, JobLoader loader, JobSpec next, byte[] jar)
       throws IOException {
-    List<OutputSchema> all = new ArrayList<>(OutputSchema.afterUpgrade(old.traits().outputs(), now));
+    List<OutputSchema> all =
+        new ArrayList<>(OutputSchema.afterUpgrade(old.traits().outputs(), now));
     Endpoint sink = old.spec().sink();
     if (!sink.isOutside()) {
       return new UpgradedOutputs(List.copyOf(all), sink);

@@ -1,7 +1,7 @@
 package takt.engine.job;
 
-import java.util.Map;
 import java.io.IOException;
+import java.util.Map;
 
 /**
  * Turns names, jars and addresses into running code. Calls block, and come from several threads.

@@ -1,6 +1,7 @@
 package takt.engine.job;
 
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,18 @@ public record JobSpec(
 
   public JobSpec with(Settings next) {
     return new JobSpec(id, name, code, source, sink, next, descent);
+  }
+
+  public JobSpec with(JobLoader.Pinned pinned) {
+    return new JobSpec(id, name, code, pinned.source(), pinned.sink(), settings, descent);
+  }
+
+  /** Changes when the connectors are pinned anew, after which every node loads the job again. */
+  public int loginHash() {
+    return Stream.concat(source.parts().stream(), sink.outsideParts().stream())
+        .map(Endpoint.Member::pinned)
+        .toList()
+        .hashCode();
   }
 
   /** The id by which an outside sink knows the job. */

@@ -54,6 +54,7 @@ public record Heartbeat(
   /**
    * A job on a worker.
    *
+   * @param loginHash see {@link takt.engine.job.JobSpec#loginHash}
    * @param session new each time the worker loads the job, and so forgets its state; 0 while it
    *     loads
    * @param warmsUp whether the job is too heavy for cold code, so that loading includes a warm-up
@@ -65,6 +66,7 @@ public record Heartbeat(
   public record Job(
       long id,
       int revision,
+      int loginHash,
       long session,
       boolean warmsUp,
       int preloaded,

@@ -96,6 +96,7 @@ final class JobHost {
     return new Heartbeat.Job(
         spec.id(),
         spec.code().revision(),
+        spec.loginHash(),
         session,
         warmUp != null && warmUp.isNeeded(),
         next != null && next.isSettled() ? next.spec().code().revision() : 0,

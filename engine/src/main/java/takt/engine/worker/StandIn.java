@@ -110,7 +110,17 @@ public final class StandIn {
     if (start == null || plan == null) {
       return List.of(
           new Heartbeat.Job(
-              spec.id(), 0, 1, false, 0, Fence.NONE, -1, null, null, Heartbeat.Load.NONE));
+              spec.id(),
+              0,
+              spec.loginHash(),
+              1,
+              false,
+              0,
+              Fence.NONE,
+              -1,
+              null,
+              null,
+              Heartbeat.Load.NONE));
     }
     long closed =
         Math.floorDiv(clock.millis() - start.job().originMs(), spec.settings().intervalMs()) - 1;
@@ -126,6 +136,16 @@ public final class StandIn {
                 0);
     return List.of(
         new Heartbeat.Job(
-            spec.id(), 0, 1, false, 0, start.fence(), plan.throughBatch(), commits, null, load));
+            spec.id(),
+            0,
+            spec.loginHash(),
+            1,
+            false,
+            0,
+            start.fence(),
+            plan.throughBatch(),
+            commits,
+            null,
+            load));
   }
 }

@@ -169,7 +169,9 @@ public final class Worker {
   private void load(Control.Load message) {
     JobSpec spec = message.spec();
     JobHost old = jobs.get(spec.id());
-    if (old == null || old.spec().code().revision() < spec.code().revision()) {
+    if (old == null
+        || old.spec().code().revision() < spec.code().revision()
+        || old.spec().loginHash() != spec.loginHash()) {
       NextCode.Ready ready = old == null ? null : old.takeNext(spec);
       unload(spec.id());
       jobs.put(spec.id(), new JobHost(node, message, ready));

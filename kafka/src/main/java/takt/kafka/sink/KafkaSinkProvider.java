@@ -1,7 +1,7 @@
 package takt.kafka.sink;
 
 import static java.util.Objects.requireNonNullElse;
-import takt.connectors.Pins;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +18,7 @@ import takt.api.connector.LogSink;
 import takt.api.connector.SinkContext;
 import takt.api.connector.SinkContext.Column;
 import takt.api.connector.SinkProvider;
+import takt.connectors.Pins;
 import takt.connectors.format.Format;
 import takt.connectors.registry.FramedRows;
 import takt.connectors.registry.Registry;

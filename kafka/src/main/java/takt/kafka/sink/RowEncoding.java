@@ -1,6 +1,5 @@
 package takt.kafka.sink;
 
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -10,6 +9,7 @@ import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.List;
 import takt.api.connector.Rows;
 import takt.api.connector.SinkContext;
@@ -32,7 +32,11 @@ final class RowEncoding {
   /**
    * @param schemaId the output's in a registry, if the format has one
    */
-  RowEncoding(Format format, SinkContext.Output output, int schemaId, List<PinnedSink.EarlierSchema> earlierSchemas) {
+  RowEncoding(
+      Format format,
+      SinkContext.Output output,
+      int schemaId,
+      List<PinnedSink.EarlierSchema> earlierSchemas) {
     this.format = format;
     columns = output.columns();
     framed = new FramedRows(format, output, schemaId);

@@ -111,6 +111,18 @@ final class KafkaSource implements Source {
   }
 
   @Override
+  public OptionalLong estimatedRecords() {
+    TopicRange range = pinned.range();
+    if (range == null) {
+      return OptionalLong.empty();
+    }
+    return OptionalLong.of(
+        IntStream.range(0, range.endOffsets().size())
+            .mapToLong(p -> range.endOffsets().get(p) - pinned.firstOffset(p))
+            .sum());
+  }
+
+  @Override
   public Position start(int partition) {
     return new Position(partition, pinned.firstOffset(partition), 0);
   }

@@ -33,7 +33,8 @@ class RowEncodingTest {
   void aRowKeepsItsBytesWhenAnUpgradeAddsAColumn() {
     for (Format format : List.of(Format.BINARY, Format.AVRO, Format.PROTOBUF)) {
       var before = new RowEncoding(format, NARROW, 1, List.of());
-      var after = new RowEncoding(format, WIDE, 2, List.of(new PinnedSink.EarlierSchema("o", 1, 1)));
+      var after =
+          new RowEncoding(format, WIDE, 2, List.of(new PinnedSink.EarlierSchema("o", 1, 1)));
       assertThat(after.encode(row(1))).isEqualTo(before.encode(row(1)));
       assertThat(after.encode(row(2)))
           .isEqualTo(new RowEncoding(format, WIDE, 2, List.of()).encode(row(2)));

@@ -129,7 +129,11 @@ public final class Ingest implements AutoCloseable {
     if (backlog.hasEnded()) {
       String name = backlog.job().spec().name();
       return Optional.of(
-          new HttpError(409, backlog.inlet.isRange() ? "job '" + name + "' reads a fixed range of its topic, so it takes no input" : "job '" + name + "' has ended; resume it to have it take input"));
+          new HttpError(
+              409,
+              backlog.inlet.isRange()
+                  ? "job '" + name + "' reads a fixed range of its topic, so it takes no input"
+                  : "job '" + name + "' has ended; resume it to have it take input"));
     }
     try {
       long waiting = backlog.records();

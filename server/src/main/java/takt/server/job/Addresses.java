@@ -14,7 +14,8 @@ public final class Addresses {
   /** The schemes whose addresses are {@code scheme:PATH?options}. */
   private static final List<String> PATH_SCHEMES = List.of("files", "synthetic");
 
-  private static final Pattern CONFIG_FILE = Pattern.compile("(?:(?<=[?&]config=)|(?<=[?&]cuts_config=))[^&]+");
+  private static final Pattern CONFIG_FILE =
+      Pattern.compile("(?:(?<=[?&]config=)|(?<=[?&]cuts_config=))[^&]+");
 
   private Addresses() {}
 

@@ -1,6 +1,5 @@
 package takt.server.job;
 
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import takt.api.connector.Source;
 import takt.api.connector.SourceContext;
 import takt.api.connector.SourceProvider;

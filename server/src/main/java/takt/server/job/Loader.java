@@ -1,13 +1,13 @@
 package takt.server.job;
 
-import takt.engine.job.SinkRoute;
-import java.util.Map;
-import takt.engine.job.Code;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
 import takt.api.connector.Semantics;
+import takt.engine.job.Code;
 import takt.engine.job.JobLoader;
 import takt.engine.job.JobSpec;
+import takt.engine.job.SinkRoute;
 import takt.engine.job.Submission;
 
 /** Loads built-in jobs and users' jars, and finds their connectors by an address's scheme. */
