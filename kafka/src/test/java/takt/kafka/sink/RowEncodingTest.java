@@ -6,15 +6,16 @@ import java.lang.reflect.Proxy;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import takt.api.connector.Rows;
+import takt.api.connector.SinkContext;
 import takt.api.connector.SinkContext.Column;
 import takt.api.connector.SinkContext.Output;
-import takt.api.connector.SinkContext.Type;
 import takt.connectors.format.Format;
 
 class RowEncodingTest {
-  private static final Column ID = new Column("id", Type.INTEGER);
+  private static final Column ID = new Column("id", SinkContext.Type.INTEGER);
   private static final Output NARROW = new Output("o", List.of(ID));
-  private static final Output WIDE = new Output("o", List.of(ID, new Column("n", Type.INTEGER)));
+  private static final Output WIDE =
+      new Output("o", List.of(ID, new Column("n", SinkContext.Type.INTEGER)));
 
   private static Rows row(int columns) {
     return (Rows)
