@@ -2,6 +2,7 @@ package takt.engine.commit;
 
 import takt.engine.job.JobRecord;
 import takt.engine.log.Manifest;
+import takt.engine.policy.TwinTuning;
 
 /**
  * How long the twin that trails waits for the other's commit before it stores its own output. Not
@@ -9,11 +10,6 @@ import takt.engine.log.Manifest;
  * long as it could still commit by the target.
  */
 final class Hedge {
-  /** From close to commit. With a batch's own 100 ms, that is a latency of 160. */
-  private static final long TARGET_MS = 60;
-
-  private static final int SMOOTHED_BATCHES = 16;
-
   private final JobRecord job;
   private final long targetMs;
 
@@ -22,12 +18,12 @@ final class Hedge {
 
   Hedge(JobRecord job) {
     this.job = job;
-    targetMs = TARGET_MS * Math.max(100, job.spec().settings().intervalMs()) / 100;
+    targetMs = TwinTuning.TARGET_MS * Math.max(100, job.spec().settings().intervalMs()) / 100;
   }
 
   void seen(Manifest manifest, long nowMs) {
     long delayMs = Math.min(2 * targetMs, nowMs - job.closesAtMs(manifest.lastBatch()));
-    usualMs += (Math.max(0, delayMs) - usualMs) / SMOOTHED_BATCHES;
+    usualMs += (Math.max(0, delayMs) - usualMs) / TwinTuning.SMOOTHED_BATCHES;
   }
 
   /** From a batch's close. */

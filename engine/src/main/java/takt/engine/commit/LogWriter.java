@@ -25,6 +25,7 @@ import takt.engine.meta.Paths;
 import takt.engine.meta.Scope;
 import takt.engine.plan.ClusterClock;
 import takt.engine.plan.Start;
+import takt.engine.policy.CommitTuning;
 import takt.runtime.JobFailedException;
 
 /**
@@ -38,14 +39,8 @@ import takt.runtime.JobFailedException;
 final class LogWriter {
   private static final Logger LOG = LoggerFactory.getLogger(LogWriter.class);
 
-  /** Manifests share a write up to this size. A larger one goes alone. */
-  private static final int ENTRY_BYTES = 256 << 10;
-
   /** Leaves room for the head and its edits. */
   private static final int MAX_MANIFEST_BYTES = Metastore.MAX_WRITE_BYTES - 100_000;
-
-  /** At this many tail entries, commits wait for sealing. */
-  private static final int MAX_TAIL = 1024;
 
   /**
    * A batch that is ready to be committed.
@@ -172,7 +167,8 @@ final class LogWriter {
 
   void append(Entry entry) {
     Manifest manifest = entry.manifest();
-    int sizeBytes = upperSizeBytes(manifest) > ENTRY_BYTES ? Wire.encode(manifest).length : 0;
+    int sizeBytes =
+        upperSizeBytes(manifest) > CommitTuning.ENTRY_BYTES ? Wire.encode(manifest).length : 0;
     if (sizeBytes > MAX_MANIFEST_BYTES) {
       throw new JobFailedException(
           "batch %d needs %d KB in the commit log, and the limit is %d KB; %d KB are its carry and the rows made of it, so make those smaller or use fewer partitions"
@@ -314,9 +310,9 @@ final class LogWriter {
   private List<Entry> takeEntries() {
     List<Entry> taken = new ArrayList<>();
     long sizeBytes = 0;
-    while (!entries.isEmpty() && head.tail().length < MAX_TAIL) {
+    while (!entries.isEmpty() && head.tail().length < CommitTuning.MAX_TAIL) {
       sizeBytes += upperSizeBytes(entries.element().manifest());
-      if (sizeBytes > ENTRY_BYTES && !taken.isEmpty()) {
+      if (sizeBytes > CommitTuning.ENTRY_BYTES && !taken.isEmpty()) {
         break;
       }
       taken.add(entries.remove());

@@ -3,15 +3,10 @@ package takt.engine.commit;
 import takt.engine.job.JobRecord;
 import takt.engine.log.Manifest;
 import takt.engine.plan.Heartbeat;
+import takt.engine.policy.CommitTuning;
 
 /** Watches how soon an attempt's batches are committed. Times are by the cluster's clock. */
 final class Punctuality {
-  /** Of the promised 400 ms, a record's own batch takes 100, and the reader needs some too. */
-  private static final long ALLOWED_DELAY_MS = 250;
-
-  /** What is left of a long delay with each later batch. One of 3 s is forgotten after 6. */
-  private static final double DECAY = 0.95;
-
   private final JobRecord job;
   private final long allowedMs;
   private long resumedAtMs = Heartbeat.Timing.NOT_YET;
@@ -21,14 +16,15 @@ final class Punctuality {
 
   Punctuality(JobRecord job, long nowMs) {
     this.job = job;
-    allowedMs = ALLOWED_DELAY_MS * Math.max(100, job.spec().settings().intervalMs()) / 100;
+    allowedMs =
+        CommitTuning.ALLOWED_DELAY_MS * Math.max(100, job.spec().settings().intervalMs()) / 100;
     onTimeAtMs = nowMs;
   }
 
   void committed(Manifest manifest, long nowMs) {
     resumedAtMs = Math.min(resumedAtMs, nowMs);
     lastDelayMs = job.traits().onSchedule() ? nowMs - job.closesAtMs(manifest.lastBatch()) : 0;
-    recentDelayMs = Math.max((double) lastDelayMs, DECAY * recentDelayMs);
+    recentDelayMs = Math.max((double) lastDelayMs, CommitTuning.DELAY_DECAY * recentDelayMs);
     if (lastDelayMs <= allowedMs) {
       onTimeAtMs = nowMs;
     }

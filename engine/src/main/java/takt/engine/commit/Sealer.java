@@ -19,6 +19,7 @@ import takt.engine.meta.Meta;
 import takt.engine.meta.Paths;
 import takt.engine.meta.Scope;
 import takt.engine.plan.ClusterClock;
+import takt.engine.policy.CommitTuning;
 import takt.store.BlockId;
 import takt.store.BlockRef;
 
@@ -28,11 +29,6 @@ import takt.store.BlockRef;
  * time.
  */
 final class Sealer {
-  private static final int SEAL_ENTRIES = 64;
-  private static final int SEAL_BYTES = 256 << 10;
-  private static final int FOLD_AT = 48;
-  private static final int FOLD = 16;
-
   private final Scope scope;
   private final ClusterClock clock;
   private final JobRecord job;
@@ -85,7 +81,9 @@ final class Sealer {
 
   private void maybeSeal() {
     long[] tail = log.head().tail();
-    if (busy || paused || (tail.length < SEAL_ENTRIES && unsealedBytes < SEAL_BYTES)) {
+    if (busy
+        || paused
+        || (tail.length < CommitTuning.SEAL_ENTRIES && unsealedBytes < CommitTuning.SEAL_BYTES)) {
       return;
     }
     busy = true;
@@ -145,13 +143,13 @@ final class Sealer {
   private void fold(int level) {
     List<Page> pages = log.head().pages();
     List<Page> alike = pages.stream().filter(page -> page.level() == level).toList();
-    if (paused || alike.size() < FOLD_AT) {
+    if (paused || alike.size() < CommitTuning.FOLD_AT) {
       rest();
       return;
     }
-    List<Page> folded = alike.subList(0, FOLD);
+    List<Page> folded = alike.subList(0, CommitTuning.FOLD);
     Page first = folded.get(0);
-    Page last = folded.get(FOLD - 1);
+    Page last = folded.get(CommitTuning.FOLD - 1);
     store(
         new Segment(List.of(), folded),
         first.firstBatch(),
@@ -161,7 +159,7 @@ final class Sealer {
               new Page(
                   first.firstBatch(), last.lastBatch(), level + 1, last.committedAtMs(), block);
           editPages(
-              current -> splice(current, current.indexOf(first), FOLD, page),
+              current -> splice(current, current.indexOf(first), CommitTuning.FOLD, page),
               () -> fold(level + 1));
         });
   }

@@ -10,37 +10,17 @@ import takt.base.Roster;
 import takt.engine.job.JobRecord;
 import takt.engine.plan.Heartbeat;
 import takt.engine.plan.Layout;
+import takt.engine.policy.BalanceTuning;
 
 /**
  * Looks at a running job's workers and their load, and finds what a new attempt could do better:
  * take a worker in, see one out, or move key groups. {@link Pauses} says when that is worth it.
  */
 final class Balancer {
-  /** Below this share of a core, the busiest lane delays no batch by much. */
-  private static final long BUSY_MICROS_A_SECOND = 450_000;
-
-  /** Below this on the mean lane, an even share of the groups gains nothing. */
-  private static final long FELT_MICROS_A_SECOND = 150_000;
-
-  /** Parts of the mean lane's share. */
-  private static final double NEARLY_EMPTY = 0.4;
-
-  private static final double NEARLY_EVEN = 0.8;
-
   /** Lanes' times are noisy, so a smaller or briefer gain on the busiest lane is not believed. */
   private static final double LEAST_GAIN = 0.05;
 
   private static final double LEAST_PACED_GAIN = 0.12;
-  private static final long LASTING_MS = 3000;
-
-  /** By then a worker has measured its lanes over a whole second of an attempt. */
-  private static final long MEASURED_MS = 2000;
-
-  /** What a job is taken to win by doing without workers that it does not need. */
-  private static final double NARROWING_GAIN = 0.5;
-
-  /** A worker that was cut off is back with its first links, and needs this long for the rest. */
-  private static final long LINKS_MS = 2000;
 
   /**
    * When the review is made.
@@ -180,9 +160,11 @@ final class Balancer {
   /** Tells those who choose the job's workers how it fares, once its load is measured. */
   void measure(Layout layout, Moment moment) {
     long measuredMs =
-        moment.calmMs() - MEASURED_MS - Heartbeat.intervalMs(term.roster().members().size());
+        moment.calmMs()
+            - BalanceTuning.MEASURED_MS
+            - Heartbeat.intervalMs(term.roster().members().size());
     if (measuredMs >= 0 && moment.nowMs() >= measureAtMs) {
-      measureAtMs = moment.nowMs() + MEASURED_MS / 2;
+      measureAtMs = moment.nowMs() + BalanceTuning.MEASURED_MS / 2;
       long micros =
           Arrays.stream(layout.seats())
               .mapToLong(seat -> Arrays.stream(crew.loadOn(seat).microsPerSecond()).sum())
@@ -244,9 +226,11 @@ final class Balancer {
             .orElseThrow();
     // The slowest worker sets the pace, but a job that is on time gains only a little latency.
     double gain =
-        starved ? stolen / (pauses.isPromised(moment.timing()) ? 1000.0 : 100.0) : NARROWING_GAIN;
+        starved
+            ? stolen / (pauses.isPromised(moment.timing()) ? 1000.0 : 100.0)
+            : BalanceTuning.NARROWING_GAIN;
     long lastedMs = moment.lastedMs(starvedSinceMs);
-    if (starved && lastedMs < LASTING_MS) {
+    if (starved && lastedMs < BalanceTuning.LASTING_MS) {
       return null;
     }
     loads.emptyLeavers();
@@ -258,8 +242,8 @@ final class Balancer {
 
   private @Nullable Wish fillIdleLanes(
       Layout layout, int[] comers, LaneLoads loads, Moment moment) {
-    boolean evenMatters = !paced || loads.meanMicrosASecond() >= FELT_MICROS_A_SECOND;
-    double part = filling && evenMatters ? NEARLY_EVEN : NEARLY_EMPTY;
+    boolean evenMatters = !paced || loads.meanMicrosASecond() >= BalanceTuning.FELT_MICROS_A_SECOND;
+    double part = filling && evenMatters ? BalanceTuning.NEARLY_EVEN : BalanceTuning.NEARLY_EMPTY;
     int workers = layout.seats().length + comers.length;
     double gain = Math.max(loads.idleShare(part), (double) comers.length / workers);
     filling = gain > 0;
@@ -270,7 +254,7 @@ final class Balancer {
     long lastedMs = moment.lastedMs(unevenSinceMs);
     boolean urgent = crew.spread().needsMemory();
     if (!filling
-        || (waiting > 0 && lastedMs < LINKS_MS)
+        || (waiting > 0 && lastedMs < BalanceTuning.LINKS_MS)
         || !pauses.isWorthIt(
             new Pauses.Case(gain, lastedMs, workers, 0, urgent), moment.timing())) {
       return null;
@@ -297,23 +281,24 @@ final class Balancer {
 
   private @Nullable Wish relieveBusiestLane(Layout layout, LaneLoads loads, Moment moment) {
     long busiest = loads.busiestMicrosASecond();
-    if (busiest < BUSY_MICROS_A_SECOND) {
+    if (busiest < BalanceTuning.BUSY_MICROS_A_SECOND) {
       overloadedLane = -1;
       return null;
     }
     boolean stillOverloaded =
         overloadedLane >= 0 && loads.microsASecond(overloadedLane) >= 0.95 * busiest;
     overloadedLane = stillOverloaded ? overloadedLane : loads.busiestLane();
-    loads.even(paced ? BUSY_MICROS_A_SECOND * 2 / 3 : 0);
+    loads.even(paced ? BalanceTuning.BUSY_MICROS_A_SECOND * 2 / 3 : 0);
     double gain = 1 - (double) loads.busiestMicrosASecond() / busiest;
     if (!stillOverloaded || gain < (paced ? LEAST_PACED_GAIN : LEAST_GAIN)) {
       overloadedSinceMs = moment.nowMs();
     }
     long lastedMs = moment.lastedMs(overloadedSinceMs);
-    if (lastedMs < LASTING_MS + Heartbeat.intervalMs(term.roster().members().size())) {
+    if (lastedMs
+        < BalanceTuning.LASTING_MS + Heartbeat.intervalMs(term.roster().members().size())) {
       return null;
     }
-    boolean saturated = busiest >= LaneLoads.SATURATED_MICROS_A_SECOND;
+    boolean saturated = busiest >= BalanceTuning.SATURATED_MICROS_A_SECOND;
     return ask(
         "the busiest lane takes " + busiest / 10_000 + "% of a core",
         loads,

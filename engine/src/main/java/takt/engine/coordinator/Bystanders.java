@@ -9,6 +9,7 @@ import takt.engine.meta.Meta;
 import takt.engine.meta.Paths;
 import takt.engine.meta.Scope;
 import takt.engine.plan.Control;
+import takt.engine.policy.Intervals;
 import takt.store.Floors;
 
 /**
@@ -16,10 +17,8 @@ import takt.store.Floors;
  * The others hear them from the committer.
  */
 record Bystanders(Term term, Scope scope, long job, IntPredicate takesPart) {
-  private static final long EVERY_MS = 5000;
-
   void start(List<Floors.Spent> spent) {
-    scope.every(EVERY_MS, () -> tell(spent));
+    scope.every(Intervals.BYSTANDERS_MS, () -> tell(spent));
   }
 
   private void tell(List<Floors.Spent> spent) {

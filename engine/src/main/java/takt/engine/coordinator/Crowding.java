@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import takt.base.Roster;
 import takt.base.Roster.Member;
 import takt.base.Roster.Standing;
+import takt.engine.policy.SpreadTuning;
 
 /**
  * Chooses a roster's spares. Where a machine has more lanes than cores, its workers get half of the
@@ -17,9 +18,6 @@ import takt.base.Roster.Standing;
  * place of a worker of its machine that goes down, so the grid keeps its shape.
  */
 final class Crowding {
-  /** However crowded they are, so many hold copies that one may fail. */
-  private static final int FEWEST_HOLDERS = 4;
-
   private final Roster before;
   private final List<Member> members;
   private final Function<Member, BitSet> coresOf;
@@ -56,7 +54,7 @@ final class Crowding {
     long holders = up.stream().filter(seat -> !spares.get(seat)).count();
     up.stream()
         .filter(spares::get)
-        .limit(Math.max(0, Math.max(FEWEST_HOLDERS, before.copies() + 1) - holders))
+        .limit(Math.max(0, Math.max(SpreadTuning.FEWEST_HOLDERS, before.copies() + 1) - holders))
         .forEach(spares::clear);
     return spares;
   }

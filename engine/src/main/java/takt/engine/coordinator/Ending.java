@@ -9,6 +9,7 @@ import takt.engine.log.Published;
 import takt.engine.meta.Meta;
 import takt.engine.meta.Scope;
 import takt.engine.plan.Heartbeat;
+import takt.engine.policy.Intervals;
 
 /**
  * Ends an attempt that has nothing left to run. The job finishes or stops once its sink has all
@@ -17,8 +18,6 @@ import takt.engine.plan.Heartbeat;
  * @param change stores a change of the job's record
  */
 record Ending(Scope scope, JobRecord job, Consumer<UnaryOperator<JobRecord>> change) {
-  private static final long ASK_SINK_MS = 250;
-
   void begin(Heartbeat.Commits last) {
     Code upgrade = job.upgrade();
     if (upgrade != null && !last.ended()) {
@@ -44,7 +43,7 @@ record Ending(Scope scope, JobRecord job, Consumer<UnaryOperator<JobRecord>> cha
           if (through >= batch) {
             done.run();
           } else {
-            scope.after(ASK_SINK_MS, () -> whenPublished(batch, done));
+            scope.after(Intervals.ENDING_SINK_MS, () -> whenPublished(batch, done));
           }
         });
   }

@@ -8,14 +8,13 @@ import takt.base.Strand;
 import takt.base.World;
 import takt.engine.job.Watchdog;
 import takt.engine.meta.Scope;
+import takt.engine.policy.FailureTuning;
 import takt.runtime.Activity;
 
 /**
  * Runs a job's code for one request, on a thread of its own, and gives up if it does not return.
  */
 final class Errand {
-  private static final int LIMIT_LOOKS = 20;
-
   private Errand() {}
 
   /**
@@ -42,8 +41,12 @@ final class Errand {
     running.every(
         Watchdog.LOOK_MS,
         () -> {
-          if (watchdog.look() >= LIMIT_LOOKS) {
-            String message = watchdog.stuckIn() + ", has not returned within " + LIMIT_LOOKS + " s";
+          if (watchdog.look() >= FailureTuning.USER_CODE_LOOKS) {
+            String message =
+                watchdog.stuckIn()
+                    + ", has not returned within "
+                    + FailureTuning.USER_CODE_LOOKS
+                    + " s";
             end.accept(() -> refused.accept(new IllegalArgumentException(message)));
             watchdog.reclaim(world);
           }

@@ -9,14 +9,10 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import takt.base.Fence;
 import takt.engine.plan.Control;
+import takt.engine.policy.StragglerTuning;
 
 /** A job's recent reports of delays, and the workers that stand out in them. */
 final class Evidence {
-  static final long WINDOW_MS = 10_000;
-
-  /** Where most workers are nearly as badly off, doing without one gains nothing. */
-  private static final int TIMES_THE_MEDIAN = 3;
-
   /**
    * A worker that has delayed batches far more than most of its attempt's have.
    *
@@ -49,7 +45,8 @@ final class Evidence {
   /** Drops what is old, or of attempts that have ended. */
   void keep(Predicate<Fence> runs, long nowMs) {
     entries.removeIf(
-        entry -> nowMs - entry.atMs() > WINDOW_MS || !runs.test(entry.report().fence()));
+        entry ->
+            nowMs - entry.atMs() > StragglerTuning.WINDOW_MS || !runs.test(entry.report().fence()));
   }
 
   /** The worst come first. */
@@ -99,7 +96,10 @@ final class Evidence {
     List<Charge> all = bySeat.values().stream().sorted(WORST_FIRST).toList();
     long medianMs = workers / 2 < all.size() ? all.get(workers / 2).sumMs() : 0;
     return all.stream()
-        .filter(charge -> charge.seconds() > 0 && charge.sumMs() >= TIMES_THE_MEDIAN * medianMs)
+        .filter(
+            charge ->
+                charge.seconds() > 0
+                    && charge.sumMs() >= StragglerTuning.TIMES_THE_MEDIAN * medianMs)
         .toList();
   }
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import takt.engine.plan.Reason;
+import takt.engine.policy.StragglerTuning;
 
 /**
  * The workers that one job goes on without, because they cannot reach an outside system that the
@@ -12,19 +13,6 @@ import takt.engine.plan.Reason;
  * store blocks, and take part again once they no longer complain.
  */
 final class Exclusions {
-  /** With the rebuild, this keeps a job's catch-up under 10 s. */
-  private static final long FEW_COMPLAIN_MS = 4000;
-
-  /** Where more than one worker in ten complains, the outside system is the likelier cause. */
-  private static final long MANY_COMPLAIN_MS = 15_000;
-
-  private static final int FEW_IS_ONE_IN = 10;
-
-  /** The least time out doubles with each exclusion, since a wrong return stalls the job again. */
-  private static final long FIRST_OUT_MS = 30_000;
-
-  private static final long LONGEST_OUT_MS = 900_000;
-
   private static final class Exclusion {
     long leastMs;
     long untilMs;
@@ -40,7 +28,10 @@ final class Exclusions {
 
   void add(int seat, long nowMs) {
     Exclusion exclusion = bySeat.computeIfAbsent(seat, unused -> new Exclusion());
-    exclusion.leastMs = Math.min(LONGEST_OUT_MS, Math.max(FIRST_OUT_MS, 2 * exclusion.leastMs));
+    exclusion.leastMs =
+        Math.min(
+            StragglerTuning.LONGEST_OUT_MS,
+            Math.max(StragglerTuning.FIRST_OUT_MS, 2 * exclusion.leastMs));
     exclusion.untilMs = nowMs + exclusion.leastMs;
     exclusion.out = true;
   }
@@ -70,7 +61,9 @@ final class Exclusions {
             exclusion.out = false;
           }
         });
-    bySeat.values().removeIf(old -> !old.out && nowMs > old.untilMs + LONGEST_OUT_MS);
+    bySeat
+        .values()
+        .removeIf(old -> !old.out && nowMs > old.untilMs + StragglerTuning.LONGEST_OUT_MS);
     long affected =
         complaints.size()
             + bySeat.keySet().stream()
@@ -81,9 +74,9 @@ final class Exclusions {
       return List.of();
     }
     long patienceMs =
-        complaints.size() <= Math.max(1, workers / FEW_IS_ONE_IN)
-            ? FEW_COMPLAIN_MS
-            : MANY_COMPLAIN_MS;
+        complaints.size() <= Math.max(1, workers / StragglerTuning.FEW_IS_ONE_IN)
+            ? StragglerTuning.FEW_COMPLAIN_MS
+            : StragglerTuning.MANY_COMPLAIN_MS;
     List<Integer> excluded = new ArrayList<>();
     complaints.forEach(
         (seat, reason) -> {

@@ -15,14 +15,11 @@ import takt.engine.log.Retention;
 import takt.engine.meta.Meta;
 import takt.engine.meta.Paths;
 import takt.engine.meta.Scope;
+import takt.engine.policy.Intervals;
+import takt.engine.policy.SpaceTuning;
 
 /** Applies the retention of a job that does not run, and so has no committer to do it. */
 final class Expiry {
-  private static final long CHECK_MS = 1000;
-
-  /** Output outlasts its retention by at most this share of it. */
-  private static final int LOOKS_PER_RETENTION = 16;
-
   /** What this needs of its job. */
   interface Job {
     JobRecord record();
@@ -44,7 +41,7 @@ final class Expiry {
     this.term = term;
     this.scope = scope;
     this.job = job;
-    scope.every(CHECK_MS, this::review);
+    scope.every(Intervals.UPKEEP_MS, this::review);
   }
 
   /** Frees what is past its time now, even of a job that would otherwise keep it. */
@@ -118,7 +115,9 @@ final class Expiry {
                   stored -> {
                     asked &= !stored;
                     if (!stored || (applies(record) && retention.mayFreeMore(less))) {
-                      dueAtMs = scope.millis() + (stored ? retainMs / LOOKS_PER_RETENTION : 0);
+                      dueAtMs =
+                          scope.millis()
+                              + (stored ? retainMs / SpaceTuning.LOOKS_PER_RETENTION : 0);
                     }
                   };
               if (less.firstKept() == head.firstKept()) {

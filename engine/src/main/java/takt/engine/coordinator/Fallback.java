@@ -20,6 +20,8 @@ import takt.engine.log.Head;
 import takt.engine.log.Page;
 import takt.engine.meta.Scope;
 import takt.engine.plan.Heartbeat;
+import takt.engine.policy.Intervals;
+import takt.engine.policy.RecoveryTuning;
 import takt.engine.remake.RemakeMessages;
 import takt.store.BlockId;
 import takt.store.BlockRef;
@@ -34,14 +36,6 @@ import takt.store.Shelves;
  * that fails, the workers are asked to make the lost checkpoint again, which has neither limit.
  */
 final class Fallback {
-  private static final long REVIEW_MS = 250;
-
-  /** How long a block must stay missing, since a worker may be slow to answer. */
-  private static final long LOST_AFTER_MS = 1000;
-
-  /** When nothing is left, replays that failed are tried again: the input may have come back. */
-  private static final long RETRY_MS = 30_000;
-
   /** The choice for one attempt, until it commits. */
   private static final class Choice {
     final Head head;
@@ -102,7 +96,7 @@ final class Fallback {
     this.scope = scope;
     this.restart = restart;
     searches = scope.child();
-    scope.every(REVIEW_MS, this::review);
+    scope.every(Intervals.REVIEW_MS, this::review);
   }
 
   /** The newest state that may be whole. If there is none, the attempt waits for the checkpoint. */
@@ -281,14 +275,16 @@ final class Fallback {
         (id, sinceMs) -> missing.contains(id) ? Math.min(sinceMs, nowMs) : Long.MAX_VALUE);
     missingSinceMs.forEach(
         (id, sinceMs) -> {
-          if (sinceMs <= nowMs - LOST_AFTER_MS) {
+          if (sinceMs <= nowMs - RecoveryTuning.LOST_AFTER_MS) {
             remade = remade != null && id.fence().equals(fenceOf(remade)) ? null : remade;
             lost.putIfAbsent(id.batch(), id);
           }
         });
     reviewLineage(now, missing, nowMs);
     Optional<String> flaw = flawOf(now.base);
-    if (now.isHopeless && !refusal.isEmpty() && nowMs - now.madeAtMs >= RETRY_MS) {
+    if (now.isHopeless
+        && !refusal.isEmpty()
+        && nowMs - now.madeAtMs >= RecoveryTuning.FALLBACK_RETRY_MS) {
       failures.clear();
       refusal = "";
       again("the input may be back");
@@ -334,7 +330,7 @@ final class Fallback {
             .findFirst();
     if (gone.isEmpty() || now.isConfirmed || !now.fallsBack()) {
       now.lineageSeenAtMs = nowMs;
-    } else if (nowMs - now.lineageSeenAtMs >= LOST_AFTER_MS) {
+    } else if (nowMs - now.lineageSeenAtMs >= RecoveryTuning.LOST_AFTER_MS) {
       failures.put(
           now.base.batch(),
           "no worker in reach has the lineage of batches %d to %d"

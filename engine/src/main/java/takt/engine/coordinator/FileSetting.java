@@ -17,6 +17,8 @@ import takt.engine.job.JobState;
 import takt.engine.job.LoadedJob;
 import takt.engine.job.StoredFile;
 import takt.engine.meta.Scope;
+import takt.engine.policy.Intervals;
+import takt.engine.policy.WarmUpTuning;
 import takt.store.BlockId;
 import takt.store.Shelves;
 
@@ -25,11 +27,6 @@ import takt.store.Shelves;
  * then is it set like any value.
  */
 final class FileSetting {
-  private static final long ASK_MS = 100;
-
-  /** A worker that takes longer opens the file when a batch needs it. */
-  private static final long PATIENCE_MS = 30_000;
-
   private final Term term;
   private final JobDriver job;
   private final String name;
@@ -83,9 +80,9 @@ final class FileSetting {
     Set<String> ready = new HashSet<>();
     term.office().fileOpeners().put(reference, ready);
     Scope asking = term.scope().child();
-    long endMs = asking.millis() + PATIENCE_MS;
+    long endMs = asking.millis() + WarmUpTuning.FILE_PATIENCE_MS;
     asking.every(
-        ASK_MS,
+        Intervals.FILE_ASK_MS,
         () -> {
           Roster roster = term.roster();
           List<Integer> awaited =

@@ -5,20 +5,13 @@ import takt.engine.job.JobState;
 import takt.engine.job.Settings;
 import takt.engine.plan.ClusterClock;
 import takt.engine.plan.Control;
+import takt.engine.policy.CommitTuning;
 
 /**
  * Decides how far a running attempt may go. It plans once a group, and far enough ahead that
  * workers never wait for a plan, even while another coordinator takes over.
  */
 final class GroupPlanner {
-  /** The time that an automatic group spans. */
-  private static final long GROUP_MS = 5000;
-
-  /** Well over what a takeover lasts. */
-  private static final long AHEAD_MS = 10_000;
-
-  private static final double FIRST_GUESS_BATCHES_A_MS = 0.2;
-
   private final JobRecord job;
   private final ClusterClock clock;
   private final boolean goesOn;
@@ -39,7 +32,7 @@ final class GroupPlanner {
     batchesAMs =
         job.traits().onSchedule()
             ? 1.0 / job.spec().settings().intervalMs()
-            : FIRST_GUESS_BATCHES_A_MS;
+            : CommitTuning.FIRST_GUESS_BATCHES_A_MS;
     measuredBatch = committed;
     measuredAtMs = clock.millis();
     plan = new Control.Plan(epoch, job.id(), job.fence(), committed, committed);
@@ -77,7 +70,8 @@ final class GroupPlanner {
   private void extend(long committed) {
     Settings settings = job.spec().settings();
     boolean fixed = settings.group() != Settings.AUTOMATIC;
-    groupSize = fixed ? settings.group() : Math.max(2, Math.round(batchesAMs * GROUP_MS));
+    groupSize =
+        fixed ? settings.group() : Math.max(2, Math.round(batchesAMs * CommitTuning.GROUP_MS));
     groupStart =
         fixed || job.traits().onSchedule()
             ? (committed + 1) / groupSize * groupSize
@@ -88,7 +82,7 @@ final class GroupPlanner {
       // A job with a backlog may run flat out through all that is due.
       long due =
           job.traits().onSchedule() ? (clock.millis() - job.originMs()) / settings.intervalMs() : 0;
-      long groupsAhead = (long) Math.ceil(batchesAMs * AHEAD_MS / groupSize);
+      long groupsAhead = (long) Math.ceil(batchesAMs * CommitTuning.PLANNED_AHEAD_MS / groupSize);
       through = Math.max(groupEnd, due) + Math.max(1, groupsAhead) * groupSize;
     }
     plan =

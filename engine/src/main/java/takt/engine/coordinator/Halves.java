@@ -11,30 +11,11 @@ import takt.base.Grid;
 import takt.base.Roster;
 import takt.engine.job.JobRecord;
 import takt.engine.job.Settings;
+import takt.engine.policy.SpreadTuning;
+import takt.engine.policy.TwinTuning;
 
 /** Splits the workers in two for a job's twins, and decides whether the job has room for twins. */
 final class Halves {
-  /** On fewer machines a half is too small to be worth the other's cores. */
-  private static final int AUTOMATIC_MACHINES = 8;
-
-  /** How busy the lanes are, and what state takes of a heap, when twins are given up. */
-  private static final double BUSY_TIGHT = 0.5;
-
-  private static final double HEAP_TIGHT = 0.3;
-
-  /** The same on all workers, when twins are tried. Halving the workers doubles both. */
-  private static final double ROOMY = 0.1;
-
-  private static final long LATE_MS = 8000;
-
-  /** New code is late while it is being compiled. */
-  private static final long LATE_AT_FIRST_MS = 20_000;
-
-  /** The larger half's size, in smaller halves. Three zones of about one size pass. */
-  private static final double MOST_UNEVEN = 2.5;
-
-  private static final long RETRY_MS = 600_000;
-
   private final Term term;
   private final Supplier<JobRecord> job;
   private final Spread spread;
@@ -64,7 +45,8 @@ final class Halves {
     }
     int one = half(candidates, false).cardinality();
     int other = candidates.cardinality() - one;
-    if (Math.min(one, other) == 0 || Math.max(one, other) > MOST_UNEVEN * Math.min(one, other)) {
+    if (Math.min(one, other) == 0
+        || Math.max(one, other) > TwinTuning.MOST_UNEVEN * Math.min(one, other)) {
       return false;
     }
     return wish == Settings.Twin.ON
@@ -72,7 +54,7 @@ final class Halves {
             && spread.hasFewJobs()
             && term.scope().millis() >= retryAtMs
             && (roomy || isInOneHalf(holders))
-            && count(candidates, Roster.Member::machine) >= AUTOMATIC_MACHINES);
+            && count(candidates, Roster.Member::machine) >= TwinTuning.AUTOMATIC_MACHINES);
   }
 
   /** The candidates that should compute the twin which these holders belong to. */
@@ -98,11 +80,17 @@ final class Halves {
    */
   void review(BitSet holders, double busy, double heap, long lateForMs) {
     wasOnTime |= lateForMs == 0;
-    roomy = !isInOneHalf(holders) && busy < ROOMY && heap < ROOMY && lateForMs == 0;
+    roomy =
+        !isInOneHalf(holders)
+            && busy < TwinTuning.ROOMY
+            && heap < TwinTuning.ROOMY
+            && lateForMs == 0;
     boolean slow =
-        wasOnTime ? busy > BUSY_TIGHT || lateForMs > LATE_MS : lateForMs > LATE_AT_FIRST_MS;
-    if (slow || heap > HEAP_TIGHT) {
-      retryAtMs = term.scope().millis() + RETRY_MS;
+        wasOnTime
+            ? busy > TwinTuning.BUSY_TIGHT || lateForMs > TwinTuning.LATE_MS
+            : lateForMs > TwinTuning.LATE_AT_FIRST_MS;
+    if (slow || heap > SpreadTuning.HEAP_TIGHT) {
+      retryAtMs = term.scope().millis() + TwinTuning.RETRY_MS;
     }
   }
 

@@ -11,15 +11,13 @@ import takt.engine.log.Head;
 import takt.engine.log.LogReader;
 import takt.engine.log.Manifest;
 import takt.engine.meta.Countdown;
+import takt.engine.policy.RecoveryTuning;
 
 /**
  * What a rebuild needs of the log: the checkpoint's indexes, and the manifests from its batch on.
  * After a loss it is read while the workers stop.
  */
 final class History {
-  /** The most lineage of a fallback, as it weighs on the heap while the starts are written. */
-  private static final long MAX_FALLBACK_BYTES = 400 << 20;
-
   private final LogReader log;
   private final Fallback fallback;
   private final Head head;
@@ -86,9 +84,9 @@ final class History {
 
   private void keep(Manifest manifest, List<Manifest> into) {
     into.add(manifest.lineage());
-    boolean fitted = weightBytes <= MAX_FALLBACK_BYTES;
+    boolean fitted = weightBytes <= RecoveryTuning.MAX_FALLBACK_BYTES;
     weightBytes += 600 + 100L * manifest.cuts().size() + manifest.carry().length;
-    if (fitted && weightBytes > MAX_FALLBACK_BYTES) {
+    if (fitted && weightBytes > RecoveryTuning.MAX_FALLBACK_BYTES) {
       fallback.excuses("its lineage is too long for the coordinator's memory");
     }
   }

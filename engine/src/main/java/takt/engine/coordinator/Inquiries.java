@@ -17,6 +17,7 @@ import takt.base.Roster;
 import takt.engine.meta.Scope;
 import takt.engine.plan.Control;
 import takt.engine.plan.Heartbeat;
+import takt.engine.policy.FailureTuning;
 
 /**
  * Decides whether a suspected worker is lost. A wrong decision costs only time, so it errs toward
@@ -24,24 +25,6 @@ import takt.engine.plan.Heartbeat;
  * silent that the fault may be its own.
  */
 final class Inquiries {
-  private static final long ROUND_MS = 100;
-
-  /** Rounds are counted, not time, so that the coordinator's own pause evicts nobody. */
-  private static final int ROUNDS = 7;
-
-  /** For a worker that its peers have already found silent on every path. */
-  private static final int ACCUSED_ROUNDS = 4;
-
-  private static final int MOST_SILENT_ROUNDS = 30;
-  private static final int MAX_PATIENCE = 8;
-  private static final int LOADING_PATIENCE = 4;
-  private static final long WRONG_IF_BACK_MS = 1500;
-  private static final long FORGIVE_MS = 30_000;
-  private static final long ACCUSED_MS = 1200;
-  private static final long ACCUSATION_LAPSES_MS = 700;
-  private static final long QUARANTINE_MS = 4000;
-  private static final long PEER_CHECK_MS = 3000;
-
   /** Peers cannot reach a worker that the coordinator can. */
   private static final class Accusation {
     final Set<Integer> reporters = new TreeSet<>();
@@ -94,7 +77,7 @@ final class Inquiries {
   void doubtPeers(int seat) {
     if (!rounds.containsKey(seat)
         && scope.millis() >= nextPeerCheckMs.getOrDefault(seat, Long.MIN_VALUE)) {
-      nextPeerCheckMs.put(seat, scope.millis() + PEER_CHECK_MS);
+      nextPeerCheckMs.put(seat, scope.millis() + FailureTuning.PEER_CHECK_MS);
       throughPeers.add(seat);
       doubt(seat);
     }
@@ -106,7 +89,7 @@ final class Inquiries {
     owed.putIfAbsent(seat, pings + 1);
     if (!ticking) {
       ticking = true;
-      scope.after(ROUND_MS, this::tick);
+      scope.after(FailureTuning.PING_ROUND_MS, this::tick);
     }
   }
 
@@ -127,8 +110,8 @@ final class Inquiries {
     throughPeers.remove(seat);
     rounds.remove(seat);
     Long evictedMs = evictedAtMs.remove(seat);
-    if (evictedMs != null && scope.millis() - evictedMs < WRONG_IF_BACK_MS) {
-      patience = Math.min(MAX_PATIENCE, patience + 1);
+    if (evictedMs != null && scope.millis() - evictedMs < FailureTuning.WRONG_IF_BACK_MS) {
+      patience = Math.min(FailureTuning.MAX_PATIENCE, patience + 1);
       wrongAtMs = scope.millis();
     }
   }
@@ -139,7 +122,7 @@ final class Inquiries {
    */
   void accused(int seat, int reporter) {
     long nowMs = scope.millis();
-    accusations.values().removeIf(old -> nowMs - old.lastMs > ACCUSATION_LAPSES_MS);
+    accusations.values().removeIf(old -> nowMs - old.lastMs > FailureTuning.ACCUSATION_LAPSES_MS);
     Accusation accusation = accusations.computeIfAbsent(seat, s -> new Accusation(nowMs));
     accusation.reporters.add(reporter);
     accusation.lastMs = nowMs;
@@ -168,7 +151,8 @@ final class Inquiries {
    * this wait alone would use up the 10 s that a job has to catch up.
    */
   private long accusedMs() {
-    return ACCUSED_MS + ROUND_MS * ACCUSED_ROUNDS * (patience() - 1);
+    return FailureTuning.ACCUSED_MS
+        + FailureTuning.PING_ROUND_MS * FailureTuning.ACCUSED_ROUNDS * (patience() - 1);
   }
 
   /**
@@ -178,7 +162,7 @@ final class Inquiries {
   private int patience() {
     int cold = (int) term.jobs().stream().filter(JobDriver::isCold).count();
     int forCold = cold == 0 ? 1 : cold + (term.roster().members().size() - 1) / Grid.DIRECT_LIMIT;
-    return Math.max(patience, Math.min(MAX_PATIENCE, forCold));
+    return Math.max(patience, Math.min(FailureTuning.MAX_PATIENCE, forCold));
   }
 
   /** Marks a worker down that still answers, and keeps it out for longer each time. */
@@ -186,9 +170,9 @@ final class Inquiries {
     long nowMs = scope.millis();
     Quarantine last = quarantines.get(seat);
     long lengthMs =
-        last == null || nowMs - last.untilMs() > FORGIVE_MS
-            ? QUARANTINE_MS
-            : Math.min(FORGIVE_MS, 2 * last.lengthMs());
+        last == null || nowMs - last.untilMs() > FailureTuning.FORGIVE_MS
+            ? FailureTuning.QUARANTINE_MS
+            : Math.min(FailureTuning.FORGIVE_MS, 2 * last.lengthMs());
     quarantines.put(seat, new Quarantine(nowMs + lengthMs, lengthMs));
     awaitEcho(seat);
     markDown.accept(seat, why);
@@ -275,7 +259,7 @@ final class Inquiries {
   }
 
   private void tick() {
-    if (scope.millis() - wrongAtMs > FORGIVE_MS) {
+    if (scope.millis() - wrongAtMs > FailureTuning.FORGIVE_MS) {
       patience = 1;
     }
     Roster roster = term.roster();
@@ -295,19 +279,21 @@ final class Inquiries {
     rounds.keySet().forEach(seat -> ping(seat, throughPeers.contains(seat)));
     ticking = !rounds.isEmpty();
     if (ticking) {
-      scope.after(ROUND_MS, this::tick);
+      scope.after(FailureTuning.PING_ROUND_MS, this::tick);
     }
   }
 
   private int roundsFor(int seat, boolean mostSilent) {
     Accusation accusation = accusations.get(seat);
     boolean accused =
-        accusation != null && scope.millis() - accusation.lastMs <= ACCUSATION_LAPSES_MS;
-    int patience = Math.max(patience(), isOnlyLoading(seat) ? LOADING_PATIENCE : 1);
+        accusation != null
+            && scope.millis() - accusation.lastMs <= FailureTuning.ACCUSATION_LAPSES_MS;
+    int patience = Math.max(patience(), isOnlyLoading(seat) ? FailureTuning.LOADING_PATIENCE : 1);
     // The first rounds pass while the peers still ask. A patient inquiry does not count those.
-    int accusedRounds = ACCUSED_ROUNDS * (patience == 1 ? 1 : patience + 1);
+    int accusedRounds = FailureTuning.ACCUSED_ROUNDS * (patience == 1 ? 1 : patience + 1);
     return Math.max(
-        mostSilent ? MOST_SILENT_ROUNDS : 0, accused ? accusedRounds : patience * ROUNDS);
+        mostSilent ? FailureTuning.MOST_SILENT_ROUNDS : 0,
+        accused ? accusedRounds : patience * FailureTuning.SILENT_ROUNDS);
   }
 
   /** A worker that fills its heap can stall for a second, and no batch waits for a new twin. */

@@ -13,6 +13,7 @@ import takt.engine.log.Head;
 import takt.engine.meta.Meta;
 import takt.engine.meta.Paths;
 import takt.engine.meta.Scope;
+import takt.engine.policy.RecoveryTuning;
 import takt.store.Floors;
 
 /**
@@ -20,8 +21,6 @@ import takt.store.Floors;
  * write at a time.
  */
 final class JobEntry {
-  private static final int SPENT_KEPT = 8;
-
   private final Term term;
   private final Scope scope;
   private final Deque<Floors.Spent> spent = new ArrayDeque<>();
@@ -114,7 +113,7 @@ final class JobEntry {
   private void spend(Fence over, Head head) {
     // A later attempt may finish the checkpoint of any batch that is committed.
     spent.add(new Floors.Spent(over, head.committed(), head.committed()));
-    if (spent.size() > SPENT_KEPT) {
+    if (spent.size() > RecoveryTuning.SPENT_KEPT) {
       spent.remove();
     }
   }

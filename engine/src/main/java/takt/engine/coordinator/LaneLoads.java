@@ -16,33 +16,11 @@ import java.util.stream.IntStream;
 import takt.base.Roster;
 import takt.engine.plan.Heartbeat;
 import takt.engine.plan.Layout;
+import takt.engine.policy.BalanceTuning;
 import takt.store.Blocks;
 
 /** The load on each lane of a layout, and moves that even it out. Planned moves count at once. */
 final class LaneLoads {
-  /** What one lane may give, or take, in one attempt, so that the pause stays short. */
-  private static final long MOVED_BYTES = 24 << 20;
-
-  /**
-   * The same where no batch should be late by it. An attempt costs more on more workers, so there a
-   * longer pause is better than many.
-   */
-  private static final long GENTLE_BYTES = 6 << 20;
-
-  private static final long GENTLE_BYTES_A_WORKER = 128 << 10;
-
-  /** Above this, a lane holds its job back, or soon will. */
-  static final long SATURATED_MICROS_A_SECOND = 850_000;
-
-  /**
-   * The busiest such lane is worth a longer pause. One with a hot key must give all its other
-   * groups away, and no small step toward that would gain enough to be taken.
-   */
-  private static final long MOVED_BYTES_WHEN_SATURATED = 160 << 20;
-
-  /** All that one worker gives another travels in one frame, which must stay below 1 GiB. */
-  private static final long MOVED_BYTES_A_WORKER = 400 << 20;
-
   /** One lane and its groups. */
   private static final class Share {
     final int lane;
@@ -50,7 +28,7 @@ final class LaneLoads {
     final List<Integer> groups = new ArrayList<>();
     long micros;
     long movedBytes;
-    long mostBytes = MOVED_BYTES;
+    long mostBytes = BalanceTuning.MOVED_BYTES;
 
     Share(int lane, boolean leaving) {
       this.lane = lane;
@@ -170,8 +148,10 @@ final class LaneLoads {
    * groups whose checkpoints are near.
    */
   void fillLanesBelow(double part, boolean gently, Blocks blocks) {
-    long gentleBytes = GENTLE_BYTES + GENTLE_BYTES_A_WORKER * layout.seats().length;
-    long mostBytes = gently ? Math.min(gentleBytes, MOVED_BYTES) : MOVED_BYTES;
+    long gentleBytes =
+        BalanceTuning.GENTLE_BYTES + BalanceTuning.GENTLE_BYTES_A_WORKER * layout.seats().length;
+    long mostBytes =
+        gently ? Math.min(gentleBytes, BalanceTuning.MOVED_BYTES) : BalanceTuning.MOVED_BYTES;
     for (Share to : lanesBelow(part)) {
       int seat = layout.seatOfLane(to.lane);
       IntPredicate near =
@@ -231,8 +211,9 @@ final class LaneLoads {
   Map<Integer, Integer> even(long calmMicros) {
     List<Share> open = new ArrayList<>(takers);
     long mean = takers.stream().mapToLong(this::weight).sum() / takers.size();
-    if (busiestMicrosASecond() >= SATURATED_MICROS_A_SECOND) {
-      requireNonNull(shares.get(busiestLane())).mostBytes = MOVED_BYTES_WHEN_SATURATED;
+    if (busiestMicrosASecond() >= BalanceTuning.SATURATED_MICROS_A_SECOND) {
+      requireNonNull(shares.get(busiestLane())).mostBytes =
+          BalanceTuning.MOVED_BYTES_WHEN_SATURATED;
     }
     long enough = Math.max(calmMicros, mean * 33 / 32);
     while (open.size() > 1) {
@@ -266,7 +247,7 @@ final class LaneLoads {
 
   private boolean hasRoom(Share share) {
     return share.movedBytes < share.mostBytes
-        && movedBytesBySeat[layout.seatOfLane(share.lane)] < MOVED_BYTES_A_WORKER;
+        && movedBytesBySeat[layout.seatOfLane(share.lane)] < BalanceTuning.MOVED_BYTES_A_WORKER;
   }
 
   private void move(int group, Share from, Share to) {

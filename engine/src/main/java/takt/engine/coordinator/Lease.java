@@ -16,6 +16,7 @@ import takt.engine.meta.Paths;
 import takt.engine.meta.Scope;
 import takt.engine.meta.Tenure;
 import takt.engine.plan.ClusterClock;
+import takt.engine.policy.FailureTuning;
 
 /**
  * Elects the leader. It rewrites the lease several times a second, and a standby that sees no
@@ -24,16 +25,6 @@ import takt.engine.plan.ClusterClock;
  * nothing more, whatever it believes.
  */
 final class Lease {
-  private static final long TICK_MS = 250;
-
-  /**
-   * Looks are counted, not time, so that a pause or a metastore's outage is not held against the
-   * leader.
-   */
-  private static final int QUIET_LOOKS = 8;
-
-  private static final int STRANDED_LOOKS = 4;
-
   private final Scope scope;
   private final Meta meta;
   private final Coordinators.Entry self;
@@ -78,7 +69,7 @@ final class Lease {
   void resign() {
     leadingEpoch = 0;
     token = scope.world().random().nextLong();
-    quietLooks = -QUIET_LOOKS;
+    quietLooks = -FailureTuning.QUIET_LOOKS;
     onStandBy.run();
   }
 
@@ -89,7 +80,7 @@ final class Lease {
     }
     if (!refused) {
       resetEpoch = seenEpoch;
-      scope.after(TICK_MS / 5, () -> scope.world().network().connect(address));
+      scope.after(FailureTuning.LEASE_TICK_MS / 5, () -> scope.world().network().connect(address));
     } else if (refusedEpoch != seenEpoch) {
       refusedEpoch = seenEpoch;
       if (nextLook != null) {
@@ -154,7 +145,7 @@ final class Lease {
       clock.follow(self.address());
       onLead.accept(holder.epoch());
     }
-    write(TICK_MS, List.of(Meta.put(Paths.LEASE, lease, tenure(holder))));
+    write(FailureTuning.LEASE_TICK_MS, List.of(Meta.put(Paths.LEASE, lease, tenure(holder))));
   }
 
   private void watch(Tenure tenure, Found lease) {
@@ -172,8 +163,9 @@ final class Lease {
     seenVersion = lease.version();
     seenEpoch = holder.epoch();
     strandedLooks = sightings.heard() > 2L * tenure.reach() ? strandedLooks + 1 : 0;
-    if (quietLooks < quietLooksNeeded(ownEarlierProcess) && strandedLooks < STRANDED_LOOKS) {
-      nextLook = scope.after(TICK_MS, this::look);
+    if (quietLooks < quietLooksNeeded(ownEarlierProcess)
+        && strandedLooks < FailureTuning.STRANDED_LOOKS) {
+      nextLook = scope.after(FailureTuning.LEASE_TICK_MS, this::look);
       return;
     }
     Leader next = new Leader(holder.epoch() + 1, self, token);
@@ -193,7 +185,7 @@ final class Lease {
     if (refusedEpoch == seenEpoch) {
       return resetEpoch == seenEpoch ? 0 : 1;
     }
-    return ownEarlierProcess ? 1 : QUIET_LOOKS;
+    return ownEarlierProcess ? 1 : FailureTuning.QUIET_LOOKS;
   }
 
   private byte[] tenure(Leader leader) {
@@ -210,6 +202,7 @@ final class Lease {
             scope.guarded(
                 outcome ->
                     scope.after(
-                        outcome == Metastore.Outcome.DONE ? pauseMs : TICK_MS, this::look)));
+                        outcome == Metastore.Outcome.DONE ? pauseMs : FailureTuning.LEASE_TICK_MS,
+                        this::look)));
   }
 }

@@ -18,6 +18,8 @@ import takt.engine.meta.Scope;
 import takt.engine.meta.Tenure;
 import takt.engine.plan.Control;
 import takt.engine.plan.Heartbeat;
+import takt.engine.policy.FailureTuning;
+import takt.engine.policy.Intervals;
 
 /**
  * Keeps the roster: admits workers, marks them down, and sees them out. A change counts once it is
@@ -26,11 +28,6 @@ import takt.engine.plan.Heartbeat;
 final class Membership {
   /** By this time a heartbeat should show what its worker was told. */
   static final long HEARD_WITHIN_MS = 500;
-
-  private static final long DISK_STALL_MS = 2500;
-  private static final long DISK_WELL_MS = 1000;
-  private static final long WATCH_MS = 250;
-  private static final long ANNOUNCE_WITHIN_MS = 30;
 
   private final Term term;
   private final Scope scope;
@@ -79,7 +76,7 @@ final class Membership {
                 term.heard(heartbeat);
               }
             });
-    scope.every(WATCH_MS, this::watch);
+    scope.every(Intervals.REVIEW_MS, this::watch);
   }
 
   Roster roster() {
@@ -131,12 +128,12 @@ final class Membership {
           self.with(known.standing() == Standing.LEAVING ? Standing.LEAVING : Standing.UP),
           "has started");
     } else if (known.standing() == Standing.DOWN
-        && heartbeat.disk().stalledMs() < DISK_WELL_MS
+        && heartbeat.disk().stalledMs() < FailureTuning.DISK_WELL_MS
         && isSettled(seat)
         && inquiries.mayReturn(seat)) {
       set(seat, self, "is back");
     } else if (known.standing() == Standing.UP
-        && heartbeat.disk().stalledMs() > DISK_STALL_MS
+        && heartbeat.disk().stalledMs() > FailureTuning.DISK_STALL_MS
         && isAloneInStalling()) {
       inquiries.quarantine(seat, "its disk takes no writes");
     } else if (known.standing() == Standing.LEAVING && hasHandedOver(seat, heartbeat)) {
@@ -285,7 +282,7 @@ final class Membership {
     long stalling =
         up.stream()
             .map(sightings::of)
-            .filter(h -> h != null && h.disk().stalledMs() >= DISK_WELL_MS)
+            .filter(h -> h != null && h.disk().stalledMs() >= FailureTuning.DISK_WELL_MS)
             .count();
     return 3 * stalling <= up.size();
   }
@@ -354,7 +351,7 @@ final class Membership {
             announce();
           } else {
             // A round of messages to so many takes long, so it waits to share a recovery's packets.
-            scope.after(ANNOUNCE_WITHIN_MS, this::announce);
+            scope.after(FailureTuning.ANNOUNCE_WITHIN_MS, this::announce);
           }
         });
   }

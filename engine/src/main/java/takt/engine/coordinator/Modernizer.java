@@ -6,13 +6,11 @@ import takt.engine.job.Code;
 import takt.engine.job.JarBlocks;
 import takt.engine.job.JobState;
 import takt.engine.meta.Scope;
+import takt.engine.policy.Intervals;
 import takt.runtime.Programs;
 
 /** Upgrades a job of an earlier release to its own code, so that it gets the latest semantics. */
 record Modernizer(Term term, JobDriver job) {
-  private static final long CHECK_MS = 500;
-  private static final long AFTER_REFUSAL_MS = 60_000;
-
   /** Goes on until the job has them, or is deleted. */
   @SuppressWarnings("FutureReturnValueIgnored")
   void review() {
@@ -22,7 +20,7 @@ record Modernizer(Term term, JobDriver job) {
       return;
     }
     if (job.record().state() != JobState.RUNNING) {
-      scope.after(CHECK_MS, this::review);
+      scope.after(Intervals.SLOW_LOOK_MS, this::review);
       return;
     }
     CompletableFuture<Void> done = new CompletableFuture<>();
@@ -45,7 +43,9 @@ record Modernizer(Term term, JobDriver job) {
                     "keeps -0.0 as a key apart from 0.0, since it may hold both in "
                         + String.join(", ", Programs.signedZeroStates(code.shape())));
           }
-          scope.after(refusal == null ? CHECK_MS : AFTER_REFUSAL_MS, this::review);
+          scope.after(
+              refusal == null ? Intervals.SLOW_LOOK_MS : Intervals.MODERNIZE_AGAIN_MS,
+              this::review);
         });
     new JarBlocks(term.scope(), term.office().blocks())
         .fetch(

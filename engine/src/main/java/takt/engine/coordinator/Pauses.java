@@ -1,6 +1,7 @@
 package takt.engine.coordinator;
 
 import takt.engine.plan.Heartbeat;
+import takt.engine.policy.BalanceTuning;
 
 /**
  * Says whether an attempt that a job could do without is worth its pause. The rule is that of
@@ -8,21 +9,7 @@ import takt.engine.plan.Heartbeat;
  * of a pause that would make a punctual job late is very dear.
  */
 final class Pauses {
-  /** A job that is late for longer than this is not catching up, and has no promise to lose. */
-  private static final long CATCH_UP_MS = 8000;
-
-  /** Even on so many workers that no pause fits, one in this time leaves the p99 alone. */
-  private static final long LONGEST_WAIT_MS = 15 * 60_000;
-
-  /** What a millisecond of a pause costs, in milliseconds of the whole job's work. */
-  private static final long PRICE = 3;
-
-  private static final long LATE_PRICE = 100;
-
   // The first guess, from one-core machines. The coordinator has three messages for each worker.
-  private static final long BASE_MS = 50;
-  private static final double MS_A_WORKER = 1.25;
-  private static final long BYTES_A_MS = 100_000;
 
   /**
    * What a new attempt would mend.
@@ -34,7 +21,9 @@ final class Pauses {
    */
   record Case(double gain, long lastedMs, int workers, long sizeBytes, boolean saturated) {
     long guessMs() {
-      return BASE_MS + (long) (MS_A_WORKER * workers) + sizeBytes / BYTES_A_MS;
+      return BalanceTuning.PAUSE_BASE_MS
+          + (long) (BalanceTuning.PAUSE_MS_A_WORKER * workers)
+          + sizeBytes / BalanceTuning.PAUSE_BYTES_A_MS;
     }
   }
 
@@ -51,13 +40,14 @@ final class Pauses {
     long pauseMs = Math.max(move.guessMs() / 2, move.guessMs() + excessMs);
     boolean promised = isPromised(timing) && !move.saturated();
     long lateMs = promised ? Math.max(0, pauseMs - timing.slackMs()) : 0;
-    return move.gain() * move.lastedMs() >= PRICE * pauseMs + LATE_PRICE * lateMs
-        || move.lastedMs() >= LONGEST_WAIT_MS;
+    return move.gain() * move.lastedMs()
+            >= BalanceTuning.PRICE * pauseMs + BalanceTuning.LATE_PRICE * lateMs
+        || move.lastedMs() >= BalanceTuning.LONGEST_WAIT_MS;
   }
 
   /** Whether the job is on time, or may soon be again. */
   boolean isPromised(Heartbeat.Timing timing) {
-    return onSchedule && timing.lateForMs() < CATCH_UP_MS;
+    return onSchedule && timing.lateForMs() < BalanceTuning.CATCH_UP_MS;
   }
 
   /** A long pause is believed at once, and a short one by halves. */

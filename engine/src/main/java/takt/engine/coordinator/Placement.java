@@ -19,6 +19,7 @@ import takt.engine.plan.Control;
 import takt.engine.plan.Layout;
 import takt.engine.plan.Places;
 import takt.engine.plan.Start;
+import takt.engine.policy.BalanceTuning;
 import takt.runtime.Routing;
 import takt.runtime.input.PartitionSet;
 import takt.store.Blocks;
@@ -30,9 +31,6 @@ import takt.store.Shelves;
  * their checkpoint, or a link to one.
  */
 final class Placement {
-  /** A group is hot if it weighs this many times a lane's mean. */
-  private static final int HOT = 2;
-
   private final Roster roster;
   private final Grid links;
   private final int laneStride;
@@ -125,7 +123,8 @@ final class Placement {
       PartitionSet partitions) {
     int[] everyLane = Arrays.stream(takers).flatMap(this::lanesOf).toArray();
     long[] taken = new long[roster.members().size() * laneStride];
-    long hot = Math.max(1, HOT * Arrays.stream(weights).sum() / everyLane.length);
+    long hot =
+        Math.max(1, BalanceTuning.HOT_GROUP * Arrays.stream(weights).sum() / everyLane.length);
     BitSet reading = new BitSet();
     partitions.numbers().forEach(p -> reading.set(Routing.groupOfPartition(p, laneOfGroup.length)));
     for (boolean reads : new boolean[] {true, false}) {

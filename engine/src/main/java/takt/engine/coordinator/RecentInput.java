@@ -20,6 +20,7 @@ import takt.engine.job.JobRecord;
 import takt.engine.log.Head;
 import takt.engine.log.LogReader;
 import takt.engine.log.Manifest;
+import takt.engine.policy.WarmUpTuning;
 
 /**
  * The input of a job's last committed batches.
@@ -27,13 +28,6 @@ import takt.engine.log.Manifest;
  * @param manifests oldest first
  */
 record RecentInput(List<Manifest> manifests) {
-  private static final int FIRST_BATCHES = 8;
-  private static final int MAX_BATCHES = 4096;
-  private static final long FEW_RECORDS = 200;
-  private static final int MAX_PARTITIONS = 16;
-  private static final int MAX_RECORDS = 20_000;
-  private static final long MAX_BYTES = 32 << 20;
-
   /** One record. */
   record Sample(int partition, long offset, byte[] bytes) {}
 
@@ -47,7 +41,7 @@ record RecentInput(List<Manifest> manifests) {
         Long.MAX_VALUE,
         result -> {
           if (result instanceof LogReader.NotYet end) {
-            lookBack(log, end.head(), FIRST_BATCHES, done);
+            lookBack(log, end.head(), WarmUpTuning.TRIAL_FIRST_BATCHES, done);
           } else {
             done.accept(new RecentInput(List.of()));
           }
@@ -67,9 +61,9 @@ record RecentInput(List<Manifest> manifests) {
         last,
         manifests -> {
           RecentInput found = new RecentInput(manifests);
-          if (found.records() >= FEW_RECORDS
+          if (found.records() >= WarmUpTuning.TRIAL_WANTED_RECORDS
               || first == head.firstKept()
-              || batches >= MAX_BATCHES) {
+              || batches >= WarmUpTuning.TRIAL_MAX_BATCHES) {
             done.accept(found);
           } else {
             lookBack(log, head, 8 * batches, done);
@@ -92,7 +86,7 @@ record RecentInput(List<Manifest> manifests) {
     List<Range> ranges = rangesNewestFirst(source);
     Map<Integer, Position> ends = new LinkedHashMap<>();
     ranges.stream()
-        .filter(range -> ends.size() < MAX_PARTITIONS)
+        .filter(range -> ends.size() < WarmUpTuning.SAMPLE_PARTITIONS)
         .forEach(range -> ends.putIfAbsent(range.to().partition(), range.to()));
     ranges.removeIf(range -> !ends.containsKey(range.to().partition()));
     List<Sample> samples = new ArrayList<>();
@@ -107,7 +101,9 @@ record RecentInput(List<Manifest> manifests) {
       for (Range range : ranges) {
         List<Sample> its = new ArrayList<>();
         BooleanSupplier hasRoom =
-            () -> samples.size() + its.size() < MAX_RECORDS && sizeBytes[0] < MAX_BYTES;
+            () ->
+                samples.size() + its.size() < WarmUpTuning.TRIAL_MAX_RECORDS
+                    && sizeBytes[0] < WarmUpTuning.TRIAL_MAX_BYTES;
         if (hasRoom.getAsBoolean()) {
           reader.reread(
               range.from(),

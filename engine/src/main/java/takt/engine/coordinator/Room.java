@@ -10,6 +10,8 @@ import takt.base.Roster;
 import takt.base.Space;
 import takt.engine.plan.Heartbeat;
 import takt.engine.plan.Reason;
+import takt.engine.policy.Intervals;
+import takt.engine.policy.SpaceTuning;
 
 /**
  * Watches the room on the cluster's disks. New jobs are refused when it gets tight, and running
@@ -18,20 +20,8 @@ import takt.engine.plan.Reason;
  * <p>A few workers whose disks are full decide nothing, since the others go on without them.
  */
 final class Room {
-  private static final long REVIEW_MS = 500;
   private static final String TOPIC = "disks";
   private static final long MB = 1 << 20;
-
-  /** What a disk keeps free in any case: a tenth of it, and at most this. */
-  private static final long WORKER_MARGIN_BYTES = 1024 * MB;
-
-  private static final long OTHER_MARGIN_BYTES = 256 * MB;
-
-  /** Beside two heartbeats, the time from a disk's measurement until a pause stops all writes. */
-  private static final long REACTION_MS = 3000;
-
-  /** A paused cluster writes nothing, and must remember for a while how fast it did. */
-  private static final double RATE_KEPT_A_SAMPLE = 0.97;
 
   private static final String FOR_WORKERS =
       "Add room or workers, shorten a retention with `takt retain`, or delete a job.";
@@ -72,7 +62,7 @@ final class Room {
     this.onPauseChange = onPauseChange;
     term.office().reasons().clear(Reason.EVERY_JOB, TOPIC);
     review();
-    term.scope().every(REVIEW_MS, this::review);
+    term.scope().every(Intervals.SLOW_LOOK_MS, this::review);
   }
 
   boolean pausesJobs() {
@@ -157,7 +147,7 @@ final class Room {
   }
 
   private static Volume other(String node, Space space) {
-    long marginBytes = Math.min(OTHER_MARGIN_BYTES, space.totalBytes() / 10);
+    long marginBytes = Math.min(SpaceTuning.OTHER_MARGIN_BYTES, space.totalBytes() / 10);
     return new Volume(node, space.freeBytes(), marginBytes, marginBytes);
   }
 
@@ -179,7 +169,7 @@ final class Room {
     }
     int count = heard.size();
     long stateBytes = heard.stream().mapToLong(Room::stateBytes).sum();
-    long reactionMs = REACTION_MS + 2 * Heartbeat.intervalMs(count);
+    long reactionMs = SpaceTuning.REACTION_MS + 2 * Heartbeat.intervalMs(count);
     List<Volume> volumes = new ArrayList<>();
     for (Heartbeat heartbeat : heard) {
       Heartbeat.DiskState disk = heartbeat.disk();
@@ -187,7 +177,7 @@ final class Room {
           (long) (reactionMs * bytesAMs(heartbeat, count))
               + stateBytes * Math.min(count, roster.copies()) / count
               + (count > roster.copies() ? disk.storedBytes() / (count - 1) : 0);
-      long marginBytes = Math.min(WORKER_MARGIN_BYTES, disk.totalBytes() / 10);
+      long marginBytes = Math.min(SpaceTuning.WORKER_MARGIN_BYTES, disk.totalBytes() / 10);
       long needBytes = marginBytes + Math.min(recoveryBytes, disk.totalBytes() / 2);
       volumes.add(new Volume(heartbeat.self().id(), disk.freeBytes(), needBytes, marginBytes));
     }
@@ -210,7 +200,7 @@ final class Room {
     Sample last = samples.get(heartbeat.self().id());
     double rate = 0;
     if (last != null) {
-      rate = last.bytesAMs() * RATE_KEPT_A_SAMPLE;
+      rate = last.bytesAMs() * SpaceTuning.RATE_KEPT_A_SAMPLE;
       if (nowMs - last.atMs() < 2 * Heartbeat.intervalMs(workers)) {
         return rate;
       }

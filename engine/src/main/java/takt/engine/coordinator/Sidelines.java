@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.function.IntUnaryOperator;
 import takt.base.Roster;
+import takt.engine.policy.StragglerTuning;
 
 /**
  * Finds the few workers that a job is quicker without: those whose hosts keep much of their CPU
@@ -12,17 +13,6 @@ import takt.base.Roster;
  * would not help. They still store blocks.
  */
 final class Sidelines {
-  /** Of so many workers, one can be spared. */
-  private static final int ONE_IN = 25;
-
-  /** Leaving costs a pause and staying out does not, so it takes more. */
-  private static final int LEAVES_AT_PERCENT = 20;
-
-  private static final int STAYS_OUT_AT_PERCENT = 10;
-
-  /** Where most machines are as badly off, leaving some out gains nothing. */
-  private static final int TIMES_THE_MEDIAN = 3;
-
   private Sidelines() {}
 
   /**
@@ -34,7 +24,7 @@ final class Sidelines {
     IntUnaryOperator stolenPercent = seat -> sightings.stolenPercent(roster.member(seat));
     int[] up = roster.seats(standing -> standing == Roster.Standing.UP);
     BitSet out = new BitSet();
-    if (up.length < ONE_IN) {
+    if (up.length < StragglerTuning.SPARED_ONE_IN) {
       return out;
     }
     int median = Arrays.stream(up).map(stolenPercent).sorted().toArray()[up.length / 2];
@@ -43,13 +33,15 @@ final class Sidelines {
             seat ->
                 stolenPercent.applyAsInt(seat)
                     >= Math.max(
-                        TIMES_THE_MEDIAN * median,
-                        holders.get(seat) ? LEAVES_AT_PERCENT : STAYS_OUT_AT_PERCENT))
+                        StragglerTuning.TIMES_THE_MEDIAN * median,
+                        holders.get(seat)
+                            ? StragglerTuning.LEAVES_AT_STOLEN_PERCENT
+                            : StragglerTuning.STAYS_OUT_AT_STOLEN_PERCENT))
         .boxed()
         .sorted(
             Comparator.<Integer, Boolean>comparing(holders::get)
                 .thenComparingInt(seat -> -stolenPercent.applyAsInt(seat)))
-        .limit(up.length / ONE_IN)
+        .limit(up.length / StragglerTuning.SPARED_ONE_IN)
         .forEach(out::set);
     return out;
   }

@@ -9,17 +9,10 @@ import takt.base.Roster;
 import takt.engine.meta.Scope;
 import takt.engine.plan.Heartbeat;
 import takt.engine.plan.Machine;
+import takt.engine.policy.FailureTuning;
 
 /** The latest heartbeat of each worker. */
 final class Sightings {
-  /**
-   * While a worker's process is heard this often, a heartbeat of the one it replaced is a late one.
-   * Otherwise it may be the newer process that was replaced by a late heartbeat.
-   */
-  private static final long REPLACED_MS = 600;
-
-  private static final long GRACE_MS = 300;
-
   private record Sighting(Heartbeat heartbeat, long atMs, long replaced) {}
 
   private final Scope scope;
@@ -45,7 +38,7 @@ final class Sightings {
         return false;
       }
       next = new Sighting(heartbeat, nowMs, last.replaced());
-    } else if (last.replaced() == incarnation && nowMs - last.atMs() < REPLACED_MS) {
+    } else if (last.replaced() == incarnation && nowMs - last.atMs() < FailureTuning.REPLACED_MS) {
       return false;
     } else {
       next = new Sighting(heartbeat, nowMs, last.heartbeat().self().incarnation());
@@ -82,7 +75,7 @@ final class Sightings {
   }
 
   boolean isOverdue(String worker, int workers) {
-    return silentMs(worker) > Heartbeat.intervalMs(workers) + GRACE_MS;
+    return silentMs(worker) > Heartbeat.intervalMs(workers) + FailureTuning.HEARTBEAT_GRACE_MS;
   }
 
   /** How many workers' heartbeats come on time. */

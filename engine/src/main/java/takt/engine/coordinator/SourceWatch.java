@@ -15,6 +15,7 @@ import takt.engine.job.JobSpec;
 import takt.engine.job.LoadedJob;
 import takt.engine.meta.Scope;
 import takt.engine.plan.ClusterClock;
+import takt.engine.policy.Intervals;
 import takt.runtime.Program;
 import takt.runtime.input.CombinedSource;
 import takt.runtime.input.PartitionSet;
@@ -24,9 +25,6 @@ import takt.runtime.input.PartitionSet;
  * whether it has new partitions.
  */
 final class SourceWatch {
-  private static final long UNTIL_ORIGIN_MS = 50;
-  private static final long PARTITIONS_MS = 2000;
-
   /** What the watch needs of its job. */
   interface Job {
     JobRecord record();
@@ -112,7 +110,8 @@ final class SourceWatch {
 
   private void ask(Source source) {
     long knownMs = job.record().originMs();
-    long pauseMs = knownMs == JobRecord.NO_ORIGIN ? UNTIL_ORIGIN_MS : PARTITIONS_MS;
+    long pauseMs =
+        knownMs == JobRecord.NO_ORIGIN ? Intervals.QUICK_LOOK_MS : Intervals.PARTITIONS_MS;
     if (knownMs == JobRecord.NO_ORIGIN && !job.workersReady()) {
       scope.after(10, () -> ask(source));
       return;

@@ -3,12 +3,10 @@ package takt.engine.coordinator;
 import java.util.BitSet;
 import takt.base.Roster;
 import takt.engine.plan.Heartbeat;
+import takt.engine.policy.SpreadTuning;
 
 /** The workers that are up and need not load a job, because others have their machine's cores. */
 final class Spares {
-  /** Every heartbeat asks, and working them out takes time for each worker. */
-  private static final long KEPT_MS = 250;
-
   private final Term term;
   private final long job;
   private final Spread spread;
@@ -36,7 +34,7 @@ final class Spares {
     Roster roster = term.roster();
     if (roster.version() != rosterVersion || term.scope().millis() >= keptUntilMs) {
       rosterVersion = roster.version();
-      keptUntilMs = term.scope().millis() + KEPT_MS;
+      keptUntilMs = term.scope().millis() + SpreadTuning.SPARES_KEPT_MS;
       BitSet workers = new BitSet();
       BitSet loaded = new BitSet();
       for (int seat : roster.seats(standing -> standing == Roster.Standing.UP)) {

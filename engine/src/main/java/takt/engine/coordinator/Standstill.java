@@ -15,17 +15,14 @@ import takt.engine.meta.Scope;
 import takt.engine.plan.Heartbeat;
 import takt.engine.plan.Reason;
 import takt.engine.plan.Reasons;
+import takt.engine.policy.Intervals;
+import takt.engine.policy.PublishTuning;
 
 /**
  * Notices that a job or its sink does not move, and says why in a sentence. A reason that a node
  * gives comes first. Progress is also watched from here, so a part that stops in silence shows too.
  */
 final class Standstill {
-  /** Publishers store their progress about once a second. */
-  private static final long SINK_STILL_MS = 4000;
-
-  private static final long ASK_SINK_MS = 1000;
-
   static final Cause SINK =
       new Cause(
           "its sink to take committed batches",
@@ -115,7 +112,9 @@ final class Standstill {
         >= Reasons.LASTING_MS + Heartbeat.intervalMs(term.roster().members().size())) {
       return seen(cause.get(), stillSinceMs);
     }
-    return nowMs() - sinkMovedAtMs >= SINK_STILL_MS ? seen(SINK, sinkMovedAtMs) : null;
+    return nowMs() - sinkMovedAtMs >= PublishTuning.SINK_STILL_MS
+        ? seen(SINK, sinkMovedAtMs)
+        : null;
   }
 
   private static Finding seen(Cause cause, long sinceMs) {
@@ -162,7 +161,7 @@ final class Standstill {
           new Meta(scope),
           record,
           through -> {
-            askSinkAtMs = nowMs() + ASK_SINK_MS;
+            askSinkAtMs = nowMs() + Intervals.UPKEEP_MS;
             if (through > published) {
               published = through;
               sinkMovedAtMs = nowMs();

@@ -20,15 +20,13 @@ import takt.engine.plan.CheckpointOrder;
 import takt.engine.plan.Control;
 import takt.engine.plan.Layout;
 import takt.engine.plan.Start;
+import takt.engine.policy.RecoveryTuning;
 import takt.runtime.Routing;
 import takt.store.BlockRef;
 import takt.store.Shelves;
 
 /** Writes each worker's {@link Start}, with only that worker's share of the lineage. */
 final class StartWriter {
-  /** Tens of milliseconds of a lane's work, beside which a stretch's shuffles cost little. */
-  private static final long STRETCH_RECORDS_A_LANE = 16_000;
-
   private static final int MAX_STRETCH_BATCHES = 64;
 
   /** A manifest's lineage, with its cuts sorted by the seat that reads them. */
@@ -97,7 +95,9 @@ final class StartWriter {
     List<Lineage> open = new ArrayList<>();
     double records = 0;
     for (Manifest m : manifests.stream().filter(m -> m.batch() > from && !m.isRun()).toList()) {
-      if (stretches.isEmpty() || open.size() == mostBatches || records >= STRETCH_RECORDS_A_LANE) {
+      if (stretches.isEmpty()
+          || open.size() == mostBatches
+          || records >= RecoveryTuning.STRETCH_RECORDS_A_LANE) {
         open = new ArrayList<>();
         stretches.add(open);
         records = 0;

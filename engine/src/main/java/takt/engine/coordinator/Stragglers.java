@@ -13,29 +13,14 @@ import takt.engine.job.JobState;
 import takt.engine.meta.Scope;
 import takt.engine.plan.Control;
 import takt.engine.plan.Heartbeat;
+import takt.engine.policy.BalanceTuning;
+import takt.engine.policy.StragglerTuning;
 
 /**
  * Leaves out of a job the few workers that keep making its batches late, though they answer. To the
  * job they are lost, so a twin that has one is replaced.
  */
 final class Stragglers {
-  /** In how many of the last ten seconds a worker must have done harm. */
-  private static final int PAUSED_SECONDS = 3;
-
-  private static final int SLOW_SECONDS = 4;
-
-  /** The same while code is being compiled, or when the last exclusion has not helped. */
-  private static final int DOUBTFUL_SECONDS = 7;
-
-  /** A lane that is this busy may be late by its load. */
-  private static final long BUSY_MICROS_A_SECOND = 450_000;
-
-  private static final int TIMES_THE_MEDIAN = 2;
-  private static final int FEWEST_GROUPS_TO_TELL = 3;
-
-  /** One that is out must answer each ping this soon, for as long as evidence is kept. */
-  private static final long ANSWER_MS = 150;
-
   private final Term term;
   private final Scope scope;
   private final Crew crew;
@@ -74,7 +59,7 @@ final class Stragglers {
     if (!onTime || charges.stream().anyMatch(charge -> charge.seconds() > 1)) {
       troubledAtMs = nowMs;
     }
-    onTrial &= nowMs - troubledAtMs < Evidence.WINDOW_MS;
+    onTrial &= nowMs - troubledAtMs < StragglerTuning.WINDOW_MS;
     List<Charge> guilty =
         charges.stream()
             .filter(charge -> crew.sessionOn(charge.seat()) != 0 && isProved(charge, cold))
@@ -92,12 +77,17 @@ final class Stragglers {
    * moving.
    */
   private boolean isProved(Charge charge, boolean cold) {
-    if (charge.pausedSeconds() >= (cold || onTrial ? DOUBTFUL_SECONDS : PAUSED_SECONDS)) {
+    if (charge.pausedSeconds()
+        >= (cold || onTrial ? StragglerTuning.DOUBTFUL_SECONDS : StragglerTuning.PAUSED_SECONDS)) {
       return true;
     }
     // By then a heartbeat has told the load.
     long heardSeconds = Heartbeat.intervalMs(term.roster().members().size()) / 1000;
-    long needed = cold ? DOUBTFUL_SECONDS : Math.min(DOUBTFUL_SECONDS, SLOW_SECONDS + heardSeconds);
+    long needed =
+        cold
+            ? StragglerTuning.DOUBTFUL_SECONDS
+            : Math.min(
+                StragglerTuning.DOUBTFUL_SECONDS, StragglerTuning.SLOW_SECONDS + heardSeconds);
     return !onTrial && charge.seconds() >= needed && !isLateByItsLoad(charge.seat());
   }
 
@@ -112,11 +102,14 @@ final class Stragglers {
     long usualLoad = median(others.stream().mapToLong(groups -> Arrays.stream(groups).sum()));
     long usualGroup = median(others.stream().flatMapToLong(Arrays::stream));
     boolean busy =
-        Arrays.stream(own).sum() > Math.min(BUSY_MICROS_A_SECOND, TIMES_THE_MEDIAN * usualLoad);
+        Arrays.stream(own).sum()
+            > Math.min(
+                BalanceTuning.BUSY_MICROS_A_SECOND,
+                StragglerTuning.TIMES_THE_USUAL_COST * usualLoad);
     // A slow machine is slow at all its key groups, and a hot key's only at one.
     boolean slowAtAll =
-        own.length >= FEWEST_GROUPS_TO_TELL
-            && median(Arrays.stream(own)) > TIMES_THE_MEDIAN * usualGroup;
+        own.length >= StragglerTuning.FEWEST_GROUPS_TO_TELL
+            && median(Arrays.stream(own)) > StragglerTuning.TIMES_THE_USUAL_COST * usualGroup;
     return busy && !slowAtAll;
   }
 
@@ -134,14 +127,14 @@ final class Stragglers {
   private void leaveOut(Charge charge) {
     out.add(charge.seat());
     crew.exclusions().add(charge.seat(), term.office().clock().millis());
-    boolean pauses = charge.pausedSeconds() >= PAUSED_SECONDS;
+    boolean pauses = charge.pausedSeconds() >= StragglerTuning.PAUSED_SECONDS;
     String text =
         "goes on without %s, which %s in %d of the last %d seconds"
             .formatted(
                 term.roster().member(charge.seat()).id(),
                 pauses ? "paused" : "held batches up",
                 charge.seconds(),
-                Evidence.WINDOW_MS / 1000);
+                StragglerTuning.WINDOW_MS / 1000);
     term.office().events().add(Insight.Kind.WORKER, job.get().spec().name(), text);
     if (pauses) {
       term.membership().keepsPausing(charge.seat());
@@ -159,11 +152,12 @@ final class Stragglers {
     long askedAtMs = scope.millis();
     term.send(seat, new Control.Ping(term.epoch(), 0));
     scope.after(
-        ANSWER_MS,
+        StragglerTuning.ANSWER_MS,
         () -> {
           if (term.office().sightings().silentMs(member.id()) > scope.millis() - askedAtMs) {
-            crew.exclusions().extend(seat, term.office().clock().millis() + Evidence.WINDOW_MS);
-            term.membership().stillPauses(seat, Evidence.WINDOW_MS);
+            crew.exclusions()
+                .extend(seat, term.office().clock().millis() + StragglerTuning.WINDOW_MS);
+            term.membership().stillPauses(seat, StragglerTuning.WINDOW_MS);
           }
         });
   }

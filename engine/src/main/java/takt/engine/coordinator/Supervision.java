@@ -16,6 +16,11 @@ import takt.engine.meta.Scope;
 import takt.engine.plan.Control;
 import takt.engine.plan.Heartbeat;
 import takt.engine.plan.Layout;
+import takt.engine.policy.BalanceTuning;
+import takt.engine.policy.FailureTuning;
+import takt.engine.policy.Intervals;
+import takt.engine.policy.RecoveryTuning;
+import takt.engine.policy.TwinTuning;
 import takt.store.Floors;
 
 /**
@@ -23,17 +28,6 @@ import takt.store.Floors;
  * their plans ahead, and watches for a reason to end it.
  */
 final class Supervision {
-  private static final long REVIEW_MS = 250;
-  private static final long CALM_MS = 1000;
-
-  private static final long METASTORE_STALL_MS = 2000;
-  private static final long RETRY_SOURCE_MS = 1000;
-
-  /** A twin that has been late for longer may not be about to catch up. */
-  private static final long IN_STEP_MS = 1000;
-
-  private static final long ADOPT_MS = 1000;
-
   private final Term term;
   private final Scope scope;
   private final AttemptOwner driver;
@@ -90,7 +84,7 @@ final class Supervision {
     othersBelow = job.fence();
     earlier = previous == null ? null : previous.earlier;
     balancer = previous == null ? new Balancer(term, crew, job) : previous.balancer;
-    scope.every(REVIEW_MS, this::review);
+    scope.every(Intervals.REVIEW_MS, this::review);
   }
 
   /** For the second twin that a record names, on some of the workers. */
@@ -142,7 +136,7 @@ final class Supervision {
       if (runs(seat) && requireNonNull(crew.stateOn(seat)).committer() != null) {
         term.send(seat, new Control.LayoutAsked(term.epoch(), job.id()));
         scope.after(
-            ADOPT_MS,
+            RecoveryTuning.ADOPT_MS,
             () -> {
               if (running == null) {
                 driver.replace(this, otherwise);
@@ -209,7 +203,7 @@ final class Supervision {
   /** Whether it is on time, and past its first batches. */
   boolean isOnTime() {
     return running != null
-        && scope.millis() - running.sinceMs() >= 2 * CALM_MS
+        && scope.millis() - running.sinceMs() >= 2 * BalanceTuning.CALM_MS
         && commits != null
         && commits.committed() > startedAfter
         && commits.timing().lateForMs() == 0;
@@ -221,13 +215,13 @@ final class Supervision {
 
   /** Whether it has run batches of its own, and is on time or nearly so. */
   boolean isInStep() {
-    return hasOwnBatches() && lateForMs() < IN_STEP_MS;
+    return hasOwnBatches() && lateForMs() < TwinTuning.IN_STEP_MS;
   }
 
   /** Whether it has run about as far as its twin, though something may hold both up. */
   boolean isLevelWith(Supervision twin) {
     long behindMs = (twin.committed() - committed()) * job.spec().settings().intervalMs();
-    return hasOwnBatches() && behindMs < IN_STEP_MS;
+    return hasOwnBatches() && behindMs < TwinTuning.IN_STEP_MS;
   }
 
   /** Whether it is a second twin that still loads its state, and so delays nobody. */
@@ -376,7 +370,7 @@ final class Supervision {
       }
     } else {
       scope.after(
-          RETRY_SOURCE_MS,
+          RecoveryTuning.RETRY_SOURCE_MS,
           () -> driver.replace(this, new Wish("the source failed: " + trouble.message())));
     }
   }
@@ -402,7 +396,7 @@ final class Supervision {
         event(Insight.Kind.CHECKPOINT, "the checkpoint after batch " + checkpointed + " counts");
       }
     }
-    if (latest.metastoreStalledMs() >= METASTORE_STALL_MS) {
+    if (latest.metastoreStalledMs() >= FailureTuning.METASTORE_STALL_MS) {
       if (now.layout().seats().length == 1) {
         // No other worker of the attempt could commit instead.
         crew.exclusions().add(now.committerSeat(), term.office().clock().millis());
@@ -455,7 +449,7 @@ final class Supervision {
         || latest.rebuilding()
         || ending
         || job.state() != JobState.RUNNING
-        || calmMs < CALM_MS) {
+        || calmMs < BalanceTuning.CALM_MS) {
       return;
     }
     Heartbeat.Timing timing = latest.timing();
@@ -484,7 +478,8 @@ final class Supervision {
   private boolean isStuck(Heartbeat.Commits latest) {
     return latest.committed() == startedAfter
         && (!job.traits().paced()
-            || job.closesAtMs(startedAfter + 1) + CALM_MS < term.office().clock().millis());
+            || job.closesAtMs(startedAfter + 1) + BalanceTuning.CALM_MS
+                < term.office().clock().millis());
   }
 
   private void event(Insight.Kind kind, String text) {

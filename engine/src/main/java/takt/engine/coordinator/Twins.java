@@ -10,6 +10,7 @@ import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
 import takt.engine.log.Head;
 import takt.engine.meta.Scope;
+import takt.engine.policy.TwinTuning;
 import takt.store.Floors;
 
 /**
@@ -18,19 +19,6 @@ import takt.store.Floors;
  * goes on as the first, and a new second one starts from the checkpoint.
  */
 final class Twins {
-  /** The pause before a new twin doubles with each in a row that was never in step. */
-  private static final long FIRST_PAUSE_MS = 250;
-
-  private static final long LONGEST_PAUSE_MS = 30_000;
-
-  /** How long one twin may be late while the other is on time. A new one has to load and replay. */
-  private static final long FIRST_LATE_MS = 10_000;
-
-  private static final long SECOND_LATE_MS = 60_000;
-
-  /** Between replacements that no fault calls for, since each leaves the job without a twin. */
-  private static final long REARRANGE_MS = 20_000;
-
   private final Term term;
   private final Scope scope;
   private final Crew crew;
@@ -39,7 +27,7 @@ final class Twins {
   private Wish wish = new Wish("a twin starts");
   private long startedAtMs;
   private boolean wasInStep;
-  private long pauseMs = FIRST_PAUSE_MS;
+  private long pauseMs = TwinTuning.FIRST_PAUSE_MS;
   private long startAtMs = Long.MIN_VALUE;
 
   Twins(Term term, Scope scope, Crew crew, AttemptOwner driver) {
@@ -71,7 +59,9 @@ final class Twins {
   /** Whether an attempt may be replaced or moved for a better placement now. */
   boolean mayRearrange(Supervision first) {
     return second == null
-        || (isInStep() && first.isInStep() && scope.millis() - startedAtMs >= REARRANGE_MS);
+        || (isInStep()
+            && first.isInStep()
+            && scope.millis() - startedAtMs >= TwinTuning.REARRANGE_MS);
   }
 
   /** Takes over the second twin that an earlier leader started. */
@@ -111,9 +101,9 @@ final class Twins {
     wasInStep |= now.isInStep();
     if (!crew.wantsTwins(first.holders())) {
       driver.replace(now, new Wish("there is no room for twins"));
-    } else if (first.isInStep() && now.lateForMs() > SECOND_LATE_MS) {
+    } else if (first.isInStep() && now.lateForMs() > TwinTuning.SECOND_LATE_MS) {
       driver.replace(now, new Wish("the second twin stays behind"));
-    } else if (now.isInStep() && first.lateForMs() > FIRST_LATE_MS) {
+    } else if (now.isInStep() && first.lateForMs() > TwinTuning.FIRST_LATE_MS) {
       driver.replace(first, new Wish("the first twin stays behind"));
     }
   }
@@ -171,7 +161,8 @@ final class Twins {
   private void ended(Supervision gone, Wish why) {
     second = null;
     long nowMs = scope.millis();
-    pauseMs = wasInStep ? FIRST_PAUSE_MS : Math.min(LONGEST_PAUSE_MS, 2 * pauseMs);
+    pauseMs =
+        wasInStep ? TwinTuning.FIRST_PAUSE_MS : Math.min(TwinTuning.LONGEST_PAUSE_MS, 2 * pauseMs);
     wasInStep = false;
     startAtMs = nowMs + pauseMs;
     wish = new Wish("a twin starts", Map.of(), why.avoidSeat());

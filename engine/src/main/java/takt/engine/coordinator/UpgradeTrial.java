@@ -19,6 +19,7 @@ import takt.engine.job.JobRecord;
 import takt.engine.job.LoadedJob;
 import takt.engine.job.Parameter;
 import takt.engine.plan.ClusterClock;
+import takt.engine.policy.WarmUpTuning;
 import takt.engine.shuffle.Parcels;
 import takt.runtime.Activity;
 import takt.runtime.ErrorBudget;
@@ -34,12 +35,6 @@ import takt.runtime.Step;
 
 /** Runs new code on a job's recent input, from empty state, and throws all its results away. */
 final class UpgradeTrial {
-  private static final long LIMIT_NANOS = 3_000_000_000L;
-  private static final int MAX_STEP_RECORDS = 1024;
-
-  /** So few records say nothing of how many are rejected. */
-  private static final long FEW_RECORDS = 10;
-
   private final JobRecord job;
   private final RecentInput input;
   private final Loop loop;
@@ -94,7 +89,8 @@ final class UpgradeTrial {
     if (new GateBudget().isExceededAfter(errors)) {
       throw refusal(GateBudget.complaint(errors));
     }
-    if (records >= FEW_RECORDS && firstStageRejects > (input.rejectedShare() + 0.5) * records) {
+    if (records >= WarmUpTuning.TRIAL_FEW_RECORDS
+        && firstStageRejects > (input.rejectedShare() + 0.5) * records) {
       throw refusal(
           "it rejects %d of %d records in its first stage, of which the old code took most"
               .formatted(firstStageRejects, records));
@@ -109,8 +105,10 @@ final class UpgradeTrial {
     long startedNanos = loop.nanos();
     byte[] carry = program.firstCarry();
     long batch = samples.isEmpty() ? 0 : input.manifests().get(0).batch();
-    for (int at = 0; at < samples.size() && loop.nanos() - startedNanos < LIMIT_NANOS; batch++) {
-      int end = Math.min(samples.size(), at + Math.min(MAX_STEP_RECORDS, at + 8));
+    for (int at = 0;
+        at < samples.size() && loop.nanos() - startedNanos < WarmUpTuning.TRIAL_LIMIT_NANOS;
+        batch++) {
+      int end = Math.min(samples.size(), at + Math.min(WarmUpTuning.TRIAL_STEP_RECORDS, at + 8));
       Step step = new Step(batch, job.spec().settings().intervalMs(), carry, parameters);
       carry =
           program.advance(step, run(program, lane, step, samples.subList(at, end)), false).carry();

@@ -9,15 +9,13 @@ import takt.base.Message;
 import takt.base.Post;
 import takt.base.Post.Route;
 import takt.engine.meta.Scope;
+import takt.engine.policy.PublishTuning;
 
 /**
  * Tells a sink's other publishers how far this one is, and hears how far they are. News that is
  * late is asked for, directly and through another worker.
  */
 final class Partners {
-  /** How long news also takes the way by which it was last asked for. */
-  private static final long DETOUR_MS = 5_000;
-
   /**
    * The rows that one of {@code shares} publishers has in the batches before {@code nextBatch} are
    * durable.
@@ -91,7 +89,7 @@ final class Partners {
     if (news.asks()) {
       post.send(from, news(news.share(), false));
       if (from.via() != null) {
-        detours.put(news.share(), new Detour(from, scope.millis() + DETOUR_MS));
+        detours.put(news.share(), new Detour(from, scope.millis() + PublishTuning.DETOUR_MS));
       }
     }
     return true;

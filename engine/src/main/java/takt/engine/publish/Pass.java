@@ -17,6 +17,7 @@ import takt.api.connector.Logs.Chunk;
 import takt.api.connector.Logs.Entry;
 import takt.engine.meta.Countdown;
 import takt.engine.meta.Scope;
+import takt.engine.policy.PublishTuning;
 import takt.engine.publish.Output.Piece;
 import takt.engine.publish.Workshop.Bench;
 import takt.store.BlockRef;
@@ -24,17 +25,6 @@ import takt.store.Blocks;
 
 /** Fetches the pieces of one batch, has them sifted side by side, and makes a {@link Step}. */
 final class Pass {
-  /** Further pieces are fetched only as these are sifted. */
-  private static final int MOST_PIECES = 256;
-
-  private static final long MOST_BYTES = 16 << 20;
-
-  /** Less is not worth another thread. */
-  private static final long BYTES_A_BENCH = 32 << 10;
-
-  /** So many rows are worth a write of their own. */
-  private static final int ROWS_A_WRITE = 20_000;
-
   /** What every pass of a publisher has in common. */
   record Site(Scope scope, Blocks blocks, Workshop shop, Consumer<Throwable> failed) {}
 
@@ -59,7 +49,9 @@ final class Pass {
     Workshop shop = site.shop();
     waiting.addAll(output.pieces());
     benches =
-        shop.benches(Math.max(1, Math.min(waiting.size(), output.sizeBytes() / BYTES_A_BENCH)));
+        shop.benches(
+            Math.max(
+                1, Math.min(waiting.size(), output.sizeBytes() / PublishTuning.BYTES_A_BENCH)));
     benches.forEach(
         bench -> piles.add(new Pile(shop.logCount, after, shop.memoryBytes / benches.size())));
     movedAtMs = site.scope().millis();
@@ -77,7 +69,9 @@ final class Pass {
     if (waiting.isEmpty() && open == 0) {
       pack();
     }
-    while (!waiting.isEmpty() && open < MOST_PIECES && openBytes < MOST_BYTES) {
+    while (!waiting.isEmpty()
+        && open < PublishTuning.MOST_PIECES
+        && openBytes < PublishTuning.MOST_PIECE_BYTES) {
       Piece piece = waiting.remove();
       open++;
       openBytes += piece.sizeBytes();
@@ -153,7 +147,7 @@ final class Pass {
     if (entries.isEmpty()) {
       return List.of();
     }
-    return mayShare && entries.size() < ROWS_A_WRITE
+    return mayShare && entries.size() < PublishTuning.ROWS_A_WRITE
         ? List.of(new Logs.Loose(entries))
         : site.shop().logs.pack(log, entries);
   }

@@ -15,6 +15,8 @@ import takt.base.Strand;
 import takt.base.World;
 import takt.engine.job.JobRecord;
 import takt.engine.meta.Scope;
+import takt.engine.policy.Intervals;
+import takt.engine.policy.PublishTuning;
 import takt.engine.worker.Followers.Host;
 import takt.engine.worker.Followers.Place;
 import takt.runtime.JobFailedException;
@@ -26,13 +28,6 @@ import takt.store.BlockRef;
  */
 public final class Publisher {
   private static final Logger LOG = LoggerFactory.getLogger(Publisher.class);
-
-  /** Every publisher fetches and decodes all rows, so more would gain little. */
-  private static final int MOST_SHARES = 16;
-
-  private static final long ASK_AGAIN_MS = 50;
-  private static final long CHECK_EVERY_MS = 500;
-  private static final long RESTART_MS = 500;
 
   private final World world;
   private final Host host;
@@ -84,9 +79,11 @@ public final class Publisher {
         new RollCall(
             attempt, relays, sinkId(), next, () -> share == null ? Set.of() : share.holdups());
     attempt.every(
-        CHECK_EVERY_MS,
+        Intervals.SLOW_LOOK_MS,
         () -> {
-          if (shop == null ? place.rank() < MOST_SHARES : place.rank() < seatIn(shop).shares()) {
+          if (shop == null
+              ? place.rank() < PublishTuning.MOST_SHARES
+              : place.rank() < seatIn(shop).shares()) {
             reach.checkMetastore();
           }
         });
@@ -149,7 +146,7 @@ public final class Publisher {
   private void startAfter(long delayMs) {
     endRun();
     run = scope.child();
-    if (place.rank() < MOST_SHARES) {
+    if (place.rank() < PublishTuning.MOST_SHARES) {
       run.after(delayMs, () -> new ProgressStore(run, job, outlet.route()).read(this::found));
     } else {
       standBy();
@@ -160,7 +157,7 @@ public final class Publisher {
     if (stored == null && place.rank() == 0) {
       begin();
     } else if (stored == null) {
-      startAfter(ASK_AGAIN_MS);
+      startAfter(Intervals.QUICK_LOOK_MS);
     } else if (shop != null) {
       start(shop, stored);
     } else {
@@ -197,7 +194,7 @@ public final class Publisher {
     new ProgressStore(run, job, outlet.route())
         .raise(
             new Appended(opening.plan(), first, mark, opening.tips()),
-            stored -> startAfter(stored ? 0 : ASK_AGAIN_MS));
+            stored -> startAfter(stored ? 0 : Intervals.QUICK_LOOK_MS));
   }
 
   private <T> void call(Callable<T> task, Consumer<T> done) {
@@ -226,7 +223,8 @@ public final class Publisher {
   }
 
   private Seat seatIn(Workshop at) {
-    int shares = Math.min(MOST_SHARES, Math.min(at.logs.width(), place.workers().size()));
+    int shares =
+        Math.min(PublishTuning.MOST_SHARES, Math.min(at.logs.width(), place.workers().size()));
     return new Seat(place.rank(), shares, at.logCount);
   }
 
@@ -250,7 +248,7 @@ public final class Publisher {
       host.reasons()
           .waitsFor(job.id(), topic, "publishing, which fails with " + cause, "It is tried again.");
     }
-    startAfter(RESTART_MS);
+    startAfter(PublishTuning.RESTART_MS);
   }
 
   private final class Owner implements Share.Owner {

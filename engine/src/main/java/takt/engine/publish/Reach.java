@@ -10,6 +10,7 @@ import takt.engine.job.JobRecord;
 import takt.engine.job.SinkRoute;
 import takt.engine.meta.Meta;
 import takt.engine.meta.Scope;
+import takt.engine.policy.PublishTuning;
 import takt.engine.worker.Followers.Host;
 
 /**
@@ -18,10 +19,6 @@ import takt.engine.worker.Followers.Host;
  * until it reaches the sink again.
  */
 final class Reach {
-
-  private static final long ASK_EVERY_MS = 500;
-  private static final long PROBE_EVERY_MS = 2_000;
-
   /**
    * Asks a worker whether it reaches a job's sink. The answer is the same, with {@code reached}.
    */
@@ -73,7 +70,7 @@ final class Reach {
     List<String> others =
         workers.stream().filter(each -> !each.equals(host.post().address())).toList();
     attempt.every(
-        ASK_EVERY_MS,
+        PublishTuning.REACH_ASK_MS,
         () -> {
           if (unreachable && !alone && !others.isEmpty()) {
             String witness = others.get(scope.world().random().nextInt(others.size()));
@@ -163,7 +160,7 @@ final class Reach {
    */
   void leave(Runnable done) {
     if (awaitsMetastore) {
-      scope.after(ASK_EVERY_MS, () -> leave(done));
+      scope.after(PublishTuning.REACH_ASK_MS, () -> leave(done));
       return;
     }
     if (!alone) {
@@ -176,7 +173,7 @@ final class Reach {
         .readIfActive(
             record -> {
               alone &= record != null;
-              scope.after(PROBE_EVERY_MS, () -> leave(done));
+              scope.after(PublishTuning.REACH_PROBE_MS, () -> leave(done));
             });
   }
 

@@ -9,11 +9,10 @@ import takt.base.Roster;
 import takt.engine.meta.Meta;
 import takt.engine.meta.Paths;
 import takt.engine.meta.Scope;
+import takt.engine.policy.Intervals;
 
 /** Reaches a worker whose link may be dead. An attempt may have no third worker of its own. */
 final class Relays {
-  private static final long READ_EVERY_MS = 5_000;
-
   private final Scope scope;
   private final Post post;
   private Roster roster = Roster.EMPTY;
@@ -34,7 +33,7 @@ final class Relays {
       post.send(new Route(address, via), message);
     }
     if (scope.millis() >= readAtMs) {
-      readAtMs = scope.millis() + READ_EVERY_MS;
+      readAtMs = scope.millis() + Intervals.RELAYS_MS;
       new Meta(scope).recent(Paths.ROSTER, this::rosterRead);
     }
   }

@@ -7,6 +7,7 @@ import java.util.TreeSet;
 import java.util.function.Supplier;
 import takt.base.Message;
 import takt.engine.meta.Scope;
+import takt.engine.policy.FailureTuning;
 import takt.engine.worker.Followers.Place;
 
 /**
@@ -14,14 +15,6 @@ import takt.engine.worker.Followers.Place;
  * does the same, but only while batches run.
  */
 final class RollCall {
-  private static final long ROUND_MS = 100;
-
-  /** Rounds are counted, not time, so that this worker's own pause accuses nobody. */
-  private static final int SILENT_ROUNDS = 7;
-
-  /** Two workers that accuse only each other leave it open which of them is cut off. */
-  private static final int WITNESSES = 2;
-
   /** Any worker sends a call back, with {@code answered}. */
   @Message(tag = 210)
   record Call(long sink, boolean answered) {}
@@ -38,7 +31,7 @@ final class RollCall {
     this.relays = relays;
     this.sink = sink;
     this.place = place;
-    attempt.every(ROUND_MS, () -> call(awaited.get()));
+    attempt.every(FailureTuning.PING_ROUND_MS, () -> call(awaited.get()));
   }
 
   void answeredBy(String address) {
@@ -47,14 +40,14 @@ final class RollCall {
 
   private void call(Set<Integer> awaited) {
     Set<Integer> ranks = new TreeSet<>(awaited);
-    for (int i = 1; i <= WITNESSES && !awaited.isEmpty(); i++) {
+    for (int i = 1; i <= FailureTuning.WITNESSES && !awaited.isEmpty(); i++) {
       ranks.add((place.rank() + i) % place.workers().size());
     }
     ranks.remove(place.rank());
     unanswered.keySet().retainAll(ranks);
     for (int rank : ranks) {
       relays.sendBothWays(place.workers().get(rank), new Call(sink, false));
-      if (unanswered.merge(rank, 1, Integer::sum) > SILENT_ROUNDS) {
+      if (unanswered.merge(rank, 1, Integer::sum) > FailureTuning.SILENT_ROUNDS) {
         place.accuse().accept(rank);
       }
     }

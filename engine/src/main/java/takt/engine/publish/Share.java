@@ -15,6 +15,8 @@ import takt.api.connector.Logs.Tip;
 import takt.base.Post.Route;
 import takt.engine.job.JobRecord;
 import takt.engine.meta.Scope;
+import takt.engine.policy.Intervals;
+import takt.engine.policy.PublishTuning;
 import takt.engine.publish.Appended.Mark;
 import takt.engine.worker.Followers.Host;
 import takt.store.BlockRef;
@@ -27,15 +29,6 @@ import takt.store.BlockRef;
  * while all their rows go to one log, whose own order then keeps theirs.
  */
 final class Share {
-  private static final long TICK_MS = 50;
-  private static final long HELD_UP_MS = 500;
-  private static final long STORE_EVERY_MS = 500;
-  private static final long TELL_EVERY_MS = 5_000;
-  private static final long BLOCK_PATIENCE_MS = 4_000;
-
-  /** With this many whole batches not yet listed, publisher 0 stands still, and so the others. */
-  private static final int MOST_UNLISTED = 512;
-
   /** What a share needs of the {@link Publisher} that runs it. */
   interface Owner extends Tails.Trouble {
     List<String> workers();
@@ -107,8 +100,8 @@ final class Share {
     partners.reached(mark.nextBatch());
     steps = new Steps(site, log, mark.nextBatch(), seat::owns, this::advance);
     movedAtMs = scope.millis();
-    scope.every(TICK_MS, this::lookForHoldups);
-    scope.every(TELL_EVERY_MS, partners::tellAll);
+    scope.every(Intervals.QUICK_LOOK_MS, this::lookForHoldups);
+    scope.every(PublishTuning.TELL_EVERY_MS, partners::tellAll);
     if (seat.share() == 0) {
       owner.wholeBefore(mark.nextBatch());
       storeProgress();
@@ -125,8 +118,8 @@ final class Share {
   /** The shares that this one has waited for a while; itself, if it lacks a block. */
   Set<Integer> holdups() {
     Set<Integer> shares = new TreeSet<>();
-    Arrays.stream(awaitedFor(HELD_UP_MS)).forEach(shares::add);
-    if (steps.missingFor(HELD_UP_MS) != null) {
+    Arrays.stream(awaitedFor(PublishTuning.HELD_UP_MS)).forEach(shares::add);
+    if (steps.missingFor(PublishTuning.HELD_UP_MS) != null) {
       shares.add(seat.share());
     }
     return shares;
@@ -179,7 +172,7 @@ final class Share {
     if (first == null
         || !isDurableHere(first)
         || awaitedShares(first).length > 0
-        || unlisted.size() >= MOST_UNLISTED) {
+        || unlisted.size() >= PublishTuning.MOST_UNLISTED) {
       return false;
     }
     released.removeFirst();
@@ -231,10 +224,10 @@ final class Share {
   }
 
   private void lookForHoldups() {
-    for (int share : awaitedFor(TICK_MS)) {
+    for (int share : awaitedFor(Intervals.QUICK_LOOK_MS)) {
       partners.ask(share);
     }
-    BlockRef missing = steps.missingFor(BLOCK_PATIENCE_MS);
+    BlockRef missing = steps.missingFor(PublishTuning.BLOCK_PATIENCE_MS);
     if (missing != null) {
       owner.lacks(missing);
     }
@@ -243,14 +236,14 @@ final class Share {
   private void storeProgress() {
     long nextBatch = listed.nextBatch();
     if (nextBatch <= storedBatch) {
-      scope.after(STORE_EVERY_MS, this::storeProgress);
+      scope.after(PublishTuning.STORE_EVERY_MS, this::storeProgress);
       return;
     }
     store.raise(
         from.with(listed, allTips()),
         stored -> {
           storedBatch = stored ? nextBatch : storedBatch;
-          scope.after(STORE_EVERY_MS, this::storeProgress);
+          scope.after(PublishTuning.STORE_EVERY_MS, this::storeProgress);
         });
   }
 

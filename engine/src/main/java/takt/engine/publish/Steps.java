@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+import takt.engine.policy.PublishTuning;
 import takt.store.BlockRef;
 
 /**
@@ -11,17 +12,6 @@ import takt.store.BlockRef;
  * steps before them fill the workshop's memory.
  */
 final class Steps {
-  private static final int MOST_STEPS = 256;
-  private static final int MOST_PASSES = 8;
-
-  /**
-   * Rows that wait long to be packed cost the garbage collector more than it saves to start early.
-   */
-  private static final long OPEN_BYTES = 64 << 20;
-
-  /** A guess at how much more encoded rows take than packed ones. */
-  private static final int GROWTH = 32;
-
   private static final class Slot {
     final Output output;
     final @Nullable Rank after;
@@ -32,7 +22,7 @@ final class Steps {
     Slot(Output output, @Nullable Rank after) {
       this.output = output;
       this.after = after;
-      guessedBytes = output.sizeBytes() * GROWTH;
+      guessedBytes = output.sizeBytes() * PublishTuning.GROWTH;
     }
   }
 
@@ -55,7 +45,7 @@ final class Steps {
 
   /** The step at this distance from the first, if it is ready. */
   @Nullable Step get(int index) {
-    return index < Math.min(MOST_STEPS, slots.size()) ? slots.get(index).step : null;
+    return index < Math.min(PublishTuning.MOST_STEPS, slots.size()) ? slots.get(index).step : null;
   }
 
   void removeFirst() {
@@ -74,10 +64,10 @@ final class Steps {
     int passes = 0;
     long openBytes = 0;
     for (int i = 0;
-        i < Math.min(MOST_STEPS, slots.size())
+        i < Math.min(PublishTuning.MOST_STEPS, slots.size())
             && bytes < site.shop().memoryBytes
-            && passes < MOST_PASSES
-            && openBytes < OPEN_BYTES;
+            && passes < PublishTuning.MOST_PASSES
+            && openBytes < PublishTuning.OPEN_BYTES;
         i++) {
       Slot slot = slots.get(i);
       Step step = slot.step;
@@ -88,7 +78,7 @@ final class Steps {
       openBytes += step == null ? slot.guessedBytes : 0;
       passes += step == null ? 1 : 0;
     }
-    if (!reading && slots.size() < MOST_STEPS) {
+    if (!reading && slots.size() < PublishTuning.MOST_STEPS) {
       reading = true;
       log.read(nextBatch, this::add);
     }

@@ -17,18 +17,13 @@ import takt.api.connector.Logs.Chunk;
 import takt.api.connector.Logs.Tip;
 import takt.engine.meta.Scope;
 import takt.engine.plan.ClusterClock;
+import takt.engine.policy.PublishTuning;
 
 /**
  * Gets entries to the ends of a publisher's logs. A log has one request at a time, and after any
  * failure its end is looked up again. Entries that it turns out to have are dropped.
  */
 final class Tails {
-  /** A log is looked at this often, so that a lost end is found even if nothing is written. */
-  private static final long LOOK_EVERY_MS = 60_000;
-
-  private static final long FIRST_PAUSE_MS = 5;
-  private static final long LONGEST_PAUSE_MS = 200;
-
   /** Hears how the logs fare. */
   interface Trouble {
     void failed(Throwable cause);
@@ -103,7 +98,7 @@ final class Tails {
         tails.put(log, new Tail(log, from.mark().entries()[log], from.tips().get(log)));
       }
     }
-    scope.every(LOOK_EVERY_MS / 4, this::schedule);
+    scope.every(PublishTuning.LOOK_EVERY_MS / 4, this::schedule);
     schedule();
   }
 
@@ -147,7 +142,8 @@ final class Tails {
         continue;
       }
       // Writes may be up to twice as old, so that a look seldom stands in their way.
-      long limitMs = tail.pending.isEmpty() ? LOOK_EVERY_MS : 2 * LOOK_EVERY_MS;
+      long limitMs =
+          tail.pending.isEmpty() ? PublishTuning.LOOK_EVERY_MS : 2 * PublishTuning.LOOK_EVERY_MS;
       if (!tail.confirmed || Math.abs(nowMs - tail.confirmedAtMs) > limitMs) {
         tail.busy = true;
         Tip known = tail.tip;
@@ -178,7 +174,7 @@ final class Tails {
   /** The process may have been frozen since the loop asked. */
   private List<CompletableFuture<Tip>> appendUnlessStale(List<Logs.Append> appends, long askedAtMs)
       throws IOException {
-    if (clock.millis() - askedAtMs > LOOK_EVERY_MS) {
+    if (clock.millis() - askedAtMs > PublishTuning.LOOK_EVERY_MS) {
       throw new IOException("a write has waited too long to be sent");
     }
     return shop.logs.append(appends, askedAtMs);
@@ -227,7 +223,10 @@ final class Tails {
     troubled += tail.pauseMs == 0 ? 1 : 0;
     tail.confirmed = false;
     tail.refused |= wrote;
-    tail.pauseMs = Math.min(LONGEST_PAUSE_MS, Math.max(FIRST_PAUSE_MS, 2 * tail.pauseMs));
+    tail.pauseMs =
+        Math.min(
+            PublishTuning.LONGEST_PAUSE_MS,
+            Math.max(PublishTuning.FIRST_PAUSE_MS, 2 * tail.pauseMs));
     scope.after(
         tail.pauseMs,
         () -> {

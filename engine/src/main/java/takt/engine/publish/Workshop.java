@@ -13,15 +13,11 @@ import takt.base.World;
 import takt.engine.job.JobRecord;
 import takt.engine.job.SinkRoute;
 import takt.engine.meta.Scope;
+import takt.engine.policy.PublishTuning;
 import takt.runtime.OutputSchema;
 
 /** A job's open logs on one worker, and the threads that encode and compress for them. */
 final class Workshop {
-  /** A log is worth a write of its own for this many records. */
-  private static final int RECORDS_A_LOG = 8_192;
-
-  private static final long TURN_MS = 100;
-
   /** A thread with its own cursors. */
   final class Bench {
     private final Strand strand;
@@ -140,8 +136,9 @@ final class Workshop {
     if (job.traits().iterates()) {
       return new Logs.Spread(0, 1);
     }
-    long batchesATurn = Math.max(1, TURN_MS / job.spec().settings().intervalMs());
+    long batchesATurn = Math.max(1, PublishTuning.TURN_MS / job.spec().settings().intervalMs());
     return new Logs.Spread(
-        batch.whole().batch() / batchesATurn, batch.whole().records() / RECORDS_A_LOG + 1);
+        batch.whole().batch() / batchesATurn,
+        batch.whole().records() / PublishTuning.RECORDS_A_LOG + 1);
   }
 }

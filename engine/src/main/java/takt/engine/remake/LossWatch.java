@@ -3,24 +3,22 @@ package takt.engine.remake;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import takt.engine.meta.Scope;
+import takt.engine.policy.RemakeTuning;
 import takt.engine.remake.RemakeMessages.Trouble;
 import takt.store.BlockId;
 import takt.store.Blocks;
 
 /** Notices that a block which a remake waits for has had no copy in reach for a while. */
 final class LossWatch {
-  private static final long CHECK_MS = 500;
-  private static final int CHECKS_UNTIL_LOST = 3;
-
   private int checks;
 
   LossWatch(Scope scope, Blocks blocks, Predicate<BlockId> isAwaited, Consumer<Trouble> lost) {
     scope.every(
-        CHECK_MS,
+        RemakeTuning.LOSS_CHECK_MS,
         () -> {
           BlockId block = blocks.missing().stream().filter(isAwaited).findFirst().orElse(null);
           checks = block == null ? 0 : checks + 1;
-          if (block != null && checks == CHECKS_UNTIL_LOST) {
+          if (block != null && checks == RemakeTuning.CHECKS_UNTIL_LOST) {
             lost.accept(troubleOf(block));
           }
         });

@@ -24,6 +24,7 @@ import takt.engine.log.LogReader;
 import takt.engine.log.Manifest;
 import takt.engine.meta.Scope;
 import takt.engine.plan.Start;
+import takt.engine.policy.RemakeTuning;
 import takt.engine.remake.RemakeMessages.Answer;
 import takt.engine.remake.RemakeMessages.Outcome;
 import takt.engine.remake.RemakeMessages.Round;
@@ -43,12 +44,6 @@ final class Remake {
   private static final Logger LOG = LoggerFactory.getLogger(Remake.class);
   private static final String DISKS_OR_SKIP =
       "Bring back workers that are down with their disks; or read on from a later batch, and submit anew a job that publishes.";
-
-  /** Blocks are lost in long rows, and a reader needs seconds to find that out again. */
-  private static final int BATCHES_AHEAD = 600;
-
-  private static final int ROUND_BATCHES = 64;
-  private static final long ROUND_RECORDS_A_WORKER = 16_000;
 
   /** Why a range of batches cannot be made, as a clause, and what would help, as a sentence. */
   record Failure(long firstBatch, long lastBatch, String why, String remedy) {}
@@ -121,7 +116,7 @@ final class Remake {
     bases = new ArrayDeque<>(allBases.stream().filter(base -> base.batch() < before).toList());
     storedThrough = firstBatch - 1;
     wantedThrough = makesState ? firstBatch - 1 : firstBatch;
-    ahead = makesState ? 0 : BATCHES_AHEAD;
+    ahead = makesState ? 0 : RemakeTuning.BATCHES_AHEAD;
     begin("no checkpoint before it is kept, nor the lineage from the job's start");
   }
 
@@ -157,7 +152,10 @@ final class Remake {
         && batch >= firstBatch
         && batch <= head.committed()
         && allBases.stream()
-            .noneMatch(b -> b.batch() < batch && b.batch() - reached > covered + BATCHES_AHEAD);
+            .noneMatch(
+                b ->
+                    b.batch() < batch
+                        && b.batch() - reached > covered + RemakeTuning.BATCHES_AHEAD);
   }
 
   boolean hasMade(long batch) {
@@ -173,7 +171,7 @@ final class Remake {
   void want(long batch) {
     if (batch > wantedThrough) {
       wantedThrough = batch;
-      ahead = Math.max(BATCHES_AHEAD, madeBatches);
+      ahead = Math.max(RemakeTuning.BATCHES_AHEAD, madeBatches);
       proceed();
     }
   }
@@ -385,12 +383,12 @@ final class Remake {
   /** Batches of one revision, all of whose rows are kept or none. Iterations cannot overlap. */
   private List<Manifest> takeRound(int workers, boolean keepsRows) {
     List<Manifest> round = new ArrayList<>();
-    int most = job.traits().iterates() ? 1 : ROUND_BATCHES;
+    int most = job.traits().iterates() ? 1 : RemakeTuning.ROUND_BATCHES;
     long records = 0;
     while (!manifests.isEmpty()
         && isDue(next)
         && round.size() < most
-        && records < ROUND_RECORDS_A_WORKER * workers
+        && records < RemakeTuning.ROUND_RECORDS_A_WORKER * workers
         && (keepsRows || makesState || next <= confirmedThrough)
         && (round.isEmpty() || round.get(0).revision() == manifests.element().revision())) {
       Manifest manifest = manifests.element();

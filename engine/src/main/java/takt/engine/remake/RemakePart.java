@@ -23,6 +23,7 @@ import takt.engine.log.Manifest;
 import takt.engine.meta.Countdown;
 import takt.engine.meta.Scope;
 import takt.engine.plan.Layout;
+import takt.engine.policy.RemakeTuning;
 import takt.engine.remake.RemakeMessages.Invite;
 import takt.engine.remake.RemakeMessages.Outcome;
 import takt.engine.remake.RemakeMessages.Round;
@@ -46,16 +47,6 @@ import takt.store.Shelves;
  * their block. Frames have the number of their round in the place of a batch.
  */
 final class RemakePart {
-  /**
-   * A remake has no deadline, and begins anew if it loses a worker, so it is slow to give one up.
-   */
-  static final long SILENT_MS = 5000;
-
-  /** A peer that is silent is reported more often than this. */
-  private static final long DOUBT_GAP_MS = 1000;
-
-  private static final int OPEN_CHUNKS = 8;
-
   private record Silence(long sinceMs, long lastMs) {}
 
   private final Bench bench;
@@ -155,9 +146,11 @@ final class RemakePart {
       long nowMs = scope.millis();
       Silence before = silences.get(seat);
       long sinceMs =
-          before == null || nowMs - before.lastMs() > DOUBT_GAP_MS ? nowMs : before.sinceMs();
+          before == null || nowMs - before.lastMs() > RemakeTuning.DOUBT_GAP_MS
+              ? nowMs
+              : before.sinceMs();
       silences.put(seat, new Silence(sinceMs, nowMs));
-      if (nowMs - sinceMs >= SILENT_MS) {
+      if (nowMs - sinceMs >= RemakeTuning.SILENT_MS) {
         String why = bench.roster().get().member(seat).id() + " does not answer";
         scope.execute(() -> onTrouble.accept(new Trouble(Trouble.Kind.OTHER_WORKERS, why, seat)));
       }
@@ -210,7 +203,7 @@ final class RemakePart {
     Map<Integer, Deque<BlockRef>> byFetcher = new TreeMap<>();
     Map<Integer, Integer> fetcherOfGroup = new HashMap<>();
     for (BlockRef chunk : chunks) {
-      fetcherOfGroup.putIfAbsent(groupOf(chunk), fetcherOfGroup.size() % OPEN_CHUNKS);
+      fetcherOfGroup.putIfAbsent(groupOf(chunk), fetcherOfGroup.size() % RemakeTuning.OPEN_CHUNKS);
       byFetcher
           .computeIfAbsent(fetcherOfGroup.get(groupOf(chunk)), unused -> new ArrayDeque<>())
           .add(chunk);
@@ -382,7 +375,7 @@ final class RemakePart {
           if (chunks.isEmpty()) {
             report(List.of());
           } else {
-            puts.whenAtMost(OPEN_CHUNKS, () -> save(save));
+            puts.whenAtMost(RemakeTuning.OPEN_CHUNKS, () -> save(save));
           }
         },
         Parcels::release);

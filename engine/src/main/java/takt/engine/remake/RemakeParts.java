@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 import takt.base.Fence;
 import takt.base.Post;
 import takt.engine.meta.Scope;
+import takt.engine.policy.Intervals;
+import takt.engine.policy.RemakeTuning;
 import takt.engine.remake.RemakeMessages.Answer;
 import takt.engine.remake.RemakeMessages.Dismiss;
 import takt.engine.remake.RemakeMessages.Invite;
@@ -19,14 +21,6 @@ import takt.engine.shuffle.Frame;
 public final class RemakeParts {
   /** No attempt has this epoch, so the fence of a remake tells its frames from the job's. */
   private static final long EPOCH = -1;
-
-  /** Remakes and live jobs together may have state in this part of the heap. */
-  private static final double HEAP_SHARE = 0.7;
-
-  private static final long REPEAT_MS = 500;
-
-  /** A part that has given up says so for this long. Then its peers find it silent. */
-  private static final long LINGER_MS = 5000;
 
   private static final class Entry {
     final Scope scope;
@@ -113,7 +107,8 @@ public final class RemakeParts {
   private boolean hasRoom(Entry entry, long stateBytes) {
     entry.stateBytes = stateBytes;
     long allBytes = entries.values().stream().mapToLong(each -> each.stateBytes).sum();
-    return allBytes + bench.liveStateBytes().getAsLong() <= HEAP_SHARE * bench.world().heapBytes();
+    return allBytes + bench.liveStateBytes().getAsLong()
+        <= RemakeTuning.HEAP_SHARE * bench.world().heapBytes();
   }
 
   private void giveUp(Fence fence, Trouble trouble) {
@@ -122,8 +117,8 @@ public final class RemakeParts {
       entry.trouble = trouble;
       closePart(entry);
       answer(fence, entry);
-      entry.scope.every(REPEAT_MS, () -> answer(fence, entry));
-      entry.scope.after(LINGER_MS, () -> dismiss(fence));
+      entry.scope.every(Intervals.SLOW_LOOK_MS, () -> answer(fence, entry));
+      entry.scope.after(RemakeTuning.LINGER_MS, () -> dismiss(fence));
     }
   }
 

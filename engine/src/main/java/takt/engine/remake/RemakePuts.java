@@ -8,15 +8,13 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import takt.engine.meta.Scope;
+import takt.engine.policy.RemakeTuning;
 import takt.store.BlockId;
 import takt.store.BlockRef;
 import takt.store.Blocks;
 
 /** The blocks that one worker of a remake stores. */
 final class RemakePuts {
-  /** A put of output is given up after this. It never ends if retention has passed its batch. */
-  private static final long OUTPUT_MS = 10_000;
-
   private final Scope scope;
   private final Blocks blocks;
   private final Map<BlockId, Blocks.Request> open = new LinkedHashMap<>();
@@ -34,7 +32,7 @@ final class RemakePuts {
     boolean isOutput = id.kind() == BlockId.Kind.OUTPUT;
     open.put(id, blocks.put(id, bytes, isOutput ? ref -> {} : chunks::add, () -> end(id)));
     if (isOutput) {
-      scope.after(OUTPUT_MS, () -> end(id));
+      scope.after(RemakeTuning.PUT_MS, () -> end(id));
     }
   }
 

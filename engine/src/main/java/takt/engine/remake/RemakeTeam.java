@@ -22,6 +22,8 @@ import takt.engine.meta.Scope;
 import takt.engine.plan.Layout;
 import takt.engine.plan.Places;
 import takt.engine.plan.Start;
+import takt.engine.policy.Intervals;
+import takt.engine.policy.RemakeTuning;
 import takt.engine.remake.RemakeMessages.Answer;
 import takt.engine.remake.RemakeMessages.Dismiss;
 import takt.engine.remake.RemakeMessages.Invite;
@@ -31,8 +33,6 @@ import takt.store.Shelves;
 
 /** The workers of one try of a remake, as its leader sees them. */
 final class RemakeTeam {
-  private static final long REVIEW_MS = 500;
-
   /**
    * The state that a try starts from.
    *
@@ -99,7 +99,7 @@ final class RemakeTeam {
     root = requireNonNull(parts.join(Post.Route.to(bench.post().address()), here));
     root.atRoot(scope.guarded(onOutcome));
     invite();
-    scope.every(REVIEW_MS, this::review);
+    scope.every(Intervals.SLOW_LOOK_MS, this::review);
   }
 
   Fence fence() {
@@ -169,7 +169,7 @@ final class RemakeTeam {
   private void review() {
     reviews++;
     Roster now = bench.roster().get();
-    boolean isOverdue = scope.millis() - begunAtMs >= RemakePart.SILENT_MS;
+    boolean isOverdue = scope.millis() - begunAtMs >= RemakeTuning.SILENT_MS;
     for (int seat : layout.seats()) {
       Roster.Member member = roster.member(seat);
       if (now.member(seat).incarnation() != member.incarnation()) {

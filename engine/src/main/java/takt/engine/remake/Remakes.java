@@ -19,6 +19,8 @@ import takt.engine.log.Published;
 import takt.engine.meta.Meta;
 import takt.engine.meta.Paths;
 import takt.engine.meta.Scope;
+import takt.engine.policy.Intervals;
+import takt.engine.policy.RemakeTuning;
 import takt.engine.remake.RemakeMessages.Answer;
 import takt.engine.remake.RemakeMessages.StateAsked;
 import takt.engine.remake.RemakeMessages.StateIs;
@@ -31,18 +33,7 @@ import takt.store.Remaking;
  */
 public final class Remakes {
   private static final Logger LOG = LoggerFactory.getLogger(Remakes.class);
-  private static final long REVIEW_MS = 250;
 
-  /** A reader that has not asked for this long has gone, or has found its block. */
-  private static final long WANTED_MS = 10_000;
-
-  /** A run that has done its work stays this long, since its readers may come to want more. */
-  private static final long IDLE_MS = 15_000;
-
-  /** One that is still on its way is given up after this. Readers of a large cluster ask seldom. */
-  private static final long DESERTED_MS = 180_000;
-
-  private static final long REFUSED_MS = 20_000;
   private static final String TOPIC = "lost output";
 
   /** The batches of a range cannot be made, and nobody tries again for a while. */
@@ -59,7 +50,7 @@ public final class Remakes {
   /** When each was last asked for. A coordinator asks for one state of a job. */
   private final Map<StateAsked, Long> wantedStates = new LinkedHashMap<>();
 
-  /** Each is kept for {@link #WANTED_MS}, since the state may be lost again. */
+  /** Each is kept for {@link RemakeTuning#WANTED_MS}, since the state may be lost again. */
   private final Map<StateAsked, StateIs> stateAnswers = new HashMap<>();
 
   private final List<Refusal> refusals = new ArrayList<>();
@@ -121,7 +112,7 @@ public final class Remakes {
   private void reviewSoon() {
     if (!reviewing) {
       reviewing = true;
-      scope.after(REVIEW_MS, this::review);
+      scope.after(Intervals.REVIEW_MS, this::review);
     }
   }
 
@@ -134,8 +125,10 @@ public final class Remakes {
         bench.reasons().clear(refusal.job(), TOPIC);
       }
     }
-    wanted.values().forEach(all -> all.values().removeIf(askedMs -> nowMs - askedMs > WANTED_MS));
-    wantedStates.values().removeIf(askedMs -> nowMs - askedMs > WANTED_MS);
+    wanted
+        .values()
+        .forEach(all -> all.values().removeIf(askedMs -> nowMs - askedMs > RemakeTuning.WANTED_MS));
+    wantedStates.values().removeIf(askedMs -> nowMs - askedMs > RemakeTuning.WANTED_MS);
     if (running != null && running.makesState()) {
       steerState(running);
     } else if (running != null) {
@@ -166,7 +159,7 @@ public final class Remakes {
   private void answer(StateAsked ask, @Nullable Checkpoint made, String refusal) {
     wantedStates.remove(ask);
     stateAnswers.put(ask, new StateIs(ask.job(), ask.batch(), made, refusal));
-    scope.after(WANTED_MS, () -> stateAnswers.remove(ask));
+    scope.after(RemakeTuning.WANTED_MS, () -> stateAnswers.remove(ask));
   }
 
   private void steer(Remake run, long nowMs) {
@@ -186,7 +179,7 @@ public final class Remakes {
     }
     boolean othersWait =
         usedAtMs < nowMs && wanted.values().stream().anyMatch(some -> !some.isEmpty());
-    if (nowMs - usedAtMs > (run.isStored() ? IDLE_MS : DESERTED_MS)
+    if (nowMs - usedAtMs > (run.isStored() ? RemakeTuning.IDLE_MS : RemakeTuning.DESERTED_MS)
         || (othersWait && run.isStored())
         || !wantedStates.isEmpty()) {
       end(run);
@@ -217,7 +210,7 @@ public final class Remakes {
             failure.firstBatch(),
             failure.lastBatch(),
             sentence,
-            scope.millis() + REFUSED_MS);
+            scope.millis() + RemakeTuning.REFUSED_MS);
     refusals.add(refusal);
     Published.read(
         new Meta(scope),

@@ -2,6 +2,7 @@ package takt.engine.shuffle;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import takt.engine.policy.ShuffleTuning;
 
 /**
  * The grid as the shuffle crosses it. A worker's place is a number of up to four digits, and each
@@ -14,9 +15,6 @@ import java.util.stream.IntStream;
  */
 final class Lattice {
   static final int MAX_HOPS = 4;
-
-  /** Each hop forwards all bytes again, which pays only where it saves many messages. */
-  private static final int LONGEST_LINE = 8;
 
   private final int[] places;
   private final int[] rankAt;
@@ -85,7 +83,7 @@ final class Lattice {
 
   /** A line's length as one factor, or two that leave few places empty. */
   private static int[] sides(int length) {
-    if (length <= LONGEST_LINE) {
+    if (length <= ShuffleTuning.LONGEST_LINE) {
       return new int[] {length};
     }
     int strip = (int) Math.sqrt(length);

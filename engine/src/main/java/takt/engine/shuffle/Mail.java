@@ -23,6 +23,8 @@ import takt.engine.job.JobRecord;
 import takt.engine.log.Holdup;
 import takt.engine.meta.Scope;
 import takt.engine.plan.ClusterClock;
+import takt.engine.policy.FailureTuning;
+import takt.engine.policy.ShuffleTuning;
 import takt.runtime.JobFailedException;
 import takt.runtime.Parcel;
 
@@ -36,11 +38,6 @@ import takt.runtime.Parcel;
  */
 public final class Mail {
   static final byte[] NO_BODY = new byte[0];
-
-  private static final long TICK_MS = 8;
-  private static final long NEEDS_ANSWER_MS = 150;
-  private static final int KEYS_AN_ASK = 16;
-  private static final int WITNESSES = 2;
 
   /** Hears of peers that do not answer. */
   public interface Doubts {
@@ -144,7 +141,7 @@ public final class Mail {
     wait.open(senders, scope.millis(), done);
     if (!finishIfComplete(wait) && !ticking) {
       ticking = true;
-      scope.after(TICK_MS, this::tick);
+      scope.after(ShuffleTuning.TICK_MS, this::tick);
     }
   }
 
@@ -167,7 +164,7 @@ public final class Mail {
       if (frame.key() < Keys.FIRST_CHECKPOINT) {
         transits.took(routes.seat(frame.sender()), tookMs);
       }
-      boolean linkWasLate = frame.detoured() || tookMs >= Outbox.STALL_MS;
+      boolean linkWasLate = frame.detoured() || tookMs >= ShuffleTuning.STALL_MS;
       peers[frame.sender()].lagged(wait.lagMs(scope.millis()) - (linkWasLate ? tookMs : 0));
       wait.slowest =
           wait.slowest.max(
@@ -285,7 +282,8 @@ public final class Mail {
     boolean anySilent = false;
     for (int rank : due) {
       List<Wait> its = requireNonNull(lacking.get(rank));
-      boolean needsAnswer = its.stream().anyMatch(wait -> wait.waitedMs(nowMs) >= NEEDS_ANSWER_MS);
+      boolean needsAnswer =
+          its.stream().anyMatch(wait -> wait.waitedMs(nowMs) >= FailureTuning.NEEDS_ANSWER_MS);
       String via = detours.via(rank, peers[rank].asked(nowMs), its.get(0)::cameDirectlyFrom);
       anySilent |= ask(rank, via, keys(its.stream()), needsAnswer);
     }
@@ -293,11 +291,11 @@ public final class Mail {
       // Two workers that accuse only each other leave it open which of them is cut off.
       Arrays.stream(routes.peers())
           .filter(rank -> !due.contains(rank))
-          .limit(WITNESSES)
+          .limit(FailureTuning.WITNESSES)
           .forEach(rank -> ask(rank, detours.anyVia(rank), new long[0], true));
     }
     if (ticking) {
-      scope.after(TICK_MS, this::tick);
+      scope.after(ShuffleTuning.TICK_MS, this::tick);
     }
   }
 
@@ -320,6 +318,6 @@ public final class Mail {
   }
 
   private static long[] keys(Stream<Wait> some) {
-    return some.limit(KEYS_AN_ASK).mapToLong(wait -> wait.key).toArray();
+    return some.limit(ShuffleTuning.KEYS_AN_ASK).mapToLong(wait -> wait.key).toArray();
   }
 }

@@ -6,17 +6,13 @@ import java.util.function.Supplier;
 import takt.base.Grid;
 import takt.base.Roster;
 import takt.engine.meta.Scope;
+import takt.engine.policy.ShuffleTuning;
 
 /**
  * Opens a worker's links along its row and column before a job needs them, one at a time. When a
  * large cluster opens them all at once, many take seconds, and so do the detours around them.
  */
 public final class Neighbours {
-  private static final long PAUSE_MS = 250;
-
-  /** While workers arrive the grid keeps changing, and links would be opened in vain. */
-  private static final long SETTLED_MS = 2000;
-
   private final Scope scope;
   private final String id;
   private final Supplier<Roster> roster;
@@ -31,14 +27,14 @@ public final class Neighbours {
   }
 
   public void start() {
-    scope.every(PAUSE_MS, this::openNext);
+    scope.every(ShuffleTuning.LINK_PAUSE_MS, this::openNext);
   }
 
   private void openNext() {
     Roster now = roster.get();
     if (now.version() != version) {
       version = now.version();
-      settledAtMs = scope.millis() + SETTLED_MS;
+      settledAtMs = scope.millis() + ShuffleTuning.ROSTER_SETTLED_MS;
       toOpen.clear();
     } else if (scope.millis() >= settledAtMs) {
       settledAtMs = Long.MAX_VALUE;

@@ -9,20 +9,12 @@ import java.util.TreeMap;
 import takt.base.Loop;
 import takt.base.Post;
 import takt.engine.meta.Scope;
+import takt.engine.policy.ShuffleTuning;
 
 /**
  * The frames that a worker has made: those that wait for company, and those that may be asked for.
  */
 final class Outbox {
-  /** A frame that takes this long has met a stalled link, and not just a busy machine. */
-  static final long STALL_MS = 100;
-
-  private static final long WAY_MS = 10;
-  private static final long SLOW_LINK_BYTES_A_MS = 20_000;
-  private static final long BOTH_WAYS_BYTES = 256 << 10;
-  private static final long HELD_BYTES = 32 << 10;
-  private static final long LONGEST_HOLD_MS = 150;
-
   private record Held(int rank, Frame frame) {}
 
   private static final class Sent {
@@ -33,14 +25,15 @@ final class Outbox {
 
     Sent(Frame frame, long nowMs) {
       this.frame = frame;
-      patienceMs = WAY_MS + frame.sizeBytes() / SLOW_LINK_BYTES_A_MS;
+      patienceMs = ShuffleTuning.WAY_MS + frame.sizeBytes() / ShuffleTuning.SLOW_LINK_BYTES_A_MS;
       atMs = nowMs;
     }
 
     /** An ask that was itself slow may have crossed the frame. The two clocks may also differ. */
     boolean isMissedBy(Frame.Ask ask, long nowMs) {
       return nowMs - atMs >= patienceMs
-          && (ask.atMs() - frame.sentAtMs() >= WAY_MS || nowMs - atMs >= STALL_MS);
+          && (ask.atMs() - frame.sentAtMs() >= ShuffleTuning.WAY_MS
+              || nowMs - atMs >= ShuffleTuning.STALL_MS);
     }
   }
 
@@ -59,12 +52,12 @@ final class Outbox {
   }
 
   void send(int rank, Frame frame) {
-    if (!holding || frame.key() == Keys.NEWS || frame.sizeBytes() > HELD_BYTES) {
+    if (!holding || frame.key() == Keys.NEWS || frame.sizeBytes() > ShuffleTuning.HELD_BYTES) {
       dispatch(rank, frame);
       return;
     }
     if (held.isEmpty()) {
-      holdLimit = scope.after(LONGEST_HOLD_MS, this::sendHeld);
+      holdLimit = scope.after(ShuffleTuning.LONGEST_HOLD_MS, this::sendHeld);
     }
     held.add(new Held(rank, frame));
   }
@@ -96,7 +89,9 @@ final class Outbox {
       // What followed on the same link is stuck too, and would be asked for after another wait.
       for (Map<Integer, Sent> later : sent.subMap(firstMissed, Keys.FIRST_CHECKPOINT).values()) {
         Sent old = later.get(ask.asker());
-        if (old != null && !old.detoured && old.frame.sizeBytes() <= BOTH_WAYS_BYTES) {
+        if (old != null
+            && !old.detoured
+            && old.frame.sizeBytes() <= ShuffleTuning.BOTH_WAYS_BYTES) {
           sendAgain(old, way, nowMs);
         }
       }
@@ -107,7 +102,7 @@ final class Outbox {
   private void sendAgain(Sent old, Post.Route way, long nowMs) {
     old.atMs = nowMs;
     old.detoured |= way.via() != null;
-    if (old.frame.sizeBytes() > BOTH_WAYS_BYTES) {
+    if (old.frame.sizeBytes() > ShuffleTuning.BOTH_WAYS_BYTES) {
       old.patienceMs = Math.min(2 * old.patienceMs, Math.max(old.patienceMs, 2000));
     }
     post.send(way, way.via() == null ? old.frame : old.frame.forDetour());
@@ -130,7 +125,7 @@ final class Outbox {
     sent.computeIfAbsent(frame.key(), key -> new HashMap<>()).put(rank, first);
     post.send(peers[rank].address, frame);
     Post.Route detour = peers[rank].detour(frame.key(), nowMs);
-    if (detour != null && frame.sizeBytes() <= BOTH_WAYS_BYTES) {
+    if (detour != null && frame.sizeBytes() <= ShuffleTuning.BOTH_WAYS_BYTES) {
       sendAgain(first, detour, nowMs);
     }
   }

@@ -3,22 +3,11 @@ package takt.engine.shuffle;
 import org.jspecify.annotations.Nullable;
 import takt.base.Detour;
 import takt.base.Post;
+import takt.engine.policy.FailureTuning;
+import takt.engine.policy.ShuffleTuning;
 
 /** What a worker knows of its paths to another. */
 final class Peer {
-  static final long QUICK_ASK_MS = 20;
-
-  /** What is left of the usual lag with each frame that comes sooner. */
-  private static final double LAG_DECAY = 0.95;
-
-  private static final long MOST_USUAL_LAG_MS = 120;
-  private static final long SILENT_MS = 550;
-  private static final int SILENT_ASKS = 4;
-  private static final long BOTH_WAYS_MS = 1000;
-
-  /** News is small, and its loss is noticed late. */
-  private static final long NEWS_BOTH_WAYS_MS = 10_000;
-
   final String address;
   private Detour forFrames = Detour.NONE;
   private Detour forNews = forFrames;
@@ -51,7 +40,9 @@ final class Peer {
    */
   void lagged(long lagMs) {
     usualLagMs =
-        Math.max(LAG_DECAY * usualLagMs, (usualLagMs + Math.min(lagMs, MOST_USUAL_LAG_MS)) / 2);
+        Math.max(
+            ShuffleTuning.LAG_DECAY * usualLagMs,
+            (usualLagMs + Math.min(lagMs, ShuffleTuning.MOST_USUAL_LAG_MS)) / 2);
   }
 
   /**
@@ -59,8 +50,9 @@ final class Peer {
    * that is, lags about as much each time. The pauses double after the second.
    */
   boolean isWorthAsking(long lagMs, long nowMs) {
-    long overdueMs = lagMs - QUICK_ASK_MS - (long) (1.25 * usualLagMs);
-    return overdueMs >= 0 && askedAtMs <= nowMs - Math.max(QUICK_ASK_MS, overdueMs / 2);
+    long overdueMs = lagMs - ShuffleTuning.QUICK_ASK_MS - (long) (1.25 * usualLagMs);
+    return overdueMs >= 0
+        && askedAtMs <= nowMs - Math.max(ShuffleTuning.QUICK_ASK_MS, overdueMs / 2);
   }
 
   /** Counts an ask, and returns how many there have been. */
@@ -77,11 +69,14 @@ final class Peer {
     if (unanswered == 0) {
       firstAskMs = nowMs;
     }
-    if (unanswered == 0 || nowMs - lastAskMs >= SILENT_MS / (2 * SILENT_ASKS)) {
+    if (unanswered == 0
+        || nowMs - lastAskMs
+            >= FailureTuning.PEER_SILENT_MS / (2 * FailureTuning.PEER_SILENT_ASKS)) {
       unanswered++;
       lastAskMs = nowMs;
     }
-    return unanswered >= SILENT_ASKS && nowMs - firstAskMs >= SILENT_MS;
+    return unanswered >= FailureTuning.PEER_SILENT_ASKS
+        && nowMs - firstAskMs >= FailureTuning.PEER_SILENT_MS;
   }
 
   boolean hasMissedAnAsk() {
@@ -102,9 +97,9 @@ final class Peer {
       return;
     }
     if (key == Keys.NEWS) {
-      forNews = new Detour(way, nowMs + NEWS_BOTH_WAYS_MS);
+      forNews = new Detour(way, nowMs + ShuffleTuning.NEWS_BOTH_WAYS_MS);
     } else {
-      forFrames = new Detour(way, nowMs + BOTH_WAYS_MS);
+      forFrames = new Detour(way, nowMs + ShuffleTuning.BOTH_WAYS_MS);
       seemsCut = true;
     }
   }

@@ -6,12 +6,10 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import takt.engine.log.Holdup;
+import takt.engine.policy.ShuffleTuning;
 
 /** The frames that have come for one key, and when to ask for the rest. */
 final class Wait {
-  private static final long SLOW_ASK_MS = 200;
-  private static final long CHECKPOINT_ASK_MS = 1000;
-
   final long key;
   final Map<Integer, Frame> frames = new TreeMap<>();
   Holdup slowest = Holdup.NONE;
@@ -57,7 +55,7 @@ final class Wait {
   long lagMs(long nowMs) {
     return done == null || !isOfBatch()
         ? 0
-        : nowMs - Math.max(sinceMs - Peer.QUICK_ASK_MS, Math.min(sinceMs, firstFrameMs));
+        : nowMs - Math.max(sinceMs - ShuffleTuning.QUICK_ASK_MS, Math.min(sinceMs, firstFrameMs));
   }
 
   /**
@@ -67,7 +65,7 @@ final class Wait {
    */
   boolean isUrgent(long nowMs) {
     return isOfBatch()
-        && waitedMs(nowMs) < SLOW_ASK_MS
+        && waitedMs(nowMs) < ShuffleTuning.SLOW_ASK_MS
         && senders.length - frames.size() <= Math.max(4, senders.length / 2);
   }
 
@@ -81,7 +79,9 @@ final class Wait {
   }
 
   private long slowPauseMs() {
-    return key >= Keys.FIRST_CHECKPOINT ? CHECKPOINT_ASK_MS : SLOW_ASK_MS;
+    return key >= Keys.FIRST_CHECKPOINT
+        ? ShuffleTuning.CHECKPOINT_ASK_MS
+        : ShuffleTuning.SLOW_ASK_MS;
   }
 
   private boolean isOfBatch() {

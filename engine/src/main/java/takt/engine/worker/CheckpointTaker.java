@@ -21,6 +21,7 @@ import takt.engine.commit.IndexParts;
 import takt.engine.meta.Scope;
 import takt.engine.plan.CheckpointOrder;
 import takt.engine.plan.Control;
+import takt.engine.policy.CheckpointTuning;
 import takt.engine.shuffle.Keys;
 import takt.engine.shuffle.Parcels;
 import takt.runtime.Lane;
@@ -35,24 +36,6 @@ import takt.store.Shelves;
  * that its writes leave the disks free for output. It outlasts attempts, and rests between them.
  */
 final class CheckpointTaker {
-  /** Chunks that may be on their way to their holders before the next slice waits. */
-  private static final long OPEN_BYTES = 2 << 20;
-
-  private static final long MIN_BYTES_A_MS = 300;
-  private static final long LAG_MS_A_STEP = 100;
-  private static final long MAX_STEPS = 12;
-
-  /** An overdue slice ends at this size, however many steps it may take. */
-  private static final long MAX_SLICE_BYTES = 16 << 20;
-
-  /**
-   * How much longer than planned a checkpoint may take, to give way to a backlog or a recovery.
-   * After that it is written flat out, since each batch adds to what a loss would replay.
-   */
-  private static final long GRACE_MS = 8000;
-
-  private static final long POLL_MS = 50;
-
   private record Slice(List<Parcel> chunks, boolean last) {}
 
   private record Put(Blocks.Request request, int sizeBytes) {}
@@ -163,7 +146,7 @@ final class CheckpointTaker {
     long leftMs =
         Math.max(order.atMs(), closesAtMs)
             + order.spreadMs()
-            + GRACE_MS
+            + CheckpointTuning.GRACE_MS
             - site.node.clock().millis();
     slowestSpreadMs = Math.max(1, leftMs);
     overdueAtMs = scope.millis() + leftMs;
@@ -185,7 +168,8 @@ final class CheckpointTaker {
     if (lanesLeft == 0 && open.isEmpty()) {
       report(now);
     } else if (!idleLanes.isEmpty()
-        && open.values().stream().mapToLong(Put::sizeBytes).sum() < OPEN_BYTES * lanes.count()) {
+        && open.values().stream().mapToLong(Put::sizeBytes).sum()
+            < CheckpointTuning.OPEN_BYTES_A_LANE * lanes.count()) {
       sliceIfDue(now);
     }
   }
@@ -193,7 +177,7 @@ final class CheckpointTaker {
   private void sliceIfDue(Turn now) {
     // Losses that come faster than a paced checkpoint is written would never let it end.
     if (order.spreadMs() == 0 || scope.millis() >= overdueAtMs || beginnings > 2) {
-      sliceIdleLanes(now, MAX_STEPS, true);
+      sliceIdleLanes(now, CheckpointTuning.MAX_STEPS, true);
       return;
     }
     long aheadMs = (long) Math.ceil(dueMs - scope.millis());
@@ -205,13 +189,16 @@ final class CheckpointTaker {
       dueMs = scope.millis();
       aheadMs = 0;
       if (scope.millis() < givingWayDueMs) {
-        restFor(POLL_MS);
+        restFor(CheckpointTuning.POLL_MS);
         return;
       }
     }
     givingWayDueMs = scope.millis();
     // A slice queues behind a busy lane's batches, so a checkpoint that lags takes larger ones.
-    sliceIdleLanes(now, Math.min(MAX_STEPS, 1 - aheadMs / LAG_MS_A_STEP), false);
+    sliceIdleLanes(
+        now,
+        Math.min(CheckpointTuning.MAX_STEPS, 1 - aheadMs / CheckpointTuning.LAG_MS_A_STEP),
+        false);
   }
 
   /**
@@ -242,7 +229,7 @@ final class CheckpointTaker {
     List<Parcel> chunks = new ArrayList<>();
     boolean last = false;
     for (int step = 0;
-        step < steps && !last && Parcels.sizeBytes(chunks) < MAX_SLICE_BYTES;
+        step < steps && !last && Parcels.sizeBytes(chunks) < CheckpointTuning.MAX_SLICE_BYTES;
         step++) {
       last = lane.continueCheckpoint((group, chunk) -> chunks.add(new Parcel(group, chunk)));
     }
@@ -277,7 +264,7 @@ final class CheckpointTaker {
   }
 
   private static long bytesAMs(long expectedBytes, long spreadMs) {
-    return Math.max(MIN_BYTES_A_MS, expectedBytes / spreadMs);
+    return Math.max(CheckpointTuning.MIN_BYTES_A_MS, expectedBytes / spreadMs);
   }
 
   private void put(Site site, Parcel chunk) {
@@ -303,7 +290,7 @@ final class CheckpointTaker {
 
   private void report(Turn now) {
     if (!now.site().puts.outputCopiedThrough(order.batch())) {
-      restFor(POLL_MS);
+      restFor(CheckpointTuning.POLL_MS);
       return;
     }
     turn = null;

@@ -21,6 +21,7 @@ import takt.engine.plan.Heartbeat;
 import takt.engine.plan.Machine;
 import takt.engine.plan.Reason;
 import takt.engine.plan.Reasons;
+import takt.engine.policy.Intervals;
 import takt.store.BlockId;
 import takt.store.BlockServer;
 import takt.store.Blocks;
@@ -32,8 +33,6 @@ import takt.store.Blocks;
  */
 final class CoordinatorLink {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorLink.class);
-  private static final long LIST_STORED_JOBS_MS = 5000;
-  private static final long REASONS_MS = 500;
   private static final int MISSING_BLOCKS_NAMED = 3;
 
   private final Scope scope;
@@ -88,7 +87,7 @@ final class CoordinatorLink {
     on(Control.Ping.class, Control.Ping::epoch, this::answer);
     world.metastore().watch(Paths.COORDINATORS, this::findCoordinators);
     findCoordinators();
-    scope.every(REASONS_MS, this::maybeReportReasons);
+    scope.every(Intervals.SLOW_LOOK_MS, this::maybeReportReasons);
   }
 
   Reasons reasons() {
@@ -194,7 +193,7 @@ final class CoordinatorLink {
   private Heartbeat heartbeat() {
     long[] stored = new long[0];
     if (scope.millis() >= listStoredAtMs) {
-      listStoredAtMs = scope.millis() + LIST_STORED_JOBS_MS;
+      listStoredAtMs = scope.millis() + Intervals.LIST_STORED_JOBS_MS;
       stored = store.jobs().stream().mapToLong(id -> id).toArray();
     }
     BlockServer.Health health = store.health();

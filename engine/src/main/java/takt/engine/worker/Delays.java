@@ -6,23 +6,13 @@ import java.util.function.Consumer;
 import takt.engine.job.JobRecord;
 import takt.engine.meta.Scope;
 import takt.engine.plan.Control;
+import takt.engine.policy.StragglerTuning;
 
 /**
  * Tells the coordinator, at most once a second, of long delays that batches met at this worker. A
  * wait for another worker is no such delay. A sound worker has none, and sends nothing.
  */
 final class Delays {
-  private static final long GATHER_MS = 1000;
-
-  /**
-   * A worker that is behind sets no timers for its batches, so its pauses need one of their own.
-   */
-  private static final long PULSE_MS = 50;
-
-  private static final long PULSE_FOR_MS = 3000;
-
-  private static final long SETTLING_MS = 5000;
-
   private final Scope scope;
   private final JobRecord job;
   private final int seat;
@@ -53,7 +43,7 @@ final class Delays {
   }
 
   void rebuildEnds() {
-    quietUntilMs = Math.min(quietUntilMs, scope.millis() + SETTLING_MS);
+    quietUntilMs = Math.min(quietUntilMs, scope.millis() + StragglerTuning.SETTLING_MS);
   }
 
   /** A timer has fired this late. */
@@ -86,23 +76,23 @@ final class Delays {
     if (ms < leastMs || scope.millis() < quietUntilMs) {
       return false;
     }
-    pulseUntilMs = scope.millis() + PULSE_FOR_MS;
+    pulseUntilMs = scope.millis() + StragglerTuning.PULSE_FOR_MS;
     if (!pulsing) {
       pulse();
     }
     if (!gathering) {
       gathering = true;
-      scope.after(GATHER_MS, this::report);
+      scope.after(StragglerTuning.GATHER_MS, this::report);
     }
     return true;
   }
 
   private void pulse() {
-    long dueMs = scope.millis() + PULSE_MS;
+    long dueMs = scope.millis() + StragglerTuning.PULSE_MS;
     pulsing = dueMs < pulseUntilMs;
     if (pulsing) {
       scope.after(
-          PULSE_MS,
+          StragglerTuning.PULSE_MS,
           () -> {
             paused(scope.millis() - dueMs);
             pulse();

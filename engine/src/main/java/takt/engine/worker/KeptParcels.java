@@ -6,6 +6,7 @@ import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import takt.engine.policy.RecoveryTuning;
 import takt.engine.shuffle.Parcels;
 import takt.engine.shuffle.Series;
 import takt.runtime.Parcel;
@@ -16,8 +17,6 @@ import takt.runtime.Parcel;
  * are joined in a {@link Series} whose keys are lanes.
  */
 final class KeptParcels {
-  private static final int JOIN_BELOW_MEAN_BYTES = 2048;
-
   /** What a buffer costs beside its bytes. */
   private static final int BUFFER_BYTES = 128;
 
@@ -27,7 +26,7 @@ final class KeptParcels {
   /** Copies or retains the parcels: all alike, since they are slices of the same buffers. */
   KeptParcels(List<Parcel> parcels, ByteBufAllocator allocator) {
     long bytes = Parcels.sizeBytes(parcels);
-    if (bytes >= (long) JOIN_BELOW_MEAN_BYTES * parcels.size()) {
+    if (bytes >= (long) RecoveryTuning.JOIN_BELOW_MEAN_BYTES * parcels.size()) {
       large = List.copyOf(parcels);
       Parcels.retain(large);
       joined = Unpooled.EMPTY_BUFFER;

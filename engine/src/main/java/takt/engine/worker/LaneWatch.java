@@ -4,6 +4,7 @@ import java.util.function.Consumer;
 import takt.engine.job.Watchdog;
 import takt.engine.meta.Scope;
 import takt.engine.plan.Reasons;
+import takt.engine.policy.FailureTuning;
 import takt.runtime.JobFailedException;
 
 /**
@@ -14,13 +15,7 @@ import takt.runtime.JobFailedException;
 final class LaneWatch {
   private static final String TOPIC = "a call of the job's code";
 
-  /** How long a call may hold up the next attempt, or the replay that a stop needs. */
-  private static final int LIMIT_LOOKS = 30;
-
   private static final String OUTAGE_TOPIC = "the I/O of the job's code";
-
-  /** More than lies between two tries of a batch. */
-  private static final int OUTAGE_LOOKS = 3;
 
   private final Reasons reasons;
   private final long job;
@@ -48,7 +43,7 @@ final class LaneWatch {
 
   /** Hears that a batch is to be tried again, after the job's code has met an I/O failure. */
   void metOutage(String message) {
-    outageLooksLeft = OUTAGE_LOOKS;
+    outageLooksLeft = FailureTuning.OUTAGE_LOOKS;
     reasons.cannotReach(
         job,
         OUTAGE_TOPIC,
@@ -90,12 +85,12 @@ final class LaneWatch {
           "If it never will, `takt upgrade` the job to code that does, or `takt stop` it.");
     }
     heldUpLooks = heldUp.isEmpty() ? 0 : heldUpLooks + 1;
-    if (heldUpLooks >= LIMIT_LOOKS) {
+    if (heldUpLooks >= FailureTuning.HELD_UP_LOOKS) {
       onFailure.accept(
           new JobFailedException(
               heldUp
                   + ", has not returned, and has held up a recovery or a stop for "
-                  + LIMIT_LOOKS
+                  + FailureTuning.HELD_UP_LOOKS
                   + " s; upgrade the job to code that returns, and resume it"));
     }
   }

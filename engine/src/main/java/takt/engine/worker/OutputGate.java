@@ -8,6 +8,7 @@ import takt.engine.commit.Progress;
 import takt.engine.job.JobRecord;
 import takt.engine.meta.Scope;
 import takt.engine.plan.ClusterClock;
+import takt.engine.policy.TwinTuning;
 
 /**
  * Decides whether a batch's rows are stored. An attempt that runs alone stores all at once. A twin
@@ -15,9 +16,6 @@ import takt.engine.plan.ClusterClock;
  * gives.
  */
 final class OutputGate {
-  /** Both twins store one batch in so many at once, so that the quicker one comes to lead. */
-  private static final int RACE_EVERY = 32;
-
   private final Scope scope;
   private final ClusterClock clock;
   private final JobRecord job;
@@ -33,7 +31,7 @@ final class OutputGate {
 
   /** Calls back, perhaps at once, with whether the rows are needed. */
   void ask(long batch, Consumer<Boolean> needed) {
-    boolean races = storeAfterMs == 0 || batch % RACE_EVERY == 0;
+    boolean races = storeAfterMs == 0 || batch % TwinTuning.RACE_EVERY == 0;
     long waitMs = races ? 0 : job.closesAtMs(batch) + storeAfterMs - clock.millis();
     if (batch <= committed || waitMs <= 0) {
       needed.accept(batch > committed);

@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import takt.engine.meta.Countdown;
 import takt.engine.plan.Start;
+import takt.engine.policy.RecoveryTuning;
 import takt.engine.shuffle.Keys;
 import takt.engine.shuffle.Parcels;
 import takt.runtime.Lane;
@@ -23,9 +24,6 @@ import takt.store.Shelves;
  * in, and loads checkpoints.
  */
 final class Preparation {
-  /** Enough to keep a lane busy while the next chunks are on their way. */
-  private static final int FETCHES_A_LANE = 6;
-
   private final Site site;
 
   /** Handed-over state, which a taker may ask for again until the first batch is committed. */
@@ -139,7 +137,7 @@ final class Preparation {
                       .add(chunk));
     }
     toLoad.addAll(byGroup.values());
-    int fetchers = Math.min(toLoad.size(), FETCHES_A_LANE * site.lanes.count());
+    int fetchers = Math.min(toLoad.size(), RecoveryTuning.FETCHES_A_LANE * site.lanes.count());
     Runnable one = Countdown.of(fetchers, done);
     for (int i = 0; i < fetchers; i++) {
       loadNext(toLoad.remove(), one);

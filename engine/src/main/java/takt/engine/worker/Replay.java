@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import takt.engine.commit.Replayed;
 import takt.engine.plan.Start;
+import takt.engine.policy.RecoveryTuning;
 import takt.runtime.Routing;
 import takt.runtime.Step;
 
@@ -16,9 +17,6 @@ import takt.runtime.Step;
  * batches. Every worker takes part, since all have kept parcels for those groups.
  */
 final class Replay {
-  /** Stretches that may be under way, unless they take too much memory. */
-  private static final int OVERLAP = 8;
-
   final Site site;
   final Resend resend;
 
@@ -73,7 +71,7 @@ final class Replay {
     if (!waiting.isEmpty()) {
       if (before == null
           || (before.hasReadSource()
-              && unconfirmed.size() < OVERLAP
+              && unconfirmed.size() < RecoveryTuning.STRETCHES_OPEN
               && !site.isTooMuch(sizeBytes))) {
         StretchRun next = start(waiting.remove());
         unconfirmed.add(next);

@@ -10,6 +10,7 @@ import takt.api.connector.ReaderContext;
 import takt.api.connector.Source;
 import takt.api.connector.SourceReader;
 import takt.engine.log.Manifest;
+import takt.engine.policy.WarmUpTuning;
 import takt.runtime.input.CombinedSource;
 import takt.runtime.input.PartitionSet;
 
@@ -21,12 +22,6 @@ import takt.runtime.input.PartitionSet;
 record Samples(List<Batch> batches, long recordsABatch) {
   static final Samples NONE = new Samples(List.of(), 0);
   static final int BATCHES = 32;
-
-  /** Partitions are taken until a batch has about this many records. */
-  private static final long RECORDS = 10_000;
-
-  private static final int MOST_PARTITIONS = 16;
-  private static final int PROBED_PARTITIONS = 4;
 
   record Batch(List<Position> from, List<Position> to, byte[] carry) {}
 
@@ -62,7 +57,7 @@ record Samples(List<Batch> batches, long recordsABatch) {
       return NONE;
     }
     int all = source.partitions();
-    int probed = Math.min(all, PROBED_PARTITIONS);
+    int probed = Math.min(all, WarmUpTuning.PROBED_PARTITIONS);
     long[] seen = {0};
     cut(source, context, probed, 1, carry, seen);
     long records = seen[0] * all / Math.max(1, probed);
@@ -97,8 +92,8 @@ record Samples(List<Batch> batches, long recordsABatch) {
   }
 
   private static int partitionsToTake(int all, long recordsABatch) {
-    long enough = 1 + RECORDS * all / Math.max(1, recordsABatch);
-    return (int) Math.min(enough, Math.min(all, MOST_PARTITIONS));
+    long enough = 1 + WarmUpTuning.SAMPLE_RECORDS * all / Math.max(1, recordsABatch);
+    return (int) Math.min(enough, Math.min(all, WarmUpTuning.SAMPLE_PARTITIONS));
   }
 
   /** Takes the first partitions of each source in turn. */

@@ -1,0 +1,126 @@
+package takt.engine.policy;
+
+/** How soon a worker, a disk or a leader is taken for lost. */
+public final class FailureTuning {
+  /** After this wait for a frame, its sender must show that it lives. */
+  public static final long NEEDS_ANSWER_MS = 150;
+
+  /**
+   * A peer that answers on no path for this long is reported. It is more than a usual pause of a
+   * JVM.
+   */
+  public static final long PEER_SILENT_MS = 550;
+
+  /** So many asks must go unanswered too, so that the asker's own pause blames nobody. */
+  public static final int PEER_SILENT_ASKS = 4;
+
+  /**
+   * A worker that accuses a peer asks so many others. Two that accuse only each other leave it open
+   * which is cut off.
+   */
+  public static final int WITNESSES = 2;
+
+  /** The time between pings to a worker that is in doubt. */
+  public static final long PING_ROUND_MS = 100;
+
+  /**
+   * So many unanswered pings make a worker lost. Rounds are counted, not time, so that the asker's
+   * own pause evicts nobody.
+   */
+  public static final int SILENT_ROUNDS = 7;
+
+  /** The same for a worker that its peers have already found silent on every path. */
+  public static final int ACCUSED_ROUNDS = 4;
+
+  /**
+   * The same when most workers are silent, since the fault is then likely the coordinator's own.
+   */
+  public static final int MOST_SILENT_ROUNDS = 30;
+
+  /** Wrong evictions, and cold code on many workers, multiply the rounds by up to this. */
+  public static final int MAX_PATIENCE = 8;
+
+  /** The least such factor for a worker that only loads a job, and so delays no batch. */
+  public static final int LOADING_PATIENCE = 4;
+
+  /** A worker that is back this soon was evicted wrongly, and patience rises. */
+  public static final long WRONG_IF_BACK_MS = 1500;
+
+  /** After this time without trouble, patience and a worker's quarantine fall again. */
+  public static final long FORGIVE_MS = 30_000;
+
+  /**
+   * A worker that answers the coordinator is lost all the same once its peers have accused it this
+   * long.
+   */
+  public static final long ACCUSED_MS = 1200;
+
+  /** An accusation that is not repeated within this is dropped. */
+  public static final long ACCUSATION_LAPSES_MS = 700;
+
+  /**
+   * The first time that such a worker stays out, since its answers prove nothing. It doubles with
+   * each repeat.
+   */
+  public static final long QUARANTINE_MS = 4000;
+
+  /** The least time between two checks of one worker on a peer's word. */
+  public static final long PEER_CHECK_MS = 3000;
+
+  /** A heartbeat may be this late before its worker seems silent. */
+  public static final long HEARTBEAT_GRACE_MS = 300;
+
+  /**
+   * While a worker's process is heard this often, a heartbeat of the one it replaced is a late one.
+   * Otherwise it may be the newer process that was replaced by a late heartbeat.
+   */
+  public static final long REPLACED_MS = 600;
+
+  /**
+   * Changes of the roster within this time go out together, since each costs a message a worker.
+   */
+  public static final long ANNOUNCE_WITHIN_MS = 30;
+
+  /** A disk whose write has waited this long is hung, if most others are well. */
+  public static final long DISK_STALL_MS = 2500;
+
+  /**
+   * A disk whose writes wait less is well. The gap between the two keeps a worker from coming and
+   * going.
+   */
+  public static final long DISK_WELL_MS = 1000;
+
+  /**
+   * A committer whose write has waited this long is replaced. By then it has tried other members.
+   */
+  public static final long METASTORE_STALL_MS = 2000;
+
+  /** How often the leader renews its lease, and a standby looks at it. */
+  public static final long LEASE_TICK_MS = 250;
+
+  /**
+   * A standby takes over after so many looks at an unchanged lease. Looks are counted, not time, so
+   * that a pause or a metastore's outage is not held against the leader.
+   */
+  public static final int QUIET_LOOKS = 8;
+
+  /** The same for a leader that renews its lease but cannot reach the workers. */
+  public static final int STRANDED_LOOKS = 4;
+
+  /** A job's code that a coordinator calls is taken for stuck after so many looks. */
+  public static final int USER_CODE_LOOKS = 20;
+
+  /**
+   * In looks, how long a call of a job's code may hold up the next attempt, or the replay that a
+   * stop needs.
+   */
+  public static final int HELD_UP_LOOKS = 30;
+
+  /**
+   * An I/O failure in a job's code is reported for so many looks, which is more than lies between
+   * two tries of a batch.
+   */
+  public static final int OUTAGE_LOOKS = 3;
+
+  private FailureTuning() {}
+}

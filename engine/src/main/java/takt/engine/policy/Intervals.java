@@ -1,0 +1,45 @@
+package takt.engine.policy;
+
+/**
+ * How often something is looked at or tried again, where no event tells of it. Each trades a delay
+ * against idle work.
+ */
+public final class Intervals {
+  /**
+   * The coordinator's look at each job, attempt and worker. It adds little to any of the waits that
+   * it ends.
+   */
+  public static final long REVIEW_MS = 250;
+
+  /** For a wait that a user or a job's start feels, and that is mostly short. */
+  public static final long QUICK_LOOK_MS = 50;
+
+  /** For what takes seconds to matter, such as free room and reasons for a standstill. */
+  public static final long SLOW_LOOK_MS = 500;
+
+  /** For upkeep that nobody waits for. */
+  public static final long UPKEEP_MS = 1000;
+
+  /** A job that ends or stops asks this often whether its sinks have all output. */
+  public static final long ENDING_SINK_MS = 250;
+
+  /** A user waits while workers are asked to open a parameter's file. */
+  public static final long FILE_ASK_MS = 100;
+
+  /** Asking a source for new partitions is a call to an outside system. */
+  public static final long PARTITIONS_MS = 2000;
+
+  /** Workers that only store a job's blocks are told this often what to trim. */
+  public static final long BYSTANDERS_MS = 5000;
+
+  /** Heartbeats list the stored jobs only this often, since the list may be long. */
+  public static final long LIST_STORED_JOBS_MS = 5000;
+
+  /** A publisher that needs detours reads the roster at most this often. */
+  public static final long RELAYS_MS = 5_000;
+
+  /** After a job's upgrade to the latest semantics was refused. Each try runs its code. */
+  public static final long MODERNIZE_AGAIN_MS = 60_000;
+
+  private Intervals() {}
+}

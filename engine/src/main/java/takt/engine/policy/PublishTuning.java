@@ -1,0 +1,85 @@
+package takt.engine.policy;
+
+/** How output is written to an outside sink. */
+public final class PublishTuning {
+  /** Every publisher fetches and decodes all rows, so more would gain little. */
+  public static final int MOST_SHARES = 16;
+
+  /** The batches that a publisher looks ahead, which bounds its memory in a backlog. */
+  public static final int MOST_STEPS = 256;
+
+  /** The fetches and encodings that it has under way, so that they overlap with its writes. */
+  public static final int MOST_PASSES = 8;
+
+  /**
+   * Rows that wait long to be packed cost the garbage collector more than it saves to start early.
+   */
+  public static final long OPEN_BYTES = 64 << 20;
+
+  /** A guess at how much more encoded rows take than packed ones. */
+  public static final int GROWTH = 32;
+
+  /** Further pieces are fetched only as these are sifted. */
+  public static final int MOST_PIECES = 256;
+
+  /** The same in bytes. */
+  public static final long MOST_PIECE_BYTES = 16 << 20;
+
+  /** Less is not worth another thread. */
+  public static final long BYTES_A_BENCH = 32 << 10;
+
+  /** So many rows are worth a write of their own. */
+  public static final int ROWS_A_WRITE = 20_000;
+
+  /** A log is worth a write of its own for this many records. */
+  public static final int RECORDS_A_LOG = 8_192;
+
+  /** Batches within this time go to the same logs, so that short ones can share a write. */
+  public static final long TURN_MS = 100;
+
+  /** With this many whole batches not yet listed, publisher 0 stands still, and so the others. */
+  public static final int MOST_UNLISTED = 512;
+
+  /**
+   * How often progress is stored. Each time is a write to the metastore, and a successor checks
+   * what came after.
+   */
+  public static final long STORE_EVERY_MS = 500;
+
+  /** Publishers repeat their news this often, in case it was lost. */
+  public static final long TELL_EVERY_MS = 5_000;
+
+  /** After this wait for a partner or a block, a publisher checks whether that worker lives. */
+  public static final long HELD_UP_MS = 500;
+
+  /** A block that is missing this long is reported. */
+  public static final long BLOCK_PATIENCE_MS = 4_000;
+
+  /** How long news also takes the way by which it was last asked for. */
+  public static final long DETOUR_MS = 5_000;
+
+  /** In an outage, publishers ask each other this often whether they reach the sink. */
+  public static final long REACH_ASK_MS = 500;
+
+  /** One that is out of reach of the sink tries it this often. */
+  public static final long REACH_PROBE_MS = 2_000;
+
+  /** A log is looked at this often, so that a lost end is found even if nothing is written. */
+  public static final long LOOK_EVERY_MS = 60_000;
+
+  /** The pause after a failed write doubles from this, since most failures are brief. */
+  public static final long FIRST_PAUSE_MS = 5;
+
+  /** It grows no further, so that publishing goes on soon after an outage. */
+  public static final long LONGEST_PAUSE_MS = 200;
+
+  /** The pause before a publisher that has failed starts again. */
+  public static final long RESTART_MS = 500;
+
+  /**
+   * A sink whose stored progress is this old stands still. Publishers store it about once a second.
+   */
+  public static final long SINK_STILL_MS = 4000;
+
+  private PublishTuning() {}
+}

@@ -1,0 +1,42 @@
+package takt.engine.policy;
+
+/** How an attempt gathers its workers, and rebuilds what they lack. */
+public final class RecoveryTuning {
+  /** A new leader has this long to take over a running attempt. Then it starts another. */
+  public static final long ADOPT_MS = 1000;
+
+  /** The pause before an attempt that could not read its source is tried again. */
+  public static final long RETRY_SOURCE_MS = 1000;
+
+  /** Tens of milliseconds of a lane's work, beside which a stretch's shuffles cost little. */
+  public static final long STRETCH_RECORDS_A_LANE = 16_000;
+
+  /** Stretches that may be under way, unless they take too much memory. */
+  public static final int STRETCHES_OPEN = 8;
+
+  /** Enough to keep a lane busy while the next chunks are on their way. */
+  public static final int FETCHES_A_LANE = 6;
+
+  /**
+   * Kept parcels that are smaller than this on average are copied into one buffer, since each
+   * buffer costs memory of its own.
+   */
+  public static final int JOIN_BELOW_MEAN_BYTES = 2048;
+
+  /** How long a block must stay missing, since a worker may be slow to answer. */
+  public static final long LOST_AFTER_MS = 1000;
+
+  /** When nothing is left, replays that failed are tried again: the input may have come back. */
+  public static final long FALLBACK_RETRY_MS = 30_000;
+
+  /** The most lineage of a fallback, as it weighs on the heap while the starts are written. */
+  public static final long MAX_FALLBACK_BYTES = 400 << 20;
+
+  /**
+   * The ended attempts whose uncommitted blocks are still named for removal. The list travels in
+   * every start.
+   */
+  public static final int SPENT_KEPT = 8;
+
+  private RecoveryTuning() {}
+}

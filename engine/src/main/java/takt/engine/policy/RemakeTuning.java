@@ -1,0 +1,53 @@
+package takt.engine.policy;
+
+/** How output that has lost all its copies is made again. */
+public final class RemakeTuning {
+  /** Blocks are lost in long rows, and a reader needs seconds to find that out again. */
+  public static final int BATCHES_AHEAD = 600;
+
+  /** The most batches that share one shuffle. */
+  public static final int ROUND_BATCHES = 64;
+
+  /** A round ends at this many records, beside which its shuffles cost little. */
+  public static final long ROUND_RECORDS_A_WORKER = 16_000;
+
+  /** How often a remake looks whether a block that it needs is missing too. */
+  public static final long LOSS_CHECK_MS = 500;
+
+  /** It must be so this many times, since a holder may be slow to answer. */
+  public static final int CHECKS_UNTIL_LOST = 3;
+
+  /**
+   * A remake has no deadline, and begins anew if it loses a worker, so it is slow to give one up.
+   */
+  public static final long SILENT_MS = 5000;
+
+  /** A peer that is silent is reported more often than this. */
+  public static final long DOUBT_GAP_MS = 1000;
+
+  /** The chunks that a worker fetches or stores at once, which bounds its memory. */
+  public static final int OPEN_CHUNKS = 8;
+
+  /** Remakes and live jobs together may have state in this part of the heap. */
+  public static final double HEAP_SHARE = 0.7;
+
+  /** A part that has given up says so for this long. Then its peers find it silent. */
+  public static final long LINGER_MS = 5000;
+
+  /** A put of output is given up after this. It never ends if retention has passed its batch. */
+  public static final long PUT_MS = 10_000;
+
+  /** A reader that has not asked for this long has gone, or has found its block. */
+  public static final long WANTED_MS = 10_000;
+
+  /** A run that has done its work stays this long, since its readers may come to want more. */
+  public static final long IDLE_MS = 15_000;
+
+  /** One that is still on its way is given up after this. Readers of a large cluster ask seldom. */
+  public static final long DESERTED_MS = 180_000;
+
+  /** A refusal stands this long, so that readers who keep asking start no new remakes. */
+  public static final long REFUSED_MS = 20_000;
+
+  private RemakeTuning() {}
+}

@@ -1,0 +1,71 @@
+package takt.engine.policy;
+
+/** How frames are routed, and when one is asked for again. */
+public final class ShuffleTuning {
+  /** Each hop forwards all bytes again, which pays only where it saves many messages. */
+  public static final int LONGEST_LINE = 8;
+
+  /**
+   * A frame is asked for once it lags by this, plus 1.25 x its sender's usual lag. Little of the
+   * latency goal is lost by then.
+   */
+  public static final long QUICK_ASK_MS = 20;
+
+  /** usual lag = max(this x usual lag, (usual lag + latest lag) / 2), at each frame. */
+  public static final double LAG_DECAY = 0.95;
+
+  /** A lag counts as no more than this, so that one long delay does not slow the next detour. */
+  public static final long MOST_USUAL_LAG_MS = 120;
+
+  /** How often a worker that waits looks for late frames: well within {@link #QUICK_ASK_MS}. */
+  public static final long TICK_MS = 8;
+
+  /** After this a frame is likely not made yet, and is asked for only this often. */
+  public static final long SLOW_ASK_MS = 200;
+
+  /** The same for a checkpoint's frames, which hold up no batch. */
+  public static final long CHECKPOINT_ASK_MS = 1000;
+
+  /** One ask names only the oldest frames, since the later ones wait for those. */
+  public static final int KEYS_AN_ASK = 16;
+
+  /** A frame that takes this long has met a stalled link, and not just a busy machine. */
+  public static final long STALL_MS = 100;
+
+  /** A frame that is younger than this may have crossed the ask, and is not sent again. */
+  public static final long WAY_MS = 10;
+
+  /** A large frame also gets the time that it would take on a link this slow. */
+  public static final long SLOW_LINK_BYTES_A_MS = 20_000;
+
+  /**
+   * After a missed frame the next ones also take the detour, at least this long. A link that has
+   * stalled tends to stall again.
+   */
+  public static final long BOTH_WAYS_MS = 1000;
+
+  /** The same for news, which is small, and whose loss is noticed late. */
+  public static final long NEWS_BOTH_WAYS_MS = 10_000;
+
+  /** A larger frame is not sent twice unasked, since the copy would itself load the links. */
+  public static final long BOTH_WAYS_BYTES = 256 << 10;
+
+  /**
+   * In a backlog, frames up to this size wait to share a packet. Larger ones gain nothing by it.
+   */
+  public static final long HELD_BYTES = 32 << 10;
+
+  /**
+   * They wait no longer than this, which is less than it takes a receiver to {@linkplain
+   * #SLOW_ASK_MS ask}.
+   */
+  public static final long LONGEST_HOLD_MS = 150;
+
+  /** Links are opened ahead of their use at this pace, so that handshakes delay no batch. */
+  public static final long LINK_PAUSE_MS = 250;
+
+  /** While workers arrive the grid keeps changing, and links would be opened in vain. */
+  public static final long ROSTER_SETTLED_MS = 2000;
+
+  private ShuffleTuning() {}
+}

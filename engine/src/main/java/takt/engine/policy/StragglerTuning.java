@@ -1,0 +1,80 @@
+package takt.engine.policy;
+
+/** When a worker that answers, but harms a job, is left out of it. */
+public final class StragglerTuning {
+  /** How long a report of a delay counts. */
+  public static final long WINDOW_MS = 10_000;
+
+  /**
+   * A worker must be this much worse than the median. Where most are nearly as badly off, doing
+   * without one gains nothing.
+   */
+  public static final int TIMES_THE_MEDIAN = 3;
+
+  /** In how many of the last ten seconds a worker must have stood still. */
+  public static final int PAUSED_SECONDS = 3;
+
+  /** In how many it must have been slow, which is weaker evidence. */
+  public static final int SLOW_SECONDS = 4;
+
+  /** Both, while code is being compiled, or when the last exclusion has not helped. */
+  public static final int DOUBTFUL_SECONDS = 7;
+
+  /**
+   * A busy worker is slow, and not just loaded, if its median key group costs this much more than
+   * the others'.
+   */
+  public static final int TIMES_THE_USUAL_COST = 2;
+
+  /** With fewer key groups, one hot key would decide that median. */
+  public static final int FEWEST_GROUPS_TO_TELL = 3;
+
+  /** One that is out must answer each ping this soon, for as long as evidence is kept. */
+  public static final long ANSWER_MS = 150;
+
+  /**
+   * A worker reports its delays at most this often, so that reports do not load a struggling
+   * cluster.
+   */
+  public static final long GATHER_MS = 1000;
+
+  /**
+   * A worker that is behind sets no timers for its batches, so its pauses need one of their own.
+   */
+  public static final long PULSE_MS = 50;
+
+  /** That timer then runs this long. */
+  public static final long PULSE_FOR_MS = 3000;
+
+  /** Delays this soon after a rebuild are its doing, and do not count. */
+  public static final long SETTLING_MS = 5000;
+
+  /**
+   * A worker that cannot reach a source or sink is left out after this. With the rebuild, that
+   * keeps the catch-up under 10 s.
+   */
+  public static final long FEW_COMPLAIN_MS = 4000;
+
+  /** The same where many complain, since the outside system is then the likelier cause. */
+  public static final long MANY_COMPLAIN_MS = 15_000;
+
+  /** Up to one worker in so many are few. */
+  public static final int FEW_IS_ONE_IN = 10;
+
+  /** The least time out doubles with each exclusion, since a wrong return stalls the job again. */
+  public static final long FIRST_OUT_MS = 30_000;
+
+  /** It grows no further, so that a mended machine comes back. */
+  public static final long LONGEST_OUT_MS = 900_000;
+
+  /** Of so many workers, one can be spared. */
+  public static final int SPARED_ONE_IN = 25;
+
+  /** A machine whose host keeps back this much of its CPU time gives up its key groups. */
+  public static final int LEAVES_AT_STOLEN_PERCENT = 20;
+
+  /** Leaving costs a pause and staying out does not, so that takes less. */
+  public static final int STAYS_OUT_AT_STOLEN_PERCENT = 10;
+
+  private StragglerTuning() {}
+}

@@ -1,0 +1,59 @@
+package takt.engine.policy;
+
+/** When a job runs as twins, and how they share the work. */
+public final class TwinTuning {
+  /** On fewer machines a half is too small to be worth the other's cores. */
+  public static final int AUTOMATIC_MACHINES = 8;
+
+  /** The larger half's size, in smaller halves. Three zones of about one size pass. */
+  public static final double MOST_UNEVEN = 2.5;
+
+  /** Twins are given up once lanes are this busy, since a twin must be able to catch up. */
+  public static final double BUSY_TIGHT = 0.5;
+
+  /**
+   * Twins are tried while lanes and heaps are less full than this on all workers. Halving the
+   * workers doubles both.
+   */
+  public static final double ROOMY = 0.1;
+
+  /** Twins are given up once the job has been late this long. It may need their cores. */
+  public static final long LATE_MS = 8000;
+
+  /** The same before it was ever on time. New code is late while it is being compiled. */
+  public static final long LATE_AT_FIRST_MS = 20_000;
+
+  /** They are then not tried for this long, since each change costs a rebuild. */
+  public static final long RETRY_MS = 600_000;
+
+  /** A twin that has been late for longer may not be about to catch up. */
+  public static final long IN_STEP_MS = 1000;
+
+  /** The pause before a new twin doubles with each in a row that was never in step. */
+  public static final long FIRST_PAUSE_MS = 250;
+
+  /** It grows no further, so that the job gets its twin back once the trouble is over. */
+  public static final long LONGEST_PAUSE_MS = 30_000;
+
+  /** How long the first twin may be late while the other is on time. */
+  public static final long FIRST_LATE_MS = 10_000;
+
+  /** The same for the second, which has to load and replay when it is new. */
+  public static final long SECOND_LATE_MS = 60_000;
+
+  /** Between replacements that no fault calls for, since each leaves the job without a twin. */
+  public static final long REARRANGE_MS = 20_000;
+
+  /** From close to commit. With a batch's own 100 ms, that is a latency of 160. */
+  public static final long TARGET_MS = 60;
+
+  /**
+   * The usual time to a commit is a moving average, in which the newest has 1 / this of the weight.
+   */
+  public static final int SMOOTHED_BATCHES = 16;
+
+  /** Both twins store one batch in so many at once, so that the quicker one comes to lead. */
+  public static final int RACE_EVERY = 32;
+
+  private TwinTuning() {}
+}
