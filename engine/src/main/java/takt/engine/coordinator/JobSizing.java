@@ -23,12 +23,13 @@ final class JobSizing {
         .findAny();
   }
 
-  /** Enough for all of a cluster's lanes. */
+  /** Enough for the lanes of all workers that are no spares, and a few for each of the others. */
   static int keyGroups(Roster roster) {
-    return keyGroups(
-        Arrays.stream(roster.seats(s -> s != Roster.Standing.GONE))
-            .map(seat -> roster.member(seat).lanes())
-            .sum());
+    return keyGroups(Math.max(placedLanes(roster), placedLanes(roster.withoutSpares()) / 8));
+  }
+
+  private static int placedLanes(Roster roster) {
+    return Arrays.stream(roster.placed()).map(seat -> roster.member(seat).lanes()).sum();
   }
 
   /** At least 16 for each lane, so that load can be evened out. Each costs every batch a little. */
