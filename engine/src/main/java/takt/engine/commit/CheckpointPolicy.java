@@ -51,6 +51,7 @@ final class CheckpointPolicy {
   private static final int MAX_LAYERS = 8;
 
   private final JobRecord job;
+  private final int firstRevision;
   private final long longestGapMs;
   private final long workMicros;
   private long lastAtMs;
@@ -61,10 +62,17 @@ final class CheckpointPolicy {
   private boolean lastIsDamaged;
 
   /**
+   * @param firstRevision the oldest code on whose checkpoints a delta may build
    * @param underWay an earlier attempt's order
    */
-  CheckpointPolicy(JobRecord job, Start.Root root, @Nullable CheckpointOrder underWay, long nowMs) {
+  CheckpointPolicy(
+      JobRecord job,
+      int firstRevision,
+      Start.Root root,
+      @Nullable CheckpointOrder underWay,
+      long nowMs) {
     this.job = job;
+    this.firstRevision = firstRevision;
     Checkpoint last = root.head().checkpoint();
     lastIsDamaged = root.checkpointDamaged();
     long fixedMs = job.spec().settings().checkpointMs();
@@ -164,7 +172,7 @@ final class CheckpointPolicy {
     return !lastIsDamaged
         && !layers.isEmpty()
         && layers.size() < MAX_LAYERS
-        && last.revision() == job.spec().code().revision()
+        && last.revision() >= firstRevision
         && layers.stream().skip(1).mapToLong(Checkpoint.Layer::sizeBytes).sum()
             <= layers.get(0).sizeBytes();
   }

@@ -58,6 +58,12 @@ public final class Committer {
 
     /** The last batch of the group that runs. The coordinator hears when it is committed. */
     long groupEnd();
+
+    /** The revision of the code that runs a batch. */
+    int revisionAt(long batch);
+
+    /** The oldest revision that is known to keep its state as the latest does. */
+    int firstRevision();
   }
 
   /** A batch's receipt, and what it ran with. */
@@ -130,7 +136,7 @@ public final class Committer {
     meta = new Meta(scope);
     Start.Root root = requireNonNull(start.root());
     check = new ReplayCheck(start, layout, program);
-    errors = new ErrorLedger(job, root.head());
+    errors = new ErrorLedger(root.head(), host::revisionAt);
     owners = new OwnerNotes(layout, start.committed().batch());
     reader = new LogReader(scope, puts.blocks(), job.id());
     hedge = new Hedge(job);
@@ -149,7 +155,7 @@ public final class Committer {
           }
         });
     order = start.checkpoint();
-    policy = new CheckpointPolicy(job, root, order, clock.millis());
+    policy = new CheckpointPolicy(job, host.firstRevision(), root, order, clock.millis());
     punctuality = new Punctuality(job, clock.millis());
     next = start.committed().batch() + 1;
     limit = start.committed().batch() + Progress.MIN_WINDOW;
@@ -247,7 +253,7 @@ public final class Committer {
                   taken.sinceBatch() < 0 ? List.of() : log.head().checkpoint().layers());
           layers.add(new Checkpoint.Layer(block, index.sizeBytes()));
           Checkpoint checkpoint =
-              new Checkpoint(taken.batch(), job.spec().code().revision(), taken.atMs(), layers);
+              new Checkpoint(taken.batch(), host.revisionAt(taken.batch()), taken.atMs(), layers);
           Published.read(meta, job.spec(), published -> count(checkpoint, published));
         });
   }
@@ -319,7 +325,7 @@ public final class Committer {
             advance.carry(),
             receipt.replay(),
             receipt.holdup(),
-            job.spec().code().revision(),
+            host.revisionAt(next),
             receipt.inputEnded(),
             new byte[0],
             receipt.splitKeys());

@@ -1,6 +1,6 @@
 package takt.engine.commit;
 
-import takt.engine.job.JobRecord;
+import java.util.function.LongToIntFunction;
 import takt.engine.log.Head;
 import takt.engine.log.Totals;
 import takt.runtime.ErrorBudget;
@@ -15,17 +15,21 @@ final class ErrorLedger {
   private final GateBudget gates = new GateBudget();
   private long debt;
 
-  /** New code starts without the old code's debt. */
-  private boolean forgiven;
+  private final LongToIntFunction revisionAt;
+
+  /** Whose debt it is. New code starts without the old code's. */
+  private int revision;
 
   /**
    * @param head the log as the attempt found it
    */
-  ErrorLedger(JobRecord job, Head head) {
+  ErrorLedger(Head head, LongToIntFunction revisionAt) {
+    this.revisionAt = revisionAt;
     debt = head.totals().errorDebt();
-    forgiven =
+    revision =
         head.checkpoint().batch() == head.committed()
-            && head.checkpoint().revision() != job.spec().code().revision();
+            ? head.checkpoint().revision()
+            : revisionAt.applyAsInt(head.committed());
   }
 
   /**
@@ -35,6 +39,7 @@ final class ErrorLedger {
    */
   Totals admit(long batch, Receipt receipt, boolean iteration) {
     long before = debt;
+    boolean forgiven = revision != revisionAt.applyAsInt(batch);
     long after =
         ErrorBudget.debtAfter(
             forgiven || iteration ? 0 : before, receipt.totals().records(), receipt.errors());
@@ -48,7 +53,7 @@ final class ErrorLedger {
                   : GateBudget.complaint(receipt.errors()))
               + ". Mend the cause, with `takt upgrade` or `takt set` if need be, and `takt resume` the job. Code that means to reject a record throws RejectedException");
     }
-    forgiven = false;
+    revision = revisionAt.applyAsInt(batch);
     debt = iteration ? 0 : after;
     return receipt.totals().withErrorDebt(debt - before);
   }

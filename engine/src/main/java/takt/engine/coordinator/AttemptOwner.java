@@ -5,6 +5,8 @@ import takt.engine.job.JobRecord;
 
 /** What an attempt asks of its job. */
 interface AttemptOwner {
+  JobRecord record();
+
   /** Ends all of the job's attempts, and starts a new one. */
   void restart(Wish why);
 

@@ -55,13 +55,13 @@ record Crew(
         term, () -> job.get().spec(), exclusions, spread, spares, new Halves(term, job, spread));
   }
 
-  /** What a worker last said of this revision of the job. */
+  /** What a worker last said of the job, unless its code is of no use any more. */
   Heartbeat.@Nullable Job stateOn(int seat) {
     Roster.Member member = term.roster().member(seat);
     Heartbeat heartbeat = member.standing().answers() ? term.office().sightings().of(member) : null;
     Heartbeat.Job state = heartbeat == null ? null : heartbeat.job(spec.get().id());
     return state != null
-            && state.revision() == spec.get().code().revision()
+            && spec.get().continues(state.revision())
             && state.loginHash() == spec.get().loginHash()
         ? state
         : null;

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -141,6 +142,7 @@ record Intake(Term term) {
       UpgradeTrial onInput,
       CompletableFuture<Void> done) {
     Code from = old.spec().code();
+    AtomicBoolean sharesState = new AtomicBoolean();
     Callable<Tried> trial =
         () ->
             fitOutputs(
@@ -158,13 +160,32 @@ record Intake(Term term) {
                       Parameter.valuesAt(old.parameters(), Long.MAX_VALUE)
                           .forEach(program::checkParameter);
                       onInput.check(loaded);
+                      sharesState.set(
+                          program.sharesStateWith(from.shape(), from.stages())
+                              && from.semantics() == next.code().semantics()
+                              && !loaded.bringsConnectors());
                     }));
     prepare(
         trial,
         onInput::activity,
         jar,
-        tried ->
-            Preloading.run(term, job.record(), tried.spec(), () -> replace(job, old, tried, done)),
+        tried -> {
+          Runnable withAStop = () -> replace(job, old, tried, done);
+          LiveUpgrade.Request live =
+              new LiveUpgrade.Request(
+                  from,
+                  tried.spec().code(),
+                  record -> record.withOutputs(tried.traits().outputs()),
+                  () -> done.complete(null),
+                  withAStop);
+          Preloading.run(
+              term,
+              job.record(),
+              tried.spec(),
+              sharesState.get() && keepsSink(old, tried)
+                  ? () -> job.upgrades().begin(live)
+                  : withAStop);
+        },
         done::completeExceptionally);
   }
 
@@ -208,6 +229,13 @@ record Intake(Term term) {
           return settled ? wider.withCode(code, null) : wider.withCode(record.spec().code(), code);
         },
         done);
+  }
+
+  /** Publishers that are under way can take no other columns. */
+  private static boolean keepsSink(JobRecord old, Tried tried) {
+    return !old.spec().sink().isOutside()
+        || (tried.spec().sink().equals(old.spec().sink())
+            && tried.traits().outputs().equals(old.traits().outputs()));
   }
 
   private static void requireUpgradable(JobRecord record) {

@@ -45,6 +45,7 @@ final class JobDriver implements SourceWatch.Job, AttemptOwner, Expiry.Job {
   private final Crew crew;
   private final Twins twins;
   private final Stragglers stragglers;
+  private final LiveUpgrade upgrades;
   private final Afterlife afterlife;
   private final Fallback fallback;
   private final Expiry expiry;
@@ -72,6 +73,7 @@ final class JobDriver implements SourceWatch.Job, AttemptOwner, Expiry.Job {
     parameters = new ParameterChanges(entry);
     crew = Crew.of(term, this::record);
     twins = new Twins(term, scope, crew, this);
+    upgrades = new LiveUpgrade(term, scope, crew, this, this::running);
     stragglers = new Stragglers(term, scope, crew, this::record);
     standstill = new Standstill(term, scope, crew, this::record, this::cause);
     scope.every(REVIEW_MS, this::review);
@@ -147,6 +149,10 @@ final class JobDriver implements SourceWatch.Job, AttemptOwner, Expiry.Job {
             });
   }
 
+  LiveUpgrade upgrades() {
+    return upgrades;
+  }
+
   void retain(long retainMs, CompletableFuture<Void> done) {
     var unused = done.thenRun(expiry::ask);
     change(now -> now.withSpec(now.spec().with(now.spec().settings().withRetain(retainMs))), done);
@@ -218,6 +224,9 @@ final class JobDriver implements SourceWatch.Job, AttemptOwner, Expiry.Job {
       if (scope.millis() - loadingSinceMs > Membership.HEARD_WITHIN_MS) {
         term.membership().doubt(seat);
       }
+    }
+    if (state != null) {
+      upgrades.heard(seat, state);
     }
     if (state != null && state.committer() != null) {
       standstill.committed(state.committer().committed());
@@ -415,7 +424,9 @@ final class JobDriver implements SourceWatch.Job, AttemptOwner, Expiry.Job {
     if (wish != null && mayStart()) {
       raiseFence(next, () -> {});
     } else if (attempt != null) {
-      maybeRenameTwins(attempt);
+      if (!maybeAmend()) {
+        maybeRenameTwins(attempt);
+      }
     } else if (wish != null && record().state().isActive() && !checking) {
       checking = true;
       scope.after(
@@ -453,6 +464,23 @@ final class JobDriver implements SourceWatch.Job, AttemptOwner, Expiry.Job {
           stored.run();
           readHead(before, this::fenced);
         });
+  }
+
+  /** Stores what an upgrade changes while the attempts go on, and returns whether there is any. */
+  private boolean maybeAmend() {
+    JobRecord amended = upgrades.amended(record());
+    writing = !amended.equals(record());
+    if (writing) {
+      entry.store(
+          amended,
+          () -> {
+            writing = false;
+            upgrades.stored(record());
+            fitToState();
+            proceed();
+          });
+    }
+    return writing;
   }
 
   /**
@@ -526,7 +554,7 @@ final class JobDriver implements SourceWatch.Job, AttemptOwner, Expiry.Job {
             || loginHash != record().spec().loginHash())) {
       closeSource();
       fallback.rebuildIsOver();
-      previous = null;
+      previous = active && !record().spec().predecessors().isEmpty() ? previous : null;
     }
     if (active && source == null) {
       source = new SourceWatch(term, this);

@@ -5,6 +5,7 @@ import takt.base.Roster;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
 import takt.engine.job.JobState;
+import takt.engine.job.Parameter;
 import takt.engine.meta.Scope;
 import takt.engine.plan.Heartbeat;
 import takt.engine.plan.Preload;
@@ -33,7 +34,14 @@ final class Preloading {
         || job.originMs() == JobRecord.NO_ORIGIN) {
       done.run();
     } else {
-      new Preloading(term, new Preload(term.epoch(), next, job.originMs())).await(done);
+      new Preloading(
+              term,
+              new Preload(
+                  term.epoch(),
+                  next,
+                  job.originMs(),
+                  Parameter.valuesAt(job.parameters(), Long.MAX_VALUE)))
+          .await(done);
     }
   }
 

@@ -182,6 +182,11 @@ public record JobRecord(
         });
   }
 
+  /** With code that takes over the live state after a batch. */
+  public JobRecord succeededBy(Code next, long lastBatch) {
+    return withCode(next, null).withSpec(spec.succeededBy(next, lastBatch));
+  }
+
   public JobRecord withOutputs(List<OutputSchema> outputs) {
     Traits next =
         new Traits(

@@ -1,14 +1,19 @@
 package takt.engine.job;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import takt.base.Since;
 
 /**
  * All that a worker needs to load a job.
  *
  * @param id unique to one submission; its high bits are the epoch in which it was made
  * @param descent present if the job started from an export
+ * @param predecessors the code of batches that no checkpoint covers yet, if the job was upgraded as
+ *     it ran; oldest first
  */
 public record JobSpec(
     long id,
@@ -17,8 +22,23 @@ public record JobSpec(
     Endpoint source,
     Endpoint sink,
     Settings settings,
-    @Nullable Descent descent) {
+    @Nullable Descent descent,
+    @Since(2) List<Predecessor> predecessors) {
   private static final int RANDOM_BITS = 40;
+
+  /** A revision that runs the batches up to its last, on the same state as the next. */
+  public record Predecessor(Code code, long lastBatch) {}
+
+  public JobSpec(
+      long id,
+      String name,
+      Code code,
+      Endpoint source,
+      Endpoint sink,
+      Settings settings,
+      @Nullable Descent descent) {
+    this(id, name, code, source, sink, settings, descent, List.of());
+  }
 
   public static long newId(long epoch, RandomGenerator random) {
     return epoch << RANDOM_BITS | random.nextLong(1L << RANDOM_BITS);
@@ -28,16 +48,40 @@ public record JobSpec(
     return id >>> RANDOM_BITS;
   }
 
+  /** Another revision has no predecessors: it starts from a checkpoint. */
   public JobSpec with(Code next) {
-    return new JobSpec(id, name, next, source, sink, settings, descent);
+    return with(next, next.revision() == code.revision() ? predecessors : List.of());
+  }
+
+  /** With code that takes over the live state after a batch. */
+  public JobSpec succeededBy(Code next, long lastBatch) {
+    List<Predecessor> all = new ArrayList<>(predecessors);
+    all.add(new Predecessor(code.withShape("", List.of()), lastBatch));
+    return with(next, List.copyOf(all));
+  }
+
+  /** Without the predecessors that a checkpoint after this batch makes needless. */
+  public JobSpec afterCheckpoint(long batch) {
+    return with(code, predecessors.stream().filter(one -> one.lastBatch() > batch).toList());
+  }
+
+  /** Whether a worker that has this revision can go on to the latest with its state. */
+  public boolean continues(int revision) {
+    return revision == code.revision()
+        || predecessors.stream().anyMatch(one -> one.code().revision() == revision);
+  }
+
+  private JobSpec with(Code next, List<Predecessor> before) {
+    return new JobSpec(id, name, next, source, sink, settings, descent, before);
   }
 
   public JobSpec with(Settings next) {
-    return new JobSpec(id, name, code, source, sink, next, descent);
+    return new JobSpec(id, name, code, source, sink, next, descent, predecessors);
   }
 
   public JobSpec with(JobLoader.Pinned pinned) {
-    return new JobSpec(id, name, code, pinned.source(), pinned.sink(), settings, descent);
+    return new JobSpec(
+        id, name, code, pinned.source(), pinned.sink(), settings, descent, predecessors);
   }
 
   /** Changes when the connectors are pinned anew, after which every node loads the job again. */

@@ -59,6 +59,7 @@ public record Heartbeat(
    *     loads
    * @param warmsUp whether the job is too heavy for cold code, so that loading includes a warm-up
    * @param preloaded the revision of a {@link Preload} that it is done with, or 0
+   * @param hold one that it keeps
    * @param started the fence of the attempt that it runs
    * @param plannedThrough the last batch that it has a plan for
    * @param committer present on the attempt's committer
@@ -70,6 +71,7 @@ public record Heartbeat(
       long session,
       boolean warmsUp,
       int preloaded,
+      @Nullable Hold hold,
       Fence started,
       long plannedThrough,
       @Nullable Commits committer,

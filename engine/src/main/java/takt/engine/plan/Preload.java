@@ -1,5 +1,6 @@
 package takt.engine.plan;
 
+import java.util.Map;
 import takt.base.Message;
 import takt.engine.job.JobSpec;
 
@@ -8,4 +9,4 @@ import takt.engine.job.JobSpec;
  * it is ready for that.
  */
 @Message(tag = 123)
-public record Preload(long epoch, JobSpec spec, long originMs) {}
+public record Preload(long epoch, JobSpec spec, long originMs, Map<String, String> parameters) {}

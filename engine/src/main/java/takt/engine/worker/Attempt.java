@@ -129,6 +129,17 @@ final class Attempt implements Committer.Host {
     site.scope.run(() -> schedule.plan(plan.throughBatch()));
   }
 
+  /**
+   * Starts no batch after this one, unless it has already, and returns whether it keeps to that.
+   */
+  boolean holdAfter(long batch) {
+    return schedule.holdAfter(batch);
+  }
+
+  void liftHold() {
+    site.scope.run(schedule::liftHold);
+  }
+
   void linkBroke(String address) {
     Integer seat = seatOfPeer.get(address);
     if (seat != null) {
@@ -161,6 +172,16 @@ final class Attempt implements Committer.Host {
   @Override
   public long plannedThrough() {
     return schedule.plannedThrough();
+  }
+
+  @Override
+  public int revisionAt(long batch) {
+    return site.holdings.revisions().at(batch).number();
+  }
+
+  @Override
+  public int firstRevision() {
+    return site.holdings.revisions().firstNumber();
   }
 
   @Override
@@ -316,7 +337,7 @@ final class Attempt implements Committer.Host {
       checkpointed = counted;
       site.holdings.kept().checkpointCounted(counted);
       if (counted >= 0) {
-        site.lanes.changeAll(lane -> lane.checkpointCounted(counted));
+        site.holdings.revisions().checkpointCounted(counted, site.lanes);
         site.mail.forgetThrough(Keys.checkpoint(counted));
       }
     }

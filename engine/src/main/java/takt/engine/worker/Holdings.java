@@ -19,7 +19,7 @@ import takt.engine.plan.Heartbeat;
  */
 final class Holdings {
   private final Scope scope;
-  private final LoadedJob code;
+  private final Revisions revisions;
   private final Lanes lanes;
   private final Kept kept;
   private final LoadMeter meter;
@@ -34,10 +34,12 @@ final class Holdings {
   private long batch = -1;
   private Fence ranIn = Fence.NONE;
 
-  Holdings(Node node, Scope scope, JobSpec spec, LoadedJob code, Consumer<Exception> onFailure) {
+  Holdings(
+      Node node, Scope scope, JobSpec spec, Revisions revisions, Consumer<Exception> onFailure) {
     this.scope = scope;
-    this.code = code;
-    lanes = new Lanes(node.world(), spec, code, node.config().lanes(), onFailure);
+    this.revisions = revisions;
+    lanes = new Lanes(node.world(), spec, code(), node.config().lanes(), onFailure);
+    revisions.all().stream().skip(1).forEach(lanes::switchTo);
     kept =
         new Kept(
             spec.settings().partialRecovery() ? node.config().keptBytes() : -1,
@@ -53,7 +55,11 @@ final class Holdings {
   }
 
   LoadedJob code() {
-    return code;
+    return revisions.connected();
+  }
+
+  Revisions revisions() {
+    return revisions;
   }
 
   Lanes lanes() {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,12 +15,12 @@ import takt.base.Fence;
 import takt.base.MessageCodec;
 import takt.base.Post;
 import takt.engine.commit.Puts;
-import takt.engine.job.JobCode;
 import takt.engine.job.JobSpec;
 import takt.engine.job.LoadedJob;
 import takt.engine.meta.Scope;
 import takt.engine.plan.Control;
 import takt.engine.plan.Heartbeat;
+import takt.engine.plan.Hold;
 import takt.engine.plan.Layout;
 import takt.engine.plan.Preload;
 import takt.engine.plan.Start;
@@ -48,9 +49,9 @@ final class JobHost {
 
   private final Node node;
   private final Control.Load load;
-  private final JobSpec spec;
+  private JobSpec spec;
   private final Scope scope;
-  private final JobCode code;
+  private final Revisions revisions;
   private final Puts puts;
 
   /** Frames of the coming attempt, from workers that got their start sooner. */
@@ -60,6 +61,7 @@ final class JobHost {
   private @Nullable LaneWatch watch;
   private @Nullable WarmUp warmUp;
   private @Nullable NextCode next;
+  private @Nullable Hold hold;
   private @Nullable SourceAccess access;
   private long session;
   private long closedAtMs = Long.MIN_VALUE;
@@ -79,12 +81,7 @@ final class JobHost {
     spec = load.spec();
     scope = new Scope(node.world());
     puts = new Puts(node.blocks());
-    if (ready == null) {
-      code = new JobCode(scope, node.blocks(), node.loader(), spec, this::loaded, this::notLoaded);
-    } else {
-      code = ready.code();
-      scope.execute(() -> loaded(ready.job()));
-    }
+    revisions = new Revisions(node, scope, spec, ready, this::loaded, this::notLoaded);
   }
 
   JobSpec spec() {
@@ -100,6 +97,7 @@ final class JobHost {
         session,
         warmUp != null && warmUp.isNeeded(),
         next != null && next.isSettled() ? next.spec().code().revision() : 0,
+        hold,
         running == null ? Fence.NONE : fence,
         running == null ? -1 : running.plannedThrough(),
         running == null ? null : running.commits(),
@@ -122,6 +120,48 @@ final class JobHost {
           });
     }
     node.coordinators().report();
+  }
+
+  void hold(Hold asked) {
+    boolean isReady =
+        next != null && next.isReady() && next.spec().code().revision() == asked.revision();
+    if (isReady
+        && hold == null
+        && attempt != null
+        && asked.fence().equals(fence)
+        && attempt.holdAfter(asked.lastBatch())) {
+      hold = asked;
+    }
+    node.coordinators().report();
+  }
+
+  /** Goes on to the code that was loaded ahead without a pause, and returns whether it could. */
+  boolean switchTo(JobSpec upgraded) {
+    List<JobSpec.Predecessor> before = upgraded.predecessors();
+    Holdings held = holdings;
+    if (held == null
+        || before.isEmpty()
+        || before.get(before.size() - 1).code().revision() != spec.code().revision()) {
+      return false;
+    }
+    NextCode.Ready ready = takeNext(upgraded);
+    if (ready == null) {
+      return false;
+    }
+    if (attempt == null) {
+      // A worker that takes no part hears of checkpoints only by what the record no longer lists.
+      revisions.all().stream()
+          .filter(one -> one.number() == before.get(0).code().revision())
+          .forEach(oldest -> revisions.checkpointCounted(oldest.afterBatch(), held.lanes()));
+    }
+    spec = upgraded;
+    long lastBatch = before.get(before.size() - 1).lastBatch();
+    held.lanes().switchTo(revisions.add(spec.code().revision(), lastBatch, ready));
+    hold = null;
+    if (attempt != null) {
+      attempt.liftHold();
+    }
+    return true;
   }
 
   /** Gives away the code that was loaded ahead, if it is this one. */
@@ -169,6 +209,7 @@ final class JobHost {
     boolean expected =
         start.fence().equals(fence)
             && start.session() == session
+            && start.job().spec().code().revision() == spec.code().revision()
             && stopped != null
             && attempt == null;
     if (expected
@@ -294,10 +335,10 @@ final class JobHost {
     scope.close();
     puts.cancelAfter(committed);
     if (holdings == null) {
-      code.close();
+      revisions.close();
     } else {
       LoadedJob loaded = holdings.code();
-      holdings.close(() -> node.followers().unfollow(loaded, code::close));
+      holdings.close(() -> node.followers().unfollow(loaded, revisions::close));
     }
   }
 
@@ -308,8 +349,8 @@ final class JobHost {
     }
   }
 
-  private void loaded(LoadedJob job) {
-    Holdings held = new Holdings(node, scope, spec, job, this::fail);
+  private void loaded() {
+    Holdings held = new Holdings(node, scope, spec, revisions, this::fail);
     holdings = held;
     watch = new LaneWatch(scope, node.reasons(), spec.id(), held.lanes(), this::fail);
     trouble = null;
@@ -320,7 +361,7 @@ final class JobHost {
             held.measure();
           }
         });
-    SourceAccess its = new SourceAccess(node, scope, spec.id(), job.source());
+    SourceAccess its = new SourceAccess(node, scope, spec.id(), held.code().source());
     access = its;
     scope.every(READS_MS, () -> reviewReads(its));
     node.clock().whenSet(scope.guard(() -> getReady(held)));
@@ -335,9 +376,11 @@ final class JobHost {
   }
 
   private void getReady(Holdings held) {
-    if (WarmUp.suits(load, held.code())) {
+    LoadedJob latest = revisions.latest().job();
+    if (WarmUp.suits(load, latest)) {
       warmUp =
-          new WarmUp(node, scope.child(), load, held.code(), held.lanes(), this::offerToTakePart);
+          new WarmUp(
+              node, scope.child(), load, Map.of(), latest, held.lanes(), this::offerToTakePart);
     } else {
       offerToTakePart();
     }
@@ -381,6 +424,7 @@ final class JobHost {
   }
 
   private void endAttempt() {
+    hold = null;
     if (attempt != null) {
       attempt.close();
       attempt = null;

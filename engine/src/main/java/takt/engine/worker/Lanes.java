@@ -79,6 +79,18 @@ final class Lanes {
     return lane;
   }
 
+  /** Has the batches after the revision before run this one, on the same state. */
+  void switchTo(Revisions.Revision next) {
+    LoadedJob code = next.job();
+    for (int i = 0; i < lanes.length; i++) {
+      int index = i;
+      change(
+          index,
+          lane ->
+              lanes[index] = code.program().newLaneAfter(lane, next.afterBatch(), code.source()));
+    }
+  }
+
   int count() {
     return lanes.length;
   }

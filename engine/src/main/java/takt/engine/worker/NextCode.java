@@ -42,9 +42,16 @@ final class NextCode {
     return settled;
   }
 
+  boolean isReady() {
+    return loaded != null && settled;
+  }
+
   /** Ends this, and gives the code away if it is that of this spec and no longer in use here. */
   @Nullable Ready takeFor(JobSpec spec) {
-    if (loaded == null || lanes != null || !spec.equals(order.spec())) {
+    if (loaded == null
+        || lanes != null
+        || !spec.code().equals(order.spec().code())
+        || spec.loginHash() != order.spec().loginHash()) {
       close();
       return null;
     }
@@ -65,7 +72,15 @@ final class NextCode {
     Lanes own = new Lanes(node.world(), order.spec(), job, 1, cause -> {});
     lanes = own;
     Control.Load load = new Control.Load(order.epoch(), order.spec(), order.originMs(), true);
-    warmUp = new WarmUp(node, scope.child(), load, job, own, () -> closeLanes(this::settle));
+    warmUp =
+        new WarmUp(
+            node,
+            scope.child(),
+            load,
+            order.parameters(),
+            job,
+            own,
+            () -> closeLanes(this::settle));
   }
 
   private void closeLanes(Runnable done) {

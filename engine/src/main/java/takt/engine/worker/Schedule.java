@@ -38,6 +38,7 @@ final class Schedule implements BatchRun.Listener {
   private long limit;
   private long window;
   private long plannedThrough;
+  private long heldAfter = Long.MAX_VALUE;
   private boolean ended;
   private long timerFor = -1;
 
@@ -84,6 +85,18 @@ final class Schedule implements BatchRun.Listener {
 
   void plan(long throughBatch) {
     plannedThrough = Math.max(plannedThrough, throughBatch);
+    advanced();
+  }
+
+  boolean holdAfter(long batch) {
+    if (next - 1 <= batch) {
+      heldAfter = batch;
+    }
+    return heldAfter == batch;
+  }
+
+  void liftHold() {
+    heldAfter = Long.MAX_VALUE;
     advanced();
   }
 
@@ -198,6 +211,7 @@ final class Schedule implements BatchRun.Listener {
         || ended
         || its == null
         || next > Math.min(limit, plannedThrough)
+        || next > heldAfter
         || computing.size() >= overlap()
         || !(lastHasRead || mayReadAhead())
         || isFull()) {

@@ -31,7 +31,10 @@ final class Site {
   final Scope scope;
   final Holdings holdings;
   final Lanes lanes;
+
+  /** What the engine asks of it is the same for all of the attempt's revisions. */
   final Program program;
+
   final Puts puts;
   final Start start;
   final JobRecord job;
@@ -64,7 +67,7 @@ final class Site {
     this.start = start;
     this.layout = layout;
     lanes = holdings.lanes();
-    program = holdings.code().program();
+    program = holdings.revisions().latest().job().program();
     job = start.job();
     routing = layout.routing();
     seat = node.coordinators().seat();

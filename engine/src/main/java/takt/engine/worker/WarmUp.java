@@ -58,6 +58,7 @@ final class WarmUp {
   private final Node node;
   private final Scope scope;
   private final JobSpec spec;
+  private final Map<String, String> parameters;
   private final LoadedJob code;
   private final Lanes lanes;
   private final ReaderContext context;
@@ -74,7 +75,15 @@ final class WarmUp {
   private @Nullable SourceReader reader;
   private long records;
 
-  WarmUp(Node node, Scope scope, Control.Load load, LoadedJob code, Lanes lanes, Runnable done) {
+  WarmUp(
+      Node node,
+      Scope scope,
+      Control.Load load,
+      Map<String, String> parameters,
+      LoadedJob code,
+      Lanes lanes,
+      Runnable done) {
+    this.parameters = parameters;
     this.node = node;
     this.scope = scope;
     this.done = done;
@@ -255,7 +264,7 @@ final class WarmUp {
       lane = newLane();
     }
     SourceReader input = reader;
-    Step step = new Step(batch, spec.settings().intervalMs(), sample.carry(), Map.of());
+    Step step = new Step(batch, spec.settings().intervalMs(), sample.carry(), parameters);
     StageResult result =
         lane.runFirst(
             step,

@@ -16,6 +16,7 @@ import takt.engine.job.JobSpec;
 import takt.engine.meta.Scope;
 import takt.engine.plan.ClusterClock;
 import takt.engine.plan.Control;
+import takt.engine.plan.Hold;
 import takt.engine.plan.Preload;
 import takt.engine.plan.Start;
 import takt.engine.remake.Bench;
@@ -75,6 +76,7 @@ public final class Worker {
 
     link.on(Control.Load.class, Control.Load::epoch, this::load);
     link.on(Preload.class, Preload::epoch, m -> withJob(m.spec().id(), job -> job.preload(m)));
+    link.on(Hold.class, Hold::epoch, m -> withJob(m.job(), job -> job.hold(m)));
     link.on(Control.Unload.class, Control.Unload::epoch, m -> unload(m.job()));
     link.on(Control.Trim.class, Control.Trim::epoch, m -> node.store().trim(m.floors()));
     link.on(Control.Stop.class, m -> m.fence().epoch(), m -> withJob(m.job(), job -> job.stop(m)));
@@ -170,8 +172,8 @@ public final class Worker {
     JobSpec spec = message.spec();
     JobHost old = jobs.get(spec.id());
     if (old == null
-        || old.spec().code().revision() < spec.code().revision()
-        || old.spec().loginHash() != spec.loginHash()) {
+        || old.spec().loginHash() != spec.loginHash()
+        || (old.spec().code().revision() < spec.code().revision() && !old.switchTo(spec))) {
       NextCode.Ready ready = old == null ? null : old.takeNext(spec);
       unload(spec.id());
       jobs.put(spec.id(), new JobHost(node, message, ready));

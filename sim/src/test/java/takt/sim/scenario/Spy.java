@@ -5,10 +5,12 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.function.BiPredicate;
+import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
 import takt.runtime.Lane;
 import takt.runtime.Program;
 import takt.runtime.StageResult;
+import takt.runtime.Step;
 
 /** Stands between the engine and its lanes. */
 final class Spy {
@@ -55,24 +57,29 @@ final class Spy {
     return proxy(
         Program.class,
         (proxy, method, args) -> {
-          if (args != null
-              && args[0] instanceof Lane earlier
-              && Proxy.isProxyClass(earlier.getClass())) {
-            args[0] = ((Spied) Proxy.getInvocationHandler(earlier)).lane();
+          LongFunction<UnaryOperator<Object>> byBatch = batch -> results;
+          if (method.getName().equals("newLaneAfter") && Proxy.isProxyClass(args[0].getClass())) {
+            Spied earlier = (Spied) Proxy.getInvocationHandler(args[0]);
+            long lastBatch = (long) args[1];
+            args[0] = earlier.lane();
+            byBatch = batch -> batch <= lastBatch ? earlier.results().apply(batch) : results;
           }
           Object result = call(method, program, args);
           return result instanceof Lane lane
-              ? proxy(Lane.class, new Spied(lane, filter, results))
+              ? proxy(Lane.class, new Spied(lane, filter, byBatch))
               : result;
         });
   }
 
   private record Spied(
-      Lane lane, BiPredicate<String, Object[]> filter, UnaryOperator<Object> results)
+      Lane lane, BiPredicate<String, Object[]> filter, LongFunction<UnaryOperator<Object>> results)
       implements InvocationHandler {
     @Override
     public Object invoke(Object proxy, Method method, Object[] args) throws Throwable {
-      return filter.test(method.getName(), args) ? results.apply(call(method, lane, args)) : null;
+      Object result = filter.test(method.getName(), args) ? call(method, lane, args) : null;
+      return args != null && args[0] instanceof Step step
+          ? results.apply(step.batch()).apply(result)
+          : result;
     }
   }
 

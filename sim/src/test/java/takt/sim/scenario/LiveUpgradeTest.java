@@ -1,0 +1,97 @@
+package takt.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import takt.base.Fence;
+import takt.base.MessageCodec;
+import takt.engine.job.JobRecord;
+import takt.engine.job.Settings;
+import takt.engine.log.Manifest;
+import takt.engine.plan.Hold;
+import takt.sim.input.Traffic;
+import takt.sim.scenario.Runs.Run;
+import takt.sim.workload.Fraud;
+
+/** New code takes over the live state at a batch. Each revision has digests of its own. */
+class LiveUpgradeTest {
+  /** A hold's first bytes, which are its tag. */
+  private static final byte[] HOLD = MessageCodec.encode(new Hold(0, 0, Fence.NONE, 0, 0));
+
+  private final Trial trial = Runs.cluster(1, 8);
+
+  @ParameterizedTest
+  @EnumSource(names = {"ON", "OFF"})
+  void noAttemptEndsAndNoBatchIsLate(Settings.Twin twin) {
+    Run run = submit(twin, 150).until(60);
+    JobRecord before = run.ledger().record();
+    assertThat(before.twin() != null).isEqualTo(twin == Settings.Twin.ON);
+    long sinceMs = run.sim().unixMs();
+    long lastOld = upgrade(run, 1);
+    JobRecord after = run.until(lastOld + 20).ledger().record();
+    assertThat(after.fence()).isEqualTo(before.fence());
+    assertThat(after.twin()).isEqualTo(before.twin());
+    assertThat(run.finish().catchUpMs(sinceMs)).isZero();
+    assertThat(run.manifests()).allMatch(m -> m.revision() == (m.batch() <= lastOld ? 0 : 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8})
+  void aRebuildRunsEachBatchWithItsOwnRevision(int lost) {
+    Run run = submit(Settings.Twin.OFF, 400).until(10);
+    upgrade(run, 1);
+    run.until(upgrade(run, 2) + 5);
+    assertThat(run.ledger().record().spec().predecessors()).hasSize(2);
+    var victims = trial.cluster().workers().subList(0, lost);
+    victims.forEach(worker -> worker.machine().kill());
+    victims.forEach(worker -> worker.start());
+    run.until(390);
+    assertThat(run.ledger().record().spec().predecessors()).isEmpty();
+    assertThat(run.finish().manifests().stream().map(Manifest::revision).distinct())
+        .containsExactly(0, 1, 2);
+  }
+
+  @Test
+  void workersThatHoldForALostLeaderGoOnWithTheOldCode() {
+    Run run = submit(Settings.Twin.OFF, 150).until(10);
+    run.owner().upgrade();
+    boolean[] asked = {false};
+    trial
+        .sim()
+        .network()
+        .tap(
+            (from, to, bytes) -> {
+              if (!asked[0] && isHold(bytes)) {
+                asked[0] = true;
+                trial.sim().after(0, trial.cluster().leader().machine()::freeze);
+              }
+            });
+    run.finish();
+    assertThat(asked[0]).isTrue();
+    assertThat(run.manifests()).allMatch(manifest -> manifest.revision() == 0);
+  }
+
+  private static boolean isHold(byte[] message) {
+    return Arrays.equals(message, 0, Math.min(2, message.length), HOLD, 0, 2);
+  }
+
+  private Run submit(Settings.Twin twin, int batches) {
+    Spy.varyDigestsByRevision(trial);
+    return Runs.paced(
+        trial, new Fraud(500), Traffic.steady(8, batches, 2), Settings.DEFAULT.withTwin(twin));
+  }
+
+  /** Returns the last batch of the revision before. */
+  private long upgrade(Run run, int revision) {
+    run.owner().upgrade();
+    trial.await(
+        () -> run.ledger().record().spec().code().revision() == revision,
+        10_000,
+        () -> "the job is not upgraded");
+    return run.ledger().record().spec().predecessors().get(revision - 1).lastBatch();
+  }
+}
