@@ -7,9 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import org.apache.kafka.common.utils.internals.Exit;
@@ -53,31 +51,12 @@ public final class Broker implements Closeable {
     }
   }
 
-  /**
-   * Takes the folder, the index and the ensemble of a broker on loopback, then NAME=VALUE settings.
-   */
-  public static void main(String[] args) throws IOException, InterruptedException {
-    Map<String, String> overrides = new HashMap<>();
-    for (int at = 3; at < args.length; at++) {
-      String[] setting = args[at].split("=", 2);
-      overrides.put(setting[0], setting[1]);
-    }
-    run(
-        new BrokerOptions(
-            Path.of(args[0]),
-            Integer.parseInt(args[1]),
-            Ensemble.parse(args[2]),
-            Optional.empty(),
-            false),
-        overrides);
-  }
-
   /** Runs a broker until the process ends. */
   public static void run(BrokerOptions options) throws IOException, InterruptedException {
     run(options, Map.of());
   }
 
-  private static void run(BrokerOptions options, Map<String, String> overrides)
+  static void run(BrokerOptions options, Map<String, String> overrides)
       throws IOException, InterruptedException {
     Broker broker = new Broker(options, overrides);
     Exit.setHaltProcedure(broker::halt);

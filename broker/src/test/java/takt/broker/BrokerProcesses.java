@@ -8,7 +8,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -24,6 +26,19 @@ final class BrokerProcesses implements AutoCloseable {
     this.settings = List.of(settings);
     ensemble = onFreePorts(count);
     processes = new Process[count];
+  }
+
+  /** Takes a broker's folder, index and ensemble, and then NAME=VALUE settings. */
+  public static void main(String[] args) throws IOException, InterruptedException {
+    Map<String, String> overrides = new HashMap<>();
+    for (int at = 3; at < args.length; at++) {
+      String[] setting = args[at].split("=", 2);
+      overrides.put(setting[0], setting[1]);
+    }
+    int index = Integer.parseInt(args[1]);
+    Broker.run(
+        new BrokerOptions(Path.of(args[0]), index, Ensemble.parse(args[2]), Optional.empty(), false),
+        overrides);
   }
 
   static Ensemble onFreePorts(int count) throws IOException {
@@ -65,7 +80,7 @@ final class BrokerProcesses implements AutoCloseable {
                   "-XX:+UseSerialGC",
                   "-cp",
                   System.getProperty("java.class.path"),
-                  Broker.class.getName(),
+                  BrokerProcesses.class.getName(),
                   dir(index).toString(),
                   String.valueOf(index),
                   ensemble.toString()));
