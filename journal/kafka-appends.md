@@ -10,7 +10,7 @@ was dropped. Publishing also hung when `__transaction_state` lost its end. Our p
 
 | option | outcome |
 | --- | --- |
-| Transactions, verified and repaired | Not built. To verify a commit, a publisher has to read each partition back, and to repair one it has to abort by hand, which needs rights over the cluster. A consumer may have seen rows by then. It keeps four rounds of replication and a coordinator's log that is not fsynced. Its speed is at best that of the plain transactions below. |
+| Transactions, verified and repaired | [A prototype](#against-verified-transactions) was exact too, at about half the rate and with a slower recovery. It needs rights over the cluster. |
 | Appends, with a row's offset as its index | Not built. One record from anyone else makes a successor skip a row in silence, and 0dc1a56 let jobs share a topic. |
 | **Appends, with the sequence as the index** | Built. The position is read from the job's last record batch below the high watermark. That costs a fetch after each failure, and Read on the topic. |
 
@@ -24,6 +24,42 @@ The faults that broke transactions, at 20,000 records a second, each checked by 
 
 The first and the last were written to strike as a commit is prepared. There is no such moment now, so they struck at no chosen one.
 Stock 2.8.2 and 3.9.1, with ACLs and keys, stayed exact through a dead broker, a frozen publisher and the loss of all brokers at once.
+
+## Against verified transactions
+
+The prototype is in "Hold the sink against transactions that are verified and repaired", as `benchmarks/rivals`. It commits a batch in one transaction, and
+goes on once each partition's stable offset has passed the rows. After any failure it fences, aborts by hand what is still open, and reads from the partitions
+which batches they show. If its epochs keep being refused, it takes a new transactional id. Its opponent is the shipped sink, driven through `Logs`.
+
+Each publisher had one thread, made the same rows of 103 bytes with lz4, and finished a batch before the next. Neither wrote `_batches` or ran in a cluster. The
+brokers were stock 4.4.0, with an fsync for each append. Everything shared three AMD EPYC cores, Java 17, and one virtual disk on which other work ran too.
+
+Under a fault, both published 300,000 rows at 20,000 a second, at the same time and to the same three of six brokers. Each blow was aimed at the
+transaction. In all 18 results, a live consumer and a new one found no row missing and none twice. The times are seconds from the brokers' start until the
+last row, with about 100 batches still to write:
+
+| fault | appends | transactions | what the transactions needed |
+| --- | --- | --- | --- |
+| The sink's brokers die for 25 s as a commit is prepared, and then the publisher dies in a write. | 10, 17, 12 | 20, 29, 21 | an abort by hand, each time |
+| They die for 25 s within a transaction. | 9, 12, 9 | 16, 19, 15 | an abort by hand, twice |
+| All brokers die, and `__transaction_state` loses its last 40 batches. | 30, 24, 20 | 42, 33, 27 | a new id each time, and an abort by hand twice |
+
+For speed, they took turns on three brokers and 8 partitions, three times after a warm-up. Latency runs from when a batch is due until a consumer has it whole:
+
+| | appends | transactions |
+| --- | --- | --- |
+| highest rate in batches of 400,000, million rows a second | 1.77, 1.62, 1.77 | 0.91, 0.90, 1.02 |
+| the publisher's CPU for those 18 million rows, s | 10.6, 11.9, 12.5 | 21.5, 22.9, 21.4 |
+| 500,000 a second in batches of 100 ms, p50 and p99 in ms | 49, 87; 55, 116; 64, 153 | fell behind, by 7 to 10 s after 15 s |
+| 50,000 a second, likewise | 49, 91; 52, 113; 42, 93 | fell behind, by 6 s after 12 s |
+
+A verified transaction took about 150 ms here however small it was, and an append under 50. That fits the rounds of replication that each needs, but was not
+profiled; a quicker disk would let transactions keep up. They could also share a commit among batches, or overlap under two ids as 0dc1a56 did, but then batches no longer
+show in order across partitions.
+
+We had guessed that verifying means reading every partition back. One request for the stable offsets is enough, and reading is needed only after a failure. What
+decides against transactions is the speed, the right to abort by hand, and the new id: nothing is sure to fence a stalled publisher that still has the old one.
+That last case was not run.
 
 ## A row's index
 

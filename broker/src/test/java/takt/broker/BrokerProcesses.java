@@ -37,7 +37,8 @@ final class BrokerProcesses implements AutoCloseable {
     }
     int index = Integer.parseInt(args[1]);
     Broker.run(
-        new BrokerOptions(Path.of(args[0]), index, Ensemble.parse(args[2]), Optional.empty(), false),
+        new BrokerOptions(
+            Path.of(args[0]), index, Ensemble.parse(args[2]), Optional.empty(), false),
         overrides);
   }
 
