@@ -107,7 +107,7 @@ public final class Exporter {
     if (jar.length > 0) {
       Files.write(draft.resolve(ExportFolder.JAR), jar);
     }
-    long zero = job.traits().iterates() ? head.firstIteration() : 0;
+    long zero = head.shownZero(job.mode());
     long originMs = spec.descent() == null ? job.originMs() : spec.descent().originMs();
     Export export =
         new Export(
@@ -164,9 +164,7 @@ public final class Exporter {
       throw new TaktException(
           name + " has not got all its state yet; wait for its 'takt submit --from'");
     }
-    boolean loading =
-        job.traits().iterates() && (head.firstIteration() < 0 || batch < head.firstIteration());
-    if (batch < 0 || loading) {
+    if (batch < head.shownZero(job.mode())) {
       throw new TaktException(
           name
               + " has no checkpoint"

@@ -58,13 +58,11 @@ public record JobStatus(
   }
 
   public static JobStatus of(JobRecord job, Head head, String waitingFor) {
-    boolean iterates = job.traits().iterates();
-    long zero = !iterates ? 0 : head.firstIteration() < 0 ? Long.MAX_VALUE : head.firstIteration();
+    long zero = head.shownZero(job.mode());
     return new JobStatus(
         job.spec().name(),
         job.state(),
-        head.shownCommitted(iterates),
-        iterates,
+        head.shownCommitted(job.mode()), job.mode().iterates(),
         job.failure(),
         waitingFor,
         job.spec().code().name(),

@@ -163,7 +163,7 @@ final class LogFollower {
         batch,
         result -> {
           if (result instanceof LogReader.Batches batches
-              && batches.head().shownCommitted(job.traits().iterates()) >= reading.throughBatch()) {
+              && batches.head().shownCommitted(job.mode()) >= reading.throughBatch()) {
             take.accept(result);
           } else {
             log.readLatest(batch, take);
@@ -211,9 +211,9 @@ final class LogFollower {
       foundEnd = true;
       last = Math.min(last, head.committed());
     }
-    boolean iterates = job.traits().iterates();
-    if (next == UNKNOWN && head.shownCommitted(iterates) >= reading.fromBatch()) {
-      zero = iterates ? head.firstIteration() : 0;
+    
+    if (next == UNKNOWN && head.shownCommitted(job.mode()) >= reading.fromBatch()) {
+      zero = head.shownZero(job.mode());
       next = reading.fromBatch() == 0 ? 0 : zero + reading.fromBatch();
       last = Math.min(last, zero + Math.min(reading.throughBatch(), Long.MAX_VALUE - zero));
     }
@@ -240,7 +240,7 @@ final class LogFollower {
 
   private boolean isNextOf(Head head) {
     return next == UNKNOWN
-        ? head.shownCommitted(job.traits().iterates()) + 1 == reading.fromBatch()
+        ? head.shownCommitted(job.mode()) + 1 == reading.fromBatch()
         : next == head.committed() + 1;
   }
 
@@ -261,7 +261,7 @@ final class LogFollower {
     if (through < zero) {
       return;
     }
-    boolean scheduled = job.traits().paced() && !job.traits().iterates();
+    boolean scheduled = job.mode().onSchedule();
     Batch batch =
         new Batch(
             first - zero,

@@ -52,13 +52,12 @@ final class Standstills {
     /** Workers go on for a while by the plans that they have. */
     private static String withoutLeader(JobRecord job, Head head) {
       boolean onTime =
-          job.traits().onSchedule()
-              && job.originMs() != JobRecord.NO_ORIGIN
+          job.hasSchedule()
               && !job.isBehind(head.committed(), System.currentTimeMillis() - Reasons.LASTING_MS);
       return onTime || !job.state().isActive()
           ? ""
           : "The job waits for a leading coordinator, since batch %d. Check that a coordinator runs, and can reach the metastore."
-              .formatted(head.shownCommitted(job.traits().iterates()) + 1);
+              .formatted(head.shownCommitted(job.mode()) + 1);
     }
   }
 

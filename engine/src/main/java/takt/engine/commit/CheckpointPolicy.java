@@ -1,4 +1,5 @@
 package takt.engine.commit;
+import takt.engine.policy.ModeTuning;
 
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -20,12 +21,7 @@ import takt.engine.plan.Start;
 final class CheckpointPolicy {
   private static final long MAX_GAP_MS = 20_000;
 
-  /**
-   * Nobody waits on a clock for unpaced output, so only the work that a loss would repeat matters.
-   */
-  private static final long UNPACED_GAP_MS = 10_000;
 
-  private static final long ITERATING_GAP_MS = 5000;
 
   /** A gap of 5 s before a delta. With less, checkpoints would cost more than they save. */
   private static final long MIN_LIFE_MS = 8750;
@@ -76,16 +72,14 @@ final class CheckpointPolicy {
     Checkpoint last = root.head().checkpoint();
     lastIsDamaged = root.checkpointDamaged();
     long fixedMs = job.spec().settings().checkpointMs();
-    longestGapMs = fixedMs == Settings.AUTOMATIC ? automaticGapMs(job.traits()) : fixedMs;
+    longestGapMs = fixedMs == Settings.AUTOMATIC ? ModeTuning.of(job.mode()).checkpointGapMs() : fixedMs;
     workMicros = fixedMs == Settings.AUTOMATIC ? WORK_MICROS : MOST_WORK_MICROS;
     // Not from this attempt's start, or a run of short attempts would put the first one off.
     long beganMs = Math.min(nowMs, Math.max(job.traits().submittedAtMs(), job.originMs()));
     lastAtMs = underWay != null ? underWay.atMs() : last.batch() < 0 ? beganMs : last.startedAtMs();
   }
 
-  private static long automaticGapMs(JobRecord.Traits traits) {
-    return traits.paced() ? MAX_GAP_MS : traits.iterates() ? ITERATING_GAP_MS : UNPACED_GAP_MS;
-  }
+  
 
   /**
    * Says that this attempt has just lost its twin. A checkpoint would slow it while nothing hides

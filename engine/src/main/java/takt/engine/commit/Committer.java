@@ -1,4 +1,5 @@
 package takt.engine.commit;
+import takt.engine.policy.ModeTuning;
 
 import static java.util.Objects.requireNonNull;
 
@@ -40,7 +41,7 @@ import takt.store.BlockId;
 public final class Committer {
   private static final long STALL_REPORT_MS = 500;
   private static final long EXPIRY_MS = 1000;
-  private static final int MAX_LEAPS_AHEAD = 4;
+  
 
   /** A checkpoint is taken at the far end of the window, so a wide one may hold little work. */
   private static final long WINDOW_WORK_MS = 300;
@@ -93,7 +94,7 @@ public final class Committer {
   private final Punctuality punctuality;
   private final NavigableMap<Long, Finished> finished = new TreeMap<>();
   private final Map<Long, Ending> advances = new HashMap<>();
-  private final List<Progress.Leap> leapsAhead = new ArrayList<>();
+  private final EmptyBatches empty;
 
   /** Null in a second twin, which neither seals the log nor takes checkpoints. */
   private @Nullable Sealer sealer;
@@ -140,6 +141,7 @@ public final class Committer {
     owners = new OwnerNotes(layout, start.committed().batch());
     reader = new LogReader(scope, puts.blocks(), job.id());
     hedge = new Hedge(job);
+empty = new EmptyBatches(job, clock);
     owesFirstReport = layout.seats().length > Grid.DIRECT_LIMIT;
     checkpointed = start.firstDone();
     log =
@@ -186,7 +188,7 @@ public final class Committer {
 
   /**
    * Takes the root's result of a batch that feeds back, before the batch's receipt or soon after.
-   * No worker starts another batch until it hears the answer, so even a short leap is safe.
+   * No worker starts another batch until it hears the answer.
    *
    * @param busyBatch the first later batch that may have anything to do
    * @return the batch to run next
@@ -197,25 +199,18 @@ public final class Committer {
         !advance.last()
             && program.readsSource(step.carry())
             && Arrays.equals(step.carry(), advance.carry());
-    long leapEnd = settled ? leapEnd(batch, busyBatch, 1) : batch;
+    long leapEnd = settled ? empty.afterResult(batch, busyBatch) : batch;
     advances.put(batch, new Ending(advance, leapEnd));
     commitWhatIsReady();
     return leapEnd + 1;
   }
 
   /**
-   * Hears from a batch's first shuffle when input goes on. Workers then leap at once, so that a
-   * backlog's bursts overlap. Only jobs that feed back can have work in batches without input.
+   * Hears from a batch's first shuffle when input goes on. Only jobs that feed back can have work in batches without input.
    */
   public void pausesAfter(long batch, long nextInput) {
-    long end = leapEnd(batch, nextInput, Progress.MAX_WINDOW + 1);
-    if (end > batch
-        && nextInput != Cut.ENDED
-        && !program.feedsBack()
-        && batch >= next
-        && leapsAhead.size() < MAX_LEAPS_AHEAD
-        && leapsAhead.stream().allMatch(leap -> leap.through() < batch)) {
-      leapsAhead.add(new Progress.Leap(batch, end));
+    long end = program.feedsBack() || batch < next ? batch : empty.afterFirstShuffle(batch, nextInput);
+    if (end > batch) {
       limit = Math.max(limit, end + Progress.MIN_WINDOW);
       announce();
     }
@@ -281,28 +276,12 @@ public final class Committer {
     log.flush();
   }
 
-  /** Workers run ahead, so a leap must end beyond any batch that one of them may have started. */
+  
   private Ending endWithoutFeedback(Finished batch) {
     Receipt receipt = batch.receipt();
     return new Ending(
         new Advance(batch.carry(), new byte[0], 0, receipt.inputEnded()),
-        receipt.inputEnded() ? next : leapAfterNext(receipt.nextBatch()));
-  }
-
-  /** Once workers have been told of leaps, there can be no others before those. */
-  private long leapAfterNext(long busyBatch) {
-    for (Progress.Leap leap : leapsAhead) {
-      if (leap.after() > next) {
-        return next;
-      }
-      if (leap.after() == next) {
-        if (busyBatch <= leap.through()) {
-          throw new IllegalStateException(leap + " passes over batch " + busyBatch);
-        }
-        return leap.through();
-      }
-    }
-    return leapEnd(next, busyBatch, Progress.MAX_WINDOW + 1);
+        receipt.inputEnded() ? next : empty.afterReceipt(next, receipt.nextBatch()));
   }
 
   private void append(Finished batch, Ending ending) {
@@ -347,22 +326,6 @@ public final class Committer {
     next = ending.leapEnd() + 1;
   }
 
-  /**
-   * The last of the empty batches after this one that can be committed without being run. If there
-   * are not more than {@code tooFew}, this batch.
-   */
-  private long leapEnd(long batch, long busyBatch, int tooFew) {
-    long last = busyBatch - 1;
-    if (job.traits().paced()) {
-      last =
-          Math.min(
-              last,
-              Math.floorDiv(clock.millis() - job.originMs(), job.spec().settings().intervalMs())
-                  - 1);
-    }
-    return last > batch + tooFew && last < Long.MAX_VALUE - 1 ? last : batch;
-  }
-
   private void maybeStartSealing() {
     if (log.role() != Role.SECOND_TWIN) {
       boolean paused = start.runsNoBatch() && job.state() == JobState.RUNNING;
@@ -394,10 +357,10 @@ public final class Committer {
     if (!confirmed.isEmpty()) {
       confirmed.forEach(entry -> punctuality.committed(entry.manifest(), clock.millis()));
       LogWriter.Entry last = confirmed.get(confirmed.size() - 1);
-      leapsAhead.removeIf(leap -> leap.through() <= done);
+      empty.committedThrough(done);
       leapCarry = last.leap() ? last.manifest().carry() : null;
       maybeOrderCheckpoint();
-      int window = Math.min(Progress.MAX_WINDOW, writesAhead() * confirmed.size());
+      int window = Math.min(Progress.MAX_WINDOW, ModeTuning.of(job.mode()).writesAhead() * confirmed.size());
       limit = Math.max(limit, done + Math.max(leastWindow(), window));
     }
     announce();
@@ -450,14 +413,6 @@ public final class Committer {
     return (int) Math.max(Progress.MIN_WINDOW, Math.min(deep, light));
   }
 
-  /**
-   * How many writes' worth of batches may run ahead. Iterations cannot overlap, so the time that
-   * they wait for a slow write is never made up.
-   */
-  private int writesAhead() {
-    return job.traits().iterates() ? 8 : 4;
-  }
-
   private void announce() {
     Head head = log.head();
     if (start.runsNoBatch()
@@ -478,7 +433,7 @@ public final class Committer {
             limit,
             hasEnded(),
             leapCarry,
-            List.copyOf(leapsAhead),
+            empty.announced(),
             order,
             checkpointed,
             head.floors(job.id(), start.spent()),

@@ -1,4 +1,5 @@
 package takt.engine.commit;
+import takt.engine.policy.ModeTuning;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -123,15 +124,8 @@ final class LogWriter {
     scope.execute(this::flush);
   }
 
-  /**
-   * Nobody waits on a clock for an unpaced batch, so fewer and larger writes serve it better. Each
-   * write also delays an iteration. But a fixed group may wait for its last commit.
-   */
-  private static long pauseMs(JobRecord job) {
-    if (job.traits().iterates()) {
-      return job.spec().settings().group() == Settings.AUTOMATIC ? 40 : 10;
-    }
-    return job.traits().paced() ? 0 : 10;
+  private static long pauseMs(JobRecord job) { ModeTuning tuning = ModeTuning.of(job.mode());
+return job.spec().settings().group() == Settings.AUTOMATIC ? tuning.writePauseMs() : tuning.fixedGroupWritePauseMs();
   }
 
   Head head() {

@@ -1,4 +1,5 @@
 package takt.engine.coordinator;
+import takt.engine.policy.ModeTuning;
 
 import java.util.Arrays;
 import java.util.BitSet;
@@ -17,10 +18,7 @@ import takt.engine.policy.BalanceTuning;
  * take a worker in, see one out, or move key groups. {@link Pauses} says when that is worth it.
  */
 final class Balancer {
-  /** Lanes' times are noisy, so a smaller or briefer gain on the busiest lane is not believed. */
-  private static final double LEAST_GAIN = 0.05;
 
-  private static final double LEAST_PACED_GAIN = 0.12;
 
   /**
    * When the review is made.
@@ -44,6 +42,7 @@ final class Balancer {
   private final Crew crew;
   private final boolean onSchedule;
   private final boolean paced;
+private final double leastGain;
   private final Pauses pauses;
 
   /** Whether some lanes had far too few groups, and do not have their share yet. */
@@ -72,6 +71,7 @@ final class Balancer {
     this.crew = crew;
     onSchedule = job.traits().onSchedule();
     paced = job.traits().paced();
+leastGain = ModeTuning.of(job.mode()).leastGain();
     pauses = new Pauses(onSchedule);
     pairs = new Pairs(onSchedule && job.spec().settings().partialRecovery());
     weights = new long[job.spec().settings().keyGroups()];
@@ -290,7 +290,7 @@ final class Balancer {
     overloadedLane = stillOverloaded ? overloadedLane : loads.busiestLane();
     loads.even(paced ? BalanceTuning.BUSY_MICROS_A_SECOND * 2 / 3 : 0);
     double gain = 1 - (double) loads.busiestMicrosASecond() / busiest;
-    if (!stillOverloaded || gain < (paced ? LEAST_PACED_GAIN : LEAST_GAIN)) {
+    if (!stillOverloaded || gain < leastGain) {
       overloadedSinceMs = moment.nowMs();
     }
     long lastedMs = moment.lastedMs(overloadedSinceMs);

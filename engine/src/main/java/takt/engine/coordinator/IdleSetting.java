@@ -58,7 +58,7 @@ record IdleSetting(
     stored.whenComplete(
         (nothing, refusal) -> {
           if (refusal == null) {
-            done.complete(head.shownCommitted(seen.traits().iterates()) + 1);
+            done.complete(head.shownCommitted(seen.mode()) + 1);
           } else {
             done.completeExceptionally(refusal);
           }

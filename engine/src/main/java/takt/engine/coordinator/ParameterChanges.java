@@ -47,7 +47,7 @@ final class ParameterChanges {
           change -> change.done().completeExceptionally(new IllegalArgumentException(why)));
       done.run();
     } else {
-      long from = head.shownCommitted(record.traits().iterates()) + 1;
+      long from = head.shownCommitted(record.mode()) + 1;
       entry.store(
           next,
           () -> {

@@ -30,8 +30,7 @@ final class Preloading {
   /** Calls back at once for a job that no pause can make late. */
   static void run(Term term, JobRecord job, JobSpec next, Runnable done) {
     if (job.state() != JobState.RUNNING
-        || !job.traits().onSchedule()
-        || job.originMs() == JobRecord.NO_ORIGIN) {
+        || !job.hasSchedule()) {
       done.run();
     } else {
       new Preloading(

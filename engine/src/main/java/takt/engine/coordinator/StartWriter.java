@@ -1,4 +1,5 @@
 package takt.engine.coordinator;
+import takt.engine.policy.ModeTuning;
 
 import static java.util.Objects.requireNonNull;
 
@@ -27,7 +28,6 @@ import takt.store.Shelves;
 
 /** Writes each worker's {@link Start}, with only that worker's share of the lineage. */
 final class StartWriter {
-  private static final int MAX_STRETCH_BATCHES = 64;
 
   /** A manifest's lineage, with its cuts sorted by the seat that reads them. */
   private record Lineage(
@@ -90,7 +90,7 @@ final class StartWriter {
     long lanes = layout.rebuilt().stream().map(g -> layout.laneOfGroup()[g]).distinct().count();
     double lanesShare =
         (double) layout.rebuilt().cardinality() / layout.laneOfGroup().length / lanes;
-    int mostBatches = footing.job().traits().iterates() ? 1 : MAX_STRETCH_BATCHES;
+    int mostBatches = ModeTuning.of(footing.job().mode()).stretchBatches();
     List<List<Lineage>> stretches = new ArrayList<>();
     List<Lineage> open = new ArrayList<>();
     double records = 0;

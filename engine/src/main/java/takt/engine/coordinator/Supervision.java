@@ -386,7 +386,7 @@ final class Supervision {
       fallback.committerSays(latest);
     }
     if (latest.timing().resumedAtMs() != Heartbeat.Timing.NOT_YET) {
-      long dueAtMs = job.traits().onSchedule() ? job.closesAtMs(startedAfter + 1) : 0;
+      long dueAtMs = job.dueAtMs(startedAfter + 1);
       balancer.resumed(dueAtMs, latest.timing().resumedAtMs());
     }
     if (latest.checkpointed() > checkpointed) {

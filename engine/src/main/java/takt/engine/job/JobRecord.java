@@ -62,10 +62,10 @@ public record JobRecord(
       String token,
       Map<String, String> input,
       @Since(2) boolean repeatable) {
+    public JobMode mode() { return JobMode.of(paced, iterates); }
+
     /** Whether every batch is due at a time that the clock sets. */
-    public boolean onSchedule() {
-      return paced && !iterates;
-    }
+    public boolean onSchedule() { return mode().onSchedule(); }
 
     public boolean allowsTwins() {
       return onSchedule() && repeatable;
@@ -110,7 +110,9 @@ public record JobRecord(
             .toList());
   }
 
-  public long id() {
+  public JobMode mode() { return traits.mode(); }
+
+public long id() {
     return spec.id();
   }
 
@@ -127,6 +129,21 @@ public record JobRecord(
   /** When a paced batch's interval ends. */
   public long closesAtMs(long batch) {
     return originMs + (batch + 1) * spec.settings().intervalMs();
+  }
+
+  /** How many batches have closed by this time, if the job is paced. */
+  public long batchesClosedBy(long timeMs) {
+    return Math.floorDiv(timeMs - originMs, spec.settings().intervalMs());
+  }
+
+  /** Whether its batches are due by the clock, and it is known from when. */
+  public boolean hasSchedule() {
+    return mode().onSchedule() && originMs != NO_ORIGIN;
+  }
+
+  /** When a batch is due, or 0 if no clock says so. */
+  public long dueAtMs(long batch) {
+    return mode().onSchedule() ? closesAtMs(batch) : 0;
   }
 
   /** Whether the job runs by the clock, and the batch after this one was due before that time. */

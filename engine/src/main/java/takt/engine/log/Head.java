@@ -1,4 +1,5 @@
 package takt.engine.log;
+import takt.engine.job.JobMode;
 
 import java.util.List;
 import java.util.NavigableMap;
@@ -50,13 +51,17 @@ public record Head(
   }
 
   /**
-   * The last committed batch as users count them: an iterative job's batches are its iterations.
+   * The batch that users count as 0, since an iterative job's batches are its iterations. While
+   * such a job loads, it is {@link Long#MAX_VALUE}.
    */
-  public long shownCommitted(boolean iterates) {
-    if (!iterates) {
-      return committed;
-    }
-    return firstIteration < 0 ? -1 : committed - firstIteration;
+  public long shownZero(JobMode mode) {
+    return !mode.iterates() ? 0 : firstIteration < 0 ? Long.MAX_VALUE : firstIteration;
+  }
+
+  /** The last committed batch as users count them, or -1. */
+  public long shownCommitted(JobMode mode) {
+    long zero = shownZero(mode);
+    return zero == Long.MAX_VALUE ? -1 : committed - zero;
   }
 
   /**

@@ -1,4 +1,5 @@
 package takt.engine.log;
+import takt.engine.job.JobMode;
 
 import java.util.function.LongConsumer;
 import takt.base.StoredFormat;
@@ -18,11 +19,9 @@ public record Published(long throughBatch) {
       new StoredFormat<>("publishing progress", 1, Published.class);
 
   /** The progress of a sink that has all batches before this one, as users count them. */
-  public static Published before(long shownBatch, Head head, boolean iterates) {
-    if (shownBatch == 0 || !iterates) {
-      return new Published(shownBatch - 1);
-    }
-    return new Published(head.firstIteration() < 0 ? -1 : head.firstIteration() + shownBatch - 1);
+  public static Published before(long shownBatch, Head head, JobMode mode) {
+    long zero = head.shownZero(mode);
+    return new Published(shownBatch == 0 || zero == Long.MAX_VALUE ? -1 : zero + shownBatch - 1);
   }
 
   /**
@@ -38,7 +37,7 @@ public record Published(long throughBatch) {
         Paths.head(job.id()),
         found -> {
           Head head = found == null ? Head.EMPTY : Head.FORMAT.decode(found.data());
-          if (head.shownCommitted(true) < 0) {
+          if (head.shownCommitted(job.mode()) < 0) {
             throughBatch.accept(head.committed());
           } else {
             read(meta, job.spec(), throughBatch);

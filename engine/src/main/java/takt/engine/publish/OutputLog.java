@@ -56,7 +56,7 @@ final class OutputLog {
         Paths.head(job.id()),
         found -> {
           Head head = found == null ? Head.EMPTY : Head.FORMAT.decode(found.data());
-          if (head.shownCommitted(true) < batch) {
+          if (head.shownCommitted(job.mode()) < batch) {
             later.run();
           } else if (batch > 0) {
             read(batch, head.firstIteration(), answer, later);

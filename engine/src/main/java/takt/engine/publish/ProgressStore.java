@@ -90,7 +90,7 @@ final class ProgressStore {
                   }
                   Published next =
                       Published.before(
-                          nextBatch, Head.FORMAT.decode(head.data()), job.traits().iterates());
+                          nextBatch, Head.FORMAT.decode(head.data()), job.mode());
                   if (before == null
                       || Published.FORMAT.decode(before.data()).throughBatch()
                           < next.throughBatch()) {

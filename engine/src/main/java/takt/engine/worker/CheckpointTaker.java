@@ -142,7 +142,7 @@ final class CheckpointTaker {
   void write(Site site, BooleanSupplier behind, Consumer<IndexParts> atRoot) {
     turn = new Turn(site, behind, atRoot);
     dueMs = scope.millis();
-    long closesAtMs = site.job.traits().onSchedule() ? site.job.closesAtMs(order.batch()) : 0;
+    long closesAtMs = site.job.dueAtMs(order.batch());
     long leftMs =
         Math.max(order.atMs(), closesAtMs)
             + order.spreadMs()

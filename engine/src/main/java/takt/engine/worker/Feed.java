@@ -145,7 +145,7 @@ final class Feed {
     }
     Source own = CombinedSource.memberOf(source, partition);
     long endBatch =
-        Math.floorDiv(own.backlogEndMs() - job.originMs(), job.spec().settings().intervalMs());
+        job.batchesClosedBy(own.backlogEndMs());
     boolean backlog = own.paced() ? nextBatch < endBatch : own.bounded();
     return backlog ? Remainder.BACKLOG : Remainder.LIVE;
   }

@@ -124,7 +124,7 @@ public final class StandIn {
               Heartbeat.Load.NONE));
     }
     long closed =
-        Math.floorDiv(clock.millis() - start.job().originMs(), spec.settings().intervalMs()) - 1;
+        start.job().batchesClosedBy(clock.millis()) - 1;
     Heartbeat.Commits commits =
         start.root() == null
             ? null

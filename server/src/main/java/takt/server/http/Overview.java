@@ -137,8 +137,7 @@ record Overview(
     if (!scheduled || !job.state().isActive() || head.ended() || head.firstIteration() >= 0) {
       return 0;
     }
-    long closed = Math.floorDiv(nowMs - job.originMs(), job.spec().settings().intervalMs());
-    return Math.max(0, closed - 1 - head.committed());
+    return Math.max(0, job.batchesClosedBy(nowMs) - 1 - head.committed());
   }
 
   private static List<KeyGroup> hotKeyGroups(long job, Insight insight) {

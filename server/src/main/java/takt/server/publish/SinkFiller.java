@@ -54,7 +54,7 @@ final class SinkFiller {
 
   /** The last batch, as the log counts them, that is whole in the sink. For any thread. */
   long doneThrough(Head head) {
-    return Published.before(nextWhole.get(), head, log.job().traits().iterates()).throughBatch();
+    return Published.before(nextWhole.get(), head, log.job().mode()).throughBatch();
   }
 
   /** Stops what does not belong to this place. */

@@ -60,8 +60,8 @@ public final class Replay {
     this.toBatch = toBatch;
     job = history.job();
     Head head = history.head();
-    zero = job.traits().iterates() ? head.firstIteration() : 0;
-    long last = head.shownCommitted(job.traits().iterates());
+    zero = head.shownZero(job.mode());
+    long last = head.shownCommitted(job.mode());
     if (last < job.spec().firstBatch()) {
       throw new NotFoundException("job '" + job.spec().name() + "' has committed no batch yet");
     }

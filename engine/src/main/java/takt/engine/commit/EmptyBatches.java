@@ -1,0 +1,87 @@
+package takt.engine.commit;
+
+import java.util.ArrayList;
+import java.util.List;
+import takt.api.connector.Cut;
+import takt.engine.job.JobRecord;
+import takt.engine.plan.ClusterClock;
+import takt.engine.policy.CommitTuning;
+
+/**
+ * Decides which runs of empty batches are committed without being run. One rule holds throughout: a
+ * run ends before the next batch that may have work, has closed by the clock, and reaches past every
+ * batch that a worker may have begun. What differs is when the committer learns of the run.
+ *
+ * <ul>
+ *   <li>In a job that feeds back, with the batch's result. No worker has gone on, so any run will do.
+ *   <li>In another job, with the batch's first shuffle. Workers are told at once, so that a backlog's
+ *       bursts overlap.
+ *   <li>Failing that, with the batch's receipt.
+ * </ul>
+ */
+final class EmptyBatches {
+  private static final int MAX_LEAPS_AHEAD = 4;
+
+  /** Workers that do not wait for each batch's result may be a whole window ahead. */
+  private static final int MAYBE_BEGUN = Progress.MAX_WINDOW + 1;
+
+  private final JobRecord job;
+  private final ClusterClock clock;
+  private final List<Progress.Leap> announced = new ArrayList<>();
+
+  EmptyBatches(JobRecord job, ClusterClock clock) {
+    this.job = job;
+    this.clock = clock;
+  }
+
+  /** Those that workers are told of, and that are not committed yet. */
+  List<Progress.Leap> announced() {
+    return List.copyOf(announced);
+  }
+
+  void committedThrough(long batch) {
+    announced.removeIf(leap -> leap.through() <= batch);
+  }
+
+  /** The last batch to skip after one whose result all workers wait for, or that batch itself. */
+  long afterResult(long batch, long busyBatch) {
+    return lastToSkip(batch, busyBatch, 1);
+  }
+
+  /** Likewise at a batch's first shuffle. Workers must be told if any is skipped. */
+  long afterFirstShuffle(long batch, long nextInput) {
+    long last = lastToSkip(batch, nextInput, MAYBE_BEGUN);
+    if (last == batch
+        || nextInput == Cut.ENDED
+        || announced.size() >= MAX_LEAPS_AHEAD
+        || announced.stream().anyMatch(leap -> leap.through() >= batch)) {
+      return batch;
+    }
+    announced.add(new Progress.Leap(batch, last));
+    return last;
+  }
+
+  /** Likewise at a batch's receipt. Once workers have been told of runs, none comes before those. */
+  long afterReceipt(long batch, long busyBatch) {
+    for (Progress.Leap leap : announced) {
+      if (leap.after() > batch) {
+        return batch;
+      }
+      if (leap.after() == batch) {
+        if (busyBatch <= leap.through()) {
+          throw new IllegalStateException(leap + " passes over batch " + busyBatch);
+        }
+        return leap.through();
+      }
+    }
+    return lastToSkip(batch, busyBatch, MAYBE_BEGUN);
+  }
+
+  private long lastToSkip(long batch, long busyBatch, int tooFew) {
+    long last = busyBatch - 1;
+    if (job.mode().paced()) {
+      last = Math.min(last, job.batchesClosedBy(clock.millis()) - 1);
+    }
+    return last > batch + tooFew && last < Long.MAX_VALUE - 1 ? last : batch;
+  }
+}
