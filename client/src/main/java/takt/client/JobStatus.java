@@ -62,7 +62,8 @@ public record JobStatus(
     return new JobStatus(
         job.spec().name(),
         job.state(),
-        head.shownCommitted(job.mode()), job.mode().iterates(),
+        head.shownCommitted(job.mode()),
+        job.mode().iterates(),
         job.failure(),
         waitingFor,
         job.spec().code().name(),

@@ -211,7 +211,7 @@ final class LogFollower {
       foundEnd = true;
       last = Math.min(last, head.committed());
     }
-    
+
     if (next == UNKNOWN && head.shownCommitted(job.mode()) >= reading.fromBatch()) {
       zero = head.shownZero(job.mode());
       next = reading.fromBatch() == 0 ? 0 : zero + reading.fromBatch();

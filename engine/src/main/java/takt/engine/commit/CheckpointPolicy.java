@@ -1,5 +1,4 @@
 package takt.engine.commit;
-import takt.engine.policy.ModeTuning;
 
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -10,6 +9,8 @@ import takt.engine.log.Checkpoint;
 import takt.engine.log.Head;
 import takt.engine.plan.CheckpointOrder;
 import takt.engine.plan.Start;
+import takt.engine.policy.CheckpointTuning;
+import takt.engine.policy.ModeTuning;
 
 /**
  * Decides when to take a checkpoint, and whether a delta will do.
@@ -19,33 +20,6 @@ import takt.engine.plan.Start;
  * it, so the life is what a replay has time for.
  */
 final class CheckpointPolicy {
-  private static final long MAX_GAP_MS = 20_000;
-
-
-
-  /** A gap of 5 s before a delta. With less, checkpoints would cost more than they save. */
-  private static final long MIN_LIFE_MS = 8750;
-
-  /** The busiest lanes' work in one life. Cold, and beside live work, a replay takes twice that. */
-  private static final long WORK_MICROS = 1_000_000;
-
-  /** The same where the user has set the time, which keeps a rebuild inside the promised 10 s. */
-  private static final long MOST_WORK_MICROS = 4_000_000;
-
-  private static final long BACKLOG_MS = 500;
-
-  /** How long a backlog may put a checkpoint off. One that lasts needs checkpoints most. */
-  private static final long POSTPONED_MS = 5000;
-
-  /** The older checkpoint holds input back from being released, so it is kept no longer. */
-  private static final long OLDER_KEPT_MS = 300_000;
-
-  /** About the time that a new twin takes to be in step. */
-  private static final long NEW_TWIN_MS = 8000;
-
-  private static final int SMOOTHED_BATCHES = 16;
-  private static final int MAX_LAYERS = 8;
-
   private final JobRecord job;
   private final int firstRevision;
   private final long longestGapMs;
@@ -72,14 +46,16 @@ final class CheckpointPolicy {
     Checkpoint last = root.head().checkpoint();
     lastIsDamaged = root.checkpointDamaged();
     long fixedMs = job.spec().settings().checkpointMs();
-    longestGapMs = fixedMs == Settings.AUTOMATIC ? ModeTuning.of(job.mode()).checkpointGapMs() : fixedMs;
-    workMicros = fixedMs == Settings.AUTOMATIC ? WORK_MICROS : MOST_WORK_MICROS;
+    longestGapMs =
+        fixedMs == Settings.AUTOMATIC ? ModeTuning.of(job.mode()).checkpointGapMs() : fixedMs;
+    workMicros =
+        fixedMs == Settings.AUTOMATIC
+            ? CheckpointTuning.WORK_MICROS
+            : CheckpointTuning.MOST_WORK_MICROS;
     // Not from this attempt's start, or a run of short attempts would put the first one off.
     long beganMs = Math.min(nowMs, Math.max(job.traits().submittedAtMs(), job.originMs()));
     lastAtMs = underWay != null ? underWay.atMs() : last.batch() < 0 ? beganMs : last.startedAtMs();
   }
-
-  
 
   /**
    * Says that this attempt has just lost its twin. A checkpoint would slow it while nothing hides
@@ -89,11 +65,11 @@ final class CheckpointPolicy {
     if (last.batch() >= 0) {
       lastAtMs = Math.max(lastAtMs, last.startedAtMs());
     }
-    notBeforeMs = Math.min(nowMs + NEW_TWIN_MS, lastAtMs + 2 * longestGapMs);
+    notBeforeMs = Math.min(nowMs + CheckpointTuning.NEW_TWIN_MS, lastAtMs + 2 * longestGapMs);
   }
 
   void ran(Receipt receipt) {
-    measured = Math.min(measured + 1, SMOOTHED_BATCHES);
+    measured = Math.min(measured + 1, CheckpointTuning.SMOOTHED_BATCHES);
     batchMicros += (receipt.busyMicros() - batchMicros) / measured;
     keptHalfFull = receipt.keptHalfFull();
   }
@@ -106,17 +82,20 @@ final class CheckpointPolicy {
   /** Whether to order a checkpoint, now that this batch is committed. */
   boolean isDue(long committed, Checkpoint last, long nowMs) {
     // A backlog needs the cores, and makes batches seem dearer than they are.
-    boolean mayHurry = keptHalfFull || !job.isBehind(committed, nowMs - BACKLOG_MS);
+    boolean mayHurry =
+        keptHalfFull || !job.isBehind(committed, nowMs - CheckpointTuning.BACKLOG_MS);
     long gapMs = nowMs - lastAtMs;
     boolean isOld =
         gapMs >= longestGapMs
-            || gapMs - (mayHurry ? 0 : POSTPONED_MS) >= lifeMs() - writingMs(last);
+            || gapMs - (mayHurry ? 0 : CheckpointTuning.POSTPONED_MS) >= lifeMs() - writingMs(last);
     return lastIsDamaged || (isOld && nowMs >= notBeforeMs);
   }
 
   /** Orders a checkpoint after a batch. One that the job waits for is written flat out. */
   CheckpointOrder order(long batch, Checkpoint last, long nowMs, boolean awaited) {
-    long spreadMs = Math.min(writingMs(last), Math.min(longestGapMs, MAX_GAP_MS) * 3 / 4);
+    long spreadMs =
+        Math.min(
+            writingMs(last), Math.min(longestGapMs, CheckpointTuning.LONGEST_PLANNED_MS) * 3 / 4);
     lastAtMs = nowMs;
     boolean isDelta = canBuildOn(last);
     // A full layer goes to the side on which the checkpoint to fall back on does not lie.
@@ -140,7 +119,8 @@ final class CheckpointPolicy {
       boolean isNeeded =
           (lastIsNoFallback && ageMs < retainMs) || published < head.checkpoint().batch();
       return head.withCheckpoints(
-          next, isNeeded && ageMs < OLDER_KEPT_MS ? head.older() : head.checkpoint());
+          next,
+          isNeeded && ageMs < CheckpointTuning.OLDER_KEPT_MS ? head.older() : head.checkpoint());
     };
   }
 
@@ -149,7 +129,7 @@ final class CheckpointPolicy {
       return Long.MAX_VALUE;
     }
     long batches = keptHalfFull ? 0 : workMicros / Math.max(1, batchMicros);
-    return Math.max(MIN_LIFE_MS, batches * job.spec().settings().intervalMs());
+    return Math.max(CheckpointTuning.MIN_LIFE_MS, batches * job.spec().settings().intervalMs());
   }
 
   /**
@@ -165,7 +145,7 @@ final class CheckpointPolicy {
     List<Checkpoint.Layer> layers = last.layers();
     return !lastIsDamaged
         && !layers.isEmpty()
-        && layers.size() < MAX_LAYERS
+        && layers.size() < CheckpointTuning.MAX_LAYERS
         && last.revision() >= firstRevision
         && layers.stream().skip(1).mapToLong(Checkpoint.Layer::sizeBytes).sum()
             <= layers.get(0).sizeBytes();

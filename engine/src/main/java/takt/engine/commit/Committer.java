@@ -1,5 +1,4 @@
 package takt.engine.commit;
-import takt.engine.policy.ModeTuning;
 
 import static java.util.Objects.requireNonNull;
 
@@ -11,7 +10,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import takt.api.connector.Cut;
 import takt.base.Grid;
 import takt.engine.job.Endpoint;
 import takt.engine.job.JobRecord;
@@ -28,6 +26,8 @@ import takt.engine.plan.ClusterClock;
 import takt.engine.plan.Heartbeat;
 import takt.engine.plan.Layout;
 import takt.engine.plan.Start;
+import takt.engine.policy.CommitTuning;
+import takt.engine.policy.ModeTuning;
 import takt.engine.shuffle.Routes;
 import takt.runtime.Advance;
 import takt.runtime.Program;
@@ -39,12 +39,6 @@ import takt.store.BlockId;
  * checkpoints and makes them count, and tells the workers how far they may run.
  */
 public final class Committer {
-  private static final long STALL_REPORT_MS = 500;
-  private static final long EXPIRY_MS = 1000;
-  
-
-  /** A checkpoint is taken at the far end of the window, so a wide one may hold little work. */
-  private static final long WINDOW_WORK_MS = 300;
 
   /** What the committer needs of its worker. */
   public interface Host {
@@ -141,7 +135,7 @@ public final class Committer {
     owners = new OwnerNotes(layout, start.committed().batch());
     reader = new LogReader(scope, puts.blocks(), job.id());
     hedge = new Hedge(job);
-empty = new EmptyBatches(job, clock);
+    empty = new EmptyBatches(job, clock);
     owesFirstReport = layout.seats().length > Grid.DIRECT_LIMIT;
     checkpointed = start.firstDone();
     log =
@@ -150,7 +144,7 @@ empty = new EmptyBatches(job, clock);
     blocks = new RootBlocks(scope, puts, job, routes.seat(routes.self()));
     maybeStartSealing();
     scope.every(
-        EXPIRY_MS,
+        CommitTuning.PAUSED_EXPIRY_MS,
         () -> {
           if (sealer != null && check.isComplete()) {
             sealer.expireIfPaused();
@@ -160,12 +154,12 @@ empty = new EmptyBatches(job, clock);
     policy = new CheckpointPolicy(job, host.firstRevision(), root, order, clock.millis());
     punctuality = new Punctuality(job, clock.millis());
     next = start.committed().batch() + 1;
-    limit = start.committed().batch() + Progress.MIN_WINDOW;
+    limit = start.committed().batch() + CommitTuning.MIN_WINDOW;
     scope.execute(this::announce);
     scope.every(
-        STALL_REPORT_MS,
+        CommitTuning.STALL_REPORT_MS,
         () -> {
-          if (log.stalledMs() >= STALL_REPORT_MS) {
+          if (log.stalledMs() >= CommitTuning.STALL_REPORT_MS) {
             host.report();
           }
         });
@@ -206,12 +200,14 @@ empty = new EmptyBatches(job, clock);
   }
 
   /**
-   * Hears from a batch's first shuffle when input goes on. Only jobs that feed back can have work in batches without input.
+   * Hears from a batch's first shuffle when input goes on. Only jobs that feed back can have work
+   * in batches without input.
    */
   public void pausesAfter(long batch, long nextInput) {
-    long end = program.feedsBack() || batch < next ? batch : empty.afterFirstShuffle(batch, nextInput);
+    long end =
+        program.feedsBack() || batch < next ? batch : empty.afterFirstShuffle(batch, nextInput);
     if (end > batch) {
-      limit = Math.max(limit, end + Progress.MIN_WINDOW);
+      limit = Math.max(limit, end + CommitTuning.MIN_WINDOW);
       announce();
     }
   }
@@ -276,7 +272,6 @@ empty = new EmptyBatches(job, clock);
     log.flush();
   }
 
-  
   private Ending endWithoutFeedback(Finished batch) {
     Receipt receipt = batch.receipt();
     return new Ending(
@@ -360,7 +355,9 @@ empty = new EmptyBatches(job, clock);
       empty.committedThrough(done);
       leapCarry = last.leap() ? last.manifest().carry() : null;
       maybeOrderCheckpoint();
-      int window = Math.min(Progress.MAX_WINDOW, ModeTuning.of(job.mode()).writesAhead() * confirmed.size());
+      int window =
+          Math.min(
+              CommitTuning.MAX_WINDOW, ModeTuning.of(job.mode()).writesAhead() * confirmed.size());
       limit = Math.max(limit, done + Math.max(leastWindow(), window));
     }
     announce();
@@ -402,15 +399,15 @@ empty = new EmptyBatches(job, clock);
    */
   private int leastWindow() {
     if (!job.traits().paced()) {
-      return 2 * Progress.MIN_WINDOW;
+      return 2 * CommitTuning.MIN_WINDOW;
     }
-    long shallow = log.confirmed() + 2 * Progress.MIN_WINDOW;
+    long shallow = log.confirmed() + 2 * CommitTuning.MIN_WINDOW;
     if (!job.isBehind(shallow, clock.millis())) {
-      return Progress.MIN_WINDOW;
+      return CommitTuning.MIN_WINDOW;
     }
     long deep = (clock.millis() - job.closesAtMs(shallow)) / job.spec().settings().intervalMs();
-    long light = Math.min(Progress.MAX_WINDOW, policy.batchesIn(WINDOW_WORK_MS));
-    return (int) Math.max(Progress.MIN_WINDOW, Math.min(deep, light));
+    long light = Math.min(CommitTuning.MAX_WINDOW, policy.batchesIn(CommitTuning.WINDOW_WORK_MS));
+    return (int) Math.max(CommitTuning.MIN_WINDOW, Math.min(deep, light));
   }
 
   private void announce() {

@@ -9,21 +9,20 @@ import takt.engine.policy.CommitTuning;
 
 /**
  * Decides which runs of empty batches are committed without being run. One rule holds throughout: a
- * run ends before the next batch that may have work, has closed by the clock, and reaches past every
- * batch that a worker may have begun. What differs is when the committer learns of the run.
+ * run ends before the next batch that may have work, has closed by the clock, and reaches past
+ * every batch that a worker may have begun. What differs is when the committer learns of the run.
  *
  * <ul>
- *   <li>In a job that feeds back, with the batch's result. No worker has gone on, so any run will do.
- *   <li>In another job, with the batch's first shuffle. Workers are told at once, so that a backlog's
- *       bursts overlap.
+ *   <li>In a job that feeds back, with the batch's result. No worker has gone on, so any run will
+ *       do.
+ *   <li>In another job, with the batch's first shuffle. Workers are told at once, so that a
+ *       backlog's bursts overlap.
  *   <li>Failing that, with the batch's receipt.
  * </ul>
  */
 final class EmptyBatches {
-  private static final int MAX_LEAPS_AHEAD = 4;
-
   /** Workers that do not wait for each batch's result may be a whole window ahead. */
-  private static final int MAYBE_BEGUN = Progress.MAX_WINDOW + 1;
+  private static final int MAYBE_BEGUN = CommitTuning.MAX_WINDOW + 1;
 
   private final JobRecord job;
   private final ClusterClock clock;
@@ -53,7 +52,7 @@ final class EmptyBatches {
     long last = lastToSkip(batch, nextInput, MAYBE_BEGUN);
     if (last == batch
         || nextInput == Cut.ENDED
-        || announced.size() >= MAX_LEAPS_AHEAD
+        || announced.size() >= CommitTuning.MAX_LEAPS_AHEAD
         || announced.stream().anyMatch(leap -> leap.through() >= batch)) {
       return batch;
     }
@@ -61,7 +60,9 @@ final class EmptyBatches {
     return last;
   }
 
-  /** Likewise at a batch's receipt. Once workers have been told of runs, none comes before those. */
+  /**
+   * Likewise at a batch's receipt. Once workers have been told of runs, none comes before those.
+   */
   long afterReceipt(long batch, long busyBatch) {
     for (Progress.Leap leap : announced) {
       if (leap.after() > batch) {

@@ -1,5 +1,4 @@
 package takt.engine.commit;
-import takt.engine.policy.ModeTuning;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -27,6 +26,7 @@ import takt.engine.meta.Scope;
 import takt.engine.plan.ClusterClock;
 import takt.engine.plan.Start;
 import takt.engine.policy.CommitTuning;
+import takt.engine.policy.ModeTuning;
 import takt.runtime.JobFailedException;
 
 /**
@@ -124,8 +124,11 @@ final class LogWriter {
     scope.execute(this::flush);
   }
 
-  private static long pauseMs(JobRecord job) { ModeTuning tuning = ModeTuning.of(job.mode());
-return job.spec().settings().group() == Settings.AUTOMATIC ? tuning.writePauseMs() : tuning.fixedGroupWritePauseMs();
+  private static long pauseMs(JobRecord job) {
+    ModeTuning tuning = ModeTuning.of(job.mode());
+    return job.spec().settings().group() == Settings.AUTOMATIC
+        ? tuning.writePauseMs()
+        : tuning.fixedGroupWritePauseMs();
   }
 
   Head head() {

@@ -7,6 +7,7 @@ import takt.base.Wire;
 import takt.engine.log.Manifest;
 import takt.engine.log.Owners;
 import takt.engine.plan.Layout;
+import takt.engine.policy.CommitTuning;
 import takt.runtime.Splitting;
 
 /**
@@ -36,7 +37,7 @@ final class OwnerNotes {
                     .map(layout::seatOfLane)
                     .toArray()));
     last = committed;
-    unalignedThrough = committed + Progress.MAX_WINDOW;
+    unalignedThrough = committed + CommitTuning.MAX_WINDOW;
   }
 
   /** The batch at which a checkpoint that may end at this one or later should. */

@@ -30,11 +30,6 @@ public record Progress(
     long checkpointed,
     Floors floors,
     Twin twin) {
-  /** The fewest batches that may be under way. */
-  public static final int MIN_WINDOW = 12;
-
-  public static final int MAX_WINDOW = 256;
-
   /**
    * Where an attempt stands beside its twin, if it has one.
    *

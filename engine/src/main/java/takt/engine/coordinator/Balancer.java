@@ -1,5 +1,4 @@
 package takt.engine.coordinator;
-import takt.engine.policy.ModeTuning;
 
 import java.util.Arrays;
 import java.util.BitSet;
@@ -12,13 +11,13 @@ import takt.engine.job.JobRecord;
 import takt.engine.plan.Heartbeat;
 import takt.engine.plan.Layout;
 import takt.engine.policy.BalanceTuning;
+import takt.engine.policy.ModeTuning;
 
 /**
  * Looks at a running job's workers and their load, and finds what a new attempt could do better:
  * take a worker in, see one out, or move key groups. {@link Pauses} says when that is worth it.
  */
 final class Balancer {
-
 
   /**
    * When the review is made.
@@ -42,7 +41,7 @@ final class Balancer {
   private final Crew crew;
   private final boolean onSchedule;
   private final boolean paced;
-private final double leastGain;
+  private final double leastGain;
   private final Pauses pauses;
 
   /** Whether some lanes had far too few groups, and do not have their share yet. */
@@ -71,7 +70,7 @@ private final double leastGain;
     this.crew = crew;
     onSchedule = job.traits().onSchedule();
     paced = job.traits().paced();
-leastGain = ModeTuning.of(job.mode()).leastGain();
+    leastGain = ModeTuning.of(job.mode()).leastGain();
     pauses = new Pauses(onSchedule);
     pairs = new Pairs(onSchedule && job.spec().settings().partialRecovery());
     weights = new long[job.spec().settings().keyGroups()];

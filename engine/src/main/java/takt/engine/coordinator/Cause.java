@@ -3,6 +3,7 @@ package takt.engine.coordinator;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
 import takt.engine.plan.Heartbeat;
+import takt.engine.policy.FailureTuning;
 
 /**
  * What the coordinator sees a job wait for.
@@ -12,9 +13,6 @@ import takt.engine.plan.Heartbeat;
  */
 record Cause(String what, String remedy) {
   static final String CHECK_WORKERS = "Check that the workers run, and read their logs.";
-
-  /** A write that has taken less is not to blame. */
-  static final long METASTORE_SLOW_MS = 500;
 
   static final Cause METASTORE =
       new Cause(
@@ -32,7 +30,7 @@ record Cause(String what, String remedy) {
    * @param ending whether it has nothing left to run
    */
   static Cause of(JobRecord job, Heartbeat.Commits commits, boolean ending) {
-    if (commits.metastoreStalledMs() >= METASTORE_SLOW_MS) {
+    if (commits.metastoreStalledMs() >= FailureTuning.METASTORE_SLOW_MS) {
       return METASTORE;
     }
     if (ending) {

@@ -21,6 +21,8 @@ import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
 import takt.engine.plan.Heartbeat;
 import takt.engine.plan.Reason;
+import takt.engine.policy.RecoveryTuning;
+import takt.engine.policy.WarmUpTuning;
 import takt.store.BlockId;
 
 /** Which workers have a job loaded, and so can take part in its next attempt. */
@@ -31,22 +33,6 @@ record Crew(
     Spread spread,
     Spares spares,
     Halves halves) {
-  /** How long a job that runs nowhere waits for as many workers again as it has. */
-  private static final long GATHER_MS = 3000;
-
-  /** The slowest of many workers is slower, and the attempt that would take it in costs more. */
-  private static final long LOAD_MS_A_WORKER = 12;
-
-  private static final long LONGEST_WAIT_MS = 20_000;
-
-  /** What is left of a worker's rehearsal, and then the job's own warm-up. */
-  private static final long WARM_UP_MS = 22_000;
-
-  /** Time for a first attempt to be planned and set up, with its twin. */
-  private static final long LEAD_MS = 700;
-
-  private static final long LEAD_MS_A_WORKER = 3;
-
   static Crew of(Term term, Supplier<JobRecord> job) {
     Spread spread = new Spread(term, job);
     Exclusions exclusions = new Exclusions();
@@ -157,7 +143,7 @@ record Crew(
             .anyMatch(seat -> !requireNonNull(stateOn(seat)).started().equals(Fence.NONE))) {
       return true;
     }
-    if (waitedMs < WARM_UP_MS && isWarmingUp()) {
+    if (waitedMs < WarmUpTuning.LONGEST_WAIT_MS && isWarmingUp()) {
       return false;
     }
     int loading =
@@ -165,9 +151,15 @@ record Crew(
             Arrays.stream(roster.seats(Roster.Standing::answers))
                 .filter(seat -> !ready.contains(seat) && !exclusions.has(seat) && !spares.has(seat))
                 .count();
-    int missing = loading + term.membership().mayArrive(GATHER_MS);
-    long loadMs = loading == 0 ? 0 : GATHER_MS + LOAD_MS_A_WORKER * ready.size();
-    return waitedMs >= Math.min(LONGEST_WAIT_MS, loadMs + GATHER_MS * missing / ready.size());
+    int missing = loading + term.membership().mayArrive(RecoveryTuning.GATHER_MS);
+    long loadMs =
+        loading == 0
+            ? 0
+            : RecoveryTuning.GATHER_MS + RecoveryTuning.LOAD_MS_A_WORKER * ready.size();
+    return waitedMs
+        >= Math.min(
+            RecoveryTuning.LONGEST_WAIT_MS,
+            loadMs + RecoveryTuning.GATHER_MS * missing / ready.size());
   }
 
   /**
@@ -176,7 +168,7 @@ record Crew(
    */
   long leadMs() {
     long workers = warmingUp().count();
-    return workers == 0 ? 0 : LEAD_MS + LEAD_MS_A_WORKER * workers;
+    return workers == 0 ? 0 : RecoveryTuning.LEAD_MS + RecoveryTuning.LEAD_MS_A_WORKER * workers;
   }
 
   boolean isWarmingUp() {

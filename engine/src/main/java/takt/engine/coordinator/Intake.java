@@ -29,6 +29,8 @@ import takt.engine.job.Settings;
 import takt.engine.job.Submission;
 import takt.engine.log.Head;
 import takt.engine.meta.Paths;
+import takt.engine.policy.Intervals;
+import takt.engine.policy.SpreadTuning;
 import takt.runtime.Activity;
 import takt.runtime.OutputSchema;
 import takt.runtime.Program;
@@ -37,8 +39,6 @@ import takt.store.Shelves;
 
 /** Tries out submitted code, stores its jar, and only then lets a job have it. */
 record Intake(Term term) {
-  private static final long RESERVED_CHECK_MS = 50;
-
   private record Tried(JobSpec spec, JobRecord.Traits traits, OptionalInt lanes) {
     Tried with(JobSpec next) {
       return new Tried(next, traits, lanes);
@@ -56,7 +56,7 @@ record Intake(Term term) {
     String name = submission.name();
     if (term.reserved().containsValue(name)) {
       // This may be a repeat of the submission under way, which may also yet be refused.
-      term.scope().after(RESERVED_CHECK_MS, () -> submit(submission, done));
+      term.scope().after(Intervals.QUICK_LOOK_MS, () -> submit(submission, done));
       return;
     }
     for (JobDriver job : term.jobs()) {
@@ -313,7 +313,7 @@ record Intake(Term term) {
             new Fence(term.epoch(), 0),
             BlockId.Kind.CODE,
             code.revision(),
-            Shelves.wide(random.nextInt(JobSizing.MIN_KEY_GROUPS)),
+            Shelves.wide(random.nextInt(SpreadTuning.MIN_KEY_GROUPS)),
             random.nextInt(1 << 30));
     new JarBlocks(term.scope(), term.office().blocks())
         .store(

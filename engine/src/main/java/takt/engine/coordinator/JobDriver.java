@@ -23,6 +23,8 @@ import takt.engine.log.Head;
 import takt.engine.meta.Scope;
 import takt.engine.plan.Control;
 import takt.engine.plan.Heartbeat;
+import takt.engine.policy.FailureTuning;
+import takt.engine.policy.Intervals;
 import takt.runtime.JobFailedException;
 import takt.runtime.input.PartitionSet;
 
@@ -33,10 +35,6 @@ import takt.runtime.input.PartitionSet;
  */
 final class JobDriver implements SourceWatch.Job, AttemptOwner, Expiry.Job {
   static final int MAX_RECORD_BYTES = 600_000;
-
-  private static final long CHECK_MS = 50;
-  private static final long REVIEW_MS = 250;
-  private static final long COLD_MS = 60_000;
 
   private record Edit(UnaryOperator<JobRecord> change, CompletableFuture<Void> done) {}
 
@@ -76,7 +74,7 @@ final class JobDriver implements SourceWatch.Job, AttemptOwner, Expiry.Job {
     upgrades = new LiveUpgrade(term, scope, crew, this, this::running);
     stragglers = new Stragglers(term, scope, crew, this::record);
     standstill = new Standstill(term, scope, crew, this::record, this::cause);
-    scope.every(REVIEW_MS, this::review);
+    scope.every(Intervals.REVIEW_MS, this::review);
     fallback = new Fallback(term, scope, record().id(), this::restart);
     afterlife = new Afterlife(term, scope, record().id());
     expiry = new Expiry(term, scope, this);
@@ -119,7 +117,9 @@ final class JobDriver implements SourceWatch.Job, AttemptOwner, Expiry.Job {
    * when it is first on time.
    */
   boolean isCold() {
-    return cold && record().state().isActive() && scope.millis() - loadingSinceMs < COLD_MS;
+    return cold
+        && record().state().isActive()
+        && scope.millis() - loadingSinceMs < FailureTuning.COLD_MS;
   }
 
   /**
@@ -189,7 +189,7 @@ final class JobDriver implements SourceWatch.Job, AttemptOwner, Expiry.Job {
       done.complete(null);
     } else if (writing) {
       // In the term's scope, since another request may delete the job meanwhile.
-      term.scope().after(CHECK_MS, () -> delete(done));
+      term.scope().after(Intervals.QUICK_LOOK_MS, () -> delete(done));
     } else if (record().state().isActive()) {
       done.completeExceptionally(
           new IllegalArgumentException(
@@ -221,7 +221,7 @@ final class JobDriver implements SourceWatch.Job, AttemptOwner, Expiry.Job {
       boolean hasRun = previous != null || (attempt != null && attempt.hasRun());
       boolean warmUp = hasRun && record().traits().onSchedule() && crew.mostTakePart();
       term.send(seat, new Control.Load(term.epoch(), record().spec(), record().originMs(), warmUp));
-      if (scope.millis() - loadingSinceMs > Membership.HEARD_WITHIN_MS) {
+      if (scope.millis() - loadingSinceMs > FailureTuning.HEARD_WITHIN_MS) {
         term.membership().doubt(seat);
       }
     }
@@ -362,7 +362,7 @@ final class JobDriver implements SourceWatch.Job, AttemptOwner, Expiry.Job {
     Cause own =
         attempt != null
             ? attempt.cause()
-            : writing && entry.storingMs() >= Cause.METASTORE_SLOW_MS
+            : writing && entry.storingMs() >= FailureTuning.METASTORE_SLOW_MS
                 ? Cause.METASTORE
                 : record().originMs() == JobRecord.NO_ORIGIN && workersReady()
                     ? Cause.FIRST_RECORD
@@ -430,7 +430,7 @@ final class JobDriver implements SourceWatch.Job, AttemptOwner, Expiry.Job {
     } else if (wish != null && record().state().isActive() && !checking) {
       checking = true;
       scope.after(
-          CHECK_MS / 5,
+          Intervals.QUICK_LOOK_MS / 5,
           () -> {
             checking = false;
             proceed();

@@ -26,9 +26,6 @@ import takt.engine.policy.Intervals;
  * stored.
  */
 final class Membership {
-  /** By this time a heartbeat should show what its worker was told. */
-  static final long HEARD_WITHIN_MS = 500;
-
   private final Term term;
   private final Scope scope;
   private final Sightings sightings;
@@ -141,7 +138,7 @@ final class Membership {
     }
     if (heartbeat.epoch() < term.epoch() || heartbeat.rosterVersion() < roster.version()) {
       term.office().post().send(self.address(), announcement);
-      if (quietMs() > HEARD_WITHIN_MS) {
+      if (quietMs() > FailureTuning.HEARD_WITHIN_MS) {
         doubt(seat);
       }
     }

@@ -9,16 +9,14 @@ import takt.engine.job.Parameter;
 import takt.engine.meta.Scope;
 import takt.engine.plan.Heartbeat;
 import takt.engine.plan.Preload;
+import takt.engine.policy.Intervals;
+import takt.engine.policy.WarmUpTuning;
 
 /**
  * Has workers load and warm up a job's next code while it still runs, so that an upgrade's pause
  * does not include that.
  */
 final class Preloading {
-  private static final long LIMIT_MS = 8000;
-  private static final long LOOK_MS = 50;
-  private static final long RESEND_MS = 1000;
-
   private final Term term;
   private final Preload order;
 
@@ -29,8 +27,7 @@ final class Preloading {
 
   /** Calls back at once for a job that no pause can make late. */
   static void run(Term term, JobRecord job, JobSpec next, Runnable done) {
-    if (job.state() != JobState.RUNNING
-        || !job.hasSchedule()) {
+    if (job.state() != JobState.RUNNING || !job.hasSchedule()) {
       done.run();
     } else {
       new Preloading(
@@ -46,11 +43,11 @@ final class Preloading {
 
   private void await(Runnable done) {
     Scope scope = term.scope().child();
-    long endMs = scope.millis() + LIMIT_MS;
+    long endMs = scope.millis() + WarmUpTuning.PRELOAD_LIMIT_MS;
     send();
-    scope.every(RESEND_MS, this::send);
+    scope.every(Intervals.PRELOAD_RESEND_MS, this::send);
     scope.every(
-        LOOK_MS,
+        Intervals.QUICK_LOOK_MS,
         () -> {
           if (unready().length == 0 || scope.millis() >= endMs) {
             scope.close();

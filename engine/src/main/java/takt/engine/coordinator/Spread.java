@@ -13,6 +13,7 @@ import takt.base.Roster;
 import takt.engine.job.JobRecord;
 import takt.engine.job.Settings;
 import takt.engine.plan.Heartbeat;
+import takt.engine.policy.SpreadTuning;
 
 /**
  * Chooses the workers that compute a job. Every hop of a batch waits for each of them, and each
@@ -20,39 +21,6 @@ import takt.engine.plan.Heartbeat;
  * others store blocks, and are spares.
  */
 final class Spread {
-  /** Up to this many jobs, each one that runs by the clock uses all cores. */
-  private static final int FEW_JOBS = 8;
-
-  /** Beyond that, a light job gets so many workers that each has about this many jobs. */
-  private static final int JOBS_A_WORKER = 2;
-
-  /** How busy a job's lanes would be on its share of the workers. */
-  private static final double LIGHT = 0.1;
-
-  private static final double HEAVY = 0.3;
-
-  /** An iterative job keeps its workers while their lanes are between these. */
-  private static final double MOSTLY_WAITING = 0.2;
-
-  private static final double MOSTLY_WORKING = 0.8;
-
-  /** Lanes that are this busy get the spares' cores too, and keep them until they are light. */
-  private static final double SHORT_OF_CORES = 0.6;
-
-  /** Until then busy lanes may only be cold. */
-  private static final long COMPILED_MS = 10_000;
-
-  /** An iterative job starts on no fewer, since its code may be dear however few its records. */
-  private static final int FEWEST_AT_FIRST = 6;
-
-  private static final int MOST_WIDENING = 8;
-  private static final long FIRST_WIDENING_MS = 1000;
-
-  /** The part of a heap that state may take before all workers are needed, and to do with fewer. */
-  private static final double HEAP_TIGHT = 0.3;
-
-  private static final double HEAP_ROOMY = 0.15;
-
   private static final int ALL = Integer.MAX_VALUE;
 
   private final Term term;
@@ -62,7 +30,7 @@ final class Spread {
   private boolean needsMemory;
   private boolean needsCores;
   private int iteratingWorkers = ALL;
-  private long wideningMs = FIRST_WIDENING_MS;
+  private long wideningMs = SpreadTuning.FIRST_WIDENING_MS;
 
   Spread(Term term, Supplier<JobRecord> job) {
     this.term = term;
@@ -109,7 +77,7 @@ final class Spread {
   /** Has an iterative job begin on workers with about this many lanes. */
   void startWith(int lanes) {
     int lanesEach = term.roster().members().stream().mapToInt(Roster.Member::lanes).min().orElse(1);
-    iteratingWorkers = Math.max(FEWEST_AT_FIRST, (lanes + lanesEach - 1) / lanesEach);
+    iteratingWorkers = Math.max(SpreadTuning.FEWEST_AT_FIRST, (lanes + lanesEach - 1) / lanesEach);
   }
 
   boolean hasFewJobs() {
@@ -153,8 +121,12 @@ final class Spread {
         holders.stream().map(seat -> roster.member(seat).lanes()).average().orElse(1);
     measured = true;
     double busy = busyLanes / (workers * lanesEach);
-    needsCores = needsCores ? busy > LIGHT : busy > SHORT_OF_CORES && calmMs >= COMPILED_MS;
-    heavy = busyLanes / (fairShare() * lanesEach) > (heavy ? LIGHT : HEAVY);
+    needsCores =
+        needsCores
+            ? busy > SpreadTuning.LIGHT
+            : busy > SpreadTuning.SHORT_OF_CORES && calmMs >= SpreadTuning.COMPILED_MS;
+    heavy =
+        busyLanes / (fairShare() * lanesEach) > (heavy ? SpreadTuning.LIGHT : SpreadTuning.HEAVY);
     if (job.get().traits().iterates()) {
       reviewIterations(workers, busy, calmMs);
     }
@@ -168,10 +140,12 @@ final class Spread {
    */
   private void reviewIterations(int workers, double busy, long calmMs) {
     double factor = Math.sqrt(busy / Math.max(1e-9, 1 - busy));
-    int best = (int) Math.ceil(workers * Math.min(MOST_WIDENING, factor));
-    if (busy < MOSTLY_WAITING) {
+    int best = (int) Math.ceil(workers * Math.min(SpreadTuning.MOST_WIDENING, factor));
+    if (busy < SpreadTuning.MOSTLY_WAITING) {
       iteratingWorkers = Math.min(iteratingWorkers, Math.max(1, best));
-    } else if (busy > MOSTLY_WORKING && iteratingWorkers <= workers && calmMs >= wideningMs) {
+    } else if (busy > SpreadTuning.MOSTLY_WORKING
+        && iteratingWorkers <= workers
+        && calmMs >= wideningMs) {
       iteratingWorkers = best;
       wideningMs *= 2;
     }
@@ -184,7 +158,7 @@ final class Spread {
     Arrays.stream(roster.seats(standing -> standing == Roster.Standing.UP)).forEach(up::set);
     int fewer = Math.max(1, choose(up, holders).cardinality());
     double growth = Math.max(1, (double) holders.cardinality() / fewer);
-    double limit = growth > 1 ? HEAP_ROOMY : HEAP_TIGHT;
+    double limit = growth > 1 ? SpreadTuning.HEAP_ROOMY : SpreadTuning.HEAP_TIGHT;
     needsMemory =
         fewer < up.cardinality()
             && holders.stream().anyMatch(seat -> heapShare(seat, growth) > limit);
@@ -222,7 +196,9 @@ final class Spread {
   private int fairShare() {
     int jobs = activeJobs().size();
     int workers = term.roster().seats(standing -> standing == Roster.Standing.UP).length;
-    return jobs <= FEW_JOBS ? ALL : Math.max(1, JOBS_A_WORKER * workers / jobs);
+    return jobs <= SpreadTuning.FEW_JOBS
+        ? ALL
+        : Math.max(1, SpreadTuning.JOBS_A_WORKER * workers / jobs);
   }
 
   private List<JobRecord> activeJobs() {

@@ -145,8 +145,7 @@ final class Standstill {
   /** A job that runs by the clock does not wait before its next batch has closed. */
   private long dueAtMs(JobRecord record) {
     boolean scheduled =
-        record.hasSchedule() && record.state() == JobState.RUNNING
-            && committed != Long.MIN_VALUE;
+        record.hasSchedule() && record.state() == JobState.RUNNING && committed != Long.MIN_VALUE;
     return scheduled ? record.closesAtMs(committed + 1) : Long.MIN_VALUE;
   }
 

@@ -1,5 +1,4 @@
 package takt.engine.coordinator;
-import takt.engine.policy.ModeTuning;
 
 import static java.util.Objects.requireNonNull;
 
@@ -21,6 +20,7 @@ import takt.engine.plan.CheckpointOrder;
 import takt.engine.plan.Control;
 import takt.engine.plan.Layout;
 import takt.engine.plan.Start;
+import takt.engine.policy.ModeTuning;
 import takt.engine.policy.RecoveryTuning;
 import takt.runtime.Routing;
 import takt.store.BlockRef;

@@ -311,7 +311,7 @@ final class Supervision {
           && scope.isOpen()
           && state.plannedThrough() < now.planner().plan().throughBatch()) {
         term.send(seat, now.planner().plan());
-        if (scope.millis() - plannedAtMs > Membership.HEARD_WITHIN_MS) {
+        if (scope.millis() - plannedAtMs > FailureTuning.HEARD_WITHIN_MS) {
           term.membership().doubt(seat);
         }
       }

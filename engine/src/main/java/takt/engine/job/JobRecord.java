@@ -62,10 +62,14 @@ public record JobRecord(
       String token,
       Map<String, String> input,
       @Since(2) boolean repeatable) {
-    public JobMode mode() { return JobMode.of(paced, iterates); }
+    public JobMode mode() {
+      return JobMode.of(paced, iterates);
+    }
 
     /** Whether every batch is due at a time that the clock sets. */
-    public boolean onSchedule() { return mode().onSchedule(); }
+    public boolean onSchedule() {
+      return mode().onSchedule();
+    }
 
     public boolean allowsTwins() {
       return onSchedule() && repeatable;
@@ -110,9 +114,11 @@ public record JobRecord(
             .toList());
   }
 
-  public JobMode mode() { return traits.mode(); }
+  public JobMode mode() {
+    return traits.mode();
+  }
 
-public long id() {
+  public long id() {
     return spec.id();
   }
 

@@ -1,11 +1,11 @@
 package takt.engine.log;
-import takt.engine.job.JobMode;
 
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import takt.base.Fence;
 import takt.base.StoredFormat;
+import takt.engine.job.JobMode;
 import takt.store.Floors;
 
 /**

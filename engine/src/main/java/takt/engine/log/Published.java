@@ -1,8 +1,8 @@
 package takt.engine.log;
-import takt.engine.job.JobMode;
 
 import java.util.function.LongConsumer;
 import takt.base.StoredFormat;
+import takt.engine.job.JobMode;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
 import takt.engine.job.SinkRoute;

@@ -2,6 +2,42 @@ package takt.engine.policy;
 
 /** When checkpoints are taken, and how fast they are written. */
 public final class CheckpointTuning {
+  /** A checkpoint is spread over at most three quarters of this, however rare they are. */
+  public static final long LONGEST_PLANNED_MS = 20_000;
+
+  /** A gap of 5 s before a delta. With less, checkpoints would cost more than they save. */
+  public static final long MIN_LIFE_MS = 8750;
+
+  /**
+   * The busiest lanes' work that may lie between one checkpoint's start and the time when the next
+   * counts. Cold, and beside live work, a replay takes twice that.
+   */
+  public static final long WORK_MICROS = 1_000_000;
+
+  /** The same where the user has set the time, which keeps a rebuild inside the promised 10 s. */
+  public static final long MOST_WORK_MICROS = 4_000_000;
+
+  /** A job that is this far behind needs its cores more than an early checkpoint. */
+  public static final long BACKLOG_MS = 500;
+
+  /** How long a backlog may put a checkpoint off. One that lasts needs checkpoints most. */
+  public static final long POSTPONED_MS = 5000;
+
+  /** The older checkpoint holds input back from being released, so it is kept no longer. */
+  public static final long OLDER_KEPT_MS = 300_000;
+
+  /** About the time that a new twin takes to be in step. */
+  public static final long NEW_TWIN_MS = 8000;
+
+  /** A batch's work is a moving average, in which the newest has 1 / this of the weight. */
+  public static final int SMOOTHED_BATCHES = 16;
+
+  /** A full layer and its deltas. A recovery has to load them all. */
+  public static final int MAX_LAYERS = 8;
+
+  /** A checkpoint slows down while the oldest uncommitted batch has been due for this long. */
+  public static final long GIVE_WAY_BEHIND_MS = 160;
+
   /**
    * How much longer than planned a checkpoint may take, to give way to a backlog or a recovery.
    * After that it is written flat out, since each batch adds to what a loss would replay.

@@ -76,6 +76,9 @@ public final class FailureTuning {
    */
   public static final long REPLACED_MS = 600;
 
+  /** By this time a heartbeat should show what its worker was told. */
+  public static final long HEARD_WITHIN_MS = 500;
+
   /**
    * Changes of the roster within this time go out together, since each costs a message a worker.
    */
@@ -95,6 +98,9 @@ public final class FailureTuning {
    */
   public static final long METASTORE_STALL_MS = 2000;
 
+  /** A write that has taken less is not named as what a job waits for. */
+  public static final long METASTORE_SLOW_MS = 500;
+
   /** How often the leader renews its lease, and a standby looks at it. */
   public static final long LEASE_TICK_MS = 250;
 
@@ -106,6 +112,12 @@ public final class FailureTuning {
 
   /** The same for a leader that renews its lease but cannot reach the workers. */
   public static final int STRANDED_LOOKS = 4;
+
+  /**
+   * A job counts as cold until it is first on time, and at most this long. Compilers stall sound
+   * workers meanwhile.
+   */
+  public static final long COLD_MS = 60_000;
 
   /** A job's code that a coordinator calls is taken for stuck after so many looks. */
   public static final int USER_CODE_LOOKS = 20;
@@ -121,6 +133,9 @@ public final class FailureTuning {
    * two tries of a batch.
    */
   public static final int OUTAGE_LOOKS = 3;
+
+  /** The time that a job gets to let go of its memory, before another is blamed. */
+  public static final long FREEING_MS = 10_000;
 
   private FailureTuning() {}
 }

@@ -26,8 +26,14 @@ public final class Intervals {
   /** A user waits while workers are asked to open a parameter's file. */
   public static final long FILE_ASK_MS = 100;
 
+  /** The order to load new code is repeated, in case it was lost. */
+  public static final long PRELOAD_RESEND_MS = 1000;
+
   /** Asking a source for new partitions is a call to an outside system. */
   public static final long PARTITIONS_MS = 2000;
+
+  /** A worker checks this often whether a holder of its blocks has gone silent. */
+  public static final long HOLDERS_MS = 250;
 
   /** Workers that only store a job's blocks are told this often what to trim. */
   public static final long BYSTANDERS_MS = 5000;

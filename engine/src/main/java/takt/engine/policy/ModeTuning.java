@@ -8,18 +8,24 @@ import takt.engine.job.JobMode;
  * @param checkpointGapMs the longest time between checkpoints. A paced job takes one sooner if a
  *     replay would be long. For the others only the work that a loss would repeat matters.
  * @param writePauseMs the least time between writes to the log. Nobody waits on a clock for an
- *     unpaced batch, so fewer and larger writes serve it better, and each write delays an iteration.
+ *     unpaced batch, so fewer and larger writes serve it better, and each write delays an
+ *     iteration.
  * @param fixedGroupWritePauseMs the same where the user has set the group, which may wait for its
  *     last commit
  * @param writesAhead how many writes' worth of batches may run ahead. Iterations cannot overlap, so
  *     the time that they wait for a slow write is never made up.
  * @param stretchBatches how many batches a replay runs with one shuffle. An iteration needs the
  *     result of the one before.
- * @param leastGain the least share of the busiest lane's time that a move must win. Lanes' times are
- *     noisy, and a paced job's lanes have time to spare.
+ * @param leastGain the least share of the busiest lane's time that a move must win. Lanes' times
+ *     are noisy, and a paced job's lanes have time to spare.
  */
 public record ModeTuning(
-    long checkpointGapMs, long writePauseMs, long fixedGroupWritePauseMs, int writesAhead, int stretchBatches, double leastGain) {
+    long checkpointGapMs,
+    long writePauseMs,
+    long fixedGroupWritePauseMs,
+    int writesAhead,
+    int stretchBatches,
+    double leastGain) {
   private static final ModeTuning SCHEDULED = new ModeTuning(20_000, 0, 0, 4, 64, 0.12);
   private static final ModeTuning UNPACED = new ModeTuning(10_000, 10, 10, 4, 64, 0.05);
   private static final ModeTuning ITERATIVE = new ModeTuning(5000, 40, 10, 8, 1, 0.05);

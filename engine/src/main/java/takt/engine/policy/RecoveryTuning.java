@@ -2,6 +2,24 @@ package takt.engine.policy;
 
 /** How an attempt gathers its workers, and rebuilds what they lack. */
 public final class RecoveryTuning {
+  /** How long a job that runs nowhere waits for as many workers again as it has. */
+  public static final long GATHER_MS = 3000;
+
+  /**
+   * Added to that for workers that are loading. The slowest of many is slower, and the attempt that
+   * would take it in costs more.
+   */
+  public static final long LOAD_MS_A_WORKER = 12;
+
+  /** A job starts after this on whatever workers it has. */
+  public static final long LONGEST_WAIT_MS = 20_000;
+
+  /** Time for a first attempt to be planned and set up, with its twin. */
+  public static final long LEAD_MS = 700;
+
+  /** Added to that, since each worker is sent its own start. */
+  public static final long LEAD_MS_A_WORKER = 3;
+
   /** A new leader has this long to take over a running attempt. Then it starts another. */
   public static final long ADOPT_MS = 1000;
 
@@ -37,6 +55,11 @@ public final class RecoveryTuning {
    * every start.
    */
   public static final int SPENT_KEPT = 8;
+
+  /**
+   * Followers carry on through a recovery, but not once the job has gone on without this worker.
+   */
+  public static final long LEFT_OUT_MS = 5_000;
 
   private RecoveryTuning() {}
 }

@@ -2,6 +2,39 @@ package takt.engine.policy;
 
 /** How new code is tried and compiled before batches depend on it. */
 public final class WarmUpTuning {
+  /**
+   * How long a new job waits for what is left of a worker's rehearsal, and then for its own
+   * warm-up.
+   */
+  public static final long LONGEST_WAIT_MS = 22_000;
+
+  /** The limit on the warm-up of a new job, whose first output waits for it. */
+  public static final long FIRST_LIMIT_MS = 5000;
+
+  /** The limit for a worker that joins a running job, which may be short of it. */
+  public static final long LATE_LIMIT_MS = 3000;
+
+  /** After so many records the compiler has seen the hot paths. */
+  public static final long ENOUGH_RECORDS = 1_500_000;
+
+  /**
+   * Cold code keeps up with this many records a second on one core, and half as many on each
+   * further.
+   */
+  public static final long COLD_RATE = 25_000;
+
+  /** A job with this many workers does not miss one that finishes its rehearsal first. */
+  public static final int MANY_WORKERS = 16;
+
+  /**
+   * Records are routed as if to at least so many lanes, so that the code is compiled for a real
+   * shuffle.
+   */
+  public static final int LEAST_LANES = 8;
+
+  /** The batches that a warm-up goes through again and again. */
+  public static final int SAMPLE_BATCHES = 32;
+
   /** Partitions are taken until a batch has about this many records. */
   public static final long SAMPLE_RECORDS = 10_000;
 
@@ -10,6 +43,15 @@ public final class WarmUpTuning {
 
   /** So many are read first, to estimate the size of a batch. */
   public static final int PROBED_PARTITIONS = 4;
+
+  /**
+   * An upgrade waits this long for workers to load the new code, and then goes on without the slow
+   * ones.
+   */
+  public static final long PRELOAD_LIMIT_MS = 8000;
+
+  /** An upgrade that has not come by then has been given up. */
+  public static final long PRELOAD_KEPT_MS = 60_000;
 
   /** An upgrade is tried on the input of so many recent batches, if they have enough. */
   public static final int TRIAL_FIRST_BATCHES = 8;

@@ -89,8 +89,7 @@ final class ProgressStore {
                     return;
                   }
                   Published next =
-                      Published.before(
-                          nextBatch, Head.FORMAT.decode(head.data()), job.mode());
+                      Published.before(nextBatch, Head.FORMAT.decode(head.data()), job.mode());
                   if (before == null
                       || Published.FORMAT.decode(before.data()).throughBatch()
                           < next.throughBatch()) {

@@ -22,6 +22,9 @@ import takt.engine.plan.Control;
 import takt.engine.plan.Heartbeat;
 import takt.engine.plan.Layout;
 import takt.engine.plan.Start;
+import takt.engine.policy.CheckpointTuning;
+import takt.engine.policy.CommitTuning;
+import takt.engine.policy.Intervals;
 import takt.engine.shuffle.Frame;
 import takt.engine.shuffle.Keys;
 import takt.engine.shuffle.Mail;
@@ -34,12 +37,6 @@ import takt.store.Floors;
  */
 final class Attempt implements Committer.Host {
   private static final Logger LOG = LoggerFactory.getLogger(Attempt.class);
-  private static final long HOLDERS_MS = 250;
-
-  /** How long the oldest uncommitted batch may have been due before other work gives way. */
-  private static final long REPAIR_BEHIND_MS = 40;
-
-  private static final long CHECKPOINT_BEHIND_MS = 160;
 
   private final Site site;
   private final Preparation preparation;
@@ -89,7 +86,7 @@ final class Attempt implements Committer.Host {
     }
     // A holder may have no part in the attempt, and so be missed by nobody else.
     failing.every(
-        HOLDERS_MS,
+        Intervals.HOLDERS_MS,
         () -> Arrays.stream(node.blocks().silentHolders()).forEach(seat -> suspect(seat, true)));
     site.tree.onNews(Progress.class, this::announce);
     follow(site.job.twin() == null);
@@ -318,7 +315,7 @@ final class Attempt implements Committer.Host {
     // A replay writes one as soon as it has passed its batch, or repeated losses would starve it.
     maybeTakeCheckpoint(news);
     schedule.progress(news);
-    if (isBehind(REPAIR_BEHIND_MS)) {
+    if (isBehind(CommitTuning.REPAIR_BEHIND_MS)) {
       site.node.store().giveWay();
     }
     if (!news.floors().equals(floors)) {
@@ -357,7 +354,7 @@ final class Attempt implements Committer.Host {
       writesCheckpoint = true;
       checkpoint.write(
           site,
-          () -> isBehind(CHECKPOINT_BEHIND_MS),
+          () -> isBehind(CheckpointTuning.GIVE_WAY_BEHIND_MS),
           index -> requireNonNull(committer).checkpointStored(index));
     }
   }

@@ -6,12 +6,12 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import takt.base.Loop;
-import takt.engine.commit.Progress;
 import takt.engine.commit.Receipt;
 import takt.engine.job.Endpoint;
 import takt.engine.log.Holdup;
 import takt.engine.meta.Countdown;
 import takt.engine.meta.Scope;
+import takt.engine.policy.CommitTuning;
 import takt.engine.shuffle.Keys;
 import takt.engine.shuffle.Shuffle;
 import takt.runtime.Lane;
@@ -208,7 +208,7 @@ final class BatchRun {
   }
 
   private void shuffle(int stage) {
-    boolean pauses = stage == 0 && sums.nextInput() > step.batch() + Progress.MAX_WINDOW;
+    boolean pauses = stage == 0 && sums.nextInput() > step.batch() + CommitTuning.MAX_WINDOW;
     Shuffle.exchange(
         site.mail,
         step.batch(),

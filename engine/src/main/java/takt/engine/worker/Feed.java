@@ -144,8 +144,7 @@ final class Feed {
       return Remainder.NONE;
     }
     Source own = CombinedSource.memberOf(source, partition);
-    long endBatch =
-        job.batchesClosedBy(own.backlogEndMs());
+    long endBatch = job.batchesClosedBy(own.backlogEndMs());
     boolean backlog = own.paced() ? nextBatch < endBatch : own.bounded();
     return backlog ? Remainder.BACKLOG : Remainder.LIVE;
   }

@@ -24,6 +24,9 @@ import takt.engine.plan.Hold;
 import takt.engine.plan.Layout;
 import takt.engine.plan.Preload;
 import takt.engine.plan.Start;
+import takt.engine.policy.Intervals;
+import takt.engine.policy.RecoveryTuning;
+import takt.engine.policy.WarmUpTuning;
 import takt.engine.shuffle.Frame;
 import takt.engine.shuffle.Parcels;
 import takt.runtime.JobFailedException;
@@ -35,17 +38,6 @@ import takt.runtime.UserIoException;
  */
 final class JobHost {
   private static final Logger LOG = LoggerFactory.getLogger(JobHost.class);
-
-  /**
-   * Followers carry on through a recovery, but not once the job has gone on without this worker.
-   */
-  private static final long LEFT_OUT_MS = 5_000;
-
-  private static final long REVIEW_MS = 1000;
-  private static final long READS_MS = 500;
-
-  /** An upgrade that has not come by then has been given up. */
-  private static final long NEXT_KEPT_MS = 60_000;
 
   private final Node node;
   private final Control.Load load;
@@ -112,7 +104,7 @@ final class JobHost {
       NextCode made = new NextCode(node, order);
       next = made;
       scope.after(
-          NEXT_KEPT_MS,
+          WarmUpTuning.PRELOAD_KEPT_MS,
           () -> {
             if (made.equals(next)) {
               dropNext();
@@ -187,7 +179,7 @@ final class JobHost {
     requireNonNull(watch).nextAttemptStops(stop.stopping());
     puts.cancelAfter(stop.committed());
     scope.after(
-        LEFT_OUT_MS,
+        RecoveryTuning.LEFT_OUT_MS,
         () -> {
           if (attempt == null && fence.equals(stop.fence())) {
             node.followers().unfollow(held.code(), () -> {});
@@ -355,7 +347,7 @@ final class JobHost {
     watch = new LaneWatch(scope, node.reasons(), spec.id(), held.lanes(), this::fail);
     trouble = null;
     scope.every(
-        REVIEW_MS,
+        Intervals.UPKEEP_MS,
         () -> {
           if (!maybeGiveUp()) {
             held.measure();
@@ -363,7 +355,7 @@ final class JobHost {
         });
     SourceAccess its = new SourceAccess(node, scope, spec.id(), held.code().source());
     access = its;
-    scope.every(READS_MS, () -> reviewReads(its));
+    scope.every(Intervals.SLOW_LOOK_MS, () -> reviewReads(its));
     node.clock().whenSet(scope.guard(() -> getReady(held)));
   }
 

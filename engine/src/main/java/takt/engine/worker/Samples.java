@@ -21,7 +21,6 @@ import takt.runtime.input.PartitionSet;
  */
 record Samples(List<Batch> batches, long recordsABatch) {
   static final Samples NONE = new Samples(List.of(), 0);
-  static final int BATCHES = 32;
 
   record Batch(List<Position> from, List<Position> to, byte[] carry) {}
 
@@ -64,7 +63,14 @@ record Samples(List<Batch> batches, long recordsABatch) {
     return records < leastRecords
         ? NONE
         : new Samples(
-            cut(source, context, partitionsToTake(all, records), BATCHES, carry, seen), records);
+            cut(
+                source,
+                context,
+                partitionsToTake(all, records),
+                WarmUpTuning.SAMPLE_BATCHES,
+                carry,
+                seen),
+            records);
   }
 
   private static List<Batch> cut(

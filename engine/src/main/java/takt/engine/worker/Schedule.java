@@ -12,21 +12,13 @@ import org.jspecify.annotations.Nullable;
 import takt.engine.commit.Committer;
 import takt.engine.commit.Progress;
 import takt.engine.commit.Receipt;
+import takt.engine.policy.CommitTuning;
 
 /**
  * Expands group plans into batches, and starts each one when it may, as it closes. This is all the
  * scheduling that a batch gets.
  */
 final class Schedule implements BatchRun.Listener {
-  /**
-   * Batches that the lanes may have begun and not finished. More would only push records out of the
-   * cache.
-   */
-  private static final int LIVE_OVERLAP = 8;
-
-  /** The same while their frames travel together. */
-  private static final int CONVOY_OVERLAP = Progress.MIN_WINDOW;
-
   private final Site site;
   private final @Nullable Committer committer;
   private final Feedback feedback;
@@ -59,7 +51,7 @@ final class Schedule implements BatchRun.Listener {
       site.delays.rebuildBegins();
     }
     next = site.start.committed().batch() + 1;
-    limit = site.start.committed().batch() + Progress.MIN_WINDOW;
+    limit = site.start.committed().batch() + CommitTuning.MIN_WINDOW;
     plannedThrough = site.start.plan().throughBatch();
   }
 
@@ -253,9 +245,10 @@ final class Schedule implements BatchRun.Listener {
 
   /** In a deep backlog, the committer widens the window as far as batches are light. */
   private long overlap() {
-    int usual = travelsInConvoy() ? CONVOY_OVERLAP : LIVE_OVERLAP;
-    return site.job.isBehind(limit - window + 3 * Progress.MIN_WINDOW, site.node.clock().millis())
-        ? Math.max(usual, window - Progress.MIN_WINDOW)
+    int usual = travelsInConvoy() ? CommitTuning.CONVOY_OVERLAP : CommitTuning.LIVE_OVERLAP;
+    return site.job.isBehind(
+            limit - window + 3 * CommitTuning.MIN_WINDOW, site.node.clock().millis())
+        ? Math.max(usual, window - CommitTuning.MIN_WINDOW)
         : usual;
   }
 

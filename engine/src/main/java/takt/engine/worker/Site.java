@@ -10,6 +10,7 @@ import takt.engine.log.Holdup;
 import takt.engine.meta.Scope;
 import takt.engine.plan.Layout;
 import takt.engine.plan.Start;
+import takt.engine.policy.CommitTuning;
 import takt.engine.shuffle.Mail;
 import takt.engine.shuffle.Routes;
 import takt.engine.shuffle.Tree;
@@ -22,11 +23,6 @@ import takt.store.Blocks;
 
 /** All that the parts of one attempt on one worker share. */
 final class Site {
-  /** Past this much in batches that are not yet committed or confirmed, no more are started. */
-  private static final long OPEN_BYTES_A_LANE = 64 << 20;
-
-  private static final int SHELVES_TRIED = 4;
-
   final Node node;
   final Scope scope;
   final Holdings holdings;
@@ -153,7 +149,7 @@ final class Site {
   }
 
   boolean isTooMuch(long openBytes) {
-    return openBytes > OPEN_BYTES_A_LANE * lanes.count();
+    return openBytes > CommitTuning.OPEN_BYTES_A_LANE * lanes.count();
   }
 
   /** A job that runs flat out has no deadline to recover by, and would keep gigabytes a second. */
@@ -182,7 +178,7 @@ final class Site {
    */
   int outputShelf(long batch) {
     Blocks blocks = node.blocks();
-    for (int ahead = 0; ahead < SHELVES_TRIED; ahead++) {
+    for (int ahead = 0; ahead < CommitTuning.SHELVES_TRIED; ahead++) {
       int shelf = blocks.shelfOf(seat, batch + ahead);
       for (int holder : blocks.holders(shelf)) {
         if (holder != seat && Arrays.binarySearch(layout.seats(), holder) >= 0) {

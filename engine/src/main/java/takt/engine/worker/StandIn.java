@@ -123,8 +123,7 @@ public final class StandIn {
               null,
               Heartbeat.Load.NONE));
     }
-    long closed =
-        start.job().batchesClosedBy(clock.millis()) - 1;
+    long closed = start.job().batchesClosedBy(clock.millis()) - 1;
     Heartbeat.Commits commits =
         start.root() == null
             ? null

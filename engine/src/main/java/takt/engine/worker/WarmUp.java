@@ -22,6 +22,8 @@ import takt.engine.job.LoadedJob;
 import takt.engine.log.LogReader;
 import takt.engine.meta.Scope;
 import takt.engine.plan.Control;
+import takt.engine.policy.Intervals;
+import takt.engine.policy.WarmUpTuning;
 import takt.engine.shuffle.Parcels;
 import takt.runtime.Lane;
 import takt.runtime.Parcel;
@@ -39,21 +41,6 @@ import takt.runtime.Step;
  */
 final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
-  private static final long LATE_LIMIT_MS = 3000;
-  private static final long FIRST_LIMIT_MS = 5000;
-  private static final long LOOK_MS = 50;
-  private static final long ENOUGH_RECORDS = 1_500_000;
-
-  /**
-   * Cold code keeps up with this many records a second on one core, and half as many on each
-   * further.
-   */
-  private static final long COLD_RATE = 25_000;
-
-  /** A job with this many workers does not miss one that finishes its rehearsal first. */
-  private static final int MANY_WORKERS = 16;
-
-  private static final int LEAST_LANES = 8;
 
   private final Node node;
   private final Scope scope;
@@ -94,9 +81,11 @@ final class WarmUp {
     long originMs = isNew(load) ? node.clock().millis() : load.originMs();
     context = new ReaderContext(originMs, node.clock()::millis, () -> {});
     int allLanes = members().mapToInt(Roster.Member::lanes).sum();
-    routedLanes = Math.min(spec.settings().keyGroups(), Math.max(LEAST_LANES, allLanes));
+    routedLanes =
+        Math.min(spec.settings().keyGroups(), Math.max(WarmUpTuning.LEAST_LANES, allLanes));
     cores = Math.max(node.config().lanes(), node.config().machine().cores().cardinality());
-    manyRecordsABatch = COLD_RATE * (1 + cores) / 2 * spec.settings().intervalMs() / 1000;
+    manyRecordsABatch =
+        WarmUpTuning.COLD_RATE * (1 + cores) / 2 * spec.settings().intervalMs() / 1000;
     if (load.warmUp()) {
       sampleCommitted();
     } else {
@@ -127,7 +116,7 @@ final class WarmUp {
 
   private void finish() {
     if (awaitsRehearsal && scope.world().isRehearsing()) {
-      scope.after(LOOK_MS, this::finish);
+      scope.after(Intervals.QUICK_LOOK_MS, this::finish);
       return;
     }
     close();
@@ -135,28 +124,28 @@ final class WarmUp {
   }
 
   private void sampleCommitted() {
-    Scope sampling = limited(LATE_LIMIT_MS);
+    Scope sampling = limited(WarmUpTuning.LATE_LIMIT_MS);
     LogReader log = new LogReader(sampling, node.blocks(), spec.id());
     log.read(
         Long.MAX_VALUE,
         result -> {
           if (result instanceof LogReader.NotYet end) {
             long last = end.head().committed();
-            long first = Math.max(end.head().firstKept(), last - Samples.BATCHES);
+            long first = Math.max(end.head().firstKept(), last - WarmUpTuning.SAMPLE_BATCHES);
             log.readAll(
                 end.head(),
                 first,
                 last,
                 manifests -> {
                   sampling.close();
-                  begin(Samples.committed(manifests), isDispensable(), LATE_LIMIT_MS);
+                  begin(Samples.committed(manifests), isDispensable(), WarmUpTuning.LATE_LIMIT_MS);
                 });
           }
         });
   }
 
   private void sampleAhead() {
-    Scope sampling = limited(FIRST_LIMIT_MS);
+    Scope sampling = limited(WarmUpTuning.FIRST_LIMIT_MS);
     lanes.run(
         0,
         sampling,
@@ -164,7 +153,7 @@ final class WarmUp {
         unused -> tryToReadAhead(),
         samples -> {
           sampling.close();
-          begin(samples, true, FIRST_LIMIT_MS);
+          begin(samples, true, WarmUpTuning.FIRST_LIMIT_MS);
         },
         samples -> {});
   }
@@ -189,7 +178,7 @@ final class WarmUp {
   /** A rehearsal would also take cores from other workers of this machine. */
   private boolean isDispensable() {
     String own = node.coordinators().self().machine();
-    return members().count() >= MANY_WORKERS
+    return members().count() >= WarmUpTuning.MANY_WORKERS
         && members().filter(member -> member.machine().equals(own)).count() == 1;
   }
 
@@ -214,7 +203,7 @@ final class WarmUp {
     }
     awaitsRehearsal = needed && afterRehearsal;
     if (awaitsRehearsal && cores == 1 && scope.world().isRehearsing()) {
-      scope.after(LOOK_MS, () -> begin(samples, true, limitMs));
+      scope.after(Intervals.QUICK_LOOK_MS, () -> begin(samples, true, limitMs));
     } else {
       scope.after(limitMs, this::finish);
       run(samples, needed, 0);
@@ -249,7 +238,7 @@ final class WarmUp {
       return false;
     }
     return (turn + 1) % batches.size() != 0
-        || (thorough && (records < ENOUGH_RECORDS || scope.world().isCompiling()));
+        || (thorough && (records < WarmUpTuning.ENOUGH_RECORDS || scope.world().isCompiling()));
   }
 
   /** Every other batch is of one partition alone, since most lanes get few records. */

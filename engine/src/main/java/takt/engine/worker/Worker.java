@@ -19,6 +19,7 @@ import takt.engine.plan.Control;
 import takt.engine.plan.Hold;
 import takt.engine.plan.Preload;
 import takt.engine.plan.Start;
+import takt.engine.policy.FailureTuning;
 import takt.engine.remake.Bench;
 import takt.engine.remake.RemakeParts;
 import takt.engine.remake.Remakes;
@@ -32,9 +33,6 @@ import takt.store.Blocks;
  * passes each message to the job that it is for. Make it on the loop.
  */
 public final class Worker {
-  /** The time that a job gets to let go of its memory, before another is blamed. */
-  private static final long FREEING_MS = 10_000;
-
   private final Node node;
   private final Remakes remakes;
 
@@ -154,7 +152,7 @@ public final class Worker {
         jobs.values().stream().mapToLong(JobHost::closedAtMs).reduce(unloadedAtMs, Math::max);
     if (held.isEmpty()
         || held.stream().anyMatch(JobHost::maybeGiveUp)
-        || node.world().loop().millis() < freedAtMs + FREEING_MS) {
+        || node.world().loop().millis() < freedAtMs + FailureTuning.FREEING_MS) {
       return;
     }
     List<JobHost> jars = held.stream().filter(job -> job.spec().code().jar() != null).toList();
