@@ -164,11 +164,12 @@ public final class Exporter {
       throw new TaktException(
           name + " has not got all its state yet; wait for its 'takt submit --from'");
     }
+
     if (batch < head.shownZero(job.mode())) {
       throw new TaktException(
           name
               + " has no checkpoint"
-              + (loading ? " of an iteration" : "")
+              + (job.mode().iterates() ? " of an iteration" : "")
               + (head.ended()
                   ? ", and has ended; 'takt replay' can make its batches again from the start"
                   : " yet; wait for one, or have it take one with 'takt stop'"));

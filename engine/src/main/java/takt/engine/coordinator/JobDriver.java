@@ -1,11 +1,7 @@
 package takt.engine.coordinator;
 
-import static java.util.Objects.requireNonNull;
-
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
@@ -16,7 +12,6 @@ import takt.api.connector.Semantics;
 import takt.base.Fence;
 import takt.base.Metastore;
 import takt.base.Roster;
-import takt.engine.job.Descent;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
 import takt.engine.log.Head;
@@ -26,17 +21,14 @@ import takt.engine.plan.Heartbeat;
 import takt.engine.policy.FailureTuning;
 import takt.engine.policy.Intervals;
 import takt.runtime.JobFailedException;
-import takt.runtime.input.PartitionSet;
 
 /**
  * Leads one job. Whatever happens to it, a lost worker, a new leader, a move or an operator's
  * request, the answer is the same: write its record under a higher fence, read where its log
  * stands, and start a new attempt from there.
  */
-final class JobDriver implements SourceWatch.Job, AttemptOwner, Expiry.Job {
+final class JobDriver implements AttemptOwner, Expiry.Job {
   static final int MAX_RECORD_BYTES = 600_000;
-
-  private record Edit(UnaryOperator<JobRecord> change, CompletableFuture<Void> done) {}
 
   private final Term term;
   private final Scope scope;
@@ -48,15 +40,12 @@ final class JobDriver implements SourceWatch.Job, AttemptOwner, Expiry.Job {
   private final Fallback fallback;
   private final Expiry expiry;
   private final Standstill standstill;
-  private final List<Edit> edits = new ArrayList<>();
+  private final JobLoading loading;
+  private final RecordEdits edits = new RecordEdits();
   private final JobEntry entry;
   private final ParameterChanges parameters;
   private boolean writing;
   private boolean checking;
-  private @Nullable SourceWatch source;
-  private int loginHash;
-  private long loadingSinceMs;
-  private boolean cold;
 
   /** Why a new attempt is wanted; null if none is. */
   private @Nullable Wish wish;
@@ -70,6 +59,7 @@ final class JobDriver implements SourceWatch.Job, AttemptOwner, Expiry.Job {
     entry = new JobEntry(term, scope, stored, version);
     parameters = new ParameterChanges(entry);
     crew = Crew.of(term, this::record);
+    loading = new JobLoading(term, scope, crew, this, this::record, () -> previous != null);
     twins = new Twins(term, scope, crew, this);
     upgrades = new LiveUpgrade(term, scope, crew, this, this::running);
     stragglers = new Stragglers(term, scope, crew, this::record);
@@ -112,14 +102,8 @@ final class JobDriver implements SourceWatch.Job, AttemptOwner, Expiry.Job {
     return twins.isLoadingOn(seat);
   }
 
-  /**
-   * Whether the job's code is new to most workers, whose cores then go to the compiler. That ends
-   * when it is first on time.
-   */
   boolean isCold() {
-    return cold
-        && record().state().isActive()
-        && scope.millis() - loadingSinceMs < FailureTuning.COLD_MS;
+    return loading.isCold();
   }
 
   /**
@@ -127,26 +111,25 @@ final class JobDriver implements SourceWatch.Job, AttemptOwner, Expiry.Job {
    * IllegalArgumentException}.
    */
   void change(UnaryOperator<JobRecord> change, CompletableFuture<Void> done) {
-    edits.add(new Edit(change, done));
+    edits.add(change, done);
     proceed();
   }
 
   void setParameter(String name, String json, CompletableFuture<Long> done) {
     Requests.requireState(record(), JobState.RUNNING);
-    requireNonNull(source)
-        .withProgram(
-            program -> {
-              try {
-                if (program == null) {
-                  throw new IllegalArgumentException("the job stopped or was upgraded meanwhile");
-                }
-                program.checkParameter(name, json);
-                parameters.add(name, json, done);
-                restart(new Wish("parameter " + name + " is set"));
-              } catch (IllegalArgumentException | JobFailedException e) {
-                done.completeExceptionally(new IllegalArgumentException(e.getMessage(), e));
-              }
-            });
+    loading.withProgram(
+        program -> {
+          try {
+            if (program == null) {
+              throw new IllegalArgumentException("the job stopped or was upgraded meanwhile");
+            }
+            program.checkParameter(name, json);
+            parameters.add(name, json, done);
+            restart(new Wish("parameter " + name + " is set"));
+          } catch (IllegalArgumentException | JobFailedException e) {
+            done.completeExceptionally(new IllegalArgumentException(e.getMessage(), e));
+          }
+        });
   }
 
   LiveUpgrade upgrades() {
@@ -215,15 +198,8 @@ final class JobDriver implements SourceWatch.Job, AttemptOwner, Expiry.Job {
     Heartbeat.Trouble trouble = state == null ? null : state.trouble();
     if (trouble != null && trouble.fatal() && trouble.fence().equals(Fence.NONE)) {
       fail(trouble.message());
-    } else if (state == null && crew.spares().has(seat)) {
-      term.send(seat, new Control.StandBy(term.epoch()));
     } else if (state == null) {
-      boolean hasRun = previous != null || (attempt != null && attempt.hasRun());
-      boolean warmUp = hasRun && record().traits().onSchedule() && crew.mostTakePart();
-      term.send(seat, new Control.Load(term.epoch(), record().spec(), record().originMs(), warmUp));
-      if (scope.millis() - loadingSinceMs > FailureTuning.HEARD_WITHIN_MS) {
-        term.membership().doubt(seat);
-      }
+      loading.lacksJob(seat, previous != null || (attempt != null && attempt.hasRun()));
     }
     if (state != null) {
       upgrades.heard(seat, state);
@@ -231,8 +207,8 @@ final class JobDriver implements SourceWatch.Job, AttemptOwner, Expiry.Job {
     if (state != null && state.committer() != null) {
       standstill.committed(state.committer().committed());
     }
-    if (attempt != null) {
-      cold &= !attempt.isOnTime();
+    if (attempt != null && attempt.isOnTime()) {
+      loading.wasOnTime();
     }
     forEachAttempt(one -> one.heard(seat));
   }
@@ -255,40 +231,8 @@ final class JobDriver implements SourceWatch.Job, AttemptOwner, Expiry.Job {
 
   void close() {
     scope.close();
-    closeSource();
-    edits.forEach(
-        edit ->
-            edit.done()
-                .completeExceptionally(new IllegalArgumentException("the job has been deleted")));
-  }
-
-  @Override
-  public boolean workersReady() {
-    return crew.suffices(previous != null, scope.millis() - loadingSinceMs);
-  }
-
-  @Override
-  public long leadMs() {
-    return crew.leadMs();
-  }
-
-  @Override
-  public void needsLanes(int lanes) {
-    crew.spread().startWith(lanes);
-  }
-
-  @Override
-  public void inputIs(long sourceOriginMs, PartitionSet partitions) {
-    Descent descent = record().spec().descent();
-    long originMs = descent == null ? sourceOriginMs : descent.originMs();
-    PartitionSet known = record().partitionSet();
-    if (record().originMs() == JobRecord.NO_ORIGIN || !known.union(partitions).equals(known)) {
-      change(
-          now ->
-              now.withInput(
-                  now.originMs() == JobRecord.NO_ORIGIN ? originMs : now.originMs(),
-                  partitions.union(now.partitionSet())));
-    }
+    loading.unload();
+    edits.refuseAll("the job has been deleted");
   }
 
   @Override
@@ -364,16 +308,8 @@ final class JobDriver implements SourceWatch.Job, AttemptOwner, Expiry.Job {
             ? attempt.cause()
             : writing && entry.storingMs() >= FailureTuning.METASTORE_SLOW_MS
                 ? Cause.METASTORE
-                : record().originMs() == JobRecord.NO_ORIGIN && workersReady()
-                    ? Cause.FIRST_RECORD
-                    : crew.isWarmingUp()
-                        ? Cause.WARM_UP
-                        : new Cause("workers to load the job", Cause.CHECK_WORKERS);
-    return fallback
-        .cause()
-        .or(crew::trouble)
-        .or(() -> Optional.ofNullable(source).flatMap(SourceWatch::cause))
-        .orElse(own);
+                : loading.cause();
+    return fallback.cause().or(crew::trouble).or(loading::sourceTrouble).orElse(own);
   }
 
   private void takeOn() {
@@ -384,13 +320,7 @@ final class JobDriver implements SourceWatch.Job, AttemptOwner, Expiry.Job {
       attempt.adopt(anew);
     } else if (!writing && attempt == null && record().spec().code().semantics() == Semantics.V1) {
       // The first release stored its records in clear, and they are encrypted as they are written.
-      writing = true;
-      entry.store(
-          record(),
-          () -> {
-            writing = false;
-            proceed();
-          });
+      storeInPlace(record(), () -> {});
     }
   }
 
@@ -398,18 +328,8 @@ final class JobDriver implements SourceWatch.Job, AttemptOwner, Expiry.Job {
     if (writing) {
       return;
     }
-    JobRecord next = record();
-    List<CompletableFuture<Void>> accepted = new ArrayList<>();
-    for (Edit edit : edits) {
-      try {
-        next = edit.change().apply(next);
-        accepted.add(edit.done());
-      } catch (IllegalArgumentException e) {
-        edit.done().completeExceptionally(e);
-      }
-    }
-    edits.clear();
-    Runnable stored = () -> accepted.forEach(done -> done.complete(null));
+    RecordEdits.Applied edited = edits.applyTo(record());
+    JobRecord next = edited.next();
     if (!next.equals(record())) {
       endAttempt();
       wish =
@@ -417,11 +337,11 @@ final class JobDriver implements SourceWatch.Job, AttemptOwner, Expiry.Job {
               !next.partitionSet().equals(record().partitionSet())
                   ? "the source has " + next.partitionSet().size() + " partitions"
                   : "the job is " + Requests.word(next.state()));
-      raiseFence(next, stored);
+      raiseFence(next, edited.whenStored());
       return;
     }
-    stored.run();
-    if (wish != null && mayStart()) {
+    edited.whenStored().run();
+    if (wish != null && loading.mayStartAttempt()) {
       raiseFence(next, () -> {});
     } else if (attempt != null) {
       if (!maybeAmend()) {
@@ -436,12 +356,6 @@ final class JobDriver implements SourceWatch.Job, AttemptOwner, Expiry.Job {
             proceed();
           });
     }
-  }
-
-  private boolean mayStart() {
-    return record().state().isActive()
-        && record().originMs() != JobRecord.NO_ORIGIN
-        && workersReady();
   }
 
   /** Once this is stored, no earlier attempt can commit, so the head that is read next is final. */
@@ -469,18 +383,28 @@ final class JobDriver implements SourceWatch.Job, AttemptOwner, Expiry.Job {
   /** Stores what an upgrade changes while the attempts go on, and returns whether there is any. */
   private boolean maybeAmend() {
     JobRecord amended = upgrades.amended(record());
-    writing = !amended.equals(record());
-    if (writing) {
-      entry.store(
-          amended,
-          () -> {
-            writing = false;
-            upgrades.stored(record());
-            fitToState();
-            proceed();
-          });
+    if (amended.equals(record())) {
+      return false;
     }
-    return writing;
+    storeInPlace(
+        amended,
+        () -> {
+          upgrades.stored(record());
+          fitToState();
+        });
+    return true;
+  }
+
+  /** Writes the record and fences no attempt. */
+  private void storeInPlace(JobRecord next, Runnable stored) {
+    writing = true;
+    entry.store(
+        next,
+        () -> {
+          writing = false;
+          stored.run();
+          proceed();
+        });
   }
 
   /**
@@ -527,7 +451,7 @@ final class JobDriver implements SourceWatch.Job, AttemptOwner, Expiry.Job {
         () -> {
           writing = false;
           Wish why = wish;
-          if (edits.isEmpty() && parameters.isEmpty() && why != null && mayStart()) {
+          if (edits.isEmpty() && parameters.isEmpty() && why != null && loading.mayStartAttempt()) {
             wish = null;
             attempt = new Supervision(term, scope.child(), this, crew, record(), previous);
             attempt.recover(
@@ -548,20 +472,12 @@ final class JobDriver implements SourceWatch.Job, AttemptOwner, Expiry.Job {
   /** Has the job's code loaded, here and on the workers, or unloaded. */
   private void fitToState() {
     boolean active = record().state().isActive();
-    if (source != null
-        && (!active
-            || source.revision() != record().spec().code().revision()
-            || loginHash != record().spec().loginHash())) {
-      closeSource();
+    if (loading.isOutdated()) {
+      loading.unload();
       fallback.rebuildIsOver();
       previous = active && !record().spec().predecessors().isEmpty() ? previous : null;
     }
-    if (active && source == null) {
-      source = new SourceWatch(term, this);
-      loginHash = record().spec().loginHash();
-      loadingSinceMs = scope.millis();
-      cold = !crew.mostTakePart();
-    }
+    loading.loadIfActive();
     for (int seat : term.roster().seats(Roster.Standing::answers)) {
       Heartbeat heartbeat = term.office().sightings().of(term.roster().member(seat));
       if (heartbeat != null) {
@@ -576,13 +492,6 @@ final class JobDriver implements SourceWatch.Job, AttemptOwner, Expiry.Job {
       attempt.close();
       previous = attempt.hasRun() ? attempt : previous;
       attempt = null;
-    }
-  }
-
-  private void closeSource() {
-    if (source != null) {
-      source.close();
-      source = null;
     }
   }
 }

@@ -35,8 +35,8 @@ final class Peer {
   }
 
   /**
-   * Notes how long a frame kept this worker waiting. It is believed only by halves, so that one
-   * delay of the whole cluster does not slow the next detour.
+   * Notes how long a frame kept this worker waiting. The usual lag moves half way toward it, so
+   * that one delay of the whole cluster does not slow the next detour.
    */
   void lagged(long lagMs) {
     usualLagMs =
