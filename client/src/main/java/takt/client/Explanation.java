@@ -68,7 +68,7 @@ public record Explanation(long batches, long lateMs, long late, List<Cause> caus
 
   private static String stage(int stage, JobRecord job) {
     // The stored names are those of the first batch, which for an iterative job is a load.
-    List<String> names = job.traits().iterates() ? List.of() : job.spec().code().stages();
+    List<String> names = job.mode().iterates() ? List.of() : job.spec().code().stages();
     return "stage " + stage + (stage < names.size() ? " (" + names.get(stage) + ")" : "");
   }
 

@@ -94,7 +94,7 @@ final class LogFollower {
         "retention has removed batches of job '"
             + job.spec().name()
             + "' that are not read yet; read from batch "
-            + (job.traits().iterates() ? Math.max(1, oldest) : oldest)
+            + (job.mode().iterates() ? Math.max(1, oldest) : oldest)
             + " or later with --from-batch, and submit with a longer --retain to keep more");
   }
 
@@ -140,7 +140,7 @@ final class LogFollower {
       failure = JobFailure.of(job);
     }
     long batch =
-        next != UNKNOWN ? next : job.traits().iterates() ? Long.MAX_VALUE : reading.fromBatch();
+        next != UNKNOWN ? next : job.mode().iterates() ? Long.MAX_VALUE : reading.fromBatch();
     if (findsEnd) {
       readToEnd(batch);
     } else if (hadAll) {
@@ -177,7 +177,7 @@ final class LogFollower {
   }
 
   private void answered(LogReader.Result result, boolean findsEnd) {
-    if (job.traits().paced()
+    if (job.mode().paced()
         && job.originMs() == JobRecord.NO_ORIGIN
         && result instanceof LogReader.Batches) {
       // The origin was stored before any batch, so the record has it by now.

@@ -125,7 +125,7 @@ final class CheckpointPolicy {
   }
 
   private long lifeMs() {
-    if (!job.traits().paced()) {
+    if (!job.mode().paced()) {
       return Long.MAX_VALUE;
     }
     long batches = keptHalfFull ? 0 : workMicros / Math.max(1, batchMicros);

@@ -7,6 +7,7 @@ import takt.base.Wire;
 import takt.engine.log.Manifest;
 import takt.engine.log.Owners;
 import takt.engine.plan.Layout;
+import takt.engine.policy.CheckpointTuning;
 import takt.engine.policy.CommitTuning;
 import takt.runtime.Splitting;
 
@@ -15,11 +16,9 @@ import takt.runtime.Splitting;
  * after each checkpoint. So a replay meets them before any batch, wherever it starts.
  *
  * <p>A second twin does not know of the first one's checkpoints before they count. So those end on
- * a multiple of {@link #STEP}, and it names the owners at each multiple.
+ * a multiple of {@link CheckpointTuning#TWIN_ALIGNMENT}, and it names the owners at each multiple.
  */
 final class OwnerNotes {
-  private static final int STEP = 16;
-
   private final byte[] packed;
   private final NavigableSet<Long> dueAfter = new TreeSet<>();
 
@@ -42,7 +41,7 @@ final class OwnerNotes {
 
   /** The batch at which a checkpoint that may end at this one or later should. */
   static long checkpointBatch(long earliest, Role role) {
-    return role == Role.ALONE ? earliest : earliest | (STEP - 1);
+    return role == Role.ALONE ? earliest : earliest | (CheckpointTuning.TWIN_ALIGNMENT - 1);
   }
 
   void checkpointOrdered(long batch) {
@@ -55,7 +54,9 @@ final class OwnerNotes {
     boolean due =
         dueAfter.lower(batch) != null
             || (role == Role.SECOND_TWIN
-                && (last <= unalignedThrough || Math.floorDiv(last, STEP) < batch / STEP));
+                && (last <= unalignedThrough
+                    || Math.floorDiv(last, CheckpointTuning.TWIN_ALIGNMENT)
+                        < batch / CheckpointTuning.TWIN_ALIGNMENT));
     dueAfter.headSet(batch).clear();
     last = batch;
     return due ? note(manifest) : manifest;

@@ -23,7 +23,7 @@ final class Punctuality {
 
   void committed(Manifest manifest, long nowMs) {
     resumedAtMs = Math.min(resumedAtMs, nowMs);
-    lastDelayMs = job.traits().onSchedule() ? nowMs - job.closesAtMs(manifest.lastBatch()) : 0;
+    lastDelayMs = job.mode().onSchedule() ? nowMs - job.closesAtMs(manifest.lastBatch()) : 0;
     recentDelayMs = Math.max((double) lastDelayMs, CommitTuning.DELAY_DECAY * recentDelayMs);
     if (lastDelayMs <= allowedMs) {
       onTimeAtMs = nowMs;

@@ -68,8 +68,8 @@ final class Balancer {
   Balancer(Term term, Crew crew, JobRecord job) {
     this.term = term;
     this.crew = crew;
-    onSchedule = job.traits().onSchedule();
-    paced = job.traits().paced();
+    onSchedule = job.mode().onSchedule();
+    paced = job.mode().paced();
     leastGain = ModeTuning.of(job.mode()).leastGain();
     pauses = new Pauses(onSchedule);
     pairs = new Pairs(onSchedule && job.spec().settings().partialRecovery());

@@ -30,7 +30,7 @@ final class GroupPlanner {
     this.job = job;
     this.clock = clock;
     batchesAMs =
-        job.traits().onSchedule()
+        job.mode().onSchedule()
             ? 1.0 / job.spec().settings().intervalMs()
             : CommitTuning.FIRST_GUESS_BATCHES_A_MS;
     measuredBatch = committed;
@@ -58,7 +58,7 @@ final class GroupPlanner {
     if (batch < plan.groupEnd() || !goesOn) {
       return false;
     }
-    if (!job.traits().onSchedule()) {
+    if (!job.mode().onSchedule()) {
       batchesAMs = (double) (batch - measuredBatch) / Math.max(1, clock.millis() - measuredAtMs);
       measuredBatch = batch;
       measuredAtMs = clock.millis();
@@ -73,15 +73,13 @@ final class GroupPlanner {
     groupSize =
         fixed ? settings.group() : Math.max(2, Math.round(batchesAMs * CommitTuning.GROUP_MS));
     groupStart =
-        fixed || job.traits().onSchedule()
-            ? (committed + 1) / groupSize * groupSize
-            : committed + 1;
+        fixed || job.mode().onSchedule() ? (committed + 1) / groupSize * groupSize : committed + 1;
     long groupEnd = groupStart + groupSize - 1;
     long through = groupEnd;
     if (settings.group() != 1) {
       // A job with a backlog may run flat out through all that is due.
       long due =
-          job.traits().onSchedule() ? (clock.millis() - job.originMs()) / settings.intervalMs() : 0;
+          job.mode().onSchedule() ? (clock.millis() - job.originMs()) / settings.intervalMs() : 0;
       long groupsAhead = (long) Math.ceil(batchesAMs * CommitTuning.PLANNED_AHEAD_MS / groupSize);
       through = Math.max(groupEnd, due) + Math.max(1, groupsAhead) * groupSize;
     }

@@ -13,6 +13,7 @@ import takt.engine.meta.Scope;
 import takt.engine.plan.Control;
 import takt.engine.plan.Heartbeat;
 import takt.engine.plan.Hold;
+import takt.engine.policy.WarmUpTuning;
 
 /**
  * Gives a running job other code with no new attempt, where that code can work on the live state.
@@ -21,15 +22,6 @@ import takt.engine.plan.Hold;
  * batch runs both, and a batch's code follows from the record alone.
  */
 final class LiveUpgrade {
-  /** Time for the holds to be confirmed. As much again is left for the record and its news. */
-  private static final long STEP_MS = 600;
-
-  private static final long STEP_MS_A_WORKER = 1;
-  private static final long RESEND_MS = 200;
-
-  /** Workers keep each one's code loaded until a checkpoint has passed it. */
-  private static final int MAX_PREDECESSORS = 4;
-
   /**
    * An upgrade whose code the workers have preloaded.
    *
@@ -67,19 +59,21 @@ final class LiveUpgrade {
   void begin(Request request) {
     JobRecord job = driver.record();
     if (proposal != null
-        || !job.traits().onSchedule()
-        || job.spec().predecessors().size() >= MAX_PREDECESSORS
+        || !job.mode().onSchedule()
+        || job.spec().predecessors().size() >= WarmUpTuning.MAX_PREDECESSORS
         || !stillFits(request, job)
         || attempts.get().stream().noneMatch(Supervision::isInStep)) {
       request.otherwise().run();
       return;
     }
-    long stepMs = STEP_MS + STEP_MS_A_WORKER * crew.sessions().size();
+    long stepMs =
+        WarmUpTuning.UPGRADE_STEP_MS
+            + WarmUpTuning.UPGRADE_STEP_MS_A_WORKER * crew.sessions().size();
     long atMs = term.office().clock().millis() + 2 * stepMs;
     long lastBatch = Math.floorDiv(atMs - job.originMs(), job.spec().settings().intervalMs()) - 1;
     Proposal made = new Proposal(request, lastBatch, scope.child());
     proposal = made;
-    made.waiting().every(RESEND_MS, () -> askForHolds(made));
+    made.waiting().every(WarmUpTuning.UPGRADE_RESEND_MS, () -> askForHolds(made));
     made.waiting()
         .after(
             stepMs,

@@ -157,7 +157,7 @@ final class StartWriter {
 
   private boolean hasWatermark() {
     byte[] carry = committed.carry();
-    return carry != null && carry.length > 0 && !footing.job().traits().iterates();
+    return carry != null && carry.length > 0 && !footing.job().mode().iterates();
   }
 
   private static Start.Rebuild rebuildOf(Rebuilding all, int seat, boolean withLineage) {

@@ -477,7 +477,7 @@ final class Supervision {
    */
   private boolean isStuck(Heartbeat.Commits latest) {
     return latest.committed() == startedAfter
-        && (!job.traits().paced()
+        && (!job.mode().paced()
             || job.closesAtMs(startedAfter + 1) + BalanceTuning.CALM_MS
                 < term.office().clock().millis());
   }

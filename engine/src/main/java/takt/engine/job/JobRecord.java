@@ -154,7 +154,7 @@ public record JobRecord(
 
   /** Whether the job runs by the clock, and the batch after this one was due before that time. */
   public boolean isBehind(long committed, long timeMs) {
-    return traits.onSchedule() && closesAtMs(committed + 1) < timeMs;
+    return traits.mode().onSchedule() && closesAtMs(committed + 1) < timeMs;
   }
 
   /** Whether an attempt may commit. */

@@ -29,7 +29,7 @@ public record Published(long throughBatch) {
    * iteration 0.
    */
   public static void readSettled(Meta meta, JobRecord job, LongConsumer throughBatch) {
-    if (!job.traits().iterates()) {
+    if (!job.mode().iterates()) {
       read(meta, job.spec(), throughBatch);
       return;
     }

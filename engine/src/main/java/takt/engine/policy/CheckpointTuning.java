@@ -32,6 +32,12 @@ public final class CheckpointTuning {
   /** A batch's work is a moving average, in which the newest has 1 / this of the weight. */
   public static final int SMOOTHED_BATCHES = 16;
 
+  /**
+   * With twins, checkpoints end at multiples of this power of two, so that the second twin knows
+   * where they may end.
+   */
+  public static final int TWIN_ALIGNMENT = 16;
+
   /** A full layer and its deltas. A recovery has to load them all. */
   public static final int MAX_LAYERS = 8;
 

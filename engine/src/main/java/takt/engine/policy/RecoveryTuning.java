@@ -56,6 +56,9 @@ public final class RecoveryTuning {
    */
   public static final int SPENT_KEPT = 8;
 
+  /** A heartbeat names so many missing blocks, which is enough to see a loss and keeps it small. */
+  public static final int MISSING_BLOCKS_NAMED = 3;
+
   /**
    * Followers carry on through a recovery, but not once the job has gone on without this worker.
    */

@@ -5,11 +5,11 @@ public final class RemakeTuning {
   /** Blocks are lost in long rows, and a reader needs seconds to find that out again. */
   public static final int BATCHES_AHEAD = 600;
 
-  /** The most batches that share one shuffle. */
-  public static final int ROUND_BATCHES = 64;
-
   /** A round ends at this many records, beside which its shuffles cost little. */
   public static final long ROUND_RECORDS_A_WORKER = 16_000;
+
+  /** A remake that has lost workers this often gives up. */
+  public static final int MOST_TRIES = 4;
 
   /** How often a remake looks whether a block that it needs is missing too. */
   public static final long LOSS_CHECK_MS = 500;
@@ -48,6 +48,9 @@ public final class RemakeTuning {
 
   /** A refusal stands this long, so that readers who keep asking start no new remakes. */
   public static final long REFUSED_MS = 20_000;
+
+  /** The most batches that share one shuffle. */
+  public static final int ROUND_BATCHES = 64;
 
   private RemakeTuning() {}
 }

@@ -53,6 +53,24 @@ public final class WarmUpTuning {
   /** An upgrade that has not come by then has been given up. */
   public static final long PRELOAD_KEPT_MS = 60_000;
 
+  /**
+   * In an upgrade of a running job, the time for the workers' holds to be confirmed. As much again
+   * is left for the record and its news.
+   */
+  public static final long UPGRADE_STEP_MS = 600;
+
+  /** Added to that, since each worker is asked. */
+  public static final long UPGRADE_STEP_MS_A_WORKER = 1;
+
+  /** The request for a hold is repeated within that time, in case it was lost. */
+  public static final long UPGRADE_RESEND_MS = 200;
+
+  /**
+   * The earlier revisions that a running job may have. Workers keep each one's code loaded until a
+   * checkpoint has passed it.
+   */
+  public static final int MAX_PREDECESSORS = 4;
+
   /** An upgrade is tried on the input of so many recent batches, if they have enough. */
   public static final int TRIAL_FIRST_BATCHES = 8;
 

@@ -48,7 +48,7 @@ final class OutputLog {
             read(batch, answer);
           }
         };
-    if (!job.traits().iterates()) {
+    if (!job.mode().iterates()) {
       read(batch, 0, answer, later);
       return;
     }

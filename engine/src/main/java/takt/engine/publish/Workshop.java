@@ -133,7 +133,7 @@ final class Workshop {
 
   /** Iterations come fast and have few rows, so they all stay in one log. */
   private Logs.Spread spread(Output batch) {
-    if (job.traits().iterates()) {
+    if (job.mode().iterates()) {
       return new Logs.Spread(0, 1);
     }
     long batchesATurn = Math.max(1, PublishTuning.TURN_MS / job.spec().settings().intervalMs());

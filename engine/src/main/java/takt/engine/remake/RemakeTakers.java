@@ -4,12 +4,11 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 import takt.base.Roster;
+import takt.engine.policy.RemakeTuning;
 import takt.engine.remake.RemakeMessages.Trouble;
 
 /** Chooses the workers that get key groups in each try of one remake. */
 final class RemakeTakers {
-  private static final int MOST_TRIES = 4;
-
   private final Bench bench;
   private final Set<Integer> shunned = new HashSet<>();
   private boolean needsSpares;
@@ -50,6 +49,6 @@ final class RemakeTakers {
       shunned.add(seat);
       shunned.add(accused);
     }
-    return ++tries < MOST_TRIES;
+    return ++tries < RemakeTuning.MOST_TRIES;
   }
 }

@@ -22,6 +22,7 @@ import takt.engine.plan.Machine;
 import takt.engine.plan.Reason;
 import takt.engine.plan.Reasons;
 import takt.engine.policy.Intervals;
+import takt.engine.policy.RecoveryTuning;
 import takt.store.BlockId;
 import takt.store.BlockServer;
 import takt.store.Blocks;
@@ -33,7 +34,6 @@ import takt.store.Blocks;
  */
 final class CoordinatorLink {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorLink.class);
-  private static final int MISSING_BLOCKS_NAMED = 3;
 
   private final Scope scope;
   private final Post post;
@@ -164,7 +164,7 @@ final class CoordinatorLink {
   }
 
   private List<BlockId> missingBlocks() {
-    return blocks.missing().stream().limit(MISSING_BLOCKS_NAMED).toList();
+    return blocks.missing().stream().limit(RecoveryTuning.MISSING_BLOCKS_NAMED).toList();
   }
 
   private void answer(Control.Ping latest) {

@@ -42,7 +42,7 @@ final class ReadWatch {
     long batch = schedule.nextBatch();
     String why = unready.waitingFor();
     String what = why.isEmpty() ? "the source to give batch " + batch : why;
-    if (site.job.traits().paced() || !why.isEmpty()) {
+    if (site.job.mode().paced() || !why.isEmpty()) {
       access.isStuck(new SourceAccess.Read(site.job.originMs(), batch, unready.positions()), what);
     } else {
       access.isIdle(what);

@@ -152,7 +152,7 @@ final class Schedule implements BatchRun.Listener {
    */
   private boolean travelsInConvoy() {
     return site.mail.routes().isRouted()
-        && site.job.traits().paced()
+        && site.job.mode().paced()
         && !site.program.feedsBack()
         && !computing.isEmpty()
         && site.job.closesAtMs(computing.get(0).step().batch() + 2) <= site.node.clock().millis();
@@ -212,7 +212,7 @@ final class Schedule implements BatchRun.Listener {
     long lateMicros = 0;
     if (site.program.readsSource(its)) {
       lateMicros =
-          site.job.traits().paced()
+          site.job.mode().paced()
               ? site.node.clock().micros() - 1000 * site.job.closesAtMs(next)
               : 0;
       if (lateMicros < 0) {
@@ -257,7 +257,7 @@ final class Schedule implements BatchRun.Listener {
    * rather finish its oldest batch first.
    */
   private boolean mayReadAhead() {
-    return !site.job.traits().paced()
+    return !site.job.mode().paced()
         && lastSizeBytes >= 0
         && Arrays.stream(site.feeds).allMatch(Feed::isAlwaysReady);
   }

@@ -108,20 +108,7 @@ public final class StandIn {
       return List.of();
     }
     if (start == null || plan == null) {
-      return List.of(
-          new Heartbeat.Job(
-              spec.id(),
-              0,
-              spec.loginHash(),
-              1,
-              false,
-              0,
-              null,
-              Fence.NONE,
-              -1,
-              null,
-              null,
-              Heartbeat.Load.NONE));
+      return List.of(job(spec, Fence.NONE, -1, null, Heartbeat.Load.NONE));
     }
     long closed = start.job().batchesClosedBy(clock.millis()) - 1;
     Heartbeat.Commits commits =
@@ -134,19 +121,27 @@ public final class StandIn {
                 -1,
                 new Heartbeat.Timing(0, 0, 0),
                 0);
-    return List.of(
-        new Heartbeat.Job(
-            spec.id(),
-            0,
-            spec.loginHash(),
-            1,
-            false,
-            0,
-            null,
-            start.fence(),
-            plan.throughBatch(),
-            commits,
-            null,
-            load));
+    return List.of(job(spec, start.fence(), plan.throughBatch(), commits, load));
+  }
+
+  private static Heartbeat.Job job(
+      JobSpec spec,
+      Fence started,
+      long plannedThrough,
+      Heartbeat.@Nullable Commits commits,
+      Heartbeat.Load load) {
+    return new Heartbeat.Job(
+        spec.id(),
+        0,
+        spec.loginHash(),
+        1,
+        false,
+        0,
+        null,
+        started,
+        plannedThrough,
+        commits,
+        null,
+        load);
   }
 }

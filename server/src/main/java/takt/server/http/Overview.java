@@ -118,8 +118,8 @@ record Overview(
     return new Job(
         JobStatus.of(record, head, job.waitingFor()),
         record.spec().code().stages(),
-        record.traits().paced(),
-        record.traits().iterates(),
+        record.mode().paced(),
+        record.mode().iterates(),
         backlog(record, head, insight.nowMs()),
         job.waitingFor(),
         job.committer(),
@@ -133,7 +133,7 @@ record Overview(
   }
 
   private static long backlog(JobRecord job, Head head, long nowMs) {
-    boolean scheduled = job.traits().paced() && job.originMs() != JobRecord.NO_ORIGIN;
+    boolean scheduled = job.mode().paced() && job.originMs() != JobRecord.NO_ORIGIN;
     if (!scheduled || !job.state().isActive() || head.ended() || head.firstIteration() >= 0) {
       return 0;
     }

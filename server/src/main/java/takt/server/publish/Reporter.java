@@ -40,7 +40,7 @@ final class Reporter {
 
   /** Waits for the next {@link #tellCommitted} to end. */
   void awaitTold(long limitMs) throws InterruptedException {
-    if (log.job().traits().paced() && !log.job().traits().bounded()) {
+    if (log.job().mode().paced() && !log.job().traits().bounded()) {
       rounds.drainPermits();
       boolean unused = rounds.tryAcquire(limitMs, TimeUnit.MILLISECONDS);
     }

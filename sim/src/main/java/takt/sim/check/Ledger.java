@@ -213,7 +213,7 @@ public final class Ledger {
         digest(rows) == manifest.digest(),
         () -> "the digest of batch " + manifest.batch() + " is not the plain loop's");
     Violation.unless(
-        !now.traits().paced()
+        !now.mode().paced()
             || iteration
             || now.closesAtMs(manifest.lastBatch()) <= cluster.sim().unixMs() + clockErrorMs,
         () -> "batch " + manifest.lastBatch() + " was committed before it closed");

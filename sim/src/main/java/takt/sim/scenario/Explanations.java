@@ -65,7 +65,7 @@ final class Explanations {
       return false;
     }
     boolean early =
-        job.traits().onSchedule()
+        job.mode().onSchedule()
             && job.originMs() != JobRecord.NO_ORIGIN
             && !job.isBehind(committed, cluster.sim().unixMs());
     return job.state() == JobState.STOPPING || (job.state() == JobState.RUNNING && !early);

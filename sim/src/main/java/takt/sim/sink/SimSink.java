@@ -241,7 +241,7 @@ public final class SimSink {
     }
     long firstIteration = ledger.head().firstIteration();
     long zero =
-        !record.traits().iterates() ? 0 : firstIteration < 0 ? Long.MAX_VALUE : firstIteration;
+        !record.mode().iterates() ? 0 : firstIteration < 0 ? Long.MAX_VALUE : firstIteration;
     fresh.forEach(commit -> check.committed(commit, zero));
     fresh.clear();
     byte[] stored = written.get(route.publishedPath(record.id()));
