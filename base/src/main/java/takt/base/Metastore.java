@@ -47,6 +47,11 @@ public interface Metastore {
    */
   Watch watch(String path, Runnable changed);
 
+  /** Whether an entry, as last read, lacks the protection that writing it again would give it. */
+  default boolean needsRewrite(String path) {
+    return false;
+  }
+
   /** A standing {@link #watch}. */
   interface Watch {
     void cancel();

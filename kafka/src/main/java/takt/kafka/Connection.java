@@ -1,5 +1,6 @@
 package takt.kafka;
 
+import org.apache.kafka.common.errors.AuthenticationException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.Comparator;
@@ -136,6 +137,9 @@ public record Connection(String bootstrap, Map<String, String> settings) {
     for (String word : secretWords()) {
       reason = reason.replace(word, "***");
     }
+    if (root instanceof AuthenticationException) {
+      reason += " (a job takes a new login with 'takt reconnect')";
+    }
     return new KafkaFailure("cannot " + doing + " at " + this + ": " + reason, root.getClass());
   }
 
@@ -149,6 +153,7 @@ public record Connection(String bootstrap, Map<String, String> settings) {
     return settings.entrySet().stream()
         .filter(setting -> SECRET_NAME.matcher(setting.getKey()).find())
         .flatMap(setting -> WORD.matcher(setting.getValue()).results().map(MatchResult::group))
+        .filter(word -> !word.equals("username") && !word.equals("password"))
         .sorted(Comparator.comparingInt(String::length).reversed())
         .toList();
   }

@@ -1,5 +1,7 @@
 package takt.platform;
 
+import java.util.Set;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -9,8 +11,19 @@ import takt.base.Metastore;
  * Keeps jobs' records, whose sources, sinks and options may hold passwords, encrypted in the
  * metastore. The entries that each commit writes pass through untouched.
  */
-record EncryptingMetastore(Metastore stored, JobCipher cipher) implements Metastore {
+final class EncryptingMetastore implements Metastore {
   private static final String JOBS = "/jobs/";
+
+  private final Metastore stored;
+  private final JobCipher cipher;
+
+  /** Only jobs from before this process began can be among them. */
+  private final Set<String> outdated = new HashSet<>();
+
+  EncryptingMetastore(Metastore stored, JobCipher cipher) {
+    this.stored = stored;
+    this.cipher = cipher;
+  }
 
   /** Loads the cipher's code, which would otherwise run cold during a recovery. */
   void prepare() {
@@ -42,6 +55,11 @@ record EncryptingMetastore(Metastore stored, JobCipher cipher) implements Metast
     return stored.watch(path, changed);
   }
 
+  @Override
+  public boolean needsRewrite(String path) {
+    return outdated.contains(path);
+  }
+
   private Change encrypted(Change change) {
     if (change instanceof Create made && made.path().startsWith(JOBS)) {
       return new Create(made.path(), cipher.encrypt(made.path(), made.data()));
@@ -56,10 +74,16 @@ record EncryptingMetastore(Metastore stored, JobCipher cipher) implements Metast
     if (!path.startsWith(JOBS)) {
       return answer;
     }
-    return read ->
-        answer.accept(
-            read instanceof Found found
-                ? new Found(cipher.decrypt(path, found.data()), found.version())
-                : read);
+    return read -> answer.accept(read instanceof Found found ? decrypted(path, found) : read);
+  }
+
+  private Found decrypted(String path, Found found) {
+    JobCipher.Opened opened = cipher.decrypt(path, found.data());
+    if (opened.isOutdated()) {
+      outdated.add(path);
+    } else {
+      outdated.remove(path);
+    }
+    return new Found(opened.plain(), found.version());
   }
 }

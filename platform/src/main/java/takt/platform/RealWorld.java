@@ -57,6 +57,7 @@ public final class RealWorld implements World, AutoCloseable {
   private final NettyLoop loop;
   private final NettyNetwork network;
   private final SessionMetastore metastore;
+  private final JobCipher cipher;
   private final EncryptingMetastore encrypting;
   private @Nullable FolderLock lock;
   private @Nullable Disk disk;
@@ -76,7 +77,8 @@ public final class RealWorld implements World, AutoCloseable {
         access.settings().ownZooKeeper()
             ? onZooKeeper(access, access.settings().members())
             : onMembers(access);
-    encrypting = new EncryptingMetastore(metastore, new JobCipher(access.secret()));
+    cipher = new JobCipher(access.secret());
+    encrypting = new EncryptingMetastore(metastore, cipher);
     blocking.execute(encrypting::prepare);
   }
 
@@ -133,6 +135,11 @@ public final class RealWorld implements World, AutoCloseable {
       world.close();
       throw e;
     }
+  }
+
+  /** Lets a coordinator with this folder open jobs' records after the secret has been changed. */
+  public void rememberKeysIn(Path dir) {
+    cipher.rememberIn(dir.resolve("job-keys"));
   }
 
   /** Ends the process at once, as a crash would: half-changed state must not be acted on. */

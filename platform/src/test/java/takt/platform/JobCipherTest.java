@@ -1,5 +1,7 @@
 package takt.platform;
 
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,7 +19,7 @@ class JobCipherTest {
   void onlyTheSameSecretAndPathOpenARecord() {
     byte[] stored = cipher.encrypt(PATH, PLAIN);
     assertThat(new String(stored, ISO_8859_1)).doesNotContain("hunter2");
-    assertThat(cipher.decrypt(PATH, stored)).isEqualTo(PLAIN);
+    assertThat(cipher.decrypt(PATH, stored).plain()).isEqualTo(PLAIN);
     assertThatThrownBy(() -> cipher.decrypt("/jobs/other", stored)).hasMessageContaining("damaged");
     assertThatThrownBy(() -> new JobCipher(Secret.generate()).decrypt(PATH, stored))
         .hasMessageContaining("another secret");
@@ -25,11 +27,22 @@ class JobCipherTest {
 
   @Test
   void plainRecordsAndThoseOfVersionOneOpen() {
-    assertThat(cipher.decrypt(PATH, PLAIN)).isEqualTo(PLAIN);
+    assertThat(cipher.decrypt(PATH, PLAIN).plain()).isEqualTo(PLAIN);
     byte[] golden =
         HexFormat.of()
             .parseHex(
                 "0001000000000000000000000000aea3a67cc5f6c230be587e63287dbeb3504c08b83818b8f4e90e4c1eec13456c05");
-    assertThat(cipher.decrypt(PATH, golden)).isEqualTo(PLAIN);
+    assertThat(cipher.decrypt(PATH, golden).plain()).isEqualTo(PLAIN);
+  }
+
+  @Test
+  void aCoordinatorOpensWhatItStoredUnderAFormerSecret(@TempDir Path dir) {
+    cipher.rememberIn(dir.resolve("keys"));
+    byte[] stored = cipher.encrypt(PATH, PLAIN);
+    assertThat(cipher.decrypt(PATH, stored).isOutdated()).isFalse();
+    JobCipher later = new JobCipher(Secret.generate());
+    later.rememberIn(dir.resolve("keys"));
+    assertThat(later.decrypt(PATH, stored).plain()).isEqualTo(PLAIN);
+    assertThat(later.decrypt(PATH, stored).isOutdated()).isTrue();
   }
 }

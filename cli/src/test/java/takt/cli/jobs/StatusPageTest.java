@@ -1,5 +1,6 @@
 package takt.cli.jobs;
 
+import takt.cli.cluster.LocalCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static takt.cli.jobs.Shared.client;
 import static takt.cli.jobs.Shared.cluster;
@@ -97,6 +98,27 @@ class StatusPageTest {
     browser.evaluate(
         "history.pushState(null, '', '?job=nobody'); dispatchEvent(new Event('popstate'))");
     assertThat(browser.awaitText("There is no job 'nobody'")).doesNotContain("records a second");
+  }
+
+  @Test
+  void thePageOutlivesTheLeaderAndListsTheBatchesThatWereLate() throws IOException {
+    takt("submit", "--name", "watched", "fraud", "--source", new Traffic(12, 600).paced()).ok();
+    open(client().status().http() + "/?job=watched");
+    browser.awaitText("watched\trunning");
+    String leader = Shared.leader();
+    try {
+      cluster().kill(leader);
+      takt("stop", "--name", "watched").ok();
+      browser.awaitText("watched\tstopped");
+      takt("resume", "--name", "watched").ok();
+      browser.awaitText("watched\trunning");
+      Shared.await(
+          "a late batch in the list",
+          () -> browser.evaluate("document.querySelector('#late td') != null").equals("true"));
+    } finally {
+      LocalCluster.up(cluster().folder(), LocalCluster.Options.workers(Shared.WORKERS).temporary());
+      takt("cancel", "--name", "watched").ok();
+    }
   }
 
   @Test

@@ -138,6 +138,7 @@ public final class Nodes {
   /** The HTTP API is on the port after the node's own. */
   public static HealthPort.Check startCoordinator(Place place) throws IOException {
     RealWorld world = place.open();
+    world.rememberKeysIn(place.dir);
     HttpApi http =
         HttpApi.bind(
             place.access,
