@@ -1,9 +1,9 @@
 package takt.platform;
 
-import java.util.Set;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import takt.base.Metastore;
 

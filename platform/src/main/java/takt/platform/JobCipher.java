@@ -1,15 +1,15 @@
 package takt.platform;
 
-import java.util.List;
-import java.util.Arrays;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import javax.crypto.AEADBadTagException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
@@ -51,7 +51,8 @@ final class JobCipher {
     byte[] stored = new byte[HEAD_BYTES + plain.length + TAG_BITS / Byte.SIZE];
     ByteBuffer.wrap(stored).put(MARK).put(VERSION).put(nonce);
     try {
-      cipher(Cipher.ENCRYPT_MODE, key, path, stored).doFinal(plain, 0, plain.length, stored, HEAD_BYTES);
+      cipher(Cipher.ENCRYPT_MODE, key, path, stored)
+          .doFinal(plain, 0, plain.length, stored, HEAD_BYTES);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("every JDK has AES-GCM", e);
     }
@@ -83,7 +84,8 @@ final class JobCipher {
             + " is damaged, or was stored under another secret; after a change of the secret, start a coordinator that has run with the former one");
   }
 
-  private static Cipher cipher(int mode, byte[] key, String path, byte[] stored) throws GeneralSecurityException {
+  private static Cipher cipher(int mode, byte[] key, String path, byte[] stored)
+      throws GeneralSecurityException {
     Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
     cipher.init(
         mode,

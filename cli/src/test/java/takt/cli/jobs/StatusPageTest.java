@@ -1,6 +1,5 @@
 package takt.cli.jobs;
 
-import takt.cli.cluster.LocalCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static takt.cli.jobs.Shared.client;
 import static takt.cli.jobs.Shared.cluster;
@@ -22,6 +21,7 @@ import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import takt.base.Roster;
+import takt.cli.cluster.LocalCluster;
 import takt.engine.coordinator.Admin;
 import takt.engine.coordinator.Insight;
 import takt.server.http.HttpApi;
