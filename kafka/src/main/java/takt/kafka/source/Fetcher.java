@@ -7,10 +7,16 @@ import java.util.function.LongSupplier;
 import takt.api.connector.Position;
 import takt.kafka.Wire;
 
-/** Fetches a reader's input ahead of its batches. */
+/**
+ * Fetches a reader's input ahead of its batches. Until an interval ends, no record can close its
+ * batch, so the brokers gather records meanwhile instead of answering for each producer's write.
+ */
 final class Fetcher implements Pump.Work {
   /** Also how long a partition that has room again may wait for its broker's next fetch. */
   private static final long MAX_WAIT_MS = 50;
+
+  /** Enough to be worth unpacking before the batch closes, and less than any fetch's limit. */
+  private static final int GATHER_BYTES = 48 << 10;
 
   private final Partitions partitions;
   private final LongSupplier clockMs;
@@ -38,9 +44,7 @@ final class Fetcher implements Pump.Work {
         fetches.rest(cursor.partition);
       }
     }
-    long waitMs = partitions.nextQuietMs(open) - clockMs.getAsLong();
-    List<Fetches.Fetched> fetched =
-        fetches.poll(open, (int) Math.max(0, Math.min(MAX_WAIT_MS, waitMs)));
+    List<Fetches.Fetched> fetched = fetches.poll(open, this::hold);
     if (!fetched.isEmpty()) {
       partitions.add(fetched, clockMs.getAsLong());
     }
@@ -49,5 +53,15 @@ final class Fetcher implements Pump.Work {
   @Override
   public String waitingFor() {
     return fetches.waitingFor();
+  }
+
+  private Fetches.Hold hold(List<Cursor> together) {
+    long nowMs = clockMs.getAsLong();
+    long untilCloseMs = partitions.earliest(together, Sealer::nextNeedMs) - nowMs;
+    if (untilCloseMs > 0) {
+      return new Fetches.Hold((int) Math.min(MAX_WAIT_MS, untilCloseMs), GATHER_BYTES);
+    }
+    long untilQuietMs = partitions.earliest(together, Sealer::nextQuietMs) - nowMs;
+    return new Fetches.Hold((int) Math.max(0, Math.min(MAX_WAIT_MS, untilQuietMs)), 1);
   }
 }

@@ -1,5 +1,6 @@
 package takt.kafka.source;
 
+import java.util.function.Function;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -68,6 +69,15 @@ final class Fetches {
    */
   record Fetched(
       int partition, List<Message> messages, long endOffset, boolean atEnd, long askedAtMs) {}
+
+  /**
+   * How long a broker may hold a fetch.
+   *
+   * @param bytes it answers sooner once it has this much
+   */
+  record Hold(int ms, int bytes) {
+    static final Hold NONE = new Hold(0, 1);
+  }
 
   private record Request(Node broker, List<Cursor> cursors, long askedAtMs) {}
 
@@ -138,7 +148,7 @@ final class Fetches {
       if (Thread.currentThread().isInterrupted()) {
         throw new InterruptedIOException("interrupted while reading " + wire);
       }
-      for (Fetched fetched : poll(List.of(cursor), orEnd ? 0 : POLL_MS)) {
+      for (Fetched fetched : poll(List.of(cursor), unused -> orEnd ? Hold.NONE : new Hold(POLL_MS, 1))) {
         if (fetched.endOffset() > from || (orEnd && fetched.atEnd())) {
           return fetched.messages();
         }
@@ -154,9 +164,9 @@ final class Fetches {
   /**
    * Fetches for those of the cursors that have no fetch under way, and waits briefly for answers.
    *
-   * @param waitMs how long a broker may hold a fetch for which it has no records
+   * @param holds for the cursors that share a fetch
    */
-  List<Fetched> poll(Collection<Cursor> cursors, int waitMs) throws IOException {
+  List<Fetched> poll(Collection<Cursor> cursors, Function<List<Cursor>, Hold> holds) throws IOException {
     Map<Node, List<Cursor>> byBroker = new HashMap<>();
     for (Cursor cursor : cursors) {
       Node broker = delays.mayAsk(cursor.partition) ? brokerFor(cursor) : null;
@@ -166,7 +176,7 @@ final class Fetches {
       }
     }
     if (isSubject()) {
-      byBroker.forEach((broker, its) -> send(broker, its, waitMs));
+      byBroker.forEach((broker, its) -> send(broker, its, holds));
     }
     wire.poll(answers.isEmpty() ? POLL_MS : 0);
     List<Fetched> fetched = new ArrayList<>();
@@ -203,10 +213,11 @@ final class Fetches {
     return copies.get(search.turn % copies.size());
   }
 
-  private void send(Node broker, List<Cursor> cursors, int waitMs) {
+  private void send(Node broker, List<Cursor> cursors, Function<List<Cursor>, Hold> holds) {
     if (!wire.isReady(broker)) {
       return;
     }
+    Hold hold = holds.apply(cursors);
     Uuid id = subject.id();
     Map<TopicPartition, FetchRequest.PartitionData> wanted = new LinkedHashMap<>();
     Request request = new Request(broker, cursors, clockMs.getAsLong());
@@ -225,10 +236,9 @@ final class Fetches {
     short version = id.equals(Uuid.ZERO_UUID) ? BY_NAME : ApiKeys.FETCH.latestVersion();
     wire.send(
         broker,
-        FetchRequest.Builder.forConsumer(version, waitMs, 1, wanted)
+        FetchRequest.Builder.forConsumer(version, hold.ms(), hold.bytes(), wanted)
             .isolationLevel(IsolationLevel.READ_COMMITTED),
-        waitMs,
-        FetchResponse.class,
+        hold.ms(), FetchResponse.class,
         body -> answers.add(new Answer(request, body)));
   }
 

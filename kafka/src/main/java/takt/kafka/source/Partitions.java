@@ -1,5 +1,6 @@
 package takt.kafka.source;
 
+import java.util.function.ToLongFunction;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -143,12 +144,13 @@ final class Partitions {
     return failure == null && sealers(numbers).anyMatch(sealer -> sealer.needsSeal(next));
   }
 
-  /** When the end of one of these partitions will next be worth knowing. */
-  synchronized long nextQuietMs(List<Cursor> cursors) {
-    return cursors.stream()
-        .mapToLong(cursor -> partition(cursor.partition).sealer().nextQuietMs())
-        .min()
-        .orElse(0);
+  /** The earliest of a time, among these partitions. */
+  synchronized long earliest(List<Cursor> cursors, ToLongFunction<Sealer> timeMs) {
+    long earliestMs = Long.MAX_VALUE;
+    for (Cursor cursor : cursors) {
+      earliestMs = Math.min(earliestMs, timeMs.applyAsLong(partition(cursor.partition).sealer()));
+    }
+    return earliestMs;
   }
 
   synchronized Proposal proposal(List<Integer> numbers) {

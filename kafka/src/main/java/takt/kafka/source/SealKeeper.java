@@ -110,7 +110,7 @@ final class SealKeeper {
       }
     }
     requests.values().forEach(this::send);
-    for (Fetches.Fetched fetched : fetches.poll(behind, 0)) {
+    for (Fetches.Fetched fetched : fetches.poll(behind, unused -> Fetches.Hold.NONE)) {
       Log log = requireNonNull(logs.get(fetched.partition()));
       log.content.add(CutEntry.readAll(fetched.messages()));
       if (fetched.atEnd()) {

@@ -170,7 +170,17 @@ final class Sealer {
 
   /** When the partition's end will next be worth knowing. */
   long nextQuietMs() {
-    return rules.closeMs(rules.batchAt(reachedMs(quietMs()))) + graceMs();
+    return nextCloseMs() + graceMs();
+  }
+
+  /** When a further record could first let a batch be cut. A rival's seal may wait for one now. */
+  long nextNeedMs() {
+    return ahead.isEmpty() ? nextCloseMs() : 0;
+  }
+
+  /** When the first batch ends that neither a record nor a seal has closed. */
+  private long nextCloseMs() {
+    return rules.closeMs(rules.batchAt(reachedMs(quietMs())));
   }
 
   boolean hasRoomForSeals() {
