@@ -18,17 +18,20 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /** What the connectors ask a cluster about its topics. Thread-safe; every call blocks. */
 public final class Topics implements Closeable {
   private static final Duration LISTED_WITHIN = Duration.ofSeconds(30);
+  private static final Duration FOLDER_WITHIN = Duration.ofMillis(200);
 
   /** The id of a cluster that Takt runs, which says how many copies it keeps. */
   private static final Pattern OUR_CLUSTER = Pattern.compile("takt([123])-[0-9a-f]{16}");
@@ -132,16 +135,33 @@ public final class Topics implements Closeable {
    */
   public TopicDescription createIfMissing(String topic, int partitions, Map<String, String> more)
       throws IOException {
-    if (!exists(topic)) {
+    boolean isNew = !exists(topic);
+    if (isNew) {
       new TopicMaker(this, topic, partitions, more).make();
     }
-    // A broker lists a new topic only once it has made the folders of all earlier ones.
+    // A broker serves a new topic, and any later one, only once it has made all its folders.
+    long patienceNanos = LISTED_WITHIN.plus(FOLDER_WITHIN.multipliedBy(partitions)).toNanos();
     long startNanos = System.nanoTime();
-    Optional<TopicDescription> found;
-    do {
-      found = describe(topic);
-    } while (found.isEmpty() && System.nanoTime() - startNanos < LISTED_WITHIN.toNanos());
-    return found.orElseThrow(() -> new IOException(missing(topic)));
+    while (true) {
+      boolean lastTry = System.nanoTime() - startNanos >= patienceNanos;
+      try {
+        Optional<TopicDescription> found = describe(topic);
+        if (found.isPresent() && (!isNew || isServed(topic, found.get().partitions().size()))) {
+          return found.get();
+        }
+      } catch (KafkaFailure e) {
+        if (lastTry || !isNew || !e.is(RetriableException.class)) {
+          throw e;
+        }
+      }
+      if (lastTry) {
+        throw new IOException(missing(topic));
+      }
+    }
+  }
+
+  private boolean isServed(String topic, int partitions) throws IOException {
+    return lookUp(topic, partitions(topic, partitions), OffsetSpec.latest()).isPresent();
   }
 
   /** Throws a message for the user unless this client may do all these things to a topic. */
@@ -169,15 +189,17 @@ public final class Topics implements Closeable {
   /** An offset in each of a topic's first partitions, with its record's time where there is one. */
   public List<Offset> offsets(String topic, int partitions, OffsetSpec which) throws IOException {
     List<TopicPartition> all = partitions(topic, partitions);
-    var asked = all.stream().collect(Collectors.toMap(Function.identity(), each -> which));
-    var found =
-        onceKnown(
-                () ->
-                    connection.await(
-                        "list the offsets of topic '" + topic + "'",
-                        admin.listOffsets(asked).all()))
-            .orElseThrow(() -> new IOException(missing(topic)));
+    var found = lookUp(topic, all, which).orElseThrow(() -> new IOException(missing(topic)));
     return all.stream().map(found::get).map(at -> new Offset(at.offset(), at.timestamp())).toList();
+  }
+
+  private Optional<Map<TopicPartition, ListOffsetsResultInfo>> lookUp(
+      String topic, List<TopicPartition> partitions, OffsetSpec which) throws IOException {
+    var asked = partitions.stream().collect(Collectors.toMap(Function.identity(), each -> which));
+    return onceKnown(
+        () ->
+            connection.await(
+                "list the offsets of topic '" + topic + "'", admin.listOffsets(asked).all()));
   }
 
   /** Both are -1 where there is none. */

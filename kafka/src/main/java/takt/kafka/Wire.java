@@ -45,6 +45,7 @@ public final class Wire implements Closeable {
   /** Longer than Takt's brokers take to replace a dead leader. */
   private static final long OUT_OF_REACH_MS = 2_500;
 
+  private static final long MAX_REFRESH_GAP_MS = 500;
   private static final long ASK_POLL_MS = 20;
   private static final Time TIME = Time.SYSTEM;
 
@@ -62,6 +63,7 @@ public final class Wire implements Closeable {
   private final Map<Node, Long> silentSinceMs = new HashMap<>();
 
   private final LeadMover leadMover = new LeadMover(this);
+  private boolean wantsMetadata;
   private @Nullable KafkaException refusal;
 
   /** Connects to nothing yet. */
@@ -181,9 +183,13 @@ public final class Wire implements Closeable {
     return !isReady(broker) && nowMs - silentSinceMs.getOrDefault(broker, nowMs) > OUT_OF_REACH_MS;
   }
 
-  /** Has the brokers asked again who leads the partitions. Repeated calls are spaced out. */
+  /**
+   * Has the brokers asked again who leads the partitions. Repeated calls are spaced out, the more
+   * so for a topic with many partitions: its answer is large, and hundreds of readers may be
+   * asking.
+   */
   public void refresh() {
-    metadata.requestUpdate(false);
+    wantsMetadata = true;
   }
 
   /** Whether a request can be sent now. Begins to connect if need be. */
@@ -243,8 +249,13 @@ public final class Wire implements Closeable {
       refresh();
     }
     long updatedMs = metadata.lastSuccessfulUpdate();
+    long gapMs = Math.min(MAX_REFRESH_GAP_MS, partitions());
+    if (wantsMetadata && Math.abs(nowMs - updatedMs) >= gapMs) {
+      wantsMetadata = false;
+      metadata.requestUpdate(false);
+    }
     Cluster known = metadata.fetch();
-    client.poll(limitMs, nowMs);
+    client.poll(wantsMetadata ? Math.min(limitMs, gapMs) : limitMs, nowMs);
     if (known.isBootstrapConfigured() && !metadata.fetch().isBootstrapConfigured()) {
       // The brokers have named themselves, and the client never uses these connections again.
       known.nodes().forEach(address -> client.close(address.idString()));

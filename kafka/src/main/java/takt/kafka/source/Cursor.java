@@ -1,16 +1,13 @@
 package takt.kafka.source;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
-import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.requests.FetchResponse;
-import org.apache.kafka.common.utils.internals.BufferSupplier;
 
 /**
  * A place in a partition, which moves on only over offsets that it has seen. No I/O.
@@ -26,8 +23,6 @@ final class Cursor {
 
   /** How many times the size of a fetch is unpacked from it. The rest is fetched again. */
   private static final int MAX_EXPANSION = 8;
-
-  private static final ByteBuffer NO_VALUE = ByteBuffer.allocate(0);
 
   /** A copy of the partition does not go on from the cursor as a sound one would. */
   static final class Flaw extends Exception {
@@ -110,9 +105,9 @@ final class Cursor {
    *
    * @param leaderEpoch the highest that a sound batch can have
    */
-  List<Message> advance(PartitionData answer, int leaderEpoch, BufferSupplier buffers) throws Flaw {
+  List<Message> advance(PartitionData answer, int leaderEpoch, Unpacker unpacker) throws Flaw {
     try {
-      return unpack(proven(answer), answer, leaderEpoch, buffers);
+      return unpack(proven(answer), answer, leaderEpoch, unpacker);
     } catch (KafkaException | IllegalArgumentException e) { // The latter for a length near 2^31.
       throw new Flaw("is damaged at offset %d (%s)".formatted(next, e.getMessage()), true);
     }
@@ -197,7 +192,7 @@ final class Cursor {
 
   /** Changes the cursor only once nothing more can fail. */
   private List<Message> unpack(
-      List<RecordBatch> batches, PartitionData answer, int leaderEpoch, BufferSupplier buffers) {
+      List<RecordBatch> batches, PartitionData answer, int leaderEpoch, Unpacker unpacker) {
     if (batches.isEmpty()) {
       return List.of();
     }
@@ -210,7 +205,7 @@ final class Cursor {
     int epoch = lastEpoch;
     for (RecordBatch batch : batches) {
       if (aborts.isCommittedData(batch)) {
-        valueBytes += addRecords(batch, from, buffers, messages);
+        valueBytes += unpacker.unpack(batch, from, messages);
       }
       end = batch.nextOffset();
       largestBytes = Math.max(largestBytes, batch.sizeInBytes());
@@ -225,24 +220,5 @@ final class Cursor {
     lastEpoch = epoch;
     limitBytes = (int) Math.min(MAX_LIMIT_BYTES, Math.max(usualLimitBytes, 3 * largestBytes));
     return messages;
-  }
-
-  private static long addRecords(
-      RecordBatch batch, long from, BufferSupplier buffers, List<Message> messages) {
-    long valueBytes = 0;
-    try (var records = batch.streamingIterator(buffers)) {
-      while (records.hasNext()) {
-        Record record = records.next();
-        if (record.offset() >= from) {
-          ByteBuffer value = record.hasValue() ? record.value() : NO_VALUE;
-          int start = value.arrayOffset() + value.position();
-          messages.add(
-              new Message(
-                  record.offset(), record.timestamp(), value.array(), start, value.remaining()));
-          valueBytes += record.sizeInBytes();
-        }
-      }
-    }
-    return valueBytes;
   }
 }

@@ -35,6 +35,11 @@ final class CutTopic implements Closeable {
   /** So many of the input's partitions share a log, at least. */
   private static final int PARTITIONS_A_LOG = 16;
 
+  /** So many brokers likely serve a worker for each partition, and each worker appends alone. */
+  private static final int MANY_BROKERS = 6;
+
+  private static final int PARTITIONS_A_LOG_IF_MANY = 4;
+
   /**
    * What a job stores of it.
    *
@@ -109,7 +114,9 @@ final class CutTopic implements Closeable {
   static int usualLogs(Topics topics, int partitions) throws IOException {
     var nodes = topics.admin().describeCluster().nodes();
     int brokers = topics.connection().await("list the brokers", nodes).size();
-    return Math.max(1, Math.min(partitions / PARTITIONS_A_LOG, brokers * brokers / 3));
+    return brokers < MANY_BROKERS
+        ? Math.max(1, Math.min(partitions / PARTITIONS_A_LOG, brokers * brokers / 3))
+        : Math.max(1, Math.min(partitions / PARTITIONS_A_LOG_IF_MANY, brokers * brokers));
   }
 
   /**

@@ -1,6 +1,5 @@
 package takt.kafka.source;
 
-import java.util.function.Function;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
@@ -23,7 +23,6 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
-import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -97,7 +96,7 @@ final class Fetches {
   private final Subject subject;
   private final LongSupplier clockMs;
   private final Delays delays;
-  private final BufferSupplier buffers = BufferSupplier.create();
+  private final Unpacker unpacker = new Unpacker();
   private final Map<Cursor, Request> underWay = new HashMap<>();
   private final Map<Cursor, Search> searches = new HashMap<>();
   private final Queue<Answer> answers = new ArrayDeque<>();
@@ -148,7 +147,8 @@ final class Fetches {
       if (Thread.currentThread().isInterrupted()) {
         throw new InterruptedIOException("interrupted while reading " + wire);
       }
-      for (Fetched fetched : poll(List.of(cursor), unused -> orEnd ? Hold.NONE : new Hold(POLL_MS, 1))) {
+      for (Fetched fetched :
+          poll(List.of(cursor), unused -> orEnd ? Hold.NONE : new Hold(POLL_MS, 1))) {
         if (fetched.endOffset() > from || (orEnd && fetched.atEnd())) {
           return fetched.messages();
         }
@@ -166,7 +166,8 @@ final class Fetches {
    *
    * @param holds for the cursors that share a fetch
    */
-  List<Fetched> poll(Collection<Cursor> cursors, Function<List<Cursor>, Hold> holds) throws IOException {
+  List<Fetched> poll(Collection<Cursor> cursors, Function<List<Cursor>, Hold> holds)
+      throws IOException {
     Map<Node, List<Cursor>> byBroker = new HashMap<>();
     for (Cursor cursor : cursors) {
       Node broker = delays.mayAsk(cursor.partition) ? brokerFor(cursor) : null;
@@ -238,7 +239,8 @@ final class Fetches {
         broker,
         FetchRequest.Builder.forConsumer(version, hold.ms(), hold.bytes(), wanted)
             .isolationLevel(IsolationLevel.READ_COMMITTED),
-        hold.ms(), FetchResponse.class,
+        hold.ms(),
+        FetchResponse.class,
         body -> answers.add(new Answer(request, body)));
   }
 
@@ -290,7 +292,7 @@ final class Fetches {
       throw new Cursor.Flaw("has lost records before offset " + from, true);
     }
     List<Message> messages =
-        cursor.advance(part, wire.leaderEpoch(cursor.partition).orElse(-1), buffers);
+        cursor.advance(part, wire.leaderEpoch(cursor.partition).orElse(-1), unpacker);
     boolean leads = request.broker().equals(wire.leader(cursor.partition));
     boolean atEnd =
         cursor.fetchOffset() >= part.lastStableOffset()

@@ -13,7 +13,6 @@ import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
-import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.junit.jupiter.api.Test;
 
 /** Reads from a model of a broker's log, which finds a batch by its offsets as Kafka does. */
@@ -108,7 +107,7 @@ class CursorTest {
       long before = cursor.fetchOffset();
       try {
         PartitionData answer = copy.fetch(before, cursor.limitBytes());
-        for (Message message : cursor.advance(answer, 0, BufferSupplier.NO_CACHING)) {
+        for (Message message : cursor.advance(answer, 0, new Unpacker())) {
           assertThat(ByteBuffer.wrap(message.bytes()).getLong(message.start()))
               .isEqualTo(message.offset());
           read.add(message.offset());

@@ -13,7 +13,6 @@ import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
-import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,7 +43,7 @@ class SourceFuzzTest {
                   .setRecords(MemoryRecords.readableRecords(ByteBuffer.wrap(bytes)));
           Cursor cursor = new Cursor(0, 0, false, 1 << 20);
           List<String> found = new ArrayList<>();
-          for (Message message : cursor.advance(answer, 0, BufferSupplier.NO_CACHING)) {
+          for (Message message : cursor.advance(answer, 0, new Unpacker())) {
             assertThat(message.offset()).isEqualTo(found.size());
             found.add(new String(message.bytes(), message.start(), message.length(), UTF_8));
           }
