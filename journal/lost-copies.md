@@ -3,7 +3,7 @@
 **Problem.** With three of six disks gone, or every copy of one chunk, a job or a reader waited for ever, though the input and
 the lineage were whole. The head named an older checkpoint, but nothing used it, and it nearly always shared the last one's full layer.
 
-None of the alternatives below was built. They lost by argument.
+Of the alternatives below, only the replay on one worker was built. The others lost by argument.
 
 ## State
 
@@ -26,21 +26,39 @@ a waiting attempt had made no choice that it could revise; that one was found by
 | Each reader replays for itself | The Java client has no loader and no way to the source. |
 | Make the same bytes, under the same name | Lanes finish in any order, and a reject's message may differ between JVMs. |
 | Replace a batch's blocks by new ones in the log | A sink's shards take blocks by their position. If one shard has published the batch, the others need exactly their old blocks' rows. |
-| A second attempt beside the live one, which only replays | It is the way to make a large job's output again. It needs a second set of lanes, mail and supervision for one job. |
+| One worker replays, on one thread (the design until "Make lost output again on all workers, and free the rows of a twin that lost") | The whole state must fit that worker, which the main job's never does on one-core machines. |
+| An ordinary attempt that commits nothing | It needs a leader's supervision, and a stopped job has none. It runs one revision, gets all its lineage at its start, and cannot tell whose block a row was in. |
+| **A replay over all workers, led by one of them** | Chosen. It reuses the attempt's routes, mail and shuffle under a fence of its own, and adds nothing to a live batch but one comparison for each frame. |
 
-So one worker replays, with one lane for each seat that ran the batch, and stores a substitute with the same *rows* as each block. A
-reader may then get any mix of originals and substitutes. That needs the placement as lineage: two bytes or less a key group, once for each attempt and checkpoint.
-The price is that the whole state must fit one worker, which the main job's does not on one-core machines.
+It stores a substitute with the same *rows* as each block, so a reader may get any mix of originals and substitutes. That needs the placement
+as lineage: two bytes or less a key group, once for each attempt and checkpoint. It does not find out which blocks are lost. It sends all
+of them, and a holder that has the original answers "stored".
 
-The worker does not find out which blocks are lost. It sends all of them, and a holder that has the original answers "stored".
+**Whose block is a row in?** The first design moved key groups between lanes to match each batch's placement. Twins commit in turns, so
+over a network that would move all state every few batches. One lane for each key group needs no move, but a lane's tables grow with the
+number of groups. So groups stay on their worker, and a lane is only ever split, when a placement parts its groups. Two twins cost two splits.
+
+**Going on from the last state.** A run used to end at the next checkpoint, since that is nearer. But checkpoints are lost together with the
+output, so each stretch tried them for 1.5 s apiece and then began at batch 0. Seeds 18185, 19024 and 20060 at 071b025 had not read all
+output after 60 s. A run now gives its state up only for a checkpoint that saves more batches than it would have to repeat, and
+its reach past the last wanted batch doubles. After the same storms, each of the three needs one run.
+
+**State.** A remake can also end in a checkpoint. That lifted two limits of the fallback: an upgrade on the way, and lineage too long for
+one start. It could replace the fallback, but it uses one thread a worker and then writes and loads all state again, so it comes second.
 
 Searches for blocks shared one budget of messages, so 256 lost blocks on 20 workers would each have waited 5 s for a round, and a
 publisher starts its reads anew after 4 s. The oldest search now has a budget of its own.
 
-On 6 workers and 4 shared cores, with 2.5 million records, one run each:
+One run each, on 4 cores that a simulator shared:
 
-| lost | |
-| --- | --- |
-| every checkpoint file | 372 batches replayed from the start in 4.7 s; commits went on 11 s after the workers were started |
-| every output file | a reader had all 2.5 million rows in 10 s, against 2 to 6 s with nothing lost |
-| unpublished output of a Kafka sink | made from the checkpoint before it; the topics had 450,000 rows for 450,000 records |
+| lost | workers, and the job | |
+| --- | --- | --- |
+| every checkpoint file | 6; 2.5 million records | 372 batches replayed from the start in 4.7 s; commits went on 11 s after the workers were started |
+| every checkpoint and output file, after an upgrade that changed the results | 4; 209,000 records | Commits went on 19 s after the workers were started. Every row equalled a plain loop's. |
+@@BIG@@
+## Coming back on too few workers
+
+That last run first failed for another reason. All six workers were started at once, one was ready first, and the job was rebuilt on it alone
+and ran out of memory. A job that has run never waited for more workers, since every moment is a delay. It now waits while its state cannot fit
+those that are ready and others are missing. The size is the last measured one. A new leader has only the checkpoint's, and takes three times
+that for 20 s. Storing the size with the checkpoint would be exact, at the price of a new field.

@@ -38,11 +38,7 @@ public final class LocalRun implements AutoCloseable {
     }
   }
 
-  /**
-   * What a batch made, over all lanes and stages. The fields are those of {@link StageResult}.
-   *
-   * @param rootRows those made of the carry
-   */
+  /** What a batch made, over all lanes and stages. The fields are those of {@link StageResult}. */
   public record Batch(
       long batch,
       long records,
@@ -51,18 +47,9 @@ public final class LocalRun implements AutoCloseable {
       long inputDigest,
       List<Long> workDigests,
       long outputDigest,
-      List<byte[]> rowsByLane,
-      byte[] rootRows,
+      byte[] rows,
       long nextBatch,
       boolean last) {
-    /** The rows of all outputs. */
-    public byte[] rows() {
-      ByteArrayOutputStream all = new ByteArrayOutputStream();
-      rowsByLane.forEach(all::writeBytes);
-      all.writeBytes(rootRows);
-      return all.toByteArray();
-    }
-
     /** An output's rows, as {@link RowReader#values} gives them. */
     public List<List<@Nullable Object>> read(OutputSchema output) {
       List<List<@Nullable Object>> all = new ArrayList<>();
@@ -82,7 +69,7 @@ public final class LocalRun implements AutoCloseable {
   private final Program program;
   private final Source source;
   private final long intervalMs;
-  private Routing routing;
+  private final Routing routing;
   private final List<Lane> lanes = new ArrayList<>();
   private Map<String, String> parameters = Map.of();
   private byte[] carry;
@@ -101,33 +88,10 @@ public final class LocalRun implements AutoCloseable {
     carry = program.firstCarry();
     routing = new Routing(new int[keyGroups], laneCount);
     Arrays.setAll(routing.laneOfGroup(), group -> group % laneCount);
-    addLanes();
-    assignGroups();
-  }
-
-  /** Moves each key group to a lane, with its state. Lanes are added as they are needed. */
-  public void place(int[] laneOfGroup) {
-    int[] before = routing.laneOfGroup();
-    if (Arrays.equals(before, laneOfGroup)) {
-      return;
-    }
-    int laneCount = Math.max(lanes.size(), Arrays.stream(laneOfGroup).max().orElseThrow() + 1);
-    routing = new Routing(laneOfGroup.clone(), laneCount);
-    addLanes();
-    for (int group = 0; group < before.length; group++) {
-      if (before[group] != laneOfGroup[group]) {
-        lanes
-            .get(before[group])
-            .handOver(group, (its, chunk) -> restore(new Chunk(its, take(chunk))));
-      }
+    while (lanes.size() < laneCount) {
+      lanes.add(program.newLane(keyGroups, source, ByteBufAllocator.DEFAULT));
     }
     assignGroups();
-  }
-
-  private void addLanes() {
-    while (lanes.size() < routing.lanes()) {
-      lanes.add(program.newLane(routing.laneOfGroup().length, source, ByteBufAllocator.DEFAULT));
-    }
   }
 
   private void assignGroups() {
@@ -147,11 +111,6 @@ public final class LocalRun implements AutoCloseable {
   public void splitEagerly() {
     splitsEagerly = true;
     assignGroups();
-  }
-
-  /** Replaces the rule for splitting keys, until key groups move. */
-  public void split(Splitting how) {
-    lanes.forEach(lane -> lane.allow(how));
   }
 
   /** The batch that {@link #run} runs next. */
@@ -215,14 +174,13 @@ public final class LocalRun implements AutoCloseable {
         sum.beginStage();
         for (int i = 0; i < lanes.size(); i++) {
           sum.add(
-              i,
               stage == 0
                   ? lanes.get(i).runFirst(step, share(partitions, input, i))
                   : lanes.get(i).run(step, stage, parcels.getOrDefault(i, List.of())));
         }
         aside.addAll(sum.handedOut);
         for (Map.Entry<Integer, List<Parcel>> its : byLane(aside).entrySet()) {
-          sum.add(its.getKey(), lanes.get(its.getKey()).runSplit(step, stage, its.getValue()));
+          sum.add(lanes.get(its.getKey()).runSplit(step, stage, its.getValue()));
         }
       }
     } finally {
@@ -326,8 +284,7 @@ public final class LocalRun implements AutoCloseable {
   private final class Sum {
     final List<Parcel> parcels = new ArrayList<>();
     final List<Long> workDigests = new ArrayList<>();
-    final List<ByteArrayOutputStream> rows =
-        Stream.generate(ByteArrayOutputStream::new).limit(lanes.size()).toList();
+    final ByteArrayOutputStream rows = new ByteArrayOutputStream();
 
     // Of the stage under way.
     final List<Parcel> forNext = new ArrayList<>();
@@ -349,12 +306,12 @@ public final class LocalRun implements AutoCloseable {
       handedOut.clear();
     }
 
-    void add(int lane, StageResult result) {
+    void add(StageResult result) {
       parcels.addAll(result.allParcels());
       forNext.addAll(result.parcels());
       setAside.addAll(result.setAside());
       handedOut.addAll(result.handedOut());
-      rows.get(lane).writeBytes(take(result.rows()));
+      rows.writeBytes(take(result.rows()));
       int stage = workDigests.size() - 1;
       workDigests.set(stage, workDigests.get(stage) + result.workDigest());
       partial = program.merge(carry, partial, result.partial());
@@ -367,7 +324,7 @@ public final class LocalRun implements AutoCloseable {
     }
 
     Batch finish(long batch, Advance advance) {
-
+      rows.writeBytes(advance.rows());
       return new Batch(
           batch,
           records,
@@ -376,8 +333,7 @@ public final class LocalRun implements AutoCloseable {
           inputDigest,
           List.copyOf(workDigests),
           outputDigest + advance.outputDigest(),
-          rows.stream().map(ByteArrayOutputStream::toByteArray).toList(),
-          advance.rows(),
+          rows.toByteArray(),
           wakeBatch,
           advance.last());
     }

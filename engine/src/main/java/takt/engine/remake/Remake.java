@@ -325,14 +325,13 @@ final class Remake {
 
   private Optional<Trouble> compare(Manifest manifest, Sum made) {
     String name = "batch " + manifest.batch();
-    long[] work = manifest.replay().work();
     // The root's own rows are in the manifest, and their digest is not known apart.
     boolean rowsDiffer = manifest.rows().length == 0 && made.output() != manifest.digest();
     String why = "";
     if (made.replay().input() != manifest.replay().input()) {
       why = "the input of " + name + " has changed since it was committed";
     } else if (rowsDiffer
-        || !Arrays.equals(work, Arrays.copyOf(made.replay().work(), work.length))) {
+        || manifest.replay().firstStageUnlike(made.replay()) >= 0) {
       why = name + " came out differently from the same input, so the job is not deterministic";
     } else if (!made.fitsBlocks()) {
       why = "the rows of " + name + " came from other key groups than before";
