@@ -226,7 +226,7 @@ public final class TaktClient implements AutoCloseable {
         job -> job.state() == JobState.STOPPING || job.state() == JobState.STOPPED);
   }
 
-  /** Goes on with a stopped, failed or cancelled job. */
+  /** Goes on with a stopping, stopped, failed or cancelled job. */
   public void resume(String name) {
     act(name, "resume", "", TaktClient::hasResumed);
   }
@@ -240,7 +240,9 @@ public final class TaktClient implements AutoCloseable {
   }
 
   private static boolean hasResumed(JobRecord job) {
-    return job.state().isActive() || job.state() == JobState.FINISHED;
+    return job.state() == JobState.RUNNING
+|| job.state() == JobState.FINISHED
+|| (job.state() == JobState.STOPPING && job.upgrade() != null);
   }
 
   /**

@@ -2,6 +2,7 @@ package takt.cli.jobs;
 
 import static java.util.stream.Collectors.joining;
 
+import java.util.function.Consumer;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -35,8 +36,15 @@ abstract class JobCommand extends ClientCommand {
 
   /** Waits until the job is no longer at work, and tells of its progress meanwhile. */
   final JobStatus awaitEnd(TaktClient client) {
+    return awaitEnd(client, job -> {});
+  }
+
+  /**
+   * @param check sees the job now and then, and may throw
+   */
+  final JobStatus awaitEnd(TaktClient client, Consumer<JobStatus> check) {
     toldAtNanos = System.nanoTime();
-    JobStatus last = client.awaitEnd(name, job -> tellNowAndThen(() -> progress(job)));
+    JobStatus last = client.awaitEnd(name, check.andThen(job -> tellNowAndThen(() -> progress(job))));
     tell(progress(last));
     if (last.rejects() > 0) {
       tell(howToRead("rejects") + " says why records were rejected");

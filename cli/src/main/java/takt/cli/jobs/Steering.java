@@ -1,5 +1,7 @@
 package takt.cli.jobs;
 
+import takt.client.TaktException;
+import takt.engine.job.JobState;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,17 +28,26 @@ public final class Steering {
       name = "stop",
       description = "Stops a job with a checkpoint, so that it resumes quickly.")
   public static final class Stop extends JobCommand {
+    private boolean wasStopping;
+
     @Override
     void run(TaktClient client) {
       client.stop(name);
-      awaitEnd(client);
+      awaitEnd(client, this::requireStillStopping);
+    }
+
+    private void requireStillStopping(JobStatus job) {
+      if (wasStopping && job.state() == JobState.RUNNING) {
+        throw new TaktException("job '" + name + "' has been resumed meanwhile");
+      }
+      wasStopping |= job.state() == JobState.STOPPING;
     }
   }
 
   /** {@code takt resume}. */
   @Command(
       name = "resume",
-      description = "Goes on with a stopped, failed or cancelled job, from its next batch.")
+      description = "Goes on with a stopping, stopped, failed or cancelled job, from its next batch.")
   public static final class Resume extends JobCommand {
     @Option(
         names = "--accept-replay",

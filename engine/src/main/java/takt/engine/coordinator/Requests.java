@@ -86,6 +86,7 @@ final class Requests implements Admin {
 
   /**
    * An upgrade that waits goes on as it does for a running job: with a checkpoint by the old code.
+   * A stop is taken back, since it may wait long for its sink.
    */
   private static JobRecord resumed(JobRecord record, boolean acceptReplay) {
     boolean underWay =
@@ -94,7 +95,7 @@ final class Requests implements Admin {
     if (underWay) {
       return record;
     }
-    requireState(record, JobState.STOPPED, JobState.FAILED, JobState.CANCELLED);
+    requireState(record, JobState.STOPPING, JobState.STOPPED, JobState.FAILED, JobState.CANCELLED);
     JobRecord next = record;
     if (acceptReplay) {
       // The newest code gives the best state, and the old may be unable to run at all. But a replay

@@ -18,6 +18,10 @@ import takt.sim.input.SimLog;
 /** The user of one job, who keeps asking the leader until the job is as they wish. */
 public final class Owner {
   private static final long TICK_MS = 100;
+
+  /** How long a user who wants the job to run lets a stop go on. */
+  private static final long STOP_PATIENCE_MS = 1_000;
+
   private static final long COMMIT_LAG_MS = 300;
   private static final long READER_LAG_MS = 1_000;
 
@@ -34,6 +38,7 @@ public final class Owner {
   private final Ledger ledger;
   private final Reader reader;
   private Wish wish = Wish.RUN;
+  private long wishedAtMs;
   private boolean asking;
 
   Owner(SimCluster cluster, SimJob job) {
@@ -58,6 +63,7 @@ public final class Owner {
   public void wish(Wish next) {
     cluster.sim().log("the user wants " + job.name() + " to " + next);
     wish = next;
+    wishedAtMs = cluster.sim().millis();
   }
 
   /** Asks once. If the leader names a batch, the value must be stored from that batch on. */
@@ -133,7 +139,7 @@ public final class Owner {
     JobState state = record.state();
     if (state == JobState.FAILED) {
       throw new Violation(job.name() + " failed: " + record.failure());
-    } else if (wish == Wish.RUN && (state == JobState.STOPPED || state == JobState.CANCELLED)) {
+    } else if (wish == Wish.RUN && (state == JobState.STOPPED || state == JobState.CANCELLED || stopsForTooLong(record))) {
       insist(admin -> admin.resume(job.name()));
     } else if (wish == Wish.STOP && state == JobState.RUNNING) {
       insist(admin -> admin.stop(job.name()));
@@ -142,6 +148,12 @@ public final class Owner {
     } else if (wish == Wish.DELETE && cluster.job(job.name()) != null) {
       insist(admin -> admin.delete(job.name()));
     }
+  }
+
+  private boolean stopsForTooLong(JobRecord record) {
+    return record.state() == JobState.STOPPING
+        && record.upgrade() == null
+        && cluster.sim().millis() - wishedAtMs >= STOP_PATIENCE_MS;
   }
 
   private void insist(Function<Admin, CompletableFuture<Void>> request) {

@@ -42,6 +42,20 @@ class PublishingTest {
   }
 
   @Test
+  void aStopThatWaitsForTheSinkCanBeTakenBack() {
+    submit(1, 150);
+    run.until(10);
+    workers.forEach(worker -> sink.setCutOff(worker.machine().address(), true));
+    run.until(20).owner().wish(Owner.Wish.STOP);
+    run.sim().runFor(3_000);
+    assertThat(run.ledger().record().state()).isEqualTo(JobState.STOPPING);
+    run.owner().wish(Owner.Wish.RUN);
+    run.until(100);
+    workers.forEach(worker -> sink.setCutOff(worker.machine().address(), false));
+    run.finish();
+  }
+
+  @Test
   void aFirstPublisherThatNeverReachesTheSinkIsReplaced() {
     submit(1, 150);
     sink.setCutOff(workers.get(0).machine().address(), true);
