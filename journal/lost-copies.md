@@ -55,10 +55,10 @@ One run each, on 4 cores that a simulator shared:
 | --- | --- | --- |
 | every checkpoint file | 6; 2.5 million records | 372 batches replayed from the start in 4.7 s; commits went on 11 s after the workers were started |
 | every checkpoint and output file, after an upgrade that changed the results | 4; 209,000 records | Commits went on 19 s after the workers were started. Every row equalled a plain loop's. |
-@@BIG@@
+
 ## Coming back on too few workers
 
-That last run first failed for another reason. All six workers were started at once, one was ready first, and the job was rebuilt on it alone
+A run with more state than one heap first failed for another reason. All six workers were started at once, one was ready first, and the job was rebuilt on it alone
 and ran out of memory. A job that has run never waited for more workers, since every moment is a delay. It now waits while its state cannot fit
 those that are ready and others are missing. The size is the last measured one. A new leader has only the checkpoint's, and takes three times
 that for 20 s. Storing the size with the checkpoint would be exact, at the price of a new field.

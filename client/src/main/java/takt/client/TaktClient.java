@@ -241,8 +241,8 @@ public final class TaktClient implements AutoCloseable {
 
   private static boolean hasResumed(JobRecord job) {
     return job.state() == JobState.RUNNING
-|| job.state() == JobState.FINISHED
-|| (job.state() == JobState.STOPPING && job.upgrade() != null);
+        || job.state() == JobState.FINISHED
+        || (job.state() == JobState.STOPPING && job.upgrade() != null);
   }
 
   /**

@@ -2,12 +2,12 @@ package takt.cli.jobs;
 
 import static java.util.stream.Collectors.joining;
 
-import java.util.function.Consumer;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import picocli.CommandLine.Option;
 import takt.client.JobStatus;
@@ -44,7 +44,8 @@ abstract class JobCommand extends ClientCommand {
    */
   final JobStatus awaitEnd(TaktClient client, Consumer<JobStatus> check) {
     toldAtNanos = System.nanoTime();
-    JobStatus last = client.awaitEnd(name, check.andThen(job -> tellNowAndThen(() -> progress(job))));
+    JobStatus last =
+        client.awaitEnd(name, check.andThen(job -> tellNowAndThen(() -> progress(job))));
     tell(progress(last));
     if (last.rejects() > 0) {
       tell(howToRead("rejects") + " says why records were rejected");

@@ -1,13 +1,13 @@
 package takt.cli.jobs;
 
-import takt.client.TaktException;
-import takt.engine.job.JobState;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import takt.client.JobStatus;
 import takt.client.TaktClient;
+import takt.client.TaktException;
+import takt.engine.job.JobState;
 
 /** The commands that start and end a job's work. */
 public final class Steering {
@@ -47,7 +47,8 @@ public final class Steering {
   /** {@code takt resume}. */
   @Command(
       name = "resume",
-      description = "Goes on with a stopping, stopped, failed or cancelled job, from its next batch.")
+      description =
+          "Goes on with a stopping, stopped, failed or cancelled job, from its next batch.")
   public static final class Resume extends JobCommand {
     @Option(
         names = "--accept-replay",

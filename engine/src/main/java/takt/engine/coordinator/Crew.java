@@ -32,13 +32,20 @@ record Crew(
     Exclusions exclusions,
     Spread spread,
     Spares spares,
-    Halves halves) {
+    Halves halves,
+    MemoryNeed memory) {
   static Crew of(Term term, Supplier<JobRecord> job) {
     Spread spread = new Spread(term, job);
     Exclusions exclusions = new Exclusions();
     Spares spares = new Spares(term, job.get().id(), spread, exclusions);
     return new Crew(
-        term, () -> job.get().spec(), exclusions, spread, spares, new Halves(term, job, spread));
+        term,
+        () -> job.get().spec(),
+        exclusions,
+        spread,
+        spares,
+        new Halves(term, job, spread),
+        new MemoryNeed(term, job.get().id()));
   }
 
   /** What a worker last said of the job, unless its code is of no use any more. */
@@ -135,7 +142,7 @@ record Crew(
   boolean suffices(boolean running, long waitedMs) {
     Set<Integer> ready = sessions().keySet();
     Roster roster = term.roster();
-    if (ready.isEmpty()) {
+    if (ready.isEmpty() || lackOfMemory(ready).isPresent()) {
       return false;
     }
     if (running
@@ -244,7 +251,15 @@ record Crew(
         return block;
       }
     }
-    return missing(term.office().blocks().missing());
+    return missing(term.office().blocks().missing()).or(() -> lackOfMemory(sessions().keySet()));
+  }
+
+  /** A job that is too large for all its workers is left to fail, which says so. */
+  private Optional<Cause> lackOfMemory(Set<Integer> ready) {
+    boolean othersMayCome =
+        Arrays.stream(term.roster().seats(standing -> standing != Roster.Standing.GONE))
+            .anyMatch(seat -> !ready.contains(seat) && !spares.has(seat));
+    return othersMayCome && !ready.isEmpty() ? memory.shortfall(ready) : Optional.empty();
   }
 
   private Optional<Cause> missing(Collection<BlockId> blocks) {

@@ -455,6 +455,7 @@ final class Supervision {
     Heartbeat.Timing timing = latest.timing();
     if (!second && !isStuck(latest)) {
       balancer.measure(now.layout(), new Balancer.Moment(nowMs, calmMs, timing));
+      crew.memory().measure(now.layout().holders());
     }
     if (!driver.mayRearrange()) {
       return;

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -330,8 +329,7 @@ final class Remake {
     String why = "";
     if (made.replay().input() != manifest.replay().input()) {
       why = "the input of " + name + " has changed since it was committed";
-    } else if (rowsDiffer
-        || manifest.replay().firstStageUnlike(made.replay()) >= 0) {
+    } else if (rowsDiffer || manifest.replay().firstStageUnlike(made.replay()) >= 0) {
       why = name + " came out differently from the same input, so the job is not deterministic";
     } else if (!made.fitsBlocks()) {
       why = "the rows of " + name + " came from other key groups than before";

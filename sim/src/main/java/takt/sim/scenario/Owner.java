@@ -139,7 +139,8 @@ public final class Owner {
     JobState state = record.state();
     if (state == JobState.FAILED) {
       throw new Violation(job.name() + " failed: " + record.failure());
-    } else if (wish == Wish.RUN && (state == JobState.STOPPED || state == JobState.CANCELLED || stopsForTooLong(record))) {
+    } else if (wish == Wish.RUN
+        && (state == JobState.STOPPED || state == JobState.CANCELLED || stopsForTooLong(record))) {
       insist(admin -> admin.resume(job.name()));
     } else if (wish == Wish.STOP && state == JobState.RUNNING) {
       insist(admin -> admin.stop(job.name()));

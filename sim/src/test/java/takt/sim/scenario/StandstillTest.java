@@ -3,16 +3,21 @@ package takt.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import takt.engine.coordinator.Admin;
 import takt.engine.coordinator.Insight;
 import takt.engine.job.Settings;
+import takt.engine.plan.Machine;
 import takt.sim.cluster.Node;
 import takt.sim.input.SimLog;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;
+import takt.sim.world.Simulation;
 
 /** A job goes on without a worker that cannot read its source, or says why it stands still. */
 class StandstillTest {
@@ -61,6 +66,27 @@ class StandstillTest {
     run.until(300);
     assertThat(job().waitingFor()).isEmpty();
     assertThat(run.finish().ledger().record().fence().attempt()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void afterAnOutageAJobWaitsForWorkersThatCanHoldItsState(boolean newLeader) {
+    Trial small = new Trial(new Simulation(1), Shape.of(4).on(new Machine(new BitSet(), 100_000)));
+    Settings settings = Runs.settings(10, 1_000, Settings.Shuffling.DIRECT);
+    Run job = Runs.paced(small, new Fraud(5_000), Traffic.steady(4, 250, 20), settings).until(100);
+    List<Node> all = small.cluster().workers();
+    all.forEach(worker -> worker.machine().kill());
+    if (newLeader) {
+      small.cluster().leader().machine().kill();
+    }
+    all.subList(0, 2).forEach(Node::start);
+    small.sim().runFor(15_000);
+    assertThat(job.ledger().head().committed()).isLessThan(105);
+    assertThat(Runs.insight(small).jobs().get(0).waitingFor())
+        .contains("more workers, since its state");
+
+    all.forEach(Node::start);
+    job.finish();
   }
 
   @Test
