@@ -1,5 +1,11 @@
 package takt.runtime;
 
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.Map;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -54,6 +60,40 @@ class UpgradeTest {
                           return String.valueOf(before);
                         })),
         2);
+  }
+
+  @Test
+  void otherCodeGoesOnWithTheLiveStateAndAnUndoneBatchRunsItsOwnCodeAgain() throws IOException {
+    StateSpec<Long> spec = StateSpec.of("count", Long.class);
+    Program adds = start(spec, count -> count == null ? 1 : count + 1).program;
+    Program multiplies = start(spec, count -> 10 * count).program;
+    assertThat(multiplies.sharesStateWith(adds.shape(), adds.stages(adds.firstCarry()))).isTrue();
+    assertThat(old().program.sharesStateWith(adds.shape(), adds.stages(adds.firstCarry()))).isFalse();
+
+    Lane before = adds.newLane(1, new Lines(1), ByteBufAllocator.DEFAULT);
+    before.assign(BitSet.valueOf(new long[] {1}), new Routing(new int[1], 1), false);
+    assertThat(shown(before, adds, 0)).isEqualTo("null");
+    try (Lane lane = multiplies.newLaneAfter(before, 1, new Lines(1))) {
+      for (int pass = 0; pass < 2; pass++) {
+        assertThat(shown(lane, adds, 1)).isEqualTo("1");
+        assertThat(shown(lane, adds, 2)).isEqualTo("2");
+        assertThat(shown(lane, adds, 3)).isEqualTo("20");
+        lane.undoAfter(0);
+      }
+    }
+  }
+
+  /** Runs a batch of one line, and gives the value of its one row. */
+  private static @Nullable Object shown(Lane lane, Program program, long batch) throws IOException {
+    Step step = new Step(batch, 100, program.firstCarry(), Map.of());
+    StageResult read = lane.runFirst(step, sinks -> sinks.apply(0).accept(batch, new byte[] {'a'}, 0, 1));
+    StageResult keyed = lane.run(step, 1, read.parcels());
+    RowReader rows = new RowReader(program.outputs().get(0)).open(ByteBufUtil.getBytes(keyed.rows()));
+    read.parcels().forEach(parcel -> parcel.bytes().release());
+    read.rows().release();
+    keyed.rows().release();
+    assertThat(rows.next()).isTrue();
+    return rows.get(rows.values().size() - 1);
   }
 
   private static Lines.Run old() {
