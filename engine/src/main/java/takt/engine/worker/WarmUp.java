@@ -1,5 +1,7 @@
 package takt.engine.worker;
 
+import takt.runtime.Splitting;
+import takt.runtime.input.PartitionSet;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -304,7 +306,10 @@ final class WarmUp {
     all.set(0, keyGroups);
     Lane made = Lanes.newLane(spec, code, allocator);
     int[] laneOfGroup = IntStream.range(0, keyGroups).map(group -> group % routedLanes).toArray();
-    made.assign(all, new Routing(laneOfGroup, routedLanes), false);
+    Routing routing = new Routing(laneOfGroup, routedLanes);
+    made.assign(all, routing, false);
+    // It looks for hot keys as a real lane does, and finds none.
+    made.allow(Splitting.over(routing, PartitionSet.of(1), Integer.MAX_VALUE));
     return made;
   }
 
