@@ -1,21 +1,21 @@
 package takt.runtime;
 
-import java.io.IOException;
-import java.util.BitSet;
-import java.util.Map;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.ByteBufUtil;
-import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import takt.api.Job;
 import takt.api.Options;
@@ -68,7 +68,8 @@ class UpgradeTest {
     Program adds = start(spec, count -> count == null ? 1 : count + 1).program;
     Program multiplies = start(spec, count -> 10 * count).program;
     assertThat(multiplies.sharesStateWith(adds.shape(), adds.stages(adds.firstCarry()))).isTrue();
-    assertThat(old().program.sharesStateWith(adds.shape(), adds.stages(adds.firstCarry()))).isFalse();
+    assertThat(old().program.sharesStateWith(adds.shape(), adds.stages(adds.firstCarry())))
+        .isFalse();
 
     Lane before = adds.newLane(1, new Lines(1), ByteBufAllocator.DEFAULT);
     before.assign(BitSet.valueOf(new long[] {1}), new Routing(new int[1], 1), false);
@@ -86,9 +87,11 @@ class UpgradeTest {
   /** Runs a batch of one line, and gives the value of its one row. */
   private static @Nullable Object shown(Lane lane, Program program, long batch) throws IOException {
     Step step = new Step(batch, 100, program.firstCarry(), Map.of());
-    StageResult read = lane.runFirst(step, sinks -> sinks.apply(0).accept(batch, new byte[] {'a'}, 0, 1));
+    StageResult read =
+        lane.runFirst(step, sinks -> sinks.apply(0).accept(batch, new byte[] {'a'}, 0, 1));
     StageResult keyed = lane.run(step, 1, read.parcels());
-    RowReader rows = new RowReader(program.outputs().get(0)).open(ByteBufUtil.getBytes(keyed.rows()));
+    RowReader rows =
+        new RowReader(program.outputs().get(0)).open(ByteBufUtil.getBytes(keyed.rows()));
     read.parcels().forEach(parcel -> parcel.bytes().release());
     read.rows().release();
     keyed.rows().release();

@@ -284,7 +284,10 @@ public final class Committer {
     Receipt receipt = batch.receipt();
     boolean iteration = !program.readsSource(batch.carry());
     long closedAtMs = job.traits().paced() && !iteration ? job.closesAtMs(next) : receipt.cutAtMs();
-    byte[] rows = job.spec().sink().equals(Endpoint.DISCARD) ? new byte[0] : advance.rows();
+    byte[] rows =
+        job.spec().sink().equals(Endpoint.DISCARD)
+            ? new byte[0]
+            : Receipt.join(receipt.rows(), advance.rows());
     Manifest manifest =
         new Manifest(
             next,

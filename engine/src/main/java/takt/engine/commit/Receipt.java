@@ -1,5 +1,6 @@
 package takt.engine.commit;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -14,6 +15,7 @@ import takt.store.BlockRef;
 /**
  * Says that some workers have finished a batch, and that its output is durable.
  *
+ * @param rows those that are so few that they go into the manifest, and into no block
  * @param splitKeys those of their keys that were split
  * @param nextBatch the first later batch in which they may have anything to do
  * @param cutAtMs when the last of them began
@@ -27,6 +29,7 @@ public record Receipt(
     long digest,
     Digests replay,
     List<BlockRef> blocks,
+    byte[] rows,
     List<Position> cuts,
     long[] splitKeys,
     long nextBatch,
@@ -49,6 +52,7 @@ public record Receipt(
               sum.digest + part.digest,
               sum.replay.plus(part.replay),
               blocks,
+              join(sum.rows, part.rows),
               cuts,
               join(sum.splitKeys, part.splitKeys),
               Math.min(sum.nextBatch, part.nextBatch),
@@ -59,6 +63,12 @@ public record Receipt(
               sum.holdup.max(part.holdup).max(link));
     }
     return sum;
+  }
+
+  public static byte[] join(byte[] rows, byte[] more) {
+    return more.length == 0
+        ? rows
+        : ByteBuffer.allocate(rows.length + more.length).put(rows).put(more).array();
   }
 
   public static long[] join(long[] keys, long[] more) {

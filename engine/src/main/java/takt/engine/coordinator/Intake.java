@@ -76,7 +76,11 @@ record Intake(Term term) {
     long id = JobSpec.newId(term.epoch(), term.scope().world().random());
     Heir heir = submission.from() == null ? null : new Heir(submission.from());
     Descent descent = heir == null ? null : heir.from().descent();
-    int keyGroups = JobSizing.keyGroups(term.roster());
+    boolean amongMany = Spread.activeJobs(term).size() >= SpreadTuning.FEW_JOBS;
+    int keyGroups =
+        amongMany
+            ? JobSizing.keyGroupsAmongMany(term.roster())
+            : JobSizing.keyGroups(term.roster());
     Code code =
         heir == null
             ? Code.untried(submission.code(), submission.options(), 0)

@@ -11,6 +11,7 @@ import takt.engine.job.Descent;
 import takt.engine.job.JobRecord;
 import takt.engine.meta.Scope;
 import takt.engine.plan.Control;
+import takt.engine.plan.Heartbeat;
 import takt.engine.policy.FailureTuning;
 import takt.runtime.Program;
 import takt.runtime.input.PartitionSet;
@@ -73,7 +74,12 @@ final class JobLoading implements SourceWatch.Job {
   /** Answers the heartbeat of a worker that does not have the job. */
   void lacksJob(int seat, boolean hasRun) {
     if (crew.spares().has(seat)) {
-      term.send(seat, new Control.StandBy(term.epoch()));
+      // One that has other jobs would hear this from each job that it lacks, and does not rehearse
+      // anyway.
+      Heartbeat latest = term.office().sightings().of(term.roster().member(seat));
+      if (latest != null && latest.jobs().isEmpty()) {
+        term.send(seat, new Control.StandBy(term.epoch()));
+      }
       return;
     }
     boolean warmUp = hasRun && record().mode().onSchedule() && crew.mostTakePart();

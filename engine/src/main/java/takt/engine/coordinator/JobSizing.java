@@ -9,6 +9,7 @@ import takt.engine.policy.SpreadTuning;
 
 /** How many key groups and lanes suit a job, before any of its load is measured. */
 final class JobSizing {
+
   private JobSizing() {}
 
   /** The lanes that an iterative job needs at first. Empty for all of the cluster's. */
@@ -24,6 +25,15 @@ final class JobSizing {
   /** Enough for the lanes of all workers that are no spares, and a few for each of the others. */
   static int keyGroups(Roster roster) {
     return keyGroups(Math.max(placedLanes(roster), placedLanes(roster.withoutSpares()) / 8));
+  }
+
+  /**
+   * For a job that comes to many others, and will likely have one worker. Each group is a block in
+   * every checkpoint.
+   */
+  static int keyGroupsAmongMany(Roster roster) {
+    int wanted = Math.max(SpreadTuning.MIN_KEY_GROUPS_AMONG_MANY, 4 * placedLanes(roster));
+    return Math.min(keyGroups(roster), Integer.highestOneBit(2 * wanted - 1));
   }
 
   private static int placedLanes(Roster roster) {

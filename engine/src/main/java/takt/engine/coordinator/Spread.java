@@ -57,7 +57,8 @@ final class Spread {
 
   /**
    * Those of the workers that should load the job. One without a core of its own would only take
-   * time from the others by it, and loads it once a core comes free.
+   * time from the others by it, and loads it once a core comes free. Among many jobs, only those
+   * load it that compute it.
    *
    * @param loaded those that have it, and keep it
    */
@@ -68,8 +69,9 @@ final class Spread {
         || needsMemory) {
       return workers;
     }
+    int count = hasFewJobs() ? ALL : automaticCount(loaded);
     BitSet loaders =
-        first(ALL, withOwnCores(inOrder(withoutSpares(workers), loaded, 0), loaded, 1));
+        first(count, withOwnCores(inOrder(withoutSpares(workers), loaded, 0), loaded, 1));
     loaders.or(loaded);
     return loaders;
   }
@@ -194,14 +196,14 @@ final class Spread {
   }
 
   private int fairShare() {
-    int jobs = activeJobs().size();
+    int jobs = activeJobs(term).size();
     int workers = term.roster().seats(standing -> standing == Roster.Standing.UP).length;
     return jobs <= SpreadTuning.FEW_JOBS
         ? ALL
         : Math.max(1, SpreadTuning.JOBS_A_WORKER * workers / jobs);
   }
 
-  private List<JobRecord> activeJobs() {
+  static List<JobRecord> activeJobs(Term term) {
     return term.jobs().stream().map(JobDriver::record).filter(j -> j.state().isActive()).toList();
   }
 
@@ -255,7 +257,7 @@ final class Spread {
             .toList();
     long submittedAtMs = job.get().traits().submittedAtMs();
     long earlier =
-        activeJobs().stream().filter(j -> j.traits().submittedAtMs() < submittedAtMs).count();
+        activeJobs(term).stream().filter(j -> j.traits().submittedAtMs() < submittedAtMs).count();
     long first = count < placed.size() ? earlier * count : 0;
     return IntStream.range(0, placed.size())
         .mapToObj(i -> placed.get((int) ((first + i) % placed.size())))

@@ -52,6 +52,9 @@ public final class SpreadTuning {
   /** A job's key groups are fixed, so even a small cluster's job gets enough to grow on. */
   public static final int MIN_KEY_GROUPS = 256;
 
+  /** The same for a job that comes to many others. */
+  public static final int MIN_KEY_GROUPS_AMONG_MANY = 32;
+
   /** However crowded their machines are, so many workers hold copies that one may fail. */
   public static final int FEWEST_HOLDERS = 4;
 

@@ -1,6 +1,7 @@
 package takt.engine.worker;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,6 +49,11 @@ final class BatchRun {
     /** At the root: the whole cluster has finished the batch. */
     void finished(BatchRun batch, Receipt receipt);
   }
+
+  /** A block of so few rows would cost a light job more than all its other work. */
+  private static final int MANIFEST_ROW_BYTES = 2048;
+
+  private static final byte[] NO_ROWS = {};
 
   private final Site site;
   private final Scope scope;
@@ -254,7 +260,13 @@ final class BatchRun {
     ByteBuf rows = needed ? sums.takeRows(scope.world().allocator()) : null;
     if (rows == null) {
       sums.releaseRows();
-      report(List.of());
+      report(List.of(), NO_ROWS);
+      return;
+    }
+    if (rows.readableBytes() <= MANIFEST_ROW_BYTES && site.computesAlone()) {
+      byte[] few = ByteBufUtil.getBytes(rows);
+      rows.release();
+      report(List.of(), few);
       return;
     }
     long startedMs = scope.millis();
@@ -266,7 +278,7 @@ final class BatchRun {
         scope.guarded(
             block -> {
               sums.took(site.holdup(Holdup.Kind.STORE, scope.millis() - startedMs, stages - 1));
-              report(List.of(block));
+              report(List.of(block), NO_ROWS);
             }),
         block -> {});
   }
@@ -275,8 +287,9 @@ final class BatchRun {
     return site.job.traits().bounded() && sums.partitionsEnded();
   }
 
-  private void report(List<BlockRef> blocks) {
-    Receipt own = sums.receipt(blocks, inputEnded(), cutAtMs, site.holdings.kept().isHalfFull());
+  private void report(List<BlockRef> blocks, byte[] rows) {
+    Receipt own =
+        sums.receipt(blocks, rows, inputEnded(), cutAtMs, site.holdings.kept().isHalfFull());
     site.tree.gather(
         Keys.receipt(step.batch()),
         Receipt.class,

@@ -123,7 +123,12 @@ final class BatchSums {
     rows.clear();
   }
 
-  Receipt receipt(List<BlockRef> blocks, boolean inputEnded, long cutAtMs, boolean keptHalfFull) {
+  Receipt receipt(
+      List<BlockRef> blocks,
+      byte[] fewRows,
+      boolean inputEnded,
+      long cutAtMs,
+      boolean keptHalfFull) {
     long busyMicros = Arrays.stream(busyNanos).max().orElse(0) / 1000;
     return new Receipt(
         totals,
@@ -131,6 +136,7 @@ final class BatchSums {
         outputDigest,
         made.digests(),
         blocks,
+        fewRows,
         cuts,
         splitKeys,
         Math.min(nextInput, nextWork),

@@ -148,6 +148,11 @@ final class Site {
     return new Step(batch, job.spec().settings().intervalMs(), carry, parameters, job.originMs());
   }
 
+  /** Whether the job is one of many, or so light, that one of the cluster's workers is enough. */
+  boolean computesAlone() {
+    return layout.seats().length == 1 && node.coordinators().roster().members().size() > 1;
+  }
+
   boolean isTooMuch(long openBytes) {
     return openBytes > CommitTuning.OPEN_BYTES_A_LANE * lanes.count();
   }

@@ -1,7 +1,5 @@
 package takt.engine.worker;
 
-import takt.runtime.Splitting;
-import takt.runtime.input.PartitionSet;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -30,8 +28,10 @@ import takt.engine.shuffle.Parcels;
 import takt.runtime.Lane;
 import takt.runtime.Parcel;
 import takt.runtime.Routing;
+import takt.runtime.Splitting;
 import takt.runtime.StageResult;
 import takt.runtime.Step;
+import takt.runtime.input.PartitionSet;
 
 /**
  * Gets a job's code compiled on a worker, before every batch has to wait for that worker. It runs
