@@ -1,5 +1,9 @@
 package takt.server.job;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import takt.runtime.ContextLoader;
+import static java.util.Objects.requireNonNull;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -25,6 +29,7 @@ import takt.base.Strand;
  * is deleted as it is opened, and its resources bypass the JDK's cache of open jars.
  */
 final class JarClassLoader extends ClassLoader implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(JarClassLoader.class);
   private static final List<String> SHARED = List.of("java.", "takt.api.", "org.slf4j.");
   private static final int MAX_CLASS_BYTES = 64 << 20;
 
@@ -33,6 +38,7 @@ final class JarClassLoader extends ClassLoader implements Closeable {
   }
 
   private final JarFile jar;
+  private volatile @Nullable Closeable drivers;
 
   private JarClassLoader(JarFile jar) {
     super(Strand.JOB_LOADER, JarClassLoader.class.getClassLoader());
@@ -41,7 +47,9 @@ final class JarClassLoader extends ClassLoader implements Closeable {
 
   static JarClassLoader open(String name, byte[] bytes, Path scratch) throws IOException {
     try {
-      return openCopy(name, bytes, scratch);
+      JarClassLoader classes = openCopy(name, bytes, scratch);
+      classes.registerDrivers();
+      return classes;
     } catch (IOException e) {
       throw new IOException(
           "a node cannot write '%s' to its folder %s (%s); see whether that disk is full"
@@ -102,7 +110,27 @@ final class JarClassLoader extends ClassLoader implements Closeable {
 
   @Override
   public void close() throws IOException {
-    jar.close();
+    Closeable registered = drivers;
+    try (jar) {
+      if (registered != null) {
+        registered.close();
+      }
+    }
+  }
+
+  /** See {@link JarDrivers}. One that cannot be loaded fails only the code that asks for it. */
+  void registerDrivers() throws IOException {
+    if (entry("META-INF/services/java.sql.Driver") == null) {
+      return;
+    }
+    try (InputStream in = requireNonNull(JarDrivers.class.getResourceAsStream("JarDrivers.class"));
+        var unused = new ContextLoader(this)) {
+      byte[] bytes = in.readAllBytes();
+      Class<?> copy = defineClass(JarDrivers.class.getName(), bytes, 0, bytes.length);
+      drivers = (Closeable) copy.getConstructor().newInstance();
+    } catch (ReflectiveOperationException e) {
+      LOG.warn("Cannot load a jar's JDBC drivers: {}", String.valueOf(e.getCause()));
+    }
   }
 
   private static boolean isShared(String name) {
