@@ -8,13 +8,13 @@ import java.util.function.ObjIntConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import takt.api.connector.Semantics;
 import takt.base.Fence;
 import takt.base.Metastore;
 import takt.base.Roster;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
 import takt.engine.log.Head;
+import takt.engine.meta.Paths;
 import takt.engine.meta.Scope;
 import takt.engine.plan.Control;
 import takt.engine.plan.Heartbeat;
@@ -318,8 +318,10 @@ final class JobDriver implements AttemptOwner, Expiry.Job {
       attempt = new Supervision(term, scope.child(), this, crew, record(), null);
       twins.adopt(record());
       attempt.adopt(anew);
-    } else if (!writing && attempt == null && record().spec().code().semantics() == Semantics.V1) {
-      // The first release stored its records in clear, and they are encrypted as they are written.
+    } else if (!writing
+        && attempt == null
+        && scope.world().metastore().needsRewrite(Paths.job(record().spec().name()))) {
+      // An active job's record is written anyway, with its next attempt.
       storeInPlace(record(), () -> {});
     }
   }

@@ -1,9 +1,7 @@
 package takt.server.job;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import takt.runtime.ContextLoader;
 import static java.util.Objects.requireNonNull;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,7 +19,10 @@ import java.util.jar.JarFile;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import takt.base.Strand;
+import takt.runtime.ContextLoader;
 
 /**
  * The classes of one job's jar. The jar's own copy of a library comes before Takt's, but for what
