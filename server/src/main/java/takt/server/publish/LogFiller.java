@@ -14,7 +14,7 @@ import takt.engine.worker.Followers.Place;
 
 /** Hands one {@link LogSink} to the engine's publisher, from a thread beside the loop. */
 final class LogFiller {
-  private static final int MOST_THREADS = 4;
+  private static final int MOST_THREADS = 8;
   private static final long MOST_BYTES = 256 << 20;
 
   private final Loop loop;
