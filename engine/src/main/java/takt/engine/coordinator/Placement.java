@@ -134,16 +134,28 @@ final class Placement {
       long share = (total + everyLane.length - 1) / everyLane.length;
       some.sort(Comparator.comparingLong(group -> -weights[group]));
       for (int group : some) {
-        IntPredicate hasRoom = lane -> taken[lane] == 0 || taken[lane] + weights[group] <= share;
+        IntPredicate hasRoom =
+            lane ->
+                (taken[lane] == 0 || taken[lane] + weights[group] <= share)
+                    && (!reads || isBelowShare(lane / laneStride, taken, total, everyLane.length));
         int[] lanes =
             weights[group] > hot
                 ? fastestFirst(everyLane, groups, weights)
-                : orElse(nearest(holdersOf.apply(group), takers, hasRoom), everyLane);
+                : nearest(holdersOf.apply(group), takers, hasRoom);
+        if (lanes.length == 0) {
+          lanes = reads ? orElse(lanesOf(takers, hasRoom), everyLane) : everyLane;
+        }
         int lane = emptiest(lanes, taken);
         taken[lane] += weights[group];
         laneOfGroup[group] = lane;
       }
     }
+  }
+
+  /** With fewer partitions than lanes, even lanes would still let one worker read them all. */
+  private boolean isBelowShare(int seat, long[] taken, long total, int allLanes) {
+    long own = Arrays.stream(taken, seat * laneStride, (seat + 1) * laneStride).sum();
+    return own * allLanes < total * roster.member(seat).lanes();
   }
 
   /** The holders' lanes that have room, or else those that have a link to the first holder. */
