@@ -26,6 +26,7 @@ public final class Inlet implements Closeable {
   private final String jobName;
   private final long jobId;
   private final Appender appender;
+  private final UsualBacklog usual = new UsualBacklog();
   private volatile int partitions;
 
   /** Does not wait for the network. */
@@ -54,7 +55,7 @@ public final class Inlet implements Closeable {
 
   /** The backlog above which producers are held back. */
   public long bound() {
-    return pinned.backlog();
+    return pinned.backlog() == UsualBacklog.CHOSEN ? usual.bound() : pinned.backlog();
   }
 
   /** Whether the job reads only what the topic had at its submit. */
@@ -68,12 +69,15 @@ public final class Inlet implements Closeable {
     var progress = Groups.offsets(topic.topics(), pinned.group());
     var ends = topic.topics().offsets(pinned.topic(), partitions, OffsetSpec.latest());
     long backlog = 0;
+    long allDone = 0;
     for (TopicPartition partition : Topics.partitions(pinned.topic(), ends.size())) {
       OffsetAndMetadata at = progress.get(partition);
       long done =
           (at != null && isOurs(at)) ? at.offset() : pinned.firstOffset(partition.partition());
       backlog += Math.max(0, ends.get(partition.partition()).offset() - done);
+      allDone += done;
     }
+    usual.done(allDone, System.nanoTime() / 1_000_000);
     return backlog;
   }
 

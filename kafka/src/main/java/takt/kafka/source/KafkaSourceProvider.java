@@ -50,7 +50,7 @@ public final class KafkaSourceProvider implements SourceProvider {
     long graceMs = address.number("grace_ms", 0, 3_600_000, 50);
     long usualCap = CAP_BYTES_A_SECOND * Math.max(1, job.intervalMs() / 1000);
     long capBytes = address.number("cap_bytes", 1, 1 << 30, Math.min(usualCap, MAX_CAP_BYTES));
-    long backlog = address.number("backlog", 1, Long.MAX_VALUE, 5_000_000);
+    long backlog = address.number("backlog", 1, Long.MAX_VALUE, UsualBacklog.CHOSEN);
     long keepMs = TimeUnit.HOURS.toMillis(address.number("keep_hours", 0, 1_000_000, 7 * 24));
     Beginning.Start start = Beginning.parse(address.option("start").orElse("earliest"));
     Optional<Long> endMs = address.option("end").map(end -> Beginning.parseEnd(end, start));

@@ -29,13 +29,13 @@ public final class JvmFlags {
   /** Above this the JVM's references double in size. */
   private static final long MOST_HEAP_MB = 31 << 10;
 
-  private static final long YOUNG_MB_A_CORE = 24;
+  private static final long LEAST_YOUNG_MB_A_CORE = 24;
 
   /**
-   * Workers of one core come in hundreds, and each hop of a shuffle waits for any that is paused.
-   * They take more memory so as to collect seldom.
+   * Each hop of a shuffle waits for any worker that is paused, and reading or publishing Kafka makes
+   * garbage. So a worker collects seldom if it has the memory, or is one of hundreds with one core.
    */
-  private static final long LONE_YOUNG_MB = 192;
+  private static final long AMPLE_YOUNG_MB_A_CORE = 192;
 
   private JvmFlags() {}
 
@@ -138,7 +138,9 @@ public final class JvmFlags {
   }
 
   static long youngMb(long heapMb, int cores) {
-    return Math.min(heapMb / 8, cores == 1 ? LONE_YOUNG_MB : 16 + YOUNG_MB_A_CORE * cores);
+    long leastMb = cores == 1 ? AMPLE_YOUNG_MB_A_CORE : 16 + LEAST_YOUNG_MB_A_CORE * cores;
+    long ampleMb = Math.min(heapMb / 12, AMPLE_YOUNG_MB_A_CORE * cores);
+    return Math.min(heapMb / 8, Math.max(leastMb, ampleMb));
   }
 
   /** The JVM would size its own threads for the whole machine, which nodes may share. */
