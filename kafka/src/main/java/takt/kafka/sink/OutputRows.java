@@ -2,6 +2,8 @@ package takt.kafka.sink;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.io.NumberOutput;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,7 @@ final class OutputRows {
   private static final int MOST_BYTES_A_BYTE = 7;
 
   private static final int MOST_BYTES_A_NUMBER = 64;
+  private static final int MOST_DIGITS = 20;
   private static final int QUOTED_BYTES = 256;
 
   private final SinkContext.Output output;
@@ -55,7 +58,7 @@ final class OutputRows {
       return null;
     }
     return switch (output.columns().get(keyColumn).type()) {
-      case INTEGER -> Long.toString(row.getLong(keyColumn)).getBytes(UTF_8);
+      case INTEGER -> digits(row.getLong(keyColumn));
       case BOOLEAN -> Boolean.toString(row.getBoolean(keyColumn)).getBytes(UTF_8);
       case TEXT, JSON -> row.getUtf8(keyColumn);
       case DOUBLE -> throw new IllegalStateException("a double is refused as a key at submit");
@@ -99,6 +102,12 @@ final class OutputRows {
             "a row of '%s' has %d bytes, too many for max.message.bytes=%d; 'takt read' shows it"
                 .formatted(output.name(), sizeBytes(row), maxBatchBytes),
             start));
+  }
+
+  /** Every publisher spells every row's key, and a String takes twice as long. */
+  private static byte[] digits(long number) {
+    byte[] text = new byte[MOST_DIGITS];
+    return Arrays.copyOf(text, NumberOutput.outputLong(number, text, 0));
   }
 
   private long sizeBytes(Rows row) {

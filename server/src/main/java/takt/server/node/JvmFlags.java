@@ -32,8 +32,9 @@ public final class JvmFlags {
   private static final long LEAST_YOUNG_MB_A_CORE = 24;
 
   /**
-   * Each hop of a shuffle waits for any worker that is paused, and reading or publishing Kafka makes
-   * garbage. So a worker collects seldom if it has the memory, or is one of hundreds with one core.
+   * Each hop of a shuffle waits for any worker that is paused, and reading or publishing Kafka
+   * makes garbage. So a worker collects seldom if it has the memory, or is one of hundreds with one
+   * core.
    */
   private static final long AMPLE_YOUNG_MB_A_CORE = 192;
 
