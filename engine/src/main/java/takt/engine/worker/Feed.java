@@ -1,5 +1,7 @@
 package takt.engine.worker;
 
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -39,9 +41,10 @@ final class Feed {
    * Where a batch was cut.
    *
    * @param nextBatch the first later batch that may have input, or {@link Cut#ENDED}
+   * @param pending the {@link Cut#confirmed confirmations} that had not come when it was read
    */
-  record Cuts(List<Position> ends, long nextBatch, long late) {
-    static final Cuts NONE = new Cuts(List.of(), Cut.ENDED, 0);
+  record Cuts(List<Position> ends, long nextBatch, long late, List<CompletableFuture<Void>> pending) {
+    static final Cuts NONE = new Cuts(List.of(), Cut.ENDED, 0, List.of());
   }
 
   /** One live batch's input. */
@@ -61,6 +64,7 @@ final class Feed {
       long nextBatch = Cut.ENDED;
       long late = 0;
       int index = 0;
+List<CompletableFuture<Void>> pending = new ArrayList<>();
       for (Map.Entry<Integer, Position> partition : live.entrySet()) {
         Cut cut =
             requireNonNull(reader)
@@ -69,8 +73,11 @@ final class Feed {
         nextBatches[index++] = cut.nextBatch();
         nextBatch = Math.min(nextBatch, cut.nextBatch());
         late += cut.late();
+        if (!cut.confirmed().isDone() || cut.confirmed().isCompletedExceptionally()) {
+          pending.add(cut.confirmed());
+        }
       }
-      cuts = new Cuts(List.copyOf(live.values()), nextBatch, late);
+      cuts = new Cuts(List.copyOf(live.values()), nextBatch, late, pending);
       last = cuts;
       lastBatch = batch;
     }
@@ -103,7 +110,7 @@ final class Feed {
     start.committed().cuts().stream()
         .filter(cut -> own.contains(cut.partition()))
         .forEach(cut -> live.put(cut.partition(), cut));
-    last = new Cuts(List.copyOf(live.values()), 0, 0);
+    last = new Cuts(List.copyOf(live.values()), 0, 0, List.of());
     lastBatch = start.committed().batch();
     if (start.rebuild() != null) {
       start.rebuild().checkpoint().cuts().forEach(cut -> replayed.put(cut.partition(), cut));
@@ -114,7 +121,7 @@ final class Feed {
     for (int partition : partitions) {
       live.computeIfAbsent(partition, source::start);
     }
-    last = new Cuts(List.copyOf(live.values()), 0, 0);
+    last = new Cuts(List.copyOf(live.values()), 0, 0, List.of());
     if (!live.isEmpty()) {
       reader =
           CombinedSource.openForJob(

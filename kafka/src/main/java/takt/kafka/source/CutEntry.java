@@ -22,13 +22,15 @@ import takt.api.connector.InputLostException;
  * @param partitions how many of the input's partitions the writer's job reads; 0 in an offer
  * @param seals by the input's partition
  * @param untilMs these seals close no batch that ends later, and none of them has a later time
+ * @param graceMs the least that the writer waits before it closes a batch by its clock
  */
-record CutEntry(Origin origin, int logs, int partitions, Map<Integer, Seal> seals, long untilMs) {
+record CutEntry(
+    Origin origin, int logs, int partitions, Map<Integer, Seal> seals, long untilMs, long graceMs) {
   /** "cut", and then the version. */
   private static final int MAGIC = 0x63757400;
 
   private static final int VERSION = 1;
-  private static final int MAX_HEAD_BYTES = 40;
+  private static final int MAX_HEAD_BYTES = 50;
   private static final int MAX_SEAL_BYTES = 25;
 
   CutEntry {
@@ -43,7 +45,7 @@ record CutEntry(Origin origin, int logs, int partitions, Map<Integer, Seal> seal
   static CutEntry offering(Origin origin, Map<Integer, Long> lostBefore) {
     Map<Integer, Seal> marks = new HashMap<>();
     lostBefore.forEach((partition, offset) -> marks.put(partition, new Seal(offset, 0)));
-    return new CutEntry(origin, 0, 0, marks, 0);
+    return new CutEntry(origin, 0, 0, marks, 0, 0);
   }
 
   boolean isOffer() {
@@ -107,6 +109,7 @@ record CutEntry(Origin origin, int logs, int partitions, Map<Integer, Seal> seal
     int logs = ByteUtils.readVarint(in);
     int partitions = ByteUtils.readVarint(in);
     long beyondMs = ByteUtils.readVarlong(in);
+    long graceMs = ByteUtils.readVarlong(in);
     Map<Integer, Seal> seals = new HashMap<>();
     int partition = 0;
     long timeMs = 0;
@@ -116,7 +119,7 @@ record CutEntry(Origin origin, int logs, int partitions, Map<Integer, Seal> seal
       timeMs += ByteUtils.readVarlong(in);
       seals.put(partition, new Seal(offset, timeMs));
     }
-    return new CutEntry(origin, logs, partitions, seals, latestMs(seals) + beyondMs);
+    return new CutEntry(origin, logs, partitions, seals, latestMs(seals) + beyondMs, graceMs);
   }
 
   byte[] toBytes() {
@@ -125,6 +128,7 @@ record CutEntry(Origin origin, int logs, int partitions, Map<Integer, Seal> seal
     ByteUtils.writeVarint(logs, out);
     ByteUtils.writeVarint(partitions, out);
     ByteUtils.writeVarlong(untilMs - latestMs(seals), out);
+    ByteUtils.writeVarlong(graceMs, out);
     int partition = 0;
     long timeMs = 0;
     for (var each : new TreeMap<>(seals).entrySet()) {

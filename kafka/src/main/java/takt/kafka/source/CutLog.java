@@ -90,7 +90,8 @@ final class CutLog {
     all.forEach(its -> seals.putAll(its.seals()));
     int partitions = Math.max(writer.partitions(), Collections.max(seals.keySet()) + 1);
     long untilMs = all.stream().mapToLong(Partitions.Proposal::untilMs).max().orElseThrow();
-    return new CutEntry(writer.origin(), logs, partitions, seals, untilMs);
+    return new CutEntry(
+        writer.origin(), logs, partitions, seals, untilMs, members.get(0).held.graceMs());
   }
 
   /** Takes entries in the order in which they are stored. */

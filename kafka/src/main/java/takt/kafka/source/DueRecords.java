@@ -41,6 +41,11 @@ final class DueRecords {
       this.due = due;
       this.late = late;
     }
+
+    /** What the cap put off is not late. */
+    int lateIn(long batch, Position from) {
+      return (late || due < batch) && from.mark() % 2 == 0 ? messages.size() : 0;
+    }
   }
 
   private final long capBytes;
@@ -104,8 +109,7 @@ final class DueRecords {
       Run run = takeFirst(roomBytes);
       taken.add(run.messages);
       roomBytes -= run.weightBytes;
-      // What the cap put off is not late.
-      late += (run.late || run.due < batch) && from.mark() % 2 == 0 ? run.messages.size() : 0;
+      late += run.lateIn(batch, from);
       if (roomBytes <= 0) {
         long offset = run.messages.get(run.messages.size() - 1).offset() + 1;
         Position end = new Position(from.partition(), offset, 2 * run.due + 1);
@@ -114,6 +118,25 @@ final class DueRecords {
     }
     Position end = new Position(from.partition(), runs.getFirst().offset, 2 * (batch + 1));
     return new Taken(taken, new Cut(end, nextDue(), late));
+  }
+
+  /**
+   * What {@link #cut} would give if these records followed, and then one of a later batch. Only if
+   * it cannot cut yet, and the cap has room for all.
+   *
+   * @param lateOnes how many of them are late
+   */
+  Taken foresee(
+      long batch, Position from, List<Message> more, int lateOnes, long endOffset, long nextBatch) {
+    List<List<Message>> taken = new ArrayList<>();
+    long late = from.mark() % 2 == 0 ? lateOnes : 0;
+    for (Run run : runs) {
+      taken.add(List.copyOf(run.messages));
+      late += run.lateIn(batch, from);
+    }
+    taken.add(more);
+    Position end = new Position(from.partition(), endOffset, 2 * (batch + 1));
+    return new Taken(taken, new Cut(end, nextBatch, late));
   }
 
   /** Takes the first run, up to the record that uses up the room. */

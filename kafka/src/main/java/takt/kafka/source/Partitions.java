@@ -43,10 +43,73 @@ final class Partitions {
     static final long NO_BATCH = Long.MAX_VALUE;
   }
 
-  private record Partition(long firstOffset, Sealer sealer, DueRecords due) {}
+  private final class Partition {
+    final long firstOffset;
+    final Sealer sealer;
+    final DueRecords due;
+
+    /** Where its last cut ended. */
+    Position at;
+
+    /** The next batch's records, if they are known before its seal is. */
+    DueRecords.@Nullable Taken foreseen;
+
+    /** The last cut, until the seals have decided it. */
+    @Nullable EarlyCut early;
+
+    Partition(Position from) {
+      firstOffset = from.offset();
+      at = from;
+      due = new DueRecords(rules);
+      sealer = new Sealer(from, rules, due);
+    }
+
+    /** The first batch that the seals have still to cut. */
+    long openBatch() {
+      return early == null ? next : early.batch;
+    }
+
+    boolean needsSeal() {
+      return sealer.needsSeal(openBatch());
+    }
+
+    boolean isReady() {
+      if (early != null) {
+        return false;
+      }
+      if (foreseen == null && storesSeals && cutPartitions == 0) {
+        foreseen = sealer.foresee(next, at, leastGraceMs);
+      }
+      return foreseen != null || due.canCut(next);
+    }
+
+    DueRecords.Taken cut(long batch) {
+      DueRecords.Taken taken = foreseen;
+      foreseen = null;
+      if (taken == null || due.canCut(batch)) {
+        taken = due.cut(batch, at);
+      } else {
+        early = new EarlyCut(batch, at, taken.cut());
+        taken = new DueRecords.Taken(taken.runs(), early.cut());
+      }
+      at = taken.cut().end();
+      return taken;
+    }
+
+    void settle() {
+      if (early != null && failure == null && due.canCut(early.batch)) {
+        try {
+          early.settle(due);
+          early = null;
+        } catch (IOException e) {
+          failure = e;
+        }
+      }
+    }
+  }
 
   private final Map<Integer, Partition> all = new LinkedHashMap<>();
-  private final long capBytes;
+  private final CutRules rules;
   private final long shareBytes;
   private final boolean storesSeals;
   private final Listener listener;
@@ -55,6 +118,13 @@ final class Partitions {
   private long next;
 
   private boolean awaited;
+
+  /** How many have been cut for that batch. */
+  private int cutPartitions;
+
+  /** Of this job, and of all whose seals it has read. */
+  private long leastGraceMs;
+
   private @Nullable IOException failure;
 
   /**
@@ -63,13 +133,13 @@ final class Partitions {
    * @param storesSeals if false, a seal counts as soon as it is proposed
    */
   Partitions(List<Position> from, CutRules rules, boolean storesSeals, Listener listener) {
+    this.rules = rules;
     this.storesSeals = storesSeals;
     this.listener = listener;
     for (Position at : from) {
-      DueRecords due = new DueRecords(rules);
-      all.put(at.partition(), new Partition(at.offset(), new Sealer(at, rules, due), due));
+      all.put(at.partition(), new Partition(at));
     }
-    capBytes = rules.capBytes();
+    leastGraceMs = rules.graceMs();
     shareBytes = PREFETCH_BYTES / Math.max(1, from.size());
   }
 
@@ -77,8 +147,12 @@ final class Partitions {
     boolean ready;
     boolean proposed;
     synchronized (this) {
-      next = Math.max(next, batch);
-      all.values().forEach(partition -> partition.sealer().cutFrom(batch));
+      if (batch > next) {
+        next = batch;
+        cutPartitions = 0;
+        all.values().forEach(partition -> partition.foreseen = null);
+      }
+      all.values().forEach(partition -> partition.sealer.cutFrom(batch));
       proposed = propose();
       ready = isReady();
       awaited = !ready;
@@ -98,8 +172,9 @@ final class Partitions {
         throw failure;
       }
       wasFull = !hasRoom(from.partition());
-      taken = partition(from.partition()).due().cut(batch, from);
-      if (next <= batch) {
+      taken = partition(from.partition()).cut(batch);
+      if (++cutPartitions == all.size()) {
+        cutPartitions = 0;
         next = batch + 1;
         proposed = propose();
       }
@@ -116,8 +191,9 @@ final class Partitions {
   /** Whether to fetch more records of a partition. */
   synchronized boolean hasRoom(int number) {
     Partition partition = partition(number);
-    long heldBytes = partition.sealer().heldBytes();
-    return heldBytes < capBytes && (heldBytes < shareBytes || !partition.due().canCut(next));
+    long heldBytes = partition.sealer.heldBytes();
+    return heldBytes < rules.capBytes()
+        && (heldBytes < shareBytes || !partition.due.canCut(partition.openBatch()));
   }
 
   Set<Integer> numbers() {
@@ -125,11 +201,11 @@ final class Partitions {
   }
 
   long firstOffset(int number) {
-    return partition(number).firstOffset();
+    return partition(number).firstOffset;
   }
 
   synchronized boolean awaitsFirstBatch() {
-    return all.values().stream().anyMatch(partition -> partition.sealer().awaitsFirstBatch());
+    return all.values().stream().anyMatch(partition -> partition.sealer.awaitsFirstBatch());
   }
 
   synchronized long sealsFromMs(List<Integer> numbers) {
@@ -141,38 +217,49 @@ final class Partitions {
   }
 
   synchronized boolean needSeals(List<Integer> numbers) {
-    return failure == null && sealers(numbers).anyMatch(sealer -> sealer.needsSeal(next));
+    return failure == null && numbers.stream().map(this::partition).anyMatch(Partition::needsSeal);
   }
 
   /** The earliest of a time, among these partitions. */
   synchronized long earliest(List<Cursor> cursors, ToLongFunction<Sealer> timeMs) {
     long earliestMs = Long.MAX_VALUE;
     for (Cursor cursor : cursors) {
-      earliestMs = Math.min(earliestMs, timeMs.applyAsLong(partition(cursor.partition).sealer()));
+      earliestMs = Math.min(earliestMs, timeMs.applyAsLong(partition(cursor.partition).sealer));
     }
     return earliestMs;
   }
 
   synchronized Proposal proposal(List<Integer> numbers) {
-    Map<Integer, Seal> seals = new HashMap<>();
+    long batch = Proposal.NO_BATCH;
     for (int number : numbers) {
-      Sealer sealer = partition(number).sealer();
-      Seal seal = sealer.proposal(next);
-      if (seal != null) {
-        seals.put(number, seal);
-      } else if (failure == null && sealer.needsSeal(next)) {
-        return new Proposal(next, false, Map.of(), 0);
+      if (failure == null && partition(number).needsSeal()) {
+        batch = Math.min(batch, partition(number).openBatch());
       }
     }
-    long untilMs = sealers(numbers).mapToLong(each -> each.cappedUntilMs(next)).max().orElse(0);
-    return new Proposal(needSeals(numbers) ? next : Proposal.NO_BATCH, true, seals, untilMs);
+    Map<Integer, Seal> seals = new HashMap<>();
+    long untilMs = 0;
+    for (int number : numbers) {
+      Partition partition = partition(number);
+      Seal seal = partition.sealer.proposal(partition.openBatch());
+      if (seal != null) {
+        seals.put(number, seal);
+      } else if (partition.openBatch() == batch && partition.needsSeal()) {
+        return new Proposal(batch, false, Map.of(), 0);
+      }
+      untilMs = Math.max(untilMs, partition.sealer.cappedUntilMs(partition.openBatch()));
+    }
+    return new Proposal(batch, true, seals, untilMs);
+  }
+
+  long graceMs() {
+    return rules.graceMs();
   }
 
   /** Names records that earlier cuts covered, and that the partition has not shown; else empty. */
   synchronized String missingRecords() {
     for (var each : all.entrySet()) {
-      long offset = each.getValue().sealer().missingOffset();
-      if (offset >= 0 && !each.getValue().due().canCut(next)) {
+      long offset = each.getValue().sealer.missingOffset();
+      if (offset >= 0 && !each.getValue().due.canCut(each.getValue().openBatch())) {
         return "the records before offset %d of partition %d".formatted(offset, each.getKey());
       }
     }
@@ -180,16 +267,19 @@ final class Partitions {
   }
 
   void add(List<Fetches.Fetched> fetched, long nowMs) {
-    change(() -> fetched.forEach(its -> partition(its.partition()).sealer().add(its, nowMs)));
+    change(() -> fetched.forEach(its -> partition(its.partition()).sealer.add(its, nowMs)));
   }
 
   /** Takes what a log's entries say of these partitions. */
   void addSeals(List<Integer> numbers, List<CutEntry> entries) {
     change(
         () -> {
+          for (CutEntry entry : entries) {
+            leastGraceMs = entry.isOffer() ? leastGraceMs : Math.min(leastGraceMs, entry.graceMs());
+          }
           for (int number : numbers) {
             var seals = entries.stream().map(entry -> entry.sealOf(number));
-            partition(number).sealer().add(seals.filter(Objects::nonNull).toList());
+            partition(number).sealer.add(seals.filter(Objects::nonNull).toList());
           }
         });
   }
@@ -203,6 +293,7 @@ final class Partitions {
     boolean wake;
     synchronized (this) {
       update.run();
+      settle();
       proposed = propose();
       wake = awaited && isReady();
       awaited &= !wake;
@@ -215,15 +306,24 @@ final class Partitions {
     }
   }
 
+  private void settle() {
+    all.values().forEach(Partition::settle);
+    for (Partition partition : all.values()) {
+      if (failure != null && partition.early != null) {
+        partition.early.fail(failure);
+      }
+    }
+  }
+
   /** Returns whether a seal waits to be stored. */
   private boolean propose() {
     for (Partition partition : all.values()) {
-      Sealer sealer = partition.sealer();
+      Sealer sealer = partition.sealer;
       if (!storesSeals) {
         for (Seal seal; (seal = sealer.proposal(next)) != null; ) {
           sealer.add(List.of(seal));
         }
-      } else if (sealer.needsSeal(next) && sealer.proposal(next) != null) {
+      } else if (partition.needsSeal() && sealer.proposal(partition.openBatch()) != null) {
         return true;
       }
     }
@@ -231,11 +331,11 @@ final class Partitions {
   }
 
   private boolean isReady() {
-    return failure != null || all.values().stream().allMatch(each -> each.due().canCut(next));
+    return failure != null || all.values().stream().allMatch(Partition::isReady);
   }
 
   private Stream<Sealer> sealers(List<Integer> numbers) {
-    return numbers.stream().map(number -> partition(number).sealer());
+    return numbers.stream().map(number -> partition(number).sealer);
   }
 
   private Partition partition(int number) {

@@ -1,6 +1,7 @@
 package takt.kafka.source;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -138,8 +139,7 @@ final class Sealer {
     if (firstOpenMs == null) {
       return null;
     }
-    if (last.timeMs() < firstOpenMs || (storedOffset < 0 && firstOpenMs > rules.originMs())) {
-      // The job has cut earlier batches without these seals, as when their topic was deleted.
+    if (lacksOwnStart()) {
       return new Seal(last.offset(), firstOpenMs);
     }
     long quietBatch = rules.batchAt(quietMs());
@@ -166,6 +166,42 @@ final class Sealer {
   long cappedUntilMs(long batch) {
     long batches = Math.min(heldBytes() / rules.capBytes(), unsealed.size() + due.heldRecords());
     return batches == 0 ? 0 : Math.min(rules.openMs(batch + batches), believedMs + MAX_UNTIL_MS);
+  }
+
+  /**
+   * The cut that the seals are all but certain to make, or null. A record of a later batch has come
+   * before anybody's grace ran out, so whoever seals this batch will have seen that record too.
+   *
+   * @param leastGraceMs of all jobs that seal the partition
+   */
+  DueRecords.@Nullable Taken foresee(long batch, Position from, long leastGraceMs) {
+    long closeMs = rules.closeMs(batch);
+    long fetchedAtMs = believedMs - CutRules.AHEAD_MS;
+    if (newestMs < closeMs
+        || !needsSeal(batch)
+        || lacksOwnStart()
+        || last.timeMs() >= closeMs
+        || rules.openMs(batch) < rules.backlogEndMs()
+        || fetchedAtMs >= closeMs + leastGraceMs * graces()
+        || heldBytes() >= rules.capBytes()) {
+      return null;
+    }
+    List<Message> records = new ArrayList<>(unsealed.size());
+    long ownMs = ownTimeMs;
+    int late = 0;
+    for (Message message : unsealed) {
+      if (message.timeMs() >= closeMs) {
+        // A rival that fetched it sooner may have taken its timestamp for one from the future.
+        return message.timeMs() > fetchedAtMs + CutRules.AHEAD_MS / 2
+            ? null
+            : due.foresee(
+                batch, from, records, late, message.offset(), rules.batchAt(message.timeMs()));
+      }
+      records.add(message);
+      ownMs = Math.max(ownMs, message.timeMs());
+      late += ownMs < closeMs - rules.intervalMs() ? 1 : 0;
+    }
+    return null;
   }
 
   /** When the partition's end will next be worth knowing. */
@@ -196,9 +232,20 @@ final class Sealer {
     return unsealedBytes + due.heldBytes();
   }
 
+  /**
+   * Whether the job has cut earlier batches without these seals, as when their topic was deleted.
+   */
+  private boolean lacksOwnStart() {
+    return firstOpenMs != null
+        && (last.timeMs() < firstOpenMs || (storedOffset < 0 && firstOpenMs > rules.originMs()));
+  }
+
   private long graceMs() {
-    boolean busy = unsealed.size() + due.heldRecords() >= BUSY_RECORDS;
-    return rules.graceMs() * (busy ? BUSY_GRACES : 1);
+    return rules.graceMs() * graces();
+  }
+
+  private int graces() {
+    return unsealed.size() + due.heldRecords() >= BUSY_RECORDS ? BUSY_GRACES : 1;
   }
 
   /** A record from before this time has had its grace. */

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -125,6 +126,27 @@ class CutsTest {
         assertThat(backfill.records).isEqualTo(live.records);
         assertThat(backfill.source.backlogEndMs()).isEqualTo(live.source.backlogEndMs());
         assertThat(byTimestamps.records).startsWith("0 1 stray");
+      }
+    }
+  }
+
+  @Test
+  void rivalsThatRunAheadOfTheirSealsAgreeWithABackfill() throws Exception {
+    String topic = newTopic(3);
+    try (Run one = new Run(topic, "").inLanes(2).untilNow();
+        Run other = new Run(topic, "").untilNow();
+        var producer = SharedBroker.producer(Map.of())) {
+      FutureTask<Run> first = new FutureTask<>(() -> one.until(600));
+      FutureTask<Run> second = new FutureTask<>(() -> other.until(600));
+      List.of(first, second).forEach(task -> new Thread(task).start());
+      for (int i = 0; i < 600; i++) {
+        var unused =
+            producer.send(record(topic, i % 3, System.currentTimeMillis() - i % 7, "r" + i));
+        Thread.sleep(2);
+      }
+      try (Run backfill = new Run(topic, "").until(600)) {
+        assertThat(first.get().records).isEqualTo(second.get().records).isEqualTo(backfill.records);
+        
       }
     }
   }

@@ -402,11 +402,12 @@ class InputSafetyTest {
         """;
     assertThat(PinnedTopic.read(golden).write()).isEqualTo(golden);
     CutEntry entry =
-        new CutEntry(new Origin(3, 4), 2, 6, Map.of(1, new Seal(7, 100), 5, new Seal(0, 99)), 103);
+        new CutEntry(
+            new Origin(3, 4), 2, 6, Map.of(1, new Seal(7, 100), 5, new Seal(0, 99)), 103, 50);
     byte[] bytes = entry.toBytes();
     assertThat(bytes)
         .asHexString()
-        .isEqualTo("63757401%016X%016X040C06020EC801080001".formatted(3, 4));
+        .isEqualTo("63757401%016X%016X040C0664020EC801080001".formatted(3, 4));
     var stored = List.of(new Message(0, 0, bytes, 0, 3), new Message(1, 0, bytes, 0, bytes.length));
     assertThat(CutEntry.readAll(stored)).containsExactly(entry);
     bytes[3] = 2;

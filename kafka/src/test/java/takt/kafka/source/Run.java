@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
@@ -37,6 +38,9 @@ final class Run implements AutoCloseable {
   final List<List<Position>> cuts = new ArrayList<>();
 
   long late;
+
+  
+
   private final Semaphore woken = new Semaphore(0);
   private final List<SourceReader> readers = new ArrayList<>();
   private int lanes = 1;
@@ -174,6 +178,7 @@ final class Run implements AutoCloseable {
       woken.acquire();
     }
     List<Position> ends = new ArrayList<>();
+    List<CompletableFuture<Void>> confirmations = new ArrayList<>();
     long next = Long.MAX_VALUE;
     for (Position from : positions()) {
       String prefix = batch + " " + from.partition() + " ";
@@ -186,9 +191,12 @@ final class Run implements AutoCloseable {
                   (offset, bytes, start, length) ->
                       records.add(prefix + new String(bytes, start, length, UTF_8)));
       ends.add(cut.end());
+      confirmations.add(cut.confirmed());
+      
       late += cut.late();
       next = Math.min(next, cut.nextBatch());
     }
+    confirmations.forEach(CompletableFuture::join);
     cuts.add(ends);
     batch = next;
   }

@@ -83,7 +83,7 @@ class SourceFuzzTest {
         };
     new Fuzzer(Fuzzer.WORDS, Fuzzer.TRACE_BYTES, InputLostException.class)
         .refusals(
-            new CutEntry(origin, 1, 1, Map.of(0, new Seal(2, 1_150)), 0).toBytes(),
+            new CutEntry(origin, 1, 1, Map.of(0, new Seal(2, 1_150)), 0, 0).toBytes(),
             Fuzzer.ROUNDS,
             cut);
   }

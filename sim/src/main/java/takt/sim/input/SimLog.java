@@ -50,6 +50,7 @@ public final class SimLog {
   private long changes;
   private OptionalLong estimate = OptionalLong.empty();
   private boolean flaky;
+private int wrongCutOneIn;
   private boolean alwaysReady;
 
   /** A live log starts with about half of its partitions. */
@@ -65,6 +66,16 @@ public final class SimLog {
   /** Has the readers of a paced log say that they never wait. It must then stay in reach. */
   public void setAlwaysReady() {
     alwaysReady = true;
+  }
+
+  /** Has its readers confirm their cuts only later, and one in so many turn out to lack a record. */
+  public void setEarlyCuts(int wrongOneIn) {
+    wrongCutOneIn = wrongOneIn;
+  }
+
+  /** 0 if cuts are final at once. */
+  int wrongCutOneIn() {
+    return wrongCutOneIn;
   }
 
   /** Has its sources tell this as their number of records. */

@@ -1,5 +1,6 @@
 package takt.sim.input;
 
+import java.util.concurrent.CompletableFuture;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -133,6 +134,9 @@ record SimSource(SimLog log, LongFunction<? extends Record> decode, Dealing deal
       for (long most = limit(); most > 0 && log.traffic.batchOf(partition, end) <= batch; most--) {
         late += log.traffic.batchOf(partition, end++) < batch ? 1 : 0;
       }
+      if (log.wrongCutOneIn() > 0 && end > from.offset()) {
+        return cutEarly(batch, from, end, into);
+      }
       hand(from, end, into);
       long next = Math.max(batch + 1, promise(log.traffic.batchOf(partition, end)));
       return new Cut(source.position(from.partition(), end), next, late);
@@ -148,6 +152,24 @@ record SimSource(SimLog log, LongFunction<? extends Record> decode, Dealing deal
     @Override
     public void close() {
       closed = true;
+    }
+
+    private Cut cutEarly(long batch, Position from, long end, RecordSink into) throws IOException {
+      RandomGenerator random = log.sim.newRandom();
+      boolean wrong = random.nextInt(log.wrongCutOneIn()) == 0;
+      long taken = wrong ? end - 1 : end;
+      hand(from, taken, into);
+      CompletableFuture<Void> confirmed = new CompletableFuture<>();
+      log.sim.after(
+          random.nextInt(wrong ? 600 : 40),
+          () -> {
+            if (wrong) {
+              confirmed.completeExceptionally(new IOException("a rival has cut otherwise"));
+            } else {
+              confirmed.complete(null);
+            }
+          });
+      return new Cut(source.position(from.partition(), taken), batch + 1, 0, confirmed);
     }
 
     /** The most records that the next cut may take. */

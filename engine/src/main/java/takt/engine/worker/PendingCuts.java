@@ -1,0 +1,54 @@
+package takt.engine.worker;
+
+import takt.engine.meta.Scope;
+import org.jspecify.annotations.Nullable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import takt.api.connector.Cut;
+
+/**
+ * The cuts of one batch that the source has yet to {@link Cut#confirmed confirm}. The batch's receipt
+ * waits for them. Without it this attempt commits nothing from that batch on, so no later attempt
+ * keeps what was computed from a wrong cut.
+ */
+final class PendingCuts {
+  private final Site site;
+  private final Scope scope;
+  private final List<CompletableFuture<Void>> pending = new ArrayList<>();
+
+  PendingCuts(Site site, Scope scope) {
+    this.site = site;
+    this.scope = scope;
+  }
+
+  void add(Feed.Cuts cuts) {
+    for (CompletableFuture<Void> cut : cuts.pending()) {
+      pending.add(cut);
+      var unused = cut.exceptionally(this::failAttempt);
+    }
+  }
+
+  /** Calls back on the loop, perhaps at once, unless a cut fails. */
+  void onceConfirmed(Runnable then) {
+    if (pending.stream().allMatch(cut -> cut.isDone() && !cut.isCompletedExceptionally())) {
+      then.run();
+    } else {
+      var unused =
+          CompletableFuture.allOf(pending.toArray(CompletableFuture<?>[]::new))
+              .thenRun(() -> scope.execute(then));
+    }
+  }
+
+  /** It is thrown on a lane, like any failure of a read. */
+  private @Nullable Void failAttempt(Throwable cause) {
+    IOException failure = cause instanceof IOException known ? known : new IOException(cause);
+    Lanes.Task<Boolean> read =
+        lane -> {
+          throw failure;
+        };
+    scope.execute(() -> site.lanes.run(0, scope, List.of(), read, never -> {}, never -> {}));
+    return null;
+  }
+}

@@ -1,0 +1,93 @@
+package takt.kafka.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import takt.api.connector.Cut;
+import takt.api.connector.Position;
+
+/** Batch 1 is from 1,100 to 1,200, and its grace ends at 1,250. */
+class EarlyCutTest implements Partitions.Listener {
+  private static final CutRules RULES = new CutRules(1_000, 100, 50, 1 << 20, 0);
+  private static final List<Integer> NUMBERS = List.of(0);
+  private static final Position START = new Position(0, 0, 2);
+
+  private final Partitions partitions = new Partitions(List.of(START), RULES, true, this);
+
+  @Test
+  void aBatchRunsBeforeItsSealAndTheNextOnlyAfterIt() throws IOException {
+    Cut cut = cutEarly();
+    fetch(1_305, 3, 1_301);
+    assertThat(partitions.ready(2)).isFalse();
+    assertThat(partitions.proposal(NUMBERS).batch()).isEqualTo(1);
+    store(new Seal(3, 1_203), 50);
+    assertThat(cut.confirmed()).isCompleted();
+    assertThat(partitions.ready(2)).isTrue();
+  }
+
+  @Test
+  void aRivalsOtherCutFailsIt() throws IOException {
+    Cut cut = cutEarly();
+    store(new Seal(1, 1_200), 0);
+    assertThat(cut.confirmed()).isCompletedExceptionally();
+  }
+
+  @Test
+  void aReaderThatFailsFailsIt() throws IOException {
+    Cut cut = cutEarly();
+    partitions.fail(new IOException("gone"));
+    assertThat(cut.confirmed()).isCompletedExceptionally();
+  }
+
+  @Test
+  void noCutIsForeseenOnceSomeJobsGraceIsOver() {
+    begin(3);
+    fetch(1_205, 0, 1_090, 1_150, 1_203);
+    assertThat(partitions.ready(1)).isFalse();
+  }
+
+  private Cut cutEarly() throws IOException {
+    begin(50);
+    fetch(1_205, 0, 1_090, 1_150, 1_203);
+    assertThat(partitions.ready(1)).isTrue();
+    DueRecords.Taken taken = partitions.cut(1, START);
+    List<Long> offsets = new ArrayList<>();
+    taken.handTo((offset, bytes, start, length) -> offsets.add(offset));
+    assertThat(offsets).containsExactly(0L, 1L);
+    assertThat(taken.cut().late()).isEqualTo(1);
+    assertThat(taken.cut().confirmed()).isNotDone();
+    return taken.cut();
+  }
+
+  private void begin(long rivalsGraceMs) {
+    assertThat(partitions.ready(1)).isFalse();
+    store(new Seal(0, 1_100), rivalsGraceMs);
+  }
+
+  private void store(Seal seal, long graceMs) {
+    partitions.addSeals(
+        NUMBERS, List.of(new CutEntry(new Origin(1_000, 0), 1, 1, Map.of(0, seal), 0, graceMs)));
+  }
+
+  private void fetch(long nowMs, long offset, long... timesMs) {
+    List<Message> messages = new ArrayList<>();
+    for (long timeMs : timesMs) {
+      messages.add(new Message(offset + messages.size(), timeMs, new byte[0], 0, 0));
+    }
+    partitions.add(
+        List.of(new Fetches.Fetched(0, messages, offset + messages.size(), true, nowMs)), nowMs);
+  }
+
+  @Override
+  public void becameReady() {}
+
+  @Override
+  public void proposed() {}
+
+  @Override
+  public void madeRoom() {}
+}
