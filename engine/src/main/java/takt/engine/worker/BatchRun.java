@@ -62,6 +62,7 @@ final class BatchRun {
   private final int stages;
   private final Listener listener;
   private final BatchSums sums;
+  private final PendingCuts pendingCuts;
   private final long cutAtMs;
   private final long lateMs;
   private @Nullable List<Parcel> input = List.of();
@@ -86,6 +87,7 @@ final class BatchRun {
     this.lateMs = lateMs;
     this.listener = listener;
     scope = site.scope.child();
+    pendingCuts = new PendingCuts(site, scope);
     sums = new BatchSums(stages, site.lanes.count());
     cutAtMs = site.node.clock().millis();
     sums.took(site.holdup(Holdup.Kind.START, lateMs, 0));
@@ -139,6 +141,7 @@ final class BatchRun {
           lane -> compute(lane, index, stage, second, its),
           part -> {
             sums.add(stage, second, index, part);
+            pendingCuts.add(part.cuts());
             one.run();
           },
           BatchSums.Part::release);
@@ -290,6 +293,10 @@ final class BatchRun {
   private void report(List<BlockRef> blocks, byte[] rows) {
     Receipt own =
         sums.receipt(blocks, rows, inputEnded(), cutAtMs, site.holdings.kept().isHalfFull());
+    pendingCuts.onceConfirmed(() -> send(own));
+  }
+
+  private void send(Receipt own) {
     site.tree.gather(
         Keys.receipt(step.batch()),
         Receipt.class,

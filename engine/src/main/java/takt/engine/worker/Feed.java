@@ -1,10 +1,9 @@
 package takt.engine.worker;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +43,8 @@ final class Feed {
    * @param nextBatch the first later batch that may have input, or {@link Cut#ENDED}
    * @param pending the {@link Cut#confirmed confirmations} that had not come when it was read
    */
-  record Cuts(List<Position> ends, long nextBatch, long late, List<CompletableFuture<Void>> pending) {
+  record Cuts(
+      List<Position> ends, long nextBatch, long late, List<CompletableFuture<Void>> pending) {
     static final Cuts NONE = new Cuts(List.of(), Cut.ENDED, 0, List.of());
   }
 
@@ -64,7 +65,7 @@ final class Feed {
       long nextBatch = Cut.ENDED;
       long late = 0;
       int index = 0;
-List<CompletableFuture<Void>> pending = new ArrayList<>();
+      List<CompletableFuture<Void>> pending = new ArrayList<>();
       for (Map.Entry<Integer, Position> partition : live.entrySet()) {
         Cut cut =
             requireNonNull(reader)

@@ -1,17 +1,17 @@
 package takt.engine.worker;
 
-import takt.engine.meta.Scope;
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import takt.api.connector.Cut;
+import takt.engine.meta.Scope;
 
 /**
- * The cuts of one batch that the source has yet to {@link Cut#confirmed confirm}. The batch's receipt
- * waits for them. Without it this attempt commits nothing from that batch on, so no later attempt
- * keeps what was computed from a wrong cut.
+ * The cuts of one batch that the source has yet to {@link Cut#confirmed confirm}. The batch's
+ * receipt waits for them. Without it this attempt commits nothing from that batch on, so no later
+ * attempt keeps what was computed from a wrong cut.
  */
 final class PendingCuts {
   private final Site site;

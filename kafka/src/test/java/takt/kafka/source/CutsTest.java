@@ -146,7 +146,6 @@ class CutsTest {
       }
       try (Run backfill = new Run(topic, "").until(600)) {
         assertThat(first.get().records).isEqualTo(second.get().records).isEqualTo(backfill.records);
-        
       }
     }
   }

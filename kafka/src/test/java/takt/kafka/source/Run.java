@@ -39,8 +39,6 @@ final class Run implements AutoCloseable {
 
   long late;
 
-  
-
   private final Semaphore woken = new Semaphore(0);
   private final List<SourceReader> readers = new ArrayList<>();
   private int lanes = 1;
@@ -192,7 +190,7 @@ final class Run implements AutoCloseable {
                       records.add(prefix + new String(bytes, start, length, UTF_8)));
       ends.add(cut.end());
       confirmations.add(cut.confirmed());
-      
+
       late += cut.late();
       next = Math.min(next, cut.nextBatch());
     }

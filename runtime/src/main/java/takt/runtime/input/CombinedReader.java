@@ -86,7 +86,8 @@ final class CombinedReader implements SourceReader {
     if (cut.nextBatch() == Cut.ENDED) {
       ended.add(from.partition());
     }
-    return new Cut(renumbered(cut.end(), from.partition()), cut.nextBatch(), cut.late(), cut.confirmed());
+    return new Cut(
+        renumbered(cut.end(), from.partition()), cut.nextBatch(), cut.late(), cut.confirmed());
   }
 
   @Override

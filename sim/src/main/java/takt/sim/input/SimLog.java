@@ -50,7 +50,7 @@ public final class SimLog {
   private long changes;
   private OptionalLong estimate = OptionalLong.empty();
   private boolean flaky;
-private int wrongCutOneIn;
+  private int wrongCutOneIn;
   private boolean alwaysReady;
 
   /** A live log starts with about half of its partitions. */
@@ -68,7 +68,9 @@ private int wrongCutOneIn;
     alwaysReady = true;
   }
 
-  /** Has its readers confirm their cuts only later, and one in so many turn out to lack a record. */
+  /**
+   * Has its readers confirm their cuts only later, and one in so many turn out to lack a record.
+   */
   public void setEarlyCuts(int wrongOneIn) {
     wrongCutOneIn = wrongOneIn;
   }

@@ -1,10 +1,10 @@
 package takt.sim.input;
 
-import java.util.concurrent.CompletableFuture;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 import takt.api.connector.Cut;

@@ -18,6 +18,7 @@ import takt.engine.meta.Paths;
 import takt.engine.plan.Heartbeat;
 import takt.sim.check.Violation;
 import takt.sim.cluster.Node;
+import takt.sim.input.SimLog;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;
@@ -69,6 +70,18 @@ class TwinsTest {
     run.until(250);
     assertThat(run.ledger().record().twin()).isEqualTo(twin);
     assertThat(run.finish().catchUpMs(sinceMs)).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ON", "OFF"})
+  void nothingIsKeptOfABatchWhoseEarlyCutFails(Settings.Twin twin) {
+    Settings settings = Settings.DEFAULT.withTwin(twin);
+    SimLog log = new SimLog(trial.sim(), SimLog.Kind.PACED, traffic(600), settings.intervalMs(), 7);
+    log.setEarlyCuts(400);
+    Run run = Runs.submit(trial, new Fraud(500), log, settings).until(1);
+    Fence first = run.ledger().head().writtenBy();
+    assertThat(run.finish().ledger().head().writtenBy()).isNotEqualTo(first);
+    trial.audit();
   }
 
   @Test
