@@ -150,6 +150,10 @@ final class KafkaSource implements Source {
 
   @Override
   public void committed(List<Position> positions) throws IOException {
+    if (bounded()) {
+      // A group's offsets would tell later jobs that the input has been cut by a live job.
+      return;
+    }
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
     for (Position at : positions) {
       offsets.put(

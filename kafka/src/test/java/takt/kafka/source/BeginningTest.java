@@ -8,6 +8,7 @@ import static takt.kafka.SharedBroker.send;
 
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -92,6 +93,10 @@ class BeginningTest {
     try (Run run = new Run(topic, "end=latest&cap_bytes=1")) {
       send(topic, 0, past + 900, "later");
       assertThat(run.untilEnd().values()).containsExactly("a", "d", "wrong", "b", "e", "c", "f");
+      run.source.committed(run.positions());
+    }
+    try (Run live = new Run(topic, "")) {
+      live.source.checkStart(List.of());
     }
     assertThatIllegalArgumentException()
         .isThrownBy(() -> new Run(topic, start + "&end=2011-01-01T00:00:00Z"))
