@@ -338,7 +338,8 @@ record Intake(Term term) {
             0,
             heir == null ? List.of() : heir.from().parameters(),
             List.of(),
-            null);
+            null,
+            List.of());
     byte[] bytes = JobRecord.FORMAT.encode(record);
     int sizeBytes = bytes.length + (heir == null ? 0 : heir.lineage(0).length);
     if (sizeBytes > JobDriver.MAX_RECORD_BYTES / 2) {

@@ -76,34 +76,6 @@ public record JobRecord(
     }
   }
 
-  /** Of a job whose later sources, if any, have no partitions yet. */
-  public JobRecord(
-      JobSpec spec,
-      Traits traits,
-      Fence fence,
-      JobState state,
-      String failure,
-      @Nullable Code upgrade,
-      long originMs,
-      int partitions,
-      List<Parameter> parameters,
-      List<Code> earlierCode,
-      @Nullable Fence twin) {
-    this(
-        spec,
-        traits,
-        fence,
-        state,
-        failure,
-        upgrade,
-        originMs,
-        partitions,
-        parameters,
-        earlierCode,
-        twin,
-        List.of());
-  }
-
   /** One of the sources after the first. */
   public record LaterSource(int partitions) {}
 

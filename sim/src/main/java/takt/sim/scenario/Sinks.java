@@ -19,6 +19,13 @@ final class Sinks {
     return add(trial, owner, layout, routes(owner, List.of("")).get(0));
   }
 
+  /** Gives each of these outputs a sink of its own. */
+  static List<SimSink> addFor(Trial trial, Owner owner, SimSink.Layout layout, String... outputs) {
+    return routes(owner, List.of(outputs)).stream()
+        .map(route -> add(trial, owner, layout, route))
+        .toList();
+  }
+
   private static List<SinkRoute> routes(Owner owner, List<String> names) {
     return SinkRoute.of(
         Endpoint.of(

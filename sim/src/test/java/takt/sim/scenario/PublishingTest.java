@@ -13,6 +13,7 @@ import takt.sim.cluster.Node;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.sink.SimSink;
+import takt.sim.workload.Enriched;
 import takt.sim.workload.Fraud;
 import takt.sim.world.SimDisk;
 
@@ -81,6 +82,23 @@ class PublishingTest {
         () -> run.ledger().record().state() == JobState.STOPPED,
         10_000,
         () -> "the job is still stopping");
+  }
+
+  @Test
+  void aSinkThatIsAwayHoldsUpTheJobsEndAndNoOtherSink() {
+    run = Runs.paced(trial, new Enriched(20, 0), Traffic.steady(8, 100, 3), SETTINGS);
+    var layout = new SimSink.Layout(2, true, 1_000, 2, 1 << 20);
+    List<SimSink> sinks = Sinks.addFor(trial, run.owner(), layout, "folded", "priced");
+    run.until(10);
+    workers.forEach(worker -> sinks.get(1).setCutOff(worker.machine().address(), true));
+    trial.sim().runFor(20_000);
+    assertThat(sinks.get(0).nextListed()).isEqualTo(100);
+    assertThat(Runs.insight(trial).jobs().get(0).waitingFor()).contains("output 'priced'");
+    assertThat(run.ledger().record().state()).isEqualTo(JobState.RUNNING);
+
+    workers.forEach(worker -> sinks.get(1).setCutOff(worker.machine().address(), false));
+    run.finish();
+    assertThat(sinks.get(1).nextListed()).isEqualTo(100);
   }
 
   @Test
