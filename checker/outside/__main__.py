@@ -28,6 +28,7 @@ def parse() -> argparse.Namespace:
     add("--seed", type=int, default=random.randrange(1_000_000), help="of traffic and faults; new by default")
     add("--kafka-rate", type=int, default=2000, help="records a second from the Kafka producer")
     add("--store-rate", type=int, default=4000, help="records a second from the synthetic log")
+    add("--backlog", type=int, default=12, help="seconds of Kafka input at which producers are held back")
     add("--workers", type=int, default=5, help="of the cluster that a whole run starts")
     add("--calm", type=int, default=40, help="seconds before the first fault; for 'record', before the side jobs")
     add("--made-by", help="an earlier build's takt command, which starts the cluster and the jobs")
@@ -81,7 +82,7 @@ def record_under_faults(faults: LocalFaults, record: Path, options: argparse.Nam
     recorder = Recorder(cluster, record, options.seed, options.kafka_rate, options.store_rate)
     ledger = Ledger(record / "faults")
     try:
-        recorder.start()
+        recorder.start(options.backlog)
         time.sleep(options.calm)
         faults.timed_outages(ledger)
         recorder.start_side_jobs()
@@ -117,7 +118,7 @@ def record_only(cluster: Cluster, options: argparse.Namespace) -> None:
     recorder = Recorder(cluster, options.record, options.seed, options.kafka_rate, options.store_rate)
     (options.record / "faults").touch()
     try:
-        recorder.start()
+        recorder.start(options.backlog)
         deadline = time.monotonic() + options.seconds
         wait_for(options.record / "side-jobs", time.monotonic() + options.calm)
         recorder.start_side_jobs()

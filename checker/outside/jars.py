@@ -9,6 +9,10 @@ def timed_jar(takt: str, jar: Path) -> None:
     _build(takt, jar, "TimedJob", {})
 
 
+def pair_jar(takt: str, jar: Path) -> None:
+    _build(takt, jar, "PairJob", {})
+
+
 def tally_jar(takt: str, jar: Path, version: int) -> None:
     """The newest field comes first, so that each upgrade moves all the others."""
     added = range(version, 0, -1)

@@ -5,10 +5,10 @@ from concurrent.futures import ProcessPoolExecutor
 from itertools import chain
 from pathlib import Path
 
-from . import inputs, leaders, outputs, remade_judge, retention_judge, side_judge
+from . import inputs, leaders, outputs, pair, remade_judge, retention_judge, side_judge
 from .fraud import BATCH_MS
-from .record import (BACKFILL_JOB, JOBS, KAFKA_JOB, SHARDED_TOPICS, SINK_TOPICS, STORE_JOB, Entry, entries, job_of,
-                     timed_lines)
+from .record import (BACKFILL_JOB, JOBS, KAFKA_JOB, SHARDED_TOPICS, SINK_TOPICS, STORE_JOB, Entry, entries,
+                     first_new_revision, job_of, made_by, timed_lines)
 from .timing import Sample, judge_timing
 from .verdict import Verdict
 
@@ -76,8 +76,11 @@ def _judge_kafka_job(folder: Path) -> Verdict:
                                for output in outputs.COLUMNS for reading in READINGS)
     maybe_ahead = inputs.stamped_by_a_wrong_clock(log, _requests(folder, "ingest"), list(entries(folder / "faults")))
     records = inputs.cut_into_batches(verdict, log, rows, origin_ms, job["late"], maybe_ahead)
-    if not _summary(folder).get("has_transactions"):  # The first release stored no cuts.
+    if made_by(folder):
+        _judge_backfill_without_early_cuts(verdict, folder)
+    else:
         _judge_backfill(verdict, folder, job, records)
+        pair.judge_pair_job(verdict, folder, records)
     expected = outputs.plain_loop(records, job)
     _judge_reads(verdict, folder, job, expected)
     for reading in READINGS:
@@ -94,6 +97,22 @@ def _judge_backfill(verdict: Verdict, folder: Path, job: Entry, records: list[ou
     outputs.judge_batches(verdict, batches, batches, job | {"name": BACKFILL_JOB},
                           outputs.plain_loop(records, {"parameters": []}))
     verdict.note(1, f"{BACKFILL_JOB}: {len(batches):,} batches were compared with the live job's")
+
+
+def _judge_backfill_without_early_cuts(verdict: Verdict, folder: Path) -> None:
+    """Only batches after the live job's first with stored cuts must be as large as the live job's."""
+    refused = next(entries(folder / "refused.json"))
+    if not refused["status"] or "lost_cuts" not in refused["stderr"]:
+        verdict.breach(1, f"a backfill of input whose cuts are lost was not refused by name: {refused}")
+    first_new = first_new_revision(folder, KAFKA_JOB) or 0
+    later = [batch for batch, revision in side_judge.revisions_of(folder, KAFKA_JOB).items() if revision >= first_new]
+    live, backfill = ({batch.number: batch.records for batch in outputs.batches_of(folder / name)}
+                      for name in (f"{KAFKA_JOB}.batches.final", f"{BACKFILL_JOB}.batches"))
+    unlike = [batch for batch in later[1:] if live.get(batch) != backfill.get(batch)]
+    if unlike or not later or sum(live.values()) != sum(backfill.values()):
+        verdict.breach(1, f"{BACKFILL_JOB} has {sum(backfill.values())} records of {sum(live.values())}; of"
+                          f" {len(later)} batches with stored cuts, {len(unlike)} differ: {unlike[:5]}")
+    verdict.note(1, f"{BACKFILL_JOB}: the sizes of {len(later[1:]):,} batches were compared with the live job's")
 
 
 def _judge_reads(verdict: Verdict, folder: Path, job: Entry, expected: outputs.Expected) -> None:

@@ -27,6 +27,9 @@ SHARDED_TOPICS = {"bursts": "check-shards", "batches": "check-shards._batches"}
 SHARDS = 3
 FIT_SLICES = 500
 
+PAIR_JOB = "check-pair"
+PAIR_TOPICS = {"counts": "check-counts", "tenths": "check-tenths"}
+
 REPLAYED_JOBS = (*JOBS, TIMED_JOB, FIT_JOB, TALLY_JOB)
 EXPORTED_JOBS = (TIMED_JOB, FIT_JOB)
 HEIR_BATCHES = 300

@@ -19,8 +19,6 @@ from .retention import Retention
 from .side_jobs import SideJobs
 from .traffic import Traffic, profile
 
-# Small enough for an outage to reach it, so that backpressure is part of the run.
-BACKLOG_SECONDS = 12
 DRAIN_SECONDS = 180
 
 
@@ -65,9 +63,9 @@ class Recorder:
         self.side_jobs = SideJobs(cluster, folder, seed)
         self.retention = Retention(cluster, folder, seed)
 
-    def start(self) -> None:
+    def start(self, backlog_s: int) -> None:
         cluster = self.cluster
-        source = cluster.address(INPUT_TOPIC, partitions=PARTITIONS, backlog=BACKLOG_SECONDS * self.kafka_rate)
+        source = cluster.address(INPUT_TOPIC, partitions=PARTITIONS, backlog=backlog_s * self.kafka_rate)
         cluster.run("submit", "--name", KAFKA_JOB, "fraud", "--source", source,
                     "--sink", cluster.address(SINK_TOPICS["decisions"]))
         cluster.run("submit", "--name", STORE_JOB, "fraud", "--source", log_of(self.folder, "profile"))

@@ -1,4 +1,4 @@
-"""Runs a refit, a job with timers and a tally beside the fraud jobs, steers them, and follows them over HTTP."""
+"""Runs the side jobs beside the fraud jobs, steers them, and follows them over HTTP."""
 
 import json
 import re
@@ -11,8 +11,8 @@ from typing import Callable
 
 from . import jars
 from .cluster import Cluster
-from .record import (EXPORTED_JOBS, FIT_JOB, FIT_SLICES, SHARDED_TOPICS, SHARDS, SIDE_VIEWS, TALLY_JOB, TIMED_JOB,
-                     Ledger, log_of, now_ms)
+from .record import (EXPORTED_JOBS, FIT_JOB, FIT_SLICES, INPUT_TOPIC, PAIR_JOB, PAIR_TOPICS, SHARDED_TOPICS, SHARDS,
+                     SIDE_VIEWS, TALLY_JOB, TIMED_JOB, Ledger, log_of, now_ms)
 
 STEERING_PAUSE_SECONDS = 12
 PATIENCE_SECONDS = 180
@@ -28,6 +28,7 @@ class SideJobs:
         self.steering, self.exports = Ledger(folder / "steering"), Ledger(folder / "exports")
         self.steady, self.ended = threading.Event(), threading.Event()
         self.turn, self.tally_turn = threading.Lock(), threading.Lock()
+        self.has_pair = not cluster.has_transactions  # The first release has one source and one sink.
         self.followers: list[threading.Thread] = []
         (folder / "fit.json").write_text(json.dumps({
             "seed": seed, "partitions": 5, "cards": 1500, "merchants": 100, "fraud_share": 0.3,
@@ -43,13 +44,18 @@ class SideJobs:
         self.cluster.run("submit", "--name", FIT_JOB, *REFIT, "--source", source_of(self.folder, FIT_JOB))
         self.cluster.run("submit", "--name", TALLY_JOB, self._tally_jar(0), "--source", log_of(self.folder, "small"))
         self.followers = [_spawn(self._follow, job, view) for job, view in SIDE_VIEWS]
+        if self.has_pair:
+            pair = self.jar.with_name("pair.jar")
+            jars.pair_jar(self.cluster.takt, pair)
+            self.cluster.run("submit", "--name", PAIR_JOB, str(pair), *self._pair_topics(),
+                             "--source", "log=" + log_of(self.folder, "small"))
         _spawn(self._steer)
         _spawn(self._grow_and_export)
 
     def finish(self) -> None:
         self.steady.set()
         with self.turn, self.tally_turn:
-            for job in (TIMED_JOB, FIT_JOB, TALLY_JOB):
+            for job in (TIMED_JOB, FIT_JOB, TALLY_JOB, *[PAIR_JOB] * self.has_pair):
                 self.command(job, "stop")
         self.ended.set()
         for follower in self.followers:
@@ -71,7 +77,7 @@ class SideJobs:
         return ""
 
     def _steer(self) -> None:
-        """Upgrades one job and stops and resumes the other, in turn."""
+        """Upgrades one job and stops and resumes the other, in turn. The pair is told to reconnect."""
         for job, upgrade in cycle([(TIMED_JOB, (str(self.jar),)), (FIT_JOB, ()), (TIMED_JOB, ()), (FIT_JOB, REFIT)]):
             self.steady.wait(STEERING_PAUSE_SECONDS)
             with self.turn:
@@ -82,6 +88,12 @@ class SideJobs:
                 else:
                     self.command(job, "stop")
                     self.command(job, "resume")
+                if self.has_pair:
+                    self.command(PAIR_JOB, "reconnect", *self._pair_topics())
+
+    def _pair_topics(self) -> list[str]:
+        return [f"--source=topic={self.cluster.address(INPUT_TOPIC)}",
+                *(f"--sink={output}={self.cluster.address(topic)}" for output, topic in PAIR_TOPICS.items())]
 
     def _grow_and_export(self) -> None:
         """Upgrades the tally, offers it code that lacks a field, and exports one of the other jobs."""

@@ -30,7 +30,7 @@ def _without_faults(folder: Path) -> outputs.Expected:
     """Each batch as the build that made its revision gives it."""
     batches = {batch.number: batch for batch in outputs.batches_of(folder / f"{TIMED_JOB}.calm")}
     if first_new := first_new_revision(folder, TIMED_JOB):
-        revisions = _revisions(folder, TIMED_JOB)
+        revisions = revisions_of(folder, TIMED_JOB)
         batches |= {batch.number: batch for batch in outputs.batches_of(folder / f"{TIMED_JOB}.calm-before")
                     if revisions.get(batch.number, first_new) < first_new}
     calm = outputs.Expected()
@@ -39,7 +39,7 @@ def _without_faults(folder: Path) -> outputs.Expected:
     return calm
 
 
-def _revisions(folder: Path, job: str) -> dict[int, int]:
+def revisions_of(folder: Path, job: str) -> dict[int, int]:
     replayed = [line.split(b",") for line in lines(folder / f"{job}.replay")][1:]
     return {int(cells[0]): int(cells[3]) for cells in replayed}
 
@@ -53,7 +53,7 @@ def judge_fit_job(folder: Path) -> Verdict:
 
 def judge_tally_job(folder: Path) -> Verdict:
     verdict, rows = _judge_steering_and_readers(folder, TALLY_JOB), _rows(folder, TALLY_JOB, "tallies")
-    versions = tally.versions(verdict, rows, _revisions(folder, TALLY_JOB), first_new_revision(folder, TALLY_JOB))
+    versions = tally.versions(verdict, rows, revisions_of(folder, TALLY_JOB), first_new_revision(folder, TALLY_JOB))
     outputs.judge_rows(verdict, "tallies", rows, tally.tallies(
         inputs.read_dump(folder / "small.input"), versions, job_of(folder, TALLY_JOB)["committed_batch"]))
     upgraded = False

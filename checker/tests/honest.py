@@ -7,11 +7,11 @@ from itertools import islice
 from pathlib import Path
 from typing import Iterable
 
-from outside import refit, tally, timed
+from outside import pair, refit, tally, timed
 from outside.fraud import BATCH_MS, Transaction, decode
 from outside.outputs import COLUMNS, Expected, Input, plain_loop
-from outside.record import (BACKFILL_JOB, BRIEF_JOB, EXPORTED_JOBS, FIT_JOB, HEIR_BATCHES, KAFKA_JOB, REPLAYED_JOBS,
-                            STORE_JOB, TALLY_JOB, TIMED_JOB, Entry, times_of)
+from outside.record import (BACKFILL_JOB, BRIEF_JOB, EXPORTED_JOBS, FIT_JOB, HEIR_BATCHES, KAFKA_JOB, PAIR_JOB,
+                            REPLAYED_JOBS, STORE_JOB, TALLY_JOB, TIMED_JOB, Entry, times_of)
 from outside.traffic import Traffic
 
 BATCHES = 400
@@ -44,7 +44,7 @@ def write(folder: Path) -> None:
                                 for batch, value in enumerate(values[:-1])))
     _json(folder / "renamed", [{"at_ms": 2005, "in_flight": 5}])
     jobs += [_timed_job(folder, inputs), _fit_job(folder, inputs), _tally_job(folder, inputs),
-             _brief_job(folder, inputs)]
+             _brief_job(folder, inputs), _pair_job(folder, inputs)]
     shutil.copy(folder / f"{STORE_JOB}.input", folder / "small.input")
     _remade(folder)
     _json(folder / "steering", [{"job": TIMED_JOB, "verb": "upgrade", "status": 0},
@@ -106,6 +106,15 @@ def _tally_job(folder: Path, inputs: list[Input]) -> Entry:
                        ("batches", [f"{batch},1,0" for batch in range(BATCHES)])):
         _both(folder / f"{TALLY_JOB}.{view}", [(0, row) for row in ["header", *rows]])
     return {"name": TALLY_JOB, "committed_batch": BATCHES - 1, "state": "stopped", "revision": 2}
+
+
+def _pair_job(folder: Path, inputs: list[Input]) -> Entry:
+    for output, batches in pair.counts(inputs, inputs, BATCHES - 1).items():
+        rows = [row for rows in batches.values() for row in rows]
+        _text(folder / f"{PAIR_JOB}.{output}.final", ["header", *rows])
+        _text(folder / f"pair.{output}.final",
+              ("0 0 0 " + json.dumps(dict(zip(pair.COLUMNS, map(int, row.split(","))))) for row in rows))
+    return {"name": PAIR_JOB, "committed_batch": BATCHES - 1, "state": "stopped"}
 
 
 def _brief_job(folder: Path, inputs: list[Input]) -> Entry:

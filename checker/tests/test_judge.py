@@ -159,12 +159,13 @@ class DoctoredRecords(unittest.TestCase):
         self.expect(1, ["check-timed.calm"], replace(b"00000014,", b"00000015,"))
 
     def test_each_build_answers_for_its_own_batches_and_may_add_one_revision(self) -> None:
-        def broken(revision: int, doctored: str) -> set[int]:
+        def broken(revision: int, doctored: str, refusal: str = "add accept=lost_cuts") -> set[int]:
             with tempfile.TemporaryDirectory() as name:
                 folder = Path(name)
                 honest.write(folder)
-                revisions = {"check-timed": 0, "check-fit": 0, "check-tally": 0}
+                revisions = {"check-kafka": 0, "check-timed": 0, "check-fit": 0, "check-tally": 0}
                 (folder / "made-by.json").write_text(json.dumps({"takt": "old", "revisions": revisions}))
+                (folder / "refused.json").write_text(json.dumps({"status": 1, "stderr": refusal}))
                 shutil.copy(folder / "check-timed.calm", folder / "check-timed.calm-before")
                 for file, edit in (("status.json", replace(b'"revision": 1', b'"revision": %d' % revision)),
                                    (f"check-timed.{doctored}", replace(b"00000014,", b"00000015,"))):
@@ -175,6 +176,7 @@ class DoctoredRecords(unittest.TestCase):
         self.assertEqual({1}, broken(2, "calm-before"))
         self.assertEqual({1}, broken(3, "calm"))
         self.assertEqual({1}, broken(0, "calm"))
+        self.assertEqual({1}, broken(2, "calm", refusal="another error"))
 
     def test_a_wrong_or_missing_model_is_found(self) -> None:
         self.expect(1, ["check-fit.model.*[el]"], replace(rb"(\n30,1,-?\d\.\d{5})\d*", rb"\1"))
@@ -196,6 +198,10 @@ class DoctoredRecords(unittest.TestCase):
         files = ["check-kafka.replay", "export-check-timed.batches", "export-check-timed.replay"]
         self.expect(1, files, replace(rb"\b[0-9a-f]{16}\b", b"0123456789abcdef"))
         self.expect(1, ["check-fit.replay", "heirs"], lambda lines: lines[:-1])
+
+    def test_a_row_that_one_of_two_sinks_lacks_or_repeats_is_found(self) -> None:
+        for edit in (drop, duplicate):
+            self.expect(1, ["pair.counts.final", "pair.tenths.final", "check-pair.counts.final"], edit)
 
     def test_an_overtaken_reader_that_is_not_told_is_found(self) -> None:
         self.expect(2, ["overtaken.json"], replace(b'"status": 1', b'"status": 0'))

@@ -1,11 +1,13 @@
-"""One file at a time is damaged while the whole cluster is down."""
+"""Files are damaged while the whole cluster is down."""
 
 import json
 import os
 import random
+import shutil
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Callable
 
@@ -13,7 +15,7 @@ from outside import damage
 from outside.cluster import status_of
 from outside.record import Entry
 
-from .harness import TAKT, ClusterTest
+from .harness import TAKT, ClusterTest, takt
 
 SEED = int(os.environ.get("SEED", random.randrange(1_000_000)))
 Harm = Callable[[Path, random.Random], str]
@@ -110,3 +112,25 @@ class Segments(BrokerTest):
         for topic in topics:
             with self.subTest(topic):
                 self.require_log(topic, values)
+
+
+class Loss(BrokerTest):
+    def test_brokers_that_cannot_prove_their_logs_whole_stop_until_that_is_accepted(self) -> None:
+        """Two disks of three are emptied. The third has every record, and cannot know it."""
+        values = [b"%d" % number for number in range(2000)]
+        self.produce("kept", values)
+        self.down()
+        for index in range(2):
+            shutil.rmtree(self.folder / f"kafka-{index}" / "data")
+        with ThreadPoolExecutor(1) as pool:
+            starting = pool.submit(takt, "cluster", "up", "--dir", self.folder, *self.shape)
+            named, deadline = "", time.monotonic() + 150
+            while not starting.done() or (starting.result().returncode and time.monotonic() < deadline):
+                for notice in self.folder.glob("kafka-*/data/loss"):
+                    named += notice.read_text()
+                    notice.rename(notice.with_suffix(".accepted"))
+                if starting.done():
+                    starting = pool.submit(takt, "cluster", "up", "--dir", self.folder, *self.shape)
+                time.sleep(1)
+        self.assertIn("lacks any records from offset", named)
+        self.require_log("kept", values)
