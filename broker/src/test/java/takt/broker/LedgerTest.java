@@ -2,6 +2,7 @@ package takt.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +12,7 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import takt.fuzzer.Fuzzer;
 
 class LedgerTest {
   private static final Reach REACH = new Reach(Folders.TOPIC, 1, 6, 2, 4, 3);
@@ -60,6 +62,20 @@ class LedgerTest {
       assertThat(load(cut).of(Folders.LOG)).isEqualTo(Reach.UNKNOWN);
       assertThat(load(Arrays.copyOf(cut, whole.length)).of(Folders.LOG)).isEqualTo(Reach.UNKNOWN);
     }
+  }
+
+  @Test
+  void aMangledLedgerSaysWhatWasNotedOrThatItDoesNotKnow() {
+    Fuzzer.Decoder read =
+        bytes -> {
+          Reach reach = load(bytes).of(Folders.LOG);
+          assertThat(reach).isIn(REACH, Reach.UNKNOWN);
+          if (!reach.isKnown()) {
+            throw new EOFException();
+          }
+        };
+    Fuzzer fuzzer = new Fuzzer(Fuzzer.WORDS, Fuzzer.TRACE_BYTES, EOFException.class);
+    assertThat(fuzzer.refusals(whole, Fuzzer.ROUNDS, read)).isPositive();
   }
 
   private Ledger load(byte[] bytes) throws IOException {

@@ -78,7 +78,7 @@ class RebuildTest {
     assertThat(choice("a", "b").loss()).contains("lacks the offsets 10 to 11");
     assertThat(bytes(log)).isEqualTo(damaged);
 
-    rebuild("a", "b");
+    rebuildDespiteLoss("a", "b");
     assertThat(bytes(log)).hasSize(11 * BATCH_BYTES);
     assertThat(folder("a").survey(LOG, false).isWhole()).isTrue();
     assertThat(root.resolve("a/doubted")).isDirectoryRecursivelyContaining("glob:**06.log");
@@ -211,8 +211,13 @@ class RebuildTest {
     assertThat(IndexCheck.passes(segment)).isFalse();
   }
 
-  /** Makes the first broker's copy equal to the best, and accepts any loss. */
+  /** Makes the first broker's copy equal to the best, which must need no operator. */
   private void rebuild(String... brokers) throws IOException {
+    assertThat(choice(brokers).loss()).isEmpty();
+    rebuildDespiteLoss(brokers);
+  }
+
+  private void rebuildDespiteLoss(String... brokers) throws IOException {
     LogFolder ours = folder(brokers[0]);
     var rebuild =
         new Rebuild(ours, LOG, ours.survey(LOG, thinned), sources(brokers), choice(brokers).best());

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -20,15 +21,8 @@ import takt.base.Message;
 import takt.base.MessageCodec;
 import takt.base.StoredFormat;
 import takt.base.Wire;
-import takt.engine.commit.Progress;
-import takt.engine.commit.Receipt;
 import takt.engine.plan.Control;
-import takt.engine.plan.Heartbeat;
-import takt.engine.plan.Layout;
-import takt.engine.plan.Start;
-import takt.engine.shuffle.Frame;
 import takt.fuzzer.Fuzzer;
-import takt.store.Remaking;
 
 /** Mangles the engine's stored records and messages. */
 @Timeout(120)
@@ -44,29 +38,19 @@ class FuzzTest {
     return Samples.FORMATS;
   }
 
+  /** Every stored record, every message of the engine and the store, and the commands. */
   static Stream<Class<?>> records() {
+    List<Class<?>> messages =
+        ReflectionSupport.findAllClassesInPackage(
+            "takt",
+            type -> type.isAnnotationPresent(Message.class),
+            name -> !name.contains("Test"));
     return Stream.<Stream<? extends Class<?>>>of(
             Samples.FORMATS.stream().map(StoredFormat::type),
-            Stream.of(
-                Frame.class,
-                Frame.Ask.class,
-                Start.class,
-                Receipt.class,
-                Progress.class,
-                Heartbeat.class,
-                Layout.class),
-            Stream.of(
-                Remaking.Progress.class,
-                hidden("Partners$News"),
-                hidden("Reach$Question"),
-                hidden("RollCall$Call")),
+            messages.stream().sorted(Comparator.comparing(Class::getName)),
             Stream.of(Control.class.getClasses()).filter(Class::isRecord))
-        .flatMap(types -> types);
-  }
-
-  private static Class<?> hidden(String publishersMessage) {
-    return ReflectionSupport.tryToLoadClass("takt.engine.publish." + publishersMessage)
-        .getOrThrow(IllegalStateException::new);
+        .<Class<?>>flatMap(types -> types)
+        .distinct();
   }
 
   @ParameterizedTest
