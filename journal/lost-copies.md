@@ -60,5 +60,6 @@ One run each, on 4 cores that a simulator shared:
 
 A run with more state than one heap first failed for another reason. All six workers were started at once, one was ready first, and the job was rebuilt on it alone
 and ran out of memory. A job that has run never waited for more workers, since every moment is a delay. It now waits while its state cannot fit
-those that are ready and others are missing. The size is the last measured one. A new leader has only the checkpoint's, and takes three times
-that for 20 s. Storing the size with the checkpoint would be exact, at the price of a new field.
+those that are ready and others are missing. The size is the last measured one, or for a new leader the checkpoint's. With only that rule, the job started on three
+of six workers, stayed uneven, and left two of them no room for a remake. So a job that runs nowhere also waits while workers keep arriving,
+unless it has three times the room, and a remake that lacks memory deals its key groups by each worker's room. Storing the size with the checkpoint would be exact, at the price of a new field.

@@ -142,6 +142,7 @@ record Crew(
   boolean suffices(boolean running, long waitedMs) {
     Set<Integer> ready = sessions().keySet();
     Roster roster = term.roster();
+    memory.readyAre(ready.size());
     if (ready.isEmpty() || lackOfMemory(ready).isPresent()) {
       return false;
     }

@@ -10,22 +10,20 @@ import takt.engine.log.Head;
 import takt.engine.meta.Meta;
 import takt.engine.meta.Paths;
 import takt.engine.plan.Heartbeat;
+import takt.engine.plan.Machine;
 
 /**
  * Knows how much memory a job's state takes. Workers come back one by one after an outage, and a
  * job that was rebuilt on the first few would fail for lack of it.
  */
 final class MemoryNeed {
-  /** What state can take of a heap, less what the worker needs for itself. */
-  private static final double HEAP_SHARE = 0.85;
+  /**
+   * With this much room, a job does not wait for more workers. A checkpoint grows as it is loaded.
+   */
+  private static final int AMPLE = 3;
 
-  private static final long OTHER_BYTES = 100 << 20;
-
-  /** State takes at least as much as its full checkpoint, and often this many times more. */
-  private static final int UNPACKED = 3;
-
-  /** A guess holds a job up until no further worker has come for this long. */
-  private static final long GUESS_MS = 20_000;
+  /** Workers count as still arriving until none has come for this long. */
+  private static final long ARRIVING_MS = 10_000;
 
   private final Term term;
   private final long job;
@@ -58,29 +56,34 @@ final class MemoryNeed {
 
   /** Measures an attempt that has all its state. */
   void measure(BitSet holders) {
-    long sum = 0;
-    for (int seat : holders.stream().toArray()) {
-      Heartbeat heartbeat = heartbeatOf(seat);
-      Heartbeat.Job state = heartbeat == null ? null : heartbeat.job(job);
-      if (state == null || state.load().stateBytes().length == 0) {
-        return;
-      }
-      sum += Arrays.stream(state.load().stateBytes()).sum();
+    if (holders.stream().anyMatch(seat -> stateOn(seat).length == 0)) {
+      return;
     }
-    measuredBytes = sum;
+    measuredBytes = holders.stream().mapToLong(seat -> Arrays.stream(stateOn(seat)).sum()).sum();
     provenRoomBytes = holders.stream().mapToDouble(this::roomOn).sum();
+  }
+
+  /** Hears how many workers can take part. */
+  void readyAre(int count) {
+    grewAtMs = count > readyBefore ? term.scope().millis() : grewAtMs;
+    readyBefore = count;
   }
 
   /** Why the job should not start on these workers, if they are too few. */
   Optional<Cause> shortfall(Collection<Integer> seats) {
-    grewAtMs = seats.size() > readyBefore ? term.scope().millis() : grewAtMs;
-    readyBefore = seats.size();
-    boolean guesses = term.scope().millis() - grewAtMs < GUESS_MS;
-    long neededBytes =
-        measuredBytes >= 0 ? measuredBytes : checkpointBytes * (guesses ? UNPACKED : 1);
+    long neededBytes = measuredBytes >= 0 ? measuredBytes : checkpointBytes;
     double roomBytes = seats.stream().mapToDouble(this::roomOn).sum();
     if (Math.min((double) neededBytes, provenRoomBytes) <= roomBytes) {
-      return Optional.empty();
+      boolean isWorthWaiting =
+          AMPLE * neededBytes > roomBytes
+              && term.scope().millis() - grewAtMs < ARRIVING_MS
+              && seats.stream().allMatch(seat -> stateOn(seat).length == 0);
+      return isWorthWaiting
+          ? Optional.of(
+              new Cause(
+                  "the other workers to come back, since its state is large",
+                  "It goes on by itself."))
+          : Optional.empty();
     }
     return Optional.of(
         new Cause(
@@ -89,10 +92,16 @@ final class MemoryNeed {
             "Start the workers that are down, or add others."));
   }
 
+  /** By key group. */
+  private long[] stateOn(int seat) {
+    Heartbeat heartbeat = heartbeatOf(seat);
+    Heartbeat.Job state = heartbeat == null ? null : heartbeat.job(job);
+    return state == null ? new long[0] : state.load().stateBytes();
+  }
+
   private double roomOn(int seat) {
     Heartbeat heartbeat = heartbeatOf(seat);
-    long heapBytes = heartbeat == null ? 0 : heartbeat.machine().heapBytes();
-    return Math.max(heapBytes / 2.0, HEAP_SHARE * heapBytes - OTHER_BYTES);
+    return heartbeat == null ? 0 : Machine.roomForState(heartbeat.machine().heapBytes());
   }
 
   private @Nullable Heartbeat heartbeatOf(int seat) {

@@ -176,6 +176,7 @@ final class Remake {
   }
 
   void heard(Answer answer) {
+    takers.heard(answer);
     if (team != null) {
       team.heard(answer);
     }
@@ -266,7 +267,14 @@ final class Remake {
     RemakeTeam.Origin origin =
         new RemakeTeam.Origin(point, manifests.element().revision(), chunks, owners);
     team =
-        new RemakeTeam(bench, parts, job, takers.seats(), origin, this::roundEnded, this::troubled);
+        new RemakeTeam(
+            bench,
+            parts,
+            job,
+            takers.seatsOf(job.spec().settings().keyGroups()),
+            origin,
+            this::roundEnded,
+            this::troubled);
   }
 
   private void troubled(Trouble trouble, int seat) {

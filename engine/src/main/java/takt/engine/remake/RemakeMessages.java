@@ -35,9 +35,13 @@ public final class RemakeMessages {
       Start.Point base,
       List<BlockRef> chunks) {}
 
-  /** A worker takes part, or has had to give up. */
+  /**
+   * A worker takes part, or has had to give up.
+   *
+   * @param roomBytes what its live jobs leave for the state of remakes
+   */
   @Message(tag = 51)
-  public record Answer(Fence fence, int seat, @Nullable Trouble trouble) {}
+  public record Answer(Fence fence, int seat, long roomBytes, @Nullable Trouble trouble) {}
 
   /** The remake is over. */
   @Message(tag = 52)

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import takt.base.Fence;
 import takt.base.Post;
 import takt.engine.meta.Scope;
+import takt.engine.plan.Machine;
 import takt.engine.policy.Intervals;
 import takt.engine.policy.RemakeTuning;
 import takt.engine.remake.RemakeMessages.Answer;
@@ -107,8 +108,13 @@ public final class RemakeParts {
   private boolean hasRoom(Entry entry, long stateBytes) {
     entry.stateBytes = stateBytes;
     long allBytes = entries.values().stream().mapToLong(each -> each.stateBytes).sum();
-    return allBytes + bench.liveStateBytes().getAsLong()
-        <= RemakeTuning.HEAP_SHARE * bench.world().heapBytes();
+    return allBytes <= roomBytes();
+  }
+
+  private long roomBytes() {
+    long heapBytes = bench.world().heapBytes();
+    return (long) Math.min(RemakeTuning.HEAP_SHARE * heapBytes, Machine.roomForState(heapBytes))
+        - bench.liveStateBytes().getAsLong();
   }
 
   private void giveUp(Fence fence, Trouble trouble) {
@@ -131,7 +137,7 @@ public final class RemakeParts {
   }
 
   private void answer(Fence fence, Entry entry) {
-    bench.post().send(entry.leader, new Answer(fence, bench.seat(), entry.trouble));
+    bench.post().send(entry.leader, new Answer(fence, bench.seat(), roomBytes(), entry.trouble));
   }
 
   private void withPart(Fence fence, Consumer<RemakePart> action) {

@@ -1,7 +1,9 @@
 package takt.engine.remake;
 
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import takt.base.Roster;
 import takt.engine.policy.RemakeTuning;
@@ -11,20 +13,48 @@ import takt.engine.remake.RemakeMessages.Trouble;
 final class RemakeTakers {
   private final Bench bench;
   private final Set<Integer> shunned = new HashSet<>();
-  private boolean needsSpares;
+  private final Map<Integer, Long> roomBytes = new HashMap<>();
+
+  /**
+   * Whether a try has lacked memory. Spares then join, and each worker gets what it has room for.
+   */
+  private boolean isTight;
+
   private int tries;
 
   RemakeTakers(Bench bench) {
     this.bench = bench;
   }
 
-  /** In rising order, and never none. */
-  int[] seats() {
+  /** The seat of each of so many key groups, in rising order. At first all get alike. */
+  int[] seatsOf(int keyGroups) {
+    int[] seats = seats();
+    double usual = roomBytes.values().stream().mapToLong(room -> room).average().orElse(1);
+    double[] ends = new double[seats.length];
+    for (int i = 0; i < seats.length; i++) {
+      double weight = isTight ? Math.max(1, roomBytes.getOrDefault(seats[i], (long) usual)) : 1;
+      ends[i] = weight + (i == 0 ? 0 : ends[i - 1]);
+    }
+    int[] seatOf = new int[keyGroups];
+    for (int group = 0, i = 0; group < keyGroups; group++) {
+      while (ends[i] <= ends[seats.length - 1] * group / keyGroups) {
+        i++;
+      }
+      seatOf[group] = seats[i];
+    }
+    return seatOf;
+  }
+
+  void heard(RemakeMessages.Answer answer) {
+    roomBytes.put(answer.seat(), answer.roomBytes());
+  }
+
+  private int[] seats() {
     Roster roster = bench.roster().get();
     int[] up = roster.seats(standing -> standing == Roster.Standing.UP);
     int[] fit =
         Arrays.stream(up)
-            .filter(seat -> !shunned.contains(seat) && (needsSpares || !roster.isSpare(seat)))
+            .filter(seat -> !shunned.contains(seat) && (isTight || !roster.isSpare(seat)))
             .toArray();
     return fit.length > 0 ? fit : up.length > 0 ? up : new int[] {bench.seat()};
   }
@@ -36,9 +66,9 @@ final class RemakeTakers {
    */
   boolean mayMend(Trouble trouble, int seat) {
     Roster roster = bench.roster().get();
-    if (trouble.kind() == Trouble.Kind.MEMORY && !needsSpares) {
-      needsSpares = true;
-      return !roster.spares().isEmpty();
+    if (trouble.kind() == Trouble.Kind.MEMORY && !isTight) {
+      isTight = true;
+      return true;
     }
     if (trouble.kind() != Trouble.Kind.OTHER_WORKERS) {
       return false;

@@ -59,7 +59,7 @@ final class RemakeTeam {
   private int reviews;
 
   /**
-   * @param takers the seats that get key groups, in rising order
+   * @param takers a seat for each key group, in rising order
    */
   RemakeTeam(
       Bench bench,
@@ -142,7 +142,7 @@ final class RemakeTeam {
     BitSet seats = new BitSet();
     seats.set(bench.seat());
     for (int i = 0; i < keyGroups; i++) {
-      int seat = takers[(int) ((long) i * takers.length / keyGroups)];
+      int seat = takers[i];
       laneOfGroup[groups.get(i)] = seat * keyGroups + groups.get(i);
       seats.set(seat);
     }

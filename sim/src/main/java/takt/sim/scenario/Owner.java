@@ -19,7 +19,7 @@ import takt.sim.input.SimLog;
 public final class Owner {
   private static final long TICK_MS = 100;
 
-  /** How long a user who wants the job to run lets a stop go on. */
+  /** How long a user who wants the job to run lets a stop wait for the sink. */
   private static final long STOP_PATIENCE_MS = 1_000;
 
   private static final long COMMIT_LAG_MS = 300;
@@ -140,7 +140,9 @@ public final class Owner {
     if (state == JobState.FAILED) {
       throw new Violation(job.name() + " failed: " + record.failure());
     } else if (wish == Wish.RUN
-        && (state == JobState.STOPPED || state == JobState.CANCELLED || stopsForTooLong(record))) {
+        && (state == JobState.STOPPED
+            || state == JobState.CANCELLED
+            || waitsOnlyForItsSink(record))) {
       insist(admin -> admin.resume(job.name()));
     } else if (wish == Wish.STOP && state == JobState.RUNNING) {
       insist(admin -> admin.stop(job.name()));
@@ -151,9 +153,11 @@ public final class Owner {
     }
   }
 
-  private boolean stopsForTooLong(JobRecord record) {
+  private boolean waitsOnlyForItsSink(JobRecord record) {
     return record.state() == JobState.STOPPING
         && record.upgrade() == null
+        && record.spec().sink().isOutside()
+        && ledger.head().checkpoint().batch() == ledger.head().committed()
         && cluster.sim().millis() - wishedAtMs >= STOP_PATIENCE_MS;
   }
 
