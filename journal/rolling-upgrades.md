@@ -49,5 +49,7 @@ sent the notice as one. Its user sees the notice within a second, with "is not a
   Nine nodes were replaced 12 s apart under 200,000 events a second, all on 3 cores with the old build's reader. All 1,450 digests equalled
   the plain loop's. A new worker saw the new field as set from new peers, and as zero from old ones. The worst latency after a worker's
   stop was 2.1 to 7.1 s, and at most 1.1 s after another node's.
+- Again with three workers, and new fields and the rename but no new message: all eight nodes forward, then one of each role back.
+  All 2,050 digests were equal, and the worst latency was 3.3 s, at a worker's stop.
 
 Not run: Kafka brokers of two builds, whose own calls to each other are outside this protocol.
