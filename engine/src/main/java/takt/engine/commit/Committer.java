@@ -283,7 +283,7 @@ public final class Committer {
     Advance advance = ending.advance();
     Receipt receipt = batch.receipt();
     boolean iteration = !program.readsSource(batch.carry());
-    long closedAtMs = job.traits().paced() && !iteration ? job.closesAtMs(next) : receipt.cutAtMs();
+    long closedAtMs = job.mode().paced() && !iteration ? job.closesAtMs(next) : receipt.cutAtMs();
     byte[] rows =
         job.spec().sink().equals(Endpoint.DISCARD)
             ? new byte[0]
@@ -401,7 +401,7 @@ public final class Committer {
    * deep backlog of light batches, lanes would be idle while the usual window crosses the network.
    */
   private int leastWindow() {
-    if (!job.traits().paced()) {
+    if (!job.mode().paced()) {
       return 2 * CommitTuning.MIN_WINDOW;
     }
     long shallow = log.confirmed() + 2 * CommitTuning.MIN_WINDOW;

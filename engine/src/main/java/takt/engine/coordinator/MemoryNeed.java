@@ -11,20 +11,13 @@ import takt.engine.meta.Meta;
 import takt.engine.meta.Paths;
 import takt.engine.plan.Heartbeat;
 import takt.engine.plan.Machine;
+import takt.engine.policy.RecoveryTuning;
 
 /**
  * Knows how much memory a job's state takes. Workers come back one by one after an outage, and a
  * job that was rebuilt on the first few would fail for lack of it.
  */
 final class MemoryNeed {
-  /**
-   * With this much room, a job does not wait for more workers. A checkpoint grows as it is loaded.
-   */
-  private static final int AMPLE = 3;
-
-  /** Workers count as still arriving until none has come for this long. */
-  private static final long ARRIVING_MS = 10_000;
-
   private final Term term;
   private final long job;
 
@@ -75,8 +68,8 @@ final class MemoryNeed {
     double roomBytes = seats.stream().mapToDouble(this::roomOn).sum();
     if (Math.min((double) neededBytes, provenRoomBytes) <= roomBytes) {
       boolean isWorthWaiting =
-          AMPLE * neededBytes > roomBytes
-              && term.scope().millis() - grewAtMs < ARRIVING_MS
+          RecoveryTuning.AMPLE_MEMORY * neededBytes > roomBytes
+              && term.scope().millis() - grewAtMs < RecoveryTuning.ARRIVING_MS
               && seats.stream().allMatch(seat -> stateOn(seat).length == 0);
       return isWorthWaiting
           ? Optional.of(

@@ -129,7 +129,7 @@ final class Spread {
             : busy > SpreadTuning.SHORT_OF_CORES && calmMs >= SpreadTuning.COMPILED_MS;
     heavy =
         busyLanes / (fairShare() * lanesEach) > (heavy ? SpreadTuning.LIGHT : SpreadTuning.HEAVY);
-    if (job.get().traits().iterates()) {
+    if (job.get().mode().iterates()) {
       reviewIterations(workers, busy, calmMs);
     }
     reviewMemory(holders);
@@ -183,12 +183,12 @@ final class Spread {
 
   private int automaticCount(BitSet holders) {
     JobRecord.Traits traits = job.get().traits();
-    if (traits.iterates()) {
+    if (traits.mode().iterates()) {
       return iteratingWorkers;
     }
     int share = fairShare();
     int held = holders.cardinality();
-    if (!traits.paced() || heavy || share == ALL) {
+    if (!traits.mode().paced() || heavy || share == ALL) {
       return ALL;
     }
     // A job is not moved for a small change in the number of jobs, or before its load is known.
@@ -235,7 +235,7 @@ final class Spread {
     placed.andNot(term.roster().spares());
     boolean wantsAllCores =
         needsCores
-            || !record.traits().onSchedule()
+            || !record.mode().onSchedule()
             || record.spec().settings().twin() == Settings.Twin.ON;
     return wantsAllCores || placed.isEmpty() ? seats : placed;
   }

@@ -66,13 +66,8 @@ public record JobRecord(
       return JobMode.of(paced, iterates);
     }
 
-    /** Whether every batch is due at a time that the clock sets. */
-    public boolean onSchedule() {
-      return mode().onSchedule();
-    }
-
     public boolean allowsTwins() {
-      return onSchedule() && repeatable;
+      return mode().onSchedule() && repeatable;
     }
   }
 
@@ -126,7 +121,7 @@ public record JobRecord(
 
   /** Whether the job runs by the clock, and the batch after this one was due before that time. */
   public boolean isBehind(long committed, long timeMs) {
-    return traits.mode().onSchedule() && closesAtMs(committed + 1) < timeMs;
+    return mode().onSchedule() && closesAtMs(committed + 1) < timeMs;
   }
 
   /** Whether an attempt may commit. */

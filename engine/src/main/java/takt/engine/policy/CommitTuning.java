@@ -46,6 +46,12 @@ public final class CommitTuning {
   /** At this many tail entries, commits wait for sealing. */
   public static final int MAX_TAIL = 1024;
 
+  /**
+   * Rows up to this size go into the manifest of a job that one worker computes. A block would cost
+   * it more than all its other work.
+   */
+  public static final int MANIFEST_ROW_BYTES = 2048;
+
   /** So many entries are moved from the metastore into a block, which keeps the metastore small. */
   public static final int SEAL_ENTRIES = 64;
 

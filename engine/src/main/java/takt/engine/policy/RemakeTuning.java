@@ -49,8 +49,5 @@ public final class RemakeTuning {
   /** A refusal stands this long, so that readers who keep asking start no new remakes. */
   public static final long REFUSED_MS = 20_000;
 
-  /** The most batches that share one shuffle. */
-  public static final int ROUND_BATCHES = 64;
-
   private RemakeTuning() {}
 }

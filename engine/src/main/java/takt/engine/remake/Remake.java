@@ -23,6 +23,7 @@ import takt.engine.log.LogReader;
 import takt.engine.log.Manifest;
 import takt.engine.meta.Scope;
 import takt.engine.plan.Start;
+import takt.engine.policy.ModeTuning;
 import takt.engine.policy.RemakeTuning;
 import takt.engine.remake.RemakeMessages.Answer;
 import takt.engine.remake.RemakeMessages.Outcome;
@@ -388,7 +389,7 @@ final class Remake {
   /** Batches of one revision, all of whose rows are kept or none. Iterations cannot overlap. */
   private List<Manifest> takeRound(int workers, boolean keepsRows) {
     List<Manifest> round = new ArrayList<>();
-    int most = job.traits().iterates() ? 1 : RemakeTuning.ROUND_BATCHES;
+    int most = ModeTuning.of(job.mode()).stretchBatches();
     long records = 0;
     while (!manifests.isEmpty()
         && isDue(next)

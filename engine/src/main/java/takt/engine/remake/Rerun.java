@@ -108,7 +108,7 @@ public final class Rerun implements Closeable {
               + job.spec().source().label()
               + " as it was");
     }
-    if (!job.traits().iterates()) {
+    if (!job.mode().iterates()) {
       // A watermark also depends on what input was unread, which only the carry records.
       run.setCarry(manifest.carry());
     }

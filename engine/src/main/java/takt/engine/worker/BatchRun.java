@@ -50,9 +50,6 @@ final class BatchRun {
     void finished(BatchRun batch, Receipt receipt);
   }
 
-  /** A block of so few rows would cost a light job more than all its other work. */
-  private static final int MANIFEST_ROW_BYTES = 2048;
-
   private static final byte[] NO_ROWS = {};
 
   private final Site site;
@@ -266,7 +263,7 @@ final class BatchRun {
       report(List.of(), NO_ROWS);
       return;
     }
-    if (rows.readableBytes() <= MANIFEST_ROW_BYTES && site.computesAlone()) {
+    if (rows.readableBytes() <= CommitTuning.MANIFEST_ROW_BYTES && site.computesAlone()) {
       byte[] few = ByteBufUtil.getBytes(rows);
       rows.release();
       report(List.of(), few);

@@ -159,7 +159,7 @@ final class Site {
 
   /** A job that runs flat out has no deadline to recover by, and would keep gigabytes a second. */
   void keep(Kept.Run run, Step step, Made made) {
-    if (job.traits().paced()
+    if (job.mode().paced()
         && program.readsSource(step.carry())
         && program.replaysInPart()
         && made.canBeKept()) {
