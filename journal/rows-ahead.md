@@ -79,3 +79,24 @@ is a dozen threads that wake with cold caches.
 | Call ZooKeeper's leader rather than any member | Not tried. It would save two hops, but must not undo the move away from a late link. |
 | Send the entry with the watch | Not tried. It saves one round trip to the member, under 1 ms. |
 | The committer tells followers of its commit | It learns of it no sooner than a watcher: 0.1 to 2 ms later in the probe. |
+
+## The stall with a hundred followers
+
+The cause was their backlog. Each opened 256 fetches, so 25,000 stood ahead of the job's messages in four workers' loops and read queues. Answers were slow, so
+each fetch went to all three holders and then became a search. Two sound workers were declared down, their rebuild waited 5 s behind the same fetches, and
+output that nobody had lost was made again.
+
+- A worker now serves readers in turn, 8 blocks at a time. Over four readers share a third of its loop, or an eighth while a job is behind. Workers' own fetches pass them.
+- It tells waiting readers so four times a second, and they ask nobody else meanwhile. Without that, a fair queue looks like a frozen worker.
+- A reader asks for a remake only once some holder has said that it lacks the block.
+- TLS handshakes are computed off the loop.
+
+`OTHERS=100 benchmarks/followers 4 100000`, on 4 cores, three runs in turn, every digest checked:
+
+| | 83cc273 | 30680b6d |
+| --- | --- | --- |
+| late batches of 150 | 150, 116, 45 | 0, 0, 0 |
+| close to commit, p99 | 13,361, 6,664, 1,701 ms | 25, 23, 35 ms |
+| workers' cores | 3.2, 3.3, 3.3 | 1.0, 1.0, 1.3 |
+
+Relays were not needed for this. A crowd that wants more than its share of the workers falls behind, and the job does not.

@@ -53,3 +53,42 @@ There were two causes.
 
 We weighed starting every iterative job narrow, with a guard against a load that fills the heap. That guard would have to act between two
 heartbeats, on workers that also run the fraud job. Asking the source for its size needs no guard: a source that does not know starts wide, as before.
+
+## Spares that cost nothing
+
+48 workers on 8 cores were late for their first 15 to 20 s, with 8 computing. Each thread's CPU time showed why. At the first checkpoint the
+40 spares took 4 of the 8 cores, since each loaded and compiled the block store for its first copies. The job also had 2,048 key groups, for all 48 lanes, and so
+12,000 puts in a checkpoint. On a busy machine, one run each, of 200 batches and 300 in the last:
+
+| change, each on top of the kept ones before | late batches |
+| --- | --- |
+| 256 key groups, a warm-up, and output copies only on the workers that compute (not kept) | 152 |
+| the same, with all nodes in one session, so that the compilers' low priority counts between processes (not kept) | 120 |
+| spares hold nothing and are not in the grid, and 4 workers compute in place of 8 | 41 |
+| a rehearsal of 8 s when the heavy job comes | 30 |
+| a rehearsal of 6 s, and Netty's buffer pool is not inlined | 3 |
+
+The first two were throwaway patches. **We wrongly took the output for the spares' cost;** it was the checkpoints, whose homes follow from the roster. So the
+roster now names the spares. One that takes a lost worker's place on its machine leaves every other machine's place in the grid as it was.
+
+The last step was a surprise. Idle spares get the same heartbeat timers, so all 44 reached the optimizing compiler's threshold for one of Netty's
+methods in the same second, and each took 0.35 s to inline the whole pool into it. That stalled the job for 2 s, about 25 s after the cluster's start.
+
+In turn on a quiet machine, 83cc273 had 285, 153 and 168 late batches, and 30680b6d had 0, 3 and 0.
+
+## A hundred light jobs
+
+With 100 jobs of 1,000 events a second on 4 cores, a batch of 100 records cost about 4 ms in all, and the cluster did 600 of the 1,000 batches a second.
+
+| cost | change |
+| --- | --- |
+| Each batch's rows, some hundred bytes, were a block with three copies and three fsyncs. | Up to 2 KiB go into the manifest, if one worker computes the job. |
+| Every worker loaded every job, and reported it in each heartbeat. | Only those that compute it do. A loss now waits for the load. |
+| A checkpoint was up to 1,500 puts for each job, from 256 key groups. | A job that comes to 8 others gets 32, or 4 for each lane. It cannot spread further later. |
+
+In turn, 83cc273 was late in every batch, and still 9 to 12 s behind 20 s after the last submit. 30680b6d is on time from about then, and
+**late until then, by up to 17 s** for the first eight jobs, which start on all four workers and are then narrowed. The compilers are the rest: with the quick one alone, before these
+changes, the worst delay was 3.6 s in place of 28. A flight recording misled us into blaming the interpreter, since starting it on Java 17 throws all compiled code away.
+
+Not built: holding a job's clock back until the earlier ones are on time would only hide the delay, and only for a synthetic log. Keeping a light job's own classes
+from the optimizing compiler is what we would try next.

@@ -45,7 +45,7 @@ Two one-core workers, 200,000 events a second, a million cards, three runs in tu
 | loaded and warmed beside the old code | 936, 1,109, 963 | 7.8, 8.9, 7.5 |
 
 By reading, the rest is the checkpoint and the loading of all state. Handing state from the old lanes to the new in memory would
-cut that, but a loss before the next checkpoint would then need the old code for a replay. Not built.
+cut that, but a loss before the next checkpoint would then need the old code for a replay. That was [built later](live-upgrades.md).
 
 ## Many tiny jobs
 
