@@ -43,9 +43,7 @@ cleared. With one real complaint more, over half of the workers complained, and 
 
 With that fix, seeds 10,000 to 21,999 had nine failures. Seeds 5,000 to 6,499 had none just before it. None of the nine was a wrong row.
 
-| seeds | what happens | cause |
-| --- | --- | --- |
-| 18185, 19024, 20060 | Lost output is not all read within 60 s. | It is being made again, but each stretch tries the lost checkpoints and then starts at batch 0. A remake should go on from its last state. |
+In seeds 18185, 19024 and 20060, lost output was [made again too slowly](lost-copies.md#output).
 
 In seeds 11387 and 14412 the sink stood still while one publisher was cut off from all workers. The job ran no more batches, so no shuffle
 noticed. A publisher that is held up now calls the workers that it waits for, and accuses them as the shuffle does.
@@ -54,3 +52,14 @@ We took 11575, 13306, 15499 and 21008 for a slow sink, but three of them had non
 its commit, and the window of 12 batches allowed 24 to 50 a second with lanes half idle. A wider window alone changed nothing, since a worker
 also overlapped at most 12. Both now grow in a deep backlog of light batches, and the last three seeds pass. **11575 still fails**, at 178 of
 203 batches: it is resumed 2.1 s after the storm, takes 4.7 s to leave out a worker without its source, and its lanes are then the limit.
+
+In 2 of 7,000 later seeds a job that was wanted back stayed `stopping`. Its sink was not stuck, as we first thought, but slow, and `resume` was
+refused until the stop had ended. It now takes the stop back.
+
+## A user's sink
+
+Only the engine's own publisher said why it stood still, and made way when it was cut off. Any failure of a shard could simply count as "cannot
+reach", but an outage of the database would then evict one worker after another. So another worker must first succeed with the one call that
+every sink has: `claim`. That fences the shard's writer, which is harmless while it stands still. A write into a dead link may hang for minutes, and
+cannot be told from a slow one, so the shard is claimed anew after 4 s, and the patience doubles. On four workers, publishing went on 7.5 s after
+a writer's calls began to hang, and an outage of 18 s for all workers evicted nobody.

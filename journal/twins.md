@@ -30,6 +30,20 @@ quick cluster commits in well under 60 ms, so there the trailing twin still stor
 
 Under the first rule the twin that happened to lead kept the lead, even when it was the slower one. So both race for one batch in 32 (b7810f7).
 
+## The loser's rows
+
+Under that rule a large cluster kept most rows twice, for the whole retention. Segments are only appended to, so a loser cannot simply be deleted.
+
+| option | verdict |
+| --- | --- |
+| A floor for each twin | The twins win in turns, so no single batch parts winners from losers. |
+| Hold both twins' blocks in a short-lived segment, and copy each winner at once | Every row would be written again, also on clusters that store few losers. |
+| Holders read the manifests | Each of 600 would read more lineage than it stores rows. |
+| **The news carries a bit for each batch, and holders copy a segment's winners once it ends** | Chosen. It costs some 60 bytes of news, and one more write of the winners where losers are an eighth of a segment. |
+
+A holder answers "stored" for a loser, and not "trimmed": a trimmed put never calls back, and the trailing twin would wait for it for ever.
+In the simulator, with both twins storing every batch, the disks then hold under 9/8 of the committed rows (`TwinsTest`).
+
 ## What 600 machines showed
 
 The simulator's drills had no late batch. The first run on machines had many.
@@ -48,7 +62,6 @@ After those changes seven faults at peak made no batch late ([figures](../docs/p
   at 0dc1a56 needed 2.7 s. It has not been run since. Half as many workers replay, and each has twice the state.
 - Three times a worker that was loading its state missed its pings and was declared down, which cost another new twin. About 15 were declared down
   for a moment during their rehearsal. Loading should yield to the event loop.
-- The loser's blocks stay until their retention ends. They could go as soon as the manifest names the winner's.
 - Only the first twin publishes, so twins do not hide a Kafka publisher's loss.
 - The halves know hosts, but not zones.
 - The simulator ran 13,500 seeds with defaults and 2,000 with twins forced on, not 100,000. [Nine failed](standstills.md#what-13500-seeds-left).
