@@ -203,7 +203,22 @@ public final class Ledger {
             && next.checkpoint().batch() >= head.checkpoint().batch(),
         () -> "a checkpoint of batch " + next.checkpoint().batch() + " was made to count");
     trimmed(next);
+    sealed(now, next);
     head = next;
+  }
+
+  /** A head that was written over a later one names entries that sealing has removed. */
+  private void sealed(JobRecord now, Head next) {
+    if (next.tail().length > 0) {
+      long first = next.tail()[0];
+      Violation.unless(
+          cluster.sim().metastore().peek(Paths.tail(now.id(), first)) != null,
+          () -> "the head names a removed entry, of batch " + first);
+      Violation.unless(
+          next.pages().isEmpty()
+              || next.pages().get(next.pages().size() - 1).lastBatch() + 1 == first,
+          () -> "the head's pages do not end just before batch " + first);
+    }
   }
 
   private void accept(JobRecord now, Head next, Manifest manifest) {

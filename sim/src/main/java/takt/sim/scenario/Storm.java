@@ -47,6 +47,7 @@ final class Storm {
   private long strikes;
   private long hungUntilMs;
   private boolean aiming;
+  private boolean awaitsTwins;
   private boolean over;
 
   Storm(Trial trial, List<Fault> faults, long meanGapMs, long endMs) {
@@ -202,8 +203,9 @@ final class Storm {
     }
   }
 
-  /** One worker of each twin at the same instant, in every job that has twins. */
+  /** One worker of each twin at the same instant, in every job that has twins, once one has. */
   private void strikeBothTwins() {
+    boolean struck = false;
     for (Owner owner : trial.owners()) {
       JobRecord job = owner.ledger().record();
       Fence twin = job == null ? null : job.twin();
@@ -213,8 +215,20 @@ final class Storm {
         if (!first.isEmpty() && !second.isEmpty()) {
           sim.log("both twins of " + owner.job().name() + " are struck");
           List.of(Pick.from(random, first), Pick.from(random, second)).forEach(this::stopSomehow);
+          struck = true;
         }
       }
+    }
+    if (!struck && !awaitsTwins) {
+      awaitsTwins = true;
+      sim.after(
+          random.nextLong(1, 600),
+          () -> {
+            awaitsTwins = false;
+            if (!over) {
+              strikeBothTwins();
+            }
+          });
     }
   }
 

@@ -168,7 +168,8 @@ class TwinsTest {
     run.sim().metastore().setTurbulence(0.1);
     assertThatThrownBy(run::finish)
         .isInstanceOf(Violation.class)
-        .hasMessageMatching(".*(the head jumped to batch \\d+|batch \\d+ is out of order)");
+        .hasMessageMatching(
+            ".*(the head jumped to batch \\d+|batch \\d+ is out of order|names a removed entry, of batch \\d+)");
   }
 
   @Test
