@@ -292,6 +292,7 @@ public final class Publisher {
           shrunk,
           job.spec().name(),
           now.tips().get(shrunk).entries());
+      reach.recovered(); // The sink has answered, so this worker is not cut off from it.
       reach.waitsFor(
           "the sink, which has lost rows, to get them again", "This ends by itself.", false);
       OutputLog outputs = openLog(now);
