@@ -1,5 +1,9 @@
 package takt.server.node;
 
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.management.OperatingSystemMXBean;
@@ -37,6 +41,8 @@ public final class JvmFlags {
    * core.
    */
   private static final long AMPLE_YOUNG_MB_A_CORE = 192;
+
+  private static final Pattern MAX_HEAP = Pattern.compile("-Xmx([0-9]{1,15})([kmgtKMGT]?)");
 
   private JvmFlags() {}
 
@@ -104,7 +110,7 @@ public final class JvmFlags {
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
     long ownMb = Math.max(LEAST_SHARE_MB, (long) (machineMb * 0.8 * share));
     long heapMb = Math.min(MOST_HEAP_MB, ownMb * 3 / 4);
-    long youngMb = youngMb(heapMb, cores);
+    long youngMb = youngMb(heapMb(System.getenv("TAKT_JAVA_OPTS"), heapMb), cores);
     List<String> flags =
         shortPauses(
             Math.min(cores, 8),
@@ -136,6 +142,17 @@ public final class JvmFlags {
       flags.add("-XX:+UseTransparentHugePages");
     }
     return flags;
+  }
+
+  /** The last {@code -Xmx} of a user's options wins, so the other sizes must fit it. */
+  static long heapMb(@Nullable String options, long usualMb) {
+    long heapMb = usualMb;
+    for (Matcher given = MAX_HEAP.matcher(String.valueOf(options)); given.find(); ) {
+      String unit = given.group(2).toLowerCase(Locale.ROOT);
+      int shift = unit.isEmpty() ? 0 : 10 * ("kmgt".indexOf(unit) + 1);
+      heapMb = Long.parseLong(given.group(1)) << shift >> 20;
+    }
+    return heapMb;
   }
 
   static long youngMb(long heapMb, int cores) {
