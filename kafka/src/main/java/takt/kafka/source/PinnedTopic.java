@@ -18,7 +18,8 @@ import takt.kafka.Connection;
  * @param graceMs how long after its interval a batch waits for records in a quiet partition
  * @param capBytes the most that a batch takes from one partition
  * @param group the consumer group that shows the job's progress
- * @param backlog how many records may wait before producers are held back
+ * @param backlog how many records may wait before producers are held back, or {@link
+ *     UsualBacklog#CHOSEN}
  * @param ownCluster the brokers' cluster id if Takt runs them, or else empty
  * @param keepMs how long input outlasts the job's need for it, if so
  * @param backlogEndMs see {@link Origin#firstSubmitMs}; 0 in version 1
