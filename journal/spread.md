@@ -87,8 +87,7 @@ With 100 jobs of 1,000 events a second on 4 cores, a batch of 100 records cost a
 | A checkpoint was up to 1,500 puts for each job, from 256 key groups. | A job that comes to 8 others gets 32, or 4 for each lane. It cannot spread further later. |
 
 In turn, 83cc273 was late in every batch, and still 9 to 12 s behind 20 s after the last submit. 30680b6d is on time from about then, and
-**late until then, by up to 17 s** for the first eight jobs, which start on all four workers and are then narrowed. The compilers are the rest: with the quick one alone, before these
-changes, the worst delay was 3.6 s in place of 28. A flight recording misled us into blaming the interpreter, since starting it on Java 17 throws all compiled code away.
+**late until then, by up to 17 s.** The worst are probably the first eight jobs, which start on all four workers and are then narrowed. The compilers are the rest: in one run on a busy machine with the quick one alone, before these changes, the worst delay was 3.6 s in place of 28. A flight recording misled us into blaming the interpreter, since starting it on Java 17 throws all compiled code away.
 
 Not built: holding a job's clock back until the earlier ones are on time would only hide the delay, and only for a synthetic log. Keeping a light job's own classes
 from the optimizing compiler is what we would try next.
