@@ -49,7 +49,7 @@ keeps the former paths in the metastore.
 
 ## Checks
 
-- 800 seeds with four sources, a table and up to three sinks passed. An earlier one, 243, showed that the warm-up paired two batches' cuts by their
+- 2,500 seeds with four sources, a table and up to three sinks passed. An earlier one, 243, showed that the warm-up paired two batches' cuts by their
   index, which breaks once a partition appears in the middle.
 - The first run of `benchmarks/sources kafka` killed a worker that had already been left out, and so proved nothing about recovery. It now uses `--spread all`.
 - On Kafka, with 2 warm workers and one broker on 3 shared cores, 11 partitions and 5,000 payments a second, the median from close to commit was 174, 164 and
