@@ -7,11 +7,13 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import takt.base.Grid;
 import takt.base.Roster;
+import takt.engine.coordinator.LaneLoads.Haste;
 import takt.engine.job.JobRecord;
 import takt.engine.plan.Heartbeat;
 import takt.engine.plan.Layout;
 import takt.engine.policy.BalanceTuning;
 import takt.engine.policy.ModeTuning;
+import takt.runtime.input.PartitionSet;
 
 /**
  * Looks at a running job's workers and their load, and finds what a new attempt could do better:
@@ -43,6 +45,9 @@ final class Balancer {
   private final boolean paced;
   private final double leastGain;
   private final Pauses pauses;
+
+  /** The key groups that read the source. */
+  private BitSet reading = new BitSet();
 
   /** Whether some lanes had far too few groups, and do not have their share yet. */
   private boolean filling;
@@ -122,6 +127,11 @@ final class Balancer {
   /** What each group cost at the last review, and at least 1. A lost worker no longer tells. */
   long[] weights() {
     return weights;
+  }
+
+  /** Says which partitions an attempt reads. */
+  void reads(PartitionSet partitions) {
+    reading = partitions.groups(weights.length);
   }
 
   /** Starts from what a twin has measured. */
@@ -260,12 +270,14 @@ final class Balancer {
     }
     // A worker's first attempt and its first groups each meet cold code. Where attempts are cheap,
     // two short pauses are better than one long one.
-    if (comers.length == 0 || workers > Grid.DIRECT_LIMIT) {
+    boolean behind = onSchedule && !pauses.isPromised(moment.timing());
+    if (comers.length == 0 || workers > Grid.DIRECT_LIMIT || behind) {
       if (!onSchedule) {
         // No batch is late by a long pause, and each further step would throw work away.
         loads.even(0);
       }
-      loads.fillLanesBelow(part, onSchedule, term.office().blocks());
+      Haste haste = behind ? Haste.FLAT_OUT : onSchedule ? Haste.GENTLE : Haste.USUAL;
+      loads.fillLanesBelow(part, haste, reading, term.office().blocks()::holders);
     }
     if (comers.length == 0 && !loads.hasMoves()) {
       return null;

@@ -2,25 +2,37 @@ package takt.engine.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import takt.base.Roster;
 import takt.engine.plan.Heartbeat;
 import takt.engine.plan.Layout;
 import takt.engine.policy.BalanceTuning;
-import takt.store.Blocks;
 
 /** The load on each lane of a layout, and moves that even it out. Planned moves count at once. */
 final class LaneLoads {
+  /** How much state may move at once. */
+  enum Haste {
+    /** So little that no batch is late. */
+    GENTLE,
+    USUAL,
+    /** The job is behind, and needs the idle lanes more than a short pause. */
+    FLAT_OUT
+  }
+
   /** One lane and its groups. */
   private static final class Share {
     final int lane;
@@ -146,34 +158,77 @@ final class LaneLoads {
   /**
    * Has each such lane take half the gap to the fullest lane that it may trade with, and first the
    * groups whose checkpoints are near.
+   *
+   * @param reading the groups that read the source. They are evened out by worker, since much of
+   *     their cost is not on the lanes.
    */
-  void fillLanesBelow(double part, boolean gently, Blocks blocks) {
+  void fillLanesBelow(double part, Haste haste, BitSet reading, IntFunction<int[]> holdersOf) {
     long gentleBytes =
         BalanceTuning.GENTLE_BYTES + BalanceTuning.GENTLE_BYTES_A_WORKER * layout.seats().length;
     long mostBytes =
-        gently ? Math.min(gentleBytes, BalanceTuning.MOVED_BYTES) : BalanceTuning.MOVED_BYTES;
-    for (Share to : lanesBelow(part)) {
+        switch (haste) {
+          case GENTLE -> Math.min(gentleBytes, BalanceTuning.MOVED_BYTES);
+          case USUAL -> BalanceTuning.MOVED_BYTES;
+          case FLAT_OUT -> BalanceTuning.MOVED_BYTES_WHEN_SATURATED;
+        };
+    List<Share> idle = lanesBelow(part);
+    takers.forEach(share -> share.mostBytes = mostBytes);
+    evenReaders(idle, reading);
+    for (Share to : idle) {
       int seat = layout.seatOfLane(to.lane);
       IntPredicate near =
-          group -> Arrays.stream(blocks.holders(group)).anyMatch(holder -> holder == seat);
+          group -> Arrays.stream(holdersOf.apply(group)).anyMatch(holder -> holder == seat);
       takers.stream()
           .filter(from -> mayTrade(from, to))
           .max(
               Comparator.<Share>comparingInt(from -> from.groups.size())
                   .thenComparingLong(from -> from.groups.stream().filter(near::test).count()))
-          .ifPresent(from -> fill(to, from, near, mostBytes));
+          .ifPresent(from -> fill(to, from, near, reading));
     }
   }
 
-  private void fill(Share to, Share from, IntPredicate near, long mostBytes) {
+  /** Gives these lanes such groups in turn, from the workers that have most for each lane. */
+  private void evenReaders(List<Share> idle, BitSet reading) {
+    int[] lanes = new int[movedBytesBySeat.length];
+    int[] readers = new int[lanes.length];
+    for (Share share : takers) {
+      lanes[seatOf(share)]++;
+      readers[seatOf(share)] += (int) share.groups.stream().filter(reading::get).count();
+    }
+    IntPredicate movable = group -> reading.get(group) && !moves.containsKey(group);
+    Deque<Share> open = new ArrayDeque<>(idle);
+    while (!open.isEmpty()) {
+      Share to = open.remove();
+      double after = (readers[seatOf(to)] + 1.0) / lanes[seatOf(to)];
+      ToDoubleFunction<Share> left = from -> (readers[seatOf(from)] - 1.0) / lanes[seatOf(from)];
+      Optional<Share> giver =
+          takers.stream()
+              .filter(from -> left.applyAsDouble(from) >= after && mayTrade(from, to))
+              .filter(from -> hasRoom(from) && from.groups.stream().anyMatch(movable::test))
+              .max(Comparator.comparingDouble(left).thenComparingLong(this::weight));
+      if (giver.isPresent() && hasRoom(to)) {
+        Share from = giver.get();
+        move(from.groups.stream().filter(movable::test).findFirst().orElseThrow(), from, to);
+        readers[seatOf(from)]--;
+        readers[seatOf(to)]++;
+        open.add(to);
+      }
+    }
+  }
+
+  private int seatOf(Share share) {
+    return layout.seatOfLane(share.lane);
+  }
+
+  private void fill(Share to, Share from, IntPredicate near, BitSet reading) {
     List<Integer> offered =
         from.groups.stream()
-            .filter(group -> !moves.containsKey(group))
+            .filter(group -> !moves.containsKey(group) && !reading.get(group))
             .sorted(Comparator.comparing(group -> !near.test(group)))
             .toList();
     for (int group : offered) {
       if (from.groups.size() > to.groups.size() + 1
-          && Math.max(from.movedBytes, to.movedBytes) < mostBytes
+          && to.movedBytes < to.mostBytes
           && hasRoom(from)) {
         move(group, from, to);
       }

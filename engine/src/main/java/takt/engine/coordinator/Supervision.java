@@ -84,6 +84,7 @@ final class Supervision {
     othersBelow = job.fence();
     earlier = previous == null ? null : previous.earlier;
     balancer = previous == null ? new Balancer(term, crew, job) : previous.balancer;
+    balancer.reads(job.partitionSet());
     scope.every(Intervals.REVIEW_MS, this::review);
   }
 

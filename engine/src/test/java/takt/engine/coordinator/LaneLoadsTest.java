@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import takt.base.Roster;
 import takt.engine.plan.Heartbeat;
 import takt.engine.plan.Layout;
+import takt.runtime.input.PartitionSet;
 
 /** Four workers of four lanes. A lane has 32 groups, and is 29% busy unless one is hot. */
 class LaneLoadsTest {
@@ -34,11 +35,26 @@ class LaneLoadsTest {
     assertThat(loads.even(0)).hasSize(2);
   }
 
+  @Test
+  void workersThatComeToAJobInABacklogGetTheirShareOfPartitionsAndGroupsInOneMove() {
+    LaneLoads loads = loads(2, group -> 9_000, 2);
+    BitSet reading = PartitionSet.of(8).groups(GROUPS);
+    loads.fillLanesBelow(0.8, LaneLoads.Haste.FLAT_OUT, reading, group -> new int[0]);
+    Map<Integer, Integer> moves = loads.moves();
+    assertThat(reading.stream().filter(moves::containsKey).map(group -> moves.get(group) / 4))
+        .containsExactlyInAnyOrder(2, 2, 3, 3);
+    assertThat(moves.size()).isBetween(GROUPS / 2 - LANES, GROUPS / 2);
+  }
+
   private static Map<Integer, Integer> moves(long hotMicrosASecond) {
     return loads(4, group -> group == HOT_GROUP ? hotMicrosASecond : 9_000).even(0);
   }
 
   private static LaneLoads loads(long mibAGroup, IntToLongFunction microsASecond) {
+    return loads(mibAGroup, microsASecond, 4);
+  }
+
+  private static LaneLoads loads(long mibAGroup, IntToLongFunction microsASecond, int holders) {
     int[] seats = {0, 1, 2, 3};
     Roster roster =
         new Roster(
@@ -47,7 +63,7 @@ class LaneLoadsTest {
             IntStream.of(seats)
                 .mapToObj(i -> new Roster.Member("w" + i, "a" + i, "h", 4, 1, Roster.Standing.UP))
                 .toList());
-    int[] laneOfGroup = IntStream.range(0, GROUPS).map(group -> group % LANES).toArray();
+    int[] laneOfGroup = IntStream.range(0, GROUPS).map(group -> group % (4 * holders)).toArray();
     Layout layout = new Layout(seats, seats, 4, 0, 4, laneOfGroup, new BitSet());
     Heartbeat.Load all =
         new Heartbeat.Load(

@@ -1,7 +1,9 @@
 package takt.runtime.input;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import takt.runtime.Routing;
 
 /**
  * The partitions that a job reads. Partition p of source s has the number {@code 10,000 * s + p},
@@ -32,6 +34,13 @@ public record PartitionSet(List<Integer> counts) {
   public IntStream numbers() {
     return IntStream.range(0, counts.size())
         .flatMap(source -> IntStream.range(number(source, 0), number(source, count(source))));
+  }
+
+  /** The key groups that read these partitions. */
+  public BitSet groups(int keyGroups) {
+    BitSet groups = new BitSet();
+    numbers().forEach(partition -> groups.set(Routing.groupOfPartition(partition, keyGroups)));
+    return groups;
   }
 
   public int count(int source) {
