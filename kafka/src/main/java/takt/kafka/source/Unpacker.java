@@ -68,6 +68,8 @@ final class Unpacker {
     boolean brokersTime = batch.timestampType() == TimestampType.LOG_APPEND_TIME;
     long baseTimeMs = brokersTime ? batch.maxTimestamp() : batch.baseTimestamp();
     long baseOffset = batch.baseOffset();
+long lastOffset = batch.lastOffset();
+long nextOffset = baseOffset;
     long sizeBytes = 0;
     for (int left = batch.countOrNull(); left > 0; left--) {
       int length = ByteUtils.readVarint(in);
@@ -75,6 +77,10 @@ final class Unpacker {
       in.limit(end).get();
       long laterMs = ByteUtils.readVarlong(in);
       long offset = baseOffset + ByteUtils.readVarint(in);
+      if (offset < nextOffset || offset > lastOffset) {
+        throw new InvalidRecordException("a record's offset is out of order");
+      }
+      nextOffset = offset + 1;
       skipText(in);
       int valueBytes = skipText(in);
       if (offset >= from) {
