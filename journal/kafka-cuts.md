@@ -55,14 +55,14 @@ wrote 54 GB a day to each broker.
 ## Fewer appends
 
 The design above, with a log for each partition, ends at the commit before "Store the cuts of many partitions in one append". Only
-the last of these was built; the others fell to the argument beside them.
+the last of these was built then; the others fell to the argument beside them.
 
 | option | flaw |
 | --- | --- |
 | Store nothing where a later record closes the batch | A rival that closed it by the clock a moment sooner has stored another cut. To see that there is none needs a read that a deposed leader cannot answer wrongly, and in Kafka only a write is that. |
 | A lease, stored ahead, under which only records close a partition | A partition that goes quiet waits out the lease, so it must be about as short as a batch. |
 | Seal an idle partition some way ahead | Its next record waits that long. |
-| Run the batch while its seal is under way | It hides the round, but a lost race costs a recovery. Twins race in every batch, and differ whenever a record surfaces between their two looks. |
+| Run the batch while its seal is under way | [Built later](#running-ahead-of-the-seal), for batches that a record closes. It hides the round, but a lost race costs a recovery. Twins race in every batch, and differ whenever a record surfaces between their two looks. |
 | One worker seals all partitions, from the brokers' end offsets | One append a batch, at any size. But it cannot see records close a batch, so a busy job always waits the whole grace. And one log must then wake 600 fetches. |
 | No fsync for cuts | After a loss of power, a backfill differs from rows that were published. |
 | **Partitions share a few logs, and a process writes one entry to each for all its lanes** | The round stays. Each reader reads the seals of its logs' other partitions too. |
@@ -103,6 +103,35 @@ submit: brokers that were still making the input's 600 folders did not list the 
   answer depended on how many seals had been read. A cut now waits until that is known.
 - A cut ended where the fetches had come to, which differs between readers where markers follow the last record. It now ends at a
   record or a seal.
+
+## Running ahead of the seal
+
+"Fewer appends" turned this down, since twins differ whenever a record surfaces between their two looks. That is true only of batches that the
+clock closes. If a later batch's record is visible before anybody's grace has run out, every reader that seals the batch has seen it, and all
+seals make the same cut. So such a batch runs at once, and its receipt waits for the seal. Entries carry their writer's grace for that reason.
+A wrong guess fails the attempt, and a worker keeps state only if its own attempt made the last commit. None was wrong in the minute with twins below.
+
+Two more changes went with it. A reader fetched once for every producer's write, and now lets the broker gather records until the interval ends.
+Kafka's iterator made five objects of each record, and now a batch's records share one array.
+
+One run each, in turn, on 32 AMD EPYC cores and Java 25, with all three changes off and on. Every record was answered once. The first three rows have
+stock brokers on a memory disk, 16 partitions and 4 workers; the others have Takt's brokers on one disk and 5 workers, of which one is killed.
+
+| | close to commit, p50 and p99, ms | to a consumer, p50 and p99, ms | cores: fetching, brokers |
+| --- | --- | --- | --- |
+| 1 M/s | 42, 118 → 34, 47 | 136, 231 → 121, 180 | 0.73, 4.9 → 0.43, 3.5 |
+| 1 M/s, 20 ms batches | 22, 66 → 16, 28 | 52, 111 → 44, 70 | 0.80, 4.5 → 0.51, 3.6 |
+| 3 M/s, with the producers seconds late | 161, 256 → 67, 89 | | 1.07, 6.9 → 1.01, 4.7 |
+| 20,000/s, twins | | 116, 185 → 111, 173 | |
+| 20,000/s, no twins | | 117, 674 → 111, 311 | |
+
+The host kept back more CPU from the run with 20 ms batches and the changes off. At 1 M/s a young collection fell from about 30 ms to 10.
+The three were not timed apart. Decoding ahead of the close was not built: JSON is about a quarter of a worker's samples, which makes 2 to 3 ms of a batch.
+
+The outside check had seen p99 980 ms with twins and 302 without, on different shared cores. We suspected the race for seals. Side by side on a
+starved host, both had batches over a second late for half a minute, while 14 JVMs compiled. On a quiet one, twins were no slower.
+
+A log for every 4 partitions on large clusters is reckoned, not timed: with twins on 600 workers, 37 logs would each take 32 appends a batch in turn.
 
 ## Cuts that are lost
 

@@ -3,6 +3,7 @@ package takt.kafka.source;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -51,12 +52,17 @@ final class PlainWrites {
       throws IOException {
     long startNanos = System.nanoTime();
     while (true) {
+      while (!hasReadyLeader(wire, partition)
+          && System.nanoTime() - startNanos < PATIENCE.toNanos()) {
+        wire.passLeadOn(partition);
+        wire.poll(RETRY_MS);
+      }
       ProduceResponse answer =
           wire.ask(
               partition,
               () -> request(wire, Map.of(partition, record)),
               ProduceResponse.class,
-              PATIENCE);
+              Duration.ZERO);
       Errors error =
           answer == null
               ? Errors.NETWORK_EXCEPTION
@@ -71,5 +77,10 @@ final class PlainWrites {
       wire.refresh();
       wire.poll(RETRY_MS);
     }
+  }
+
+  private static boolean hasReadyLeader(Wire wire, int partition) {
+    Node leader = wire.leader(partition);
+    return leader != null && wire.isReady(leader);
   }
 }

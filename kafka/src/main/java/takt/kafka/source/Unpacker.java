@@ -68,8 +68,8 @@ final class Unpacker {
     boolean brokersTime = batch.timestampType() == TimestampType.LOG_APPEND_TIME;
     long baseTimeMs = brokersTime ? batch.maxTimestamp() : batch.baseTimestamp();
     long baseOffset = batch.baseOffset();
-long lastOffset = batch.lastOffset();
-long nextOffset = baseOffset;
+    long lastOffset = batch.lastOffset();
+    long nextOffset = baseOffset;
     long sizeBytes = 0;
     for (int left = batch.countOrNull(); left > 0; left--) {
       int length = ByteUtils.readVarint(in);
