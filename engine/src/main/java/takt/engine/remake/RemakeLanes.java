@@ -122,6 +122,10 @@ final class RemakeLanes {
     job = invite.job();
     carry = invite.base().carry();
     state = new RemakeState(layout, seat, job.spec().settings().intervalMs());
+    if (invite.owners().length > 0) {
+      // While the lanes are empty, that moves nothing.
+      state.separate(Placed.of(invite.owners()).owners().seatOfGroup());
+    }
     input =
         new RemakeInput(
             job.partitionSet()

@@ -25,6 +25,7 @@ public final class RemakeMessages {
    * @param revision of the code that runs first
    * @param base the batch that the state follows
    * @param chunks of this worker's key groups, oldest first
+   * @param owners packed {@link takt.engine.log.Owners} of a batch soon after the base, or empty
    */
   @Message(tag = 50)
   public record Invite(
@@ -33,7 +34,8 @@ public final class RemakeMessages {
       byte[] layout,
       int revision,
       Start.Point base,
-      List<BlockRef> chunks) {}
+      List<BlockRef> chunks,
+      byte[] owners) {}
 
   /**
    * A worker takes part, or has had to give up.

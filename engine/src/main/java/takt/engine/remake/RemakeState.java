@@ -2,6 +2,7 @@ package takt.engine.remake;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -91,17 +92,31 @@ final class RemakeState {
     lane(laneOfGroup[group]).restore(group, chunk.duplicate());
   }
 
-  /** Splits each lane whose groups ran on several workers. Nothing may be left to undo. */
+  /**
+   * Splits each lane whose groups ran on several workers. Nothing may be left to undo. A lane keeps
+   * the memory of groups that it gives away, so all its groups go to new ones.
+   */
   void separate(int[] seatOfGroup) {
+    int[] before = laneOfGroup.clone();
     Map<List<Integer>, Integer> lowest = new HashMap<>();
-    for (int group = 0; group < laneOfGroup.length; group++) {
-      int from = laneOfGroup[group];
-      lowest.putIfAbsent(List.of(from, seatOfGroup[group]), group);
-      laneOfGroup[group] = requireNonNull(lowest.get(List.of(from, seatOfGroup[group])));
-      isAssigned &= laneOfGroup[group] == from;
-      if (laneOfGroup[group] != from && isHere(group)) {
-        lanes.computeIfAbsent(laneOfGroup[group], unused -> requireNonNull(newLane).get());
-        lane(from).handOver(group, this::take);
+    Arrays.setAll(
+        laneOfGroup,
+        group -> lowest.computeIfAbsent(List.of(before[group], seatOfGroup[group]), unused -> group));
+    int[] split =
+        IntStream.range(0, before.length)
+            .filter(group -> laneOfGroup[group] != before[group])
+            .map(group -> before[group])
+            .distinct()
+            .toArray();
+    isAssigned &= split.length == 0;
+    for (int number : split) {
+      try (Lane old = lanes.remove(number)) {
+        for (int group = 0; old != null && group < before.length; group++) {
+          if (before[group] == number) {
+            lanes.computeIfAbsent(laneOfGroup[group], unused -> requireNonNull(newLane).get());
+            old.handOver(group, this::take);
+          }
+        }
       }
     }
   }
