@@ -2,9 +2,9 @@ package takt.engine.remake;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Arrays;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -101,7 +101,8 @@ final class RemakeState {
     Map<List<Integer>, Integer> lowest = new HashMap<>();
     Arrays.setAll(
         laneOfGroup,
-        group -> lowest.computeIfAbsent(List.of(before[group], seatOfGroup[group]), unused -> group));
+        group ->
+            lowest.computeIfAbsent(List.of(before[group], seatOfGroup[group]), unused -> group));
     int[] split =
         IntStream.range(0, before.length)
             .filter(group -> laneOfGroup[group] != before[group])

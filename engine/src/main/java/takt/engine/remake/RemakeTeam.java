@@ -93,7 +93,9 @@ final class RemakeTeam {
                   .filter(c -> layout.seatOfPartition(c.partition()) == seat)
                   .toList());
       List<BlockRef> its = chunks.getOrDefault(seat, List.of());
-      unanswered.put(seat, new Invite(own, roster.version(), packed, origin.revision(), base, its, origin.owners()));
+      unanswered.put(
+          seat,
+          new Invite(own, roster.version(), packed, origin.revision(), base, its, origin.owners()));
     }
     Invite here = requireNonNull(unanswered.remove(bench.seat()));
     root = requireNonNull(parts.join(Post.Route.to(bench.post().address()), here));
