@@ -53,7 +53,7 @@ batches in turn, as in [the per-record path](record-path.md#how-it-was-measured-
 | Java | runs |
 | --- | --- |
 | 17 | 0.99, 0.99, 1.01, 1.04 |
-| 25 | 1.01, 1.02, 1.05; a fourth run died with an exception, which was not looked into |
+| 25 | 1.01, 1.02, 1.05; a fourth run died with an exception that was not kept. 16 later runs of `LaneBenchmark` alone, which looks for no hot keys, had none |
 
 With a hot key, the fraud job's lanes ran in turn on one thread with no engine and no network, on Java 17 with a million cards. Each figure is
 the CPU time in ms of the slowest lane in a batch's merchant stage, and after the plus sign in its second round. Whole and split runs took turns,
