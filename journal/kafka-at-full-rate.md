@@ -56,4 +56,5 @@ have not been tried.
 | The second twin encodes, and writes only if the first is late | Not built. It must learn safely that a write is durable, which takes a fetch or a link between the twins. |
 | **Both twins write** | Built, in a few lines. A broker takes the later write for a repeat. It costs the encoding twice, and the brokers receive and check each row twice. |
 
-In the simulator the sink then stands still for under 250 ms when its first publisher dies, freezes or loses the metastore.
+In the simulator the sink then stands still for under 250 ms when its first publisher dies, freezes or loses the metastore. On a real cluster
+the worst answer took 312 ms. What racing costs the brokers at full rate has not been measured.
