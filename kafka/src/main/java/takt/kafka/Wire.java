@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -48,6 +49,12 @@ public final class Wire implements Closeable {
   private static final long MAX_REFRESH_GAP_MS = 500;
   private static final long ASK_POLL_MS = 20;
   private static final Time TIME = Time.SYSTEM;
+
+  /**
+   * When any wire of this process last found a broker out of reach. A recovery's new wires then
+   * need not wait for it again.
+   */
+  private static final Map<Node, Long> MISSED_AT_MS = new ConcurrentHashMap<>();
 
   private final Connection connection;
   private final String topic;
@@ -180,7 +187,13 @@ public final class Wire implements Closeable {
 
   private boolean isOutOfReach(Node broker) {
     long nowMs = TIME.milliseconds();
-    return !isReady(broker) && nowMs - silentSinceMs.getOrDefault(broker, nowMs) > OUT_OF_REACH_MS;
+    if (isReady(broker)) {
+      return false;
+    }
+    if (nowMs - silentSinceMs.getOrDefault(broker, nowMs) > OUT_OF_REACH_MS) {
+      MISSED_AT_MS.put(broker, nowMs);
+    }
+    return nowMs - MISSED_AT_MS.getOrDefault(broker, 0L) < OUT_OF_REACH_MS;
   }
 
   /**
@@ -235,6 +248,7 @@ public final class Wire implements Closeable {
             answer -> {
               overdueAtMs.remove(broker);
               if (answer.hasResponse()) {
+                MISSED_AT_MS.remove(broker);
                 silentSinceMs.remove(broker);
               }
               answered.accept(answerType.cast(bodyOf(answer)));
