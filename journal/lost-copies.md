@@ -55,6 +55,14 @@ One run each, on 4 cores that a simulator shared:
 | --- | --- | --- |
 | every checkpoint file | 6; 2.5 million records | 372 batches replayed from the start in 4.7 s; commits went on 11 s after the workers were started |
 | every checkpoint and output file, after an upgrade that changed the results | 4; 209,000 records | Commits went on 19 s after the workers were started. Every row equalled a plain loop's. |
+| every output file, beside the live job | 6 with heaps of 560 MB; 630 MB of state, 7 million rows | The same rows in 37 s, against 4 s with nothing lost. The job went on. |
+| the same | heaps of 400 MB | The state did not fit twice, and the reader said so. Once the job was stopped, it got the same rows. |
+
+## A loss that nobody reads
+
+On 25 machines, four of ten disks were wiped under jobs that ran on other workers. They went on writing deltas on a lost full layer, retention
+passed it, and a power loss 40 s later left one without any state. Asking for every chunk would be exact, but costs a message for each. So workers count
+the losses in the roster, and a committer replaces any checkpoint that was begun before too many of them. That is often needless, and costs one full layer.
 
 ## Coming back on too few workers
 

@@ -80,7 +80,7 @@ final class CheckpointPolicy {
   }
 
   /** Whether to order a checkpoint, now that this batch is committed. */
-  boolean isDue(long committed, Checkpoint last, long nowMs) {
+  boolean isDue(long committed, Checkpoint last, long doubtedBeforeMs, long nowMs) {
     // A backlog needs the cores, and makes batches seem dearer than they are.
     boolean mayHurry =
         keptHalfFull || !job.isBehind(committed, nowMs - CheckpointTuning.BACKLOG_MS);
@@ -88,11 +88,16 @@ final class CheckpointPolicy {
     boolean isOld =
         gapMs >= longestGapMs
             || gapMs - (mayHurry ? 0 : CheckpointTuning.POSTPONED_MS) >= lifeMs() - writingMs(last);
-    return lastIsDamaged || (isOld && nowMs >= notBeforeMs);
+    boolean replacesDoubted =
+        isDoubted(last, doubtedBeforeMs)
+            && (mayHurry || nowMs - doubtedBeforeMs >= CheckpointTuning.POSTPONED_MS);
+    return lastIsDamaged || replacesDoubted || (isOld && nowMs >= notBeforeMs);
   }
 
   /** Orders a checkpoint after a batch. One that the job waits for is written flat out. */
-  CheckpointOrder order(long batch, Checkpoint last, long nowMs, boolean awaited) {
+  CheckpointOrder order(
+      long batch, Checkpoint last, long doubtedBeforeMs, long nowMs, boolean awaited) {
+    lastIsDamaged |= isDoubted(last, doubtedBeforeMs);
     long spreadMs =
         Math.min(
             writingMs(last), Math.min(longestGapMs, CheckpointTuning.LONGEST_PLANNED_MS) * 3 / 4);
@@ -138,6 +143,11 @@ final class CheckpointPolicy {
    */
   private long writingMs(Checkpoint last) {
     return lifeMs() / 7 * (last.layers().isEmpty() || canBuildOn(last) ? 3 : 5);
+  }
+
+  /** Whether it was begun before several workers were lost, perhaps with their disks. */
+  private static boolean isDoubted(Checkpoint last, long doubtedBeforeMs) {
+    return last.batch() >= 0 && last.startedAtMs() < doubtedBeforeMs;
   }
 
   /** A rebuild reads every layer, so the deltas may not outgrow the full one. */

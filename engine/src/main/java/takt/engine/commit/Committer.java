@@ -54,6 +54,9 @@ public final class Committer {
     /** The last batch of the group that runs. The coordinator hears when it is committed. */
     long groupEnd();
 
+    /** The cluster's time before which stored blocks may have lost all their copies. */
+    long copiesDoubtedBeforeMs();
+
     /** The revision of the code that runs a batch. */
     int revisionAt(long batch);
 
@@ -385,14 +388,17 @@ public final class Committer {
         && sealer != null
         && !head.ended()
         && head.checkpoint().batch() < log.confirmed()
-        && policy.isDue(log.confirmed(), head.checkpoint(), clock.millis())) {
+        && policy.isDue(
+            log.confirmed(), head.checkpoint(), host.copiesDoubtedBeforeMs(), clock.millis())) {
       orderCheckpoint(
           OwnerNotes.checkpointBatch(Math.max(limit, head.committed()), log.role()), false);
     }
   }
 
   private void orderCheckpoint(long batch, boolean awaited) {
-    order = policy.order(batch, log.head().checkpoint(), clock.millis(), awaited);
+    order =
+        policy.order(
+            batch, log.head().checkpoint(), host.copiesDoubtedBeforeMs(), clock.millis(), awaited);
     owners.checkpointOrdered(batch);
   }
 

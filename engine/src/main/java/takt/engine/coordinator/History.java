@@ -18,6 +18,9 @@ import takt.engine.policy.RecoveryTuning;
  * After a loss it is read while the workers stop.
  */
 final class History {
+  /** Allows about 20,000 batches. The starts of many more take long enough to lose the lease. */
+  private static final long LEAST_WEIGHT_BYTES = 20 << 10;
+
   private final LogReader log;
   private final Fallback fallback;
   private final Head head;
@@ -85,7 +88,8 @@ final class History {
   private void keep(Manifest manifest, List<Manifest> into) {
     into.add(manifest.lineage());
     boolean fitted = weightBytes <= RecoveryTuning.MAX_FALLBACK_BYTES;
-    weightBytes += 600 + 100L * manifest.cuts().size() + manifest.carry().length;
+    weightBytes +=
+        Math.max(LEAST_WEIGHT_BYTES, 600 + 100L * manifest.cuts().size() + manifest.carry().length);
     if (fitted && weightBytes > RecoveryTuning.MAX_FALLBACK_BYTES) {
       fallback.excuses("its lineage is too long for the coordinator's memory");
     }

@@ -182,6 +182,11 @@ final class Attempt implements Committer.Host {
   }
 
   @Override
+  public long copiesDoubtedBeforeMs() {
+    return site.node.coordinators().copiesDoubtedBeforeMs();
+  }
+
+  @Override
   public long groupEnd() {
     return groupEnd;
   }

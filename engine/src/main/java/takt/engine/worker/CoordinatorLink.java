@@ -44,6 +44,7 @@ final class CoordinatorLink {
   private final Machine machine;
   private final Supplier<List<Heartbeat.Job>> jobs;
   private final Reasons reasons;
+  private final DiskDoubts doubts = new DiskDoubts();
   private final Standby standby;
   private List<Reason> toldReasons = List.of();
   private List<BlockId> toldMissing = List.of();
@@ -108,6 +109,11 @@ final class CoordinatorLink {
 
   long incarnation() {
     return self.incarnation();
+  }
+
+  /** The cluster's time before which stored blocks may have lost all their copies. */
+  long copiesDoubtedBeforeMs() {
+    return clock.millis() - (scope.millis() - doubts.latestAtMs());
   }
 
   Roster roster() {
@@ -235,7 +241,9 @@ final class CoordinatorLink {
 
   private void use(Control.RosterIs message) {
     if (message.version() > roster.version()) {
+      Roster before = roster;
       roster = MessageCodec.unpack(Roster.class, message.roster());
+      doubts.rosterChanged(before, roster, scope.millis());
       seat = roster.seatOf(self.id());
       blocks.use(roster);
       store.use(roster);

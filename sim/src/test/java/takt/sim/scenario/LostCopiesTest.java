@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import takt.base.Fence;
 import takt.engine.coordinator.Insight;
 import takt.engine.job.JobState;
 import takt.engine.job.Settings;
@@ -55,6 +56,27 @@ class LostCopiesTest {
     assertThat(events()).anyMatch(text -> text.contains("key groups from batch 0"));
     assertThat(run.ledger().head().checkpoint().baseBatch()).isGreaterThan(committed);
     run.finish();
+  }
+
+  @Test
+  void aJobThatKeepsItsStateBuildsNothingOnACheckpointThatMayBeLost() {
+    Trial other = new Trial(new Simulation(1), Shape.of(8));
+    Settings seldom = Runs.settings(50, 20_000, Settings.Shuffling.DIRECT).withSpread(2);
+    Run narrow = Runs.paced(other, new Fraud(500), Traffic.steady(12, 600, 3), seldom).until(260);
+    long committed = narrow.ledger().head().committed();
+    assertThat(narrow.ledger().head().checkpoint().batch()).isPositive();
+    long job = narrow.ledger().record().id();
+    for (Node idle : other.cluster().workers()) {
+      if (other.cluster().attemptOn(idle.machine(), job).equals(Fence.NONE)) {
+        idle.machine().kill();
+        idle.machine().disk().wipe();
+        idle.start();
+      }
+    }
+    other.await(
+        () -> narrow.ledger().head().checkpoint().baseBatch() > committed,
+        12_000,
+        () -> "no full checkpoint was taken");
   }
 
   @Test
