@@ -20,7 +20,6 @@ import takt.engine.plan.Layout;
 import takt.engine.plan.Places;
 import takt.engine.plan.Start;
 import takt.engine.policy.BalanceTuning;
-import takt.runtime.Routing;
 import takt.runtime.input.PartitionSet;
 import takt.store.Blocks;
 import takt.store.Shelves;
@@ -125,8 +124,7 @@ final class Placement {
     long[] taken = new long[roster.members().size() * laneStride];
     long hot =
         Math.max(1, BalanceTuning.HOT_GROUP * Arrays.stream(weights).sum() / everyLane.length);
-    BitSet reading = new BitSet();
-    partitions.numbers().forEach(p -> reading.set(Routing.groupOfPartition(p, laneOfGroup.length)));
+    BitSet reading = partitions.groups(laneOfGroup.length);
     for (boolean reads : new boolean[] {true, false}) {
       List<Integer> some = new ArrayList<>(groups);
       some.removeIf(group -> reading.get(group) != reads);

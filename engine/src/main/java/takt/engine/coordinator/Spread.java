@@ -127,8 +127,11 @@ final class Spread {
         needsCores
             ? busy > SpreadTuning.LIGHT
             : busy > SpreadTuning.SHORT_OF_CORES && calmMs >= SpreadTuning.COMPILED_MS;
+    // A job that has all workers keeps them until it is known to be light.
     heavy =
-        busyLanes / (fairShare() * lanesEach) > (heavy ? SpreadTuning.LIGHT : SpreadTuning.HEAVY);
+        hasFewJobs()
+            || busyLanes / (fairShare() * lanesEach)
+                > (heavy ? SpreadTuning.LIGHT : SpreadTuning.HEAVY);
     if (job.get().mode().iterates()) {
       reviewIterations(workers, busy, calmMs);
     }
