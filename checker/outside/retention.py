@@ -55,11 +55,12 @@ class Retention:
             self.sleeper.wait()
 
     def _put_a_reader_to_sleep(self) -> None:
+        """It has its own session, since a frozen process is hung up on when the shell of its group ends."""
         job = next(job for job in self.cluster.status()["jobs"] if job["name"] == BRIEF_JOB)
         self.from_batch, path = job["committed_batch"] + 1, self.folder / f"{BRIEF_JOB}.overtaken"
         command = [*self.cluster.reader(BRIEF_JOB, "decisions"), "--follow", "--from-batch", str(self.from_batch)]
         with path.open("wb") as out:
-            self.sleeper = subprocess.Popen(command, stdout=out, stderr=subprocess.PIPE)
+            self.sleeper = subprocess.Popen(command, stdout=out, stderr=subprocess.PIPE, start_new_session=True)
         while path.stat().st_size < 1000 and self.sleeper.poll() is None:
             time.sleep(0.1)
         self.sleeper.send_signal(signal.SIGSTOP)
