@@ -5,14 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.Crc32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +54,42 @@ class SourceFuzzTest {
         };
     Fuzzer fuzzer = new Fuzzer(Fuzzer.WORDS, 2 << 20, Cursor.Flaw.class);
     assertThat(fuzzer.refusals(Utils.toArray(whole.flip()), Fuzzer.ROUNDS, read)).isPositive();
+  }
+
+  /**
+   * Such a batch comes from a faulty producer, so any values may be right. Snappy is left out: its
+   * library allocates up to 512 MiB on the word of a length.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "gzip", "lz4", "zstd"})
+  void aMangledBatchWithARightChecksumGivesRecordsOrAFlaw(String codec) {
+    SimpleRecord[] records =
+        VALUES.stream()
+            .map(value -> new SimpleRecord(1, value.getBytes(UTF_8)))
+            .toArray(SimpleRecord[]::new);
+    byte[] whole =
+        Utils.toArray(MemoryRecords.withRecords(Compression.of(codec).build(), records).buffer());
+    int head = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
+    int checked = DefaultRecordBatch.CRC_OFFSET + Integer.BYTES;
+    Unpacker unpacker = new Unpacker();
+    Fuzzer.Decoder read =
+        body -> {
+          ByteBuffer batch = ByteBuffer.allocate(head + body.length).put(whole, 0, head).put(body);
+          batch.flip().putInt(Long.BYTES, batch.limit() - Long.BYTES - Integer.BYTES);
+          long crc = Crc32C.compute(batch, checked, batch.limit() - checked);
+          batch.putInt(DefaultRecordBatch.CRC_OFFSET, (int) crc);
+          var answer =
+              new PartitionData()
+                  .setLastStableOffset(VALUES.size())
+                  .setLogStartOffset(0)
+                  .setRecords(MemoryRecords.readableRecords(batch));
+          assertThat(new Cursor(0, 0, false, 1 << 20).advance(answer, 0, unpacker))
+              .extracting(Message::offset)
+              .containsExactly(0L, 1L, 2L, 3L);
+        };
+    Fuzzer fuzzer = new Fuzzer(Fuzzer.NUMBERS, 2 << 20, Cursor.Flaw.class);
+    byte[] body = Arrays.copyOfRange(whole, head, whole.length);
+    assertThat(fuzzer.refusals(body, Fuzzer.ROUNDS, read)).isPositive();
   }
 
   @Test
