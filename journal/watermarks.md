@@ -47,7 +47,13 @@ begin in the future. A stream that starts now and runs faster than real time doe
 | fall back to the last time at which anything fired | No window would repeat, but three wrong times in different windows defeat it. |
 | **in files, 100 votes before any leap** | Waiting costs only memory there, since the end closes all. A filter can make a file as sparse as any stream. |
 
-Old data that is sent live has neither an end nor a useful arrival time, so there the waits remain the only guard.
+Old data that is sent live has neither an end nor a useful arrival time. What it has is a habit. Asking 100 votes there would stall every
+sparse stream, so only a *strange* leap is doubted: one that the partition's earlier records outnumber, and that is over four times its
+recent widest. It waits its whole size, after which a stream in real time would have made the same gap. The price is that one record
+far ahead no longer flushes a dense stream.
+
+The exemption for jobs that begin in the future went too. Votes cannot guard it, since one wrong clock gives any number of them. A
+partition that begins in the future holds the others only for the idle time, or it would stall the job until its time had come.
 
 ### Partitions that show no time
 

@@ -13,7 +13,7 @@ import takt.jobs.AdCampaignJob.Views;
 import takt.testkit.JobDriver;
 
 class AdCampaignJobTest {
-  private static final long START_MS = 1_800_000_000_000L;
+  private static final long START_MS = 1_700_000_000_000L;
   private static final List<String> TYPES = List.of("view", "click", "purchase");
 
   record Late(long timeMs) {}

@@ -154,10 +154,55 @@ class WatermarksTest {
   }
 
   @Test
-  void aStreamThatIsDatedInTheFutureFromItsStartHasOne() {
-    long firstMs = START.toEpochMilli() + 8 * HOUR_MS;
-    job.send(at(firstMs, firstMs)).advance(SECOND).send(at(firstMs + 60_000));
-    assertThat(after(SECOND)).isEqualTo(firstMs + 59_000);
+  void aStreamThatIsDatedInTheFutureWaitsForItsTime() {
+    long firstMs = START.toEpochMilli() + 70_000;
+    job.send(run(firstMs, 1, 300));
+    assertThat(after(Duration.ofSeconds(69))).isEqualTo(Long.MIN_VALUE);
+    assertThat(after(SECOND.multipliedBy(2))).isEqualTo(firstMs + 299 - 1000);
+  }
+
+  @Test
+  void firstRecordsThatAllLieAheadOfTheirArrivalMakeNoLaterOneLate() {
+    job.send(run(START.toEpochMilli() + HOUR_MS, 1, 300));
+    assertThat(after(Duration.ofMinutes(1))).isEqualTo(Long.MIN_VALUE);
+    job.send(run(5000, 1, 20));
+    assertThat(after(SECOND)).isEqualTo(4019);
+  }
+
+  @Test
+  void aPartitionWhoseClockIsAheadHoldsTheOthersOnlyForTheIdleTime() {
+    for (long timeMs = 0; timeMs < 12_000; timeMs += 1000) {
+      job.sendTo(0, at(timeMs)).sendTo(1, at(START.toEpochMilli() + HOUR_MS + timeMs));
+      job.advance(SECOND);
+    }
+    assertThat(after(Duration.ZERO)).isEqualTo(10_000);
+  }
+
+  @Test
+  void aFewWrongTimesInOldDataWaitForTheirWholeSize() {
+    job.send(run(0, 10, 500)).advance(SECOND);
+    long rightMs = 4990;
+    for (int count : new int[] {1, 3, 50}) {
+      job.send(run(rightMs + 120_000, 10, count));
+      assertThat(after(Duration.ofSeconds(100))).isEqualTo(rightMs - 1000);
+      job.send(run(rightMs + 10, 10, 100)).runBatch();
+      rightMs += 1000;
+    }
+    job.send(at(rightMs + 60_000));
+    assertThat(after(Duration.ofMinutes(1))).isEqualTo(rightMs + 59_000);
+  }
+
+  @Test
+  void aSparseStreamOfOldDataKeepsItsPaceButDoubtsAWiderStep() {
+    job.send(at(0)).advance(SECOND);
+    for (int minute = 1; minute <= 30; minute++) {
+      job.send(at(minute * 60_000L));
+      assertThat(after(SECOND)).isEqualTo(minute * 60_000L - 1000);
+    }
+    job.send(run(2 * HOUR_MS, 1, 3));
+    assertThat(after(Duration.ofMinutes(2))).isEqualTo(30 * 60_000 - 1000);
+    job.send(at(31 * 60_000));
+    assertThat(after(SECOND)).isEqualTo(31 * 60_000 - 1000);
   }
 
   @Test

@@ -15,7 +15,7 @@ import takt.runtime.Step;
  * front comes back if a batch's last three records all lie more than the lag behind it.
  *
  * <p>Nothing happens after it has arrived, so the watermark stays the lag behind the present
- * whatever the front is. Only a stream that is dated in the future from its start is exempt.
+ * whatever the front is.
  */
 class Follower {
   /** At this bound, the smallest leap becomes part of the one before it. */
@@ -24,12 +24,17 @@ class Follower {
   /** With this many leaps waiting, their middle size is usual for the partition. */
   private static final int LEAPS_OF_A_SPARSE_STREAM = 5;
 
+  /** Each record takes this part off the widest step, so a stream that turns dense forgets it. */
+  private static final int FADING = 128;
+
   private final Step step;
   private final long lagMs;
   private final boolean hasArrivalTimes;
   private final Front before;
   private final List<Leap> leaps = new ArrayList<>();
   private long usualStepMs;
+  private int records;
+  private long widestStepMs;
   private long movedBatch;
   private final long plausibleMs;
   long frontMs;
@@ -48,6 +53,8 @@ class Follower {
     secondMs = before.secondMs();
     thirdMs = before.thirdMs();
     usualStepMs = before.usualStepMs();
+    records = before.records();
+    widestStepMs = before.widestStepMs();
     if (before.leaps() != null) {
       leaps.addAll(before.leaps());
     }
@@ -66,6 +73,8 @@ class Follower {
     thirdMs = secondMs;
     secondMs = lastMs;
     lastMs = Math.max(-Windows.MAX_MS, Math.min(Windows.MAX_MS, timeMs));
+    records = Math.min(Front.MAX_RECORDS, records + 1);
+    widestStepMs -= widestStepMs / FADING;
     if (!leaps.isEmpty()) {
       vote();
     }
@@ -140,13 +149,17 @@ class Follower {
         thirdMs,
         before.firstBatch(),
         usualStepMs,
+        records,
+        widestStepMs,
         List.copyOf(leaps));
   }
 
   /** Lets the leaps count that have waited long enough at the end of this batch. */
   final void followLeaps(long batch, long heardBatch) {
     while (nextLeapBatch() <= batch) {
-      frontMs = Math.max(frontMs, leaps.remove(0).reachMs());
+      Leap leap = leaps.remove(0);
+      frontMs = Math.max(frontMs, leap.reachMs());
+      widestStepMs = Math.max(widestStepMs, leap.hasAllVotes() ? 0 : leap.stepMs());
       movedBatch = heardBatch;
     }
   }
@@ -157,7 +170,8 @@ class Follower {
       return Long.MAX_VALUE;
     }
     Leap leap = leaps.get(0);
-    long waitMs = leap.waitMs(frontMs, usualStepMs, step.unixMs(leap.batch()));
+    boolean strange = leap.isStrange(records, widestStepMs);
+    long waitMs = leap.waitMs(usualStepMs, strange, step.unixMs(leap.batch()));
     boolean inDoubt = isBehind(leap) && lastMs + lagMs >= frontMs;
     if (waitMs == Leap.NEVER || inDoubt || !(hasArrivalTimes || leap.hasAllVotes())) {
       return Long.MAX_VALUE;
@@ -166,20 +180,16 @@ class Follower {
     return leap.batch() + Math.max(1, step.batchesIn(waitMs) - 1);
   }
 
-  /**
-   * Whether the front shows, before there is a watermark, that the job is dated by the calendar.
-   */
-  boolean setsCalendar() {
-    return EventTime.of(step).watermarkMs() == EventTime.NONE
-        && frontMs != UNKNOWN
-        && frontMs <= presentMs() + Leap.MOST_SKEW_MS;
+  /** Whether it has no front yet because its first records were dated after their arrival. */
+  final boolean beganInTheFuture() {
+    return frontMs == UNKNOWN
+        && !leaps.isEmpty()
+        && leaps.get(0).startMs() > step.unixMs(leaps.get(0).batch() + 1);
   }
 
   /** Whether the front has to wait for the present. */
   boolean isEarly() {
-    long watermarkMs = EventTime.of(step).watermarkMs();
-    long datedMs = watermarkMs == EventTime.NONE ? frontMs : watermarkMs;
-    return frontMs > presentMs() && datedMs <= presentMs() + Leap.MOST_SKEW_MS;
+    return frontMs > presentMs();
   }
 
   private long presentMs() {

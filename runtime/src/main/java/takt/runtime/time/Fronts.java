@@ -167,12 +167,12 @@ public final class Fronts implements Operator.Task {
     Front front = read(requireNonNull(fronts.value()));
     Follower now = follow(number, front);
     now.followLeaps(step.batch(), front.heardBatch());
-    long idleBatch = front.heardBatch() + step.batchesIn(idleMs);
+    // One partition with a wrong clock must not hold the others until its time has come.
+    long heardBatch = now.beganInTheFuture() ? front.firstBatch() : front.heardBatch();
+    long idleBatch = heardBatch + step.batchesIn(idleMs);
     long patientBefore = front.firstBatch() + step.batchesIn(idleMs);
     boolean holds =
         remainder == Remainder.BACKLOG || (remainder != Remainder.NONE && step.batch() < idleBatch);
-    // Even an idle front is heard first, so that another's wrong start cannot date the job.
-    holds |= now.setsCalendar();
     long allowedMs = now.allowedMs();
     // A watermark that moves has the next batch run anyway. This one is about to move by the clock.
     if (now.isEarly() && allowedMs <= EventTime.of(step).watermarkMs()) {

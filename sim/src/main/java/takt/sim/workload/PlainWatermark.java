@@ -11,8 +11,6 @@ import takt.sim.workload.Workload.Left;
 /** The watermark as the manual defines it, with no part of the runtime. Every batch is run. */
 final class PlainWatermark {
   private static final long NONE = Long.MIN_VALUE;
-  private static final long DAY_MS = 86_400_000;
-  private static final long SKEW_MS = 60_000;
 
   private static final class Leap {
     long startMs;
@@ -27,6 +25,8 @@ final class PlainWatermark {
     final List<Leap> leaps = new ArrayList<>();
     long frontMs = NONE;
     long usualStepMs;
+    long widestStepMs;
+    long firstAtMs;
     long movedAtMs;
     long heardAtMs;
   }
@@ -72,20 +72,20 @@ final class PlainWatermark {
   }
 
   private long allowedMs(Partition partition, long clockMs) {
-    long presentMs = originMs + clockMs + intervalMs;
-    boolean dated = (nowMs == NONE ? partition.frontMs : nowMs) <= presentMs + SKEW_MS;
-    return dated ? Math.min(partition.frontMs, presentMs) : partition.frontMs;
+    return Math.min(partition.frontMs, originMs + clockMs + intervalMs);
+  }
+
+  private boolean beganInTheFuture(Partition partition) {
+    Leap first = partition.frontMs == NONE && !partition.leaps.isEmpty() ? partition.leaps.get(0) : null;
+    return first != null && first.startMs > originMs + first.atMs + intervalMs;
   }
 
   private boolean holdsBack(int number, long clockMs) {
     Partition partition = partitions.get(number);
-    if (nowMs == NONE
-        && partition != null
-        && partition.frontMs != NONE
-        && partition.frontMs <= originMs + clockMs + intervalMs + SKEW_MS) {
-      return true;
+    long silentMs = clockMs - firstHeardAtMs;
+    if (partition != null) {
+      silentMs = clockMs - (beganInTheFuture(partition) ? partition.firstAtMs : partition.heardAtMs);
     }
-    long silentMs = clockMs - (partition == null ? firstHeardAtMs : partition.heardAtMs);
     return left.get(number) == Left.BACKLOG
         || (left.get(number) == Left.WHATEVER_COMES && silentMs < idleMs);
   }
@@ -93,8 +93,10 @@ final class PlainWatermark {
   private void hear(Partition partition, List<Long> times, long clockMs) {
     long beforeMs = partition.frontMs;
     long expectedMs = Math.max(beforeMs + (clockMs - partition.movedAtMs), nowMs + lagMs);
+    partition.firstAtMs = partition.times.isEmpty() ? clockMs : partition.firstAtMs;
     for (long timeMs : times) {
       partition.times.add(timeMs);
+      partition.widestStepMs -= partition.widestStepMs / 128;
       if (timeMs <= partition.frontMs) {
         continue;
       }
@@ -158,19 +160,22 @@ final class PlainWatermark {
       }
       partition.frontMs = Math.max(partition.frontMs, partition.leaps.remove(0).reachMs);
       partition.movedAtMs = partition.heardAtMs;
+      if (leap.votes < 100) {
+        partition.widestStepMs = Math.max(partition.widestStepMs, leap.stepMs);
+      }
     }
   }
 
   private long waitMs(Partition partition, Leap leap) {
     long unixMs = originMs + leap.atMs;
     if (leap.stepMs == 0) {
-      long beyondMs = leap.startMs - unixMs - 3_650 * DAY_MS;
-      return leap.votes < 2 ? Long.MAX_VALUE : Math.max(1_000, beyondMs);
+      return leap.votes < 2 ? Long.MAX_VALUE : Math.max(1_000, leap.startMs - unixMs);
     }
-    long waitMs = leap.stepMs / 2 <= partition.usualStepMs ? 0 : leap.stepMs / 360;
+    int earlier = Math.min(200, partition.times.size()) - leap.votes;
+    boolean strange =
+        earlier >= 10 && earlier > leap.votes && leap.stepMs / 4 > partition.widestStepMs;
+    long waitMs = leap.stepMs / 2 <= partition.usualStepMs ? 0 : leap.stepMs / (strange ? 1 : 360);
     waitMs = Math.max(1_000, leap.votes == 100 ? Math.min(waitMs, 10_000) : waitMs);
-    return partition.frontMs > unixMs + SKEW_MS
-        ? waitMs
-        : Math.max(waitMs, Math.min(leap.stepMs, leap.startMs - unixMs));
+    return Math.max(waitMs, Math.min(leap.stepMs, leap.startMs - unixMs));
   }
 }
