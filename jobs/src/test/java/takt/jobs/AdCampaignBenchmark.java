@@ -28,7 +28,7 @@ public record AdCampaignBenchmark(boolean json) implements Source {
   private static final int PARTITIONS = 8;
   private static final int EVENTS = 12_500;
   private static final int REPORT_BATCHES = 100;
-  private static final long START_MS = 1_800_000_000_000L;
+  private static final long START_MS = 1_700_000_000_000L;
   private static final List<String> TYPES = List.of("view", "click", "purchase");
   private static final String TEXT =
       """

@@ -107,6 +107,34 @@ class OverlapAndJoinTest {
   }
 
   @Test
+  void aHotKeysRecordsAreJoinedAndForgottenAcrossPages() {
+    JobDriver<Event> job = JobDriver.start(refunds(Duration.ofMillis(699)), Event.class);
+    List<Pair> expected = new ArrayList<>();
+    for (long timeMs = 0; timeMs < 3000; timeMs += 2) {
+      // Forty payments at one time give several pages under it.
+      int copies = timeMs == 1000 ? 40 : 1;
+      for (int copy = 0; copy < copies; copy++) {
+        job.send(new Event(0, timeMs));
+        for (long refundMs = 99; refundMs < 3000; refundMs += 100) {
+          if (refundMs - timeMs >= -101 && refundMs - timeMs <= 699) {
+            expected.add(new Pair(timeMs, refundMs));
+          }
+        }
+      }
+      if (timeMs % 100 == 98) {
+        job.send(new Event(0, timeMs + 1)).runBatch();
+      }
+    }
+    assertThat(job.take("pairs", Pair.class).stream().map(Pair::toString).sorted().toList())
+        .isEqualTo(expected.stream().map(Pair::toString).sorted().toList());
+
+    // The watermark is at 2699, so the payments before 2000 are gone.
+    job.advance(Duration.ofSeconds(1)).send(new Event(0, 1901)).runBatch();
+    assertThat(job.take("pairs", Pair.class))
+        .containsExactly(new Pair(2000, 1901), new Pair(2002, 1901));
+  }
+
+  @Test
   void aJoinGivesEachPairWithinItsBoundsOnceAndForgetsOldRecords() {
     Random random = new Random(3);
     JobDriver<Event> job = JobDriver.start(refunds(Duration.ofMillis(699)), Event.class);

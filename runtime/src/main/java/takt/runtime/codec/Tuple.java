@@ -50,6 +50,25 @@ public final class Tuple {
         : values.get(index).readField(bits, field.nullWords(), body(tuple, index));
   }
 
+  /** A codec for an array of the values, which must be all that their words hold. */
+  public Codec asCodec() {
+    return new Codec(type) {
+      @Override
+      public void write(Object parts, Words out) {
+        Tuple.this.write(out, (Object[]) parts);
+      }
+
+      @Override
+      public Object read(Words in) {
+        @Nullable Object[] parts = new Object[values.size()];
+        for (int i = 0; i < parts.length; i++) {
+          parts[i] = Tuple.this.read(in, i);
+        }
+        return parts;
+      }
+    };
+  }
+
   /** Appends the words of a value that is not null, without running the user's code. */
   public void copy(Words tuple, int index, Words out) {
     Type.Field field = type.fields().get(numbers + index);

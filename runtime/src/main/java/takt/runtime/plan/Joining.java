@@ -5,7 +5,6 @@ import static takt.runtime.plan.Definition.require;
 import java.lang.invoke.MethodType;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
@@ -19,6 +18,7 @@ import takt.api.StateSpec;
 import takt.api.Timer;
 import takt.api.Windows;
 import takt.runtime.codec.Codec;
+import takt.runtime.codec.Tuple;
 import takt.runtime.exec.Receiver;
 import takt.runtime.exec.Relay;
 import takt.runtime.exec.UserCode;
@@ -26,10 +26,23 @@ import takt.runtime.plan.WindowedFlow.Late;
 import takt.runtime.time.EventTime;
 
 /**
- * Adds a join within a time bound. Each side keeps its records by their times, until the watermark
- * has passed the last time that they could join.
+ * Adds a join within a time bound. Each side keeps its records until the watermark has passed the
+ * last time that they could join.
+ *
+ * <p>A key's newest records of both sides are its one value, so most records cost one look-up. A
+ * side that has too many for that moves them to a map as a <em>page</em>, under their greatest
+ * time.
  */
 final class Joining {
+  private static final int PAGE_RECORDS = 16;
+
+  // The parts of a key's value.
+  private static final int FIRST = 0;
+  private static final int SECOND = 1;
+  private static final int HAS_PAGES = 2;
+
+  private static final Object[] NO_RECORDS = {};
+
   private Joining() {}
 
   /** One of the two streams. */
@@ -37,7 +50,7 @@ final class Joining {
     private final KeyedFlow<K, T> stream;
     private final ToLongFunction<? super T> timeMs;
     private final Codec codec;
-    private final MapSpec<Long, Object[]> kept;
+    private final MapSpec<Long, Object[]> pages;
 
     /** How far after one of its records the other's may lie. */
     private final long reachMs;
@@ -47,46 +60,115 @@ final class Joining {
       this.timeMs = timeMs;
       this.reachMs = reachMs;
       codec = stream.input().codec();
-      kept =
+      pages =
           MapSpec.of(
               name,
               Long.class,
               (Class<Object[]>)
                   MethodType.methodType(stream.input().type).wrap().returnType().arrayType());
-      this.stream = stream.with(kept);
+      this.stream = stream.with(pages);
     }
 
     @SuppressWarnings("unchecked")
+    private long timeOf(Object record) {
+      return timeMs.applyAsLong((T) record);
+    }
+
     private <O> void take(
         T record,
+        int part,
         Side<K, O> other,
-        State<Long> state,
+        State<Object[]> state,
         KeyContext<K, Object> key,
         Consumer<O> pair) {
       long time = timeMs.applyAsLong(record);
       if (time < -Windows.MAX_MS || time > Windows.MAX_MS) {
         throw new RejectedException("The time " + time + " is too far from zero for a join");
       }
-      if (time < EventTime.of(((Relay) key).step()).closedMs()) {
+      long closedMs = EventTime.of(((Relay) key).step()).closedMs();
+      if (time < closedMs) {
         key.emit(new Late(time, WindowedFlow.toJson(codec, record, stream.input().job.semantics)));
       }
-      for (Map.Entry<Long, Object[]> entry : state.map(other.kept).toMap().entrySet()) {
-        if (entry.getKey() >= time - other.reachMs && entry.getKey() <= time + reachMs) {
-          for (Object partner : entry.getValue()) {
-            pair.accept((O) partner);
-          }
+      Object[] value = state.orElse(new Object[] {NO_RECORDS, NO_RECORDS, false});
+      keep(record, part, value, state);
+      key.set(Timer.atEventTime(time + reachMs + 1));
+
+      // A page may still hold records whose time to be kept is over.
+      long fromMs = Math.max(time, closedMs) - other.reachMs;
+      if ((Boolean) value[HAS_PAGES]) {
+        for (Object[] page : state.map(other.pages).toMap().values()) {
+          other.forEachBetween(page, fromMs, time + reachMs, pair);
         }
       }
-      MapState<Long, Object[]> own = state.map(kept);
-      Object[] same = own.get(time);
-      Object[] all = same == null ? new Object[1] : Arrays.copyOf(same, same.length + 1);
-      all[all.length - 1] = record;
-      own.put(time, all);
-      key.set(Timer.atEventTime(time + reachMs + 1));
+      Object[] newest = (Object[]) value[part == FIRST ? SECOND : FIRST];
+      other.forEachBetween(newest, fromMs, time + reachMs, pair);
     }
 
-    private void forget(Timer timer, State<Long> state) {
-      state.map(kept).remove(timer.timeMs() - reachMs - 1);
+    private void keep(T record, int part, Object[] value, State<Object[]> state) {
+      Object[] newest = (Object[]) value[part];
+      if (newest.length == PAGE_RECORDS) {
+        long lastMs = Arrays.stream(newest).mapToLong(this::timeOf).max().orElseThrow();
+        MapState<Long, Object[]> map = state.map(pages);
+        Object[] same = map.get(lastMs);
+        map.put(lastMs, same == null ? newest : concat(same, newest));
+        value[HAS_PAGES] = true;
+        newest = NO_RECORDS;
+      }
+      value[part] = concat(newest, new Object[] {record});
+      state.set(value);
+    }
+
+    @SuppressWarnings("unchecked")
+    private void forEachBetween(Object[] records, long fromMs, long toMs, Consumer<T> action) {
+      for (Object record : records) {
+        long time = timeOf(record);
+        if (time >= fromMs && time <= toMs) {
+          action.accept((T) record);
+        }
+      }
+    }
+
+    /** Drops the page that ends with this timer, and returns whether others remain. */
+    private boolean forgetPage(Timer timer, State<Object[]> state) {
+      MapState<Long, Object[]> map = state.map(pages);
+      map.remove(timer.timeMs() - reachMs - 1);
+      return !map.isEmpty();
+    }
+
+    private Object[] stillKept(Object[] records, Timer timer) {
+      Object[] kept = new Object[records.length];
+      int count = 0;
+      for (Object record : records) {
+        if (timeOf(record) + reachMs >= timer.timeMs()) {
+          kept[count++] = record;
+        }
+      }
+      return Arrays.copyOf(kept, count);
+    }
+  }
+
+  private static Object[] concat(Object[] start, Object[] end) {
+    Object[] all = Arrays.copyOf(start, start.length + end.length);
+    System.arraycopy(end, 0, all, start.length, end.length);
+    return all;
+  }
+
+  private static void forget(Side<?, ?> first, Side<?, ?> second, Timer timer, State<Object[]> state) {
+    Object[] value = state.get();
+    if (value == null) {
+      return;
+    }
+    boolean hasPages = (Boolean) value[HAS_PAGES];
+    if (hasPages) {
+      hasPages = first.forgetPage(timer, state);
+      hasPages |= second.forgetPage(timer, state);
+    }
+    Object[] firsts = first.stillKept((Object[]) value[FIRST], timer);
+    Object[] seconds = second.stillKept((Object[]) value[SECOND], timer);
+    if (hasPages || firsts.length + seconds.length > 0) {
+      state.set(new Object[] {firsts, seconds, hasPages});
+    } else {
+      state.clear();
     }
   }
 
@@ -104,28 +186,26 @@ final class Joining {
           reachMs,
           Windows.MAX_MS);
     }
-    Handler<K, A, Long, Object> onFirst =
+    Handler<K, A, Object[], Object> onFirst =
         (a, state, key) ->
-            first.take(a, second, state, key, b -> key.emit(UserCode.result(result.apply(a, b))));
-    Handler<K, B, Long, Object> onSecond =
+            first.take(a, FIRST, second, state, key, b -> key.emit(UserCode.result(result.apply(a, b))));
+    Handler<K, B, Object[], Object> onSecond =
         (b, state, key) ->
-            second.take(b, first, state, key, a -> key.emit(UserCode.result(result.apply(a, b))));
-    Handler<K, Timer, Long, Object> onTimer =
-        (timer, state, key) -> {
-          first.forget(timer, state);
-          second.forget(timer, state);
-        };
+            second.take(b, SECOND, first, state, key, a -> key.emit(UserCode.result(result.apply(a, b))));
+    Handler<K, Timer, Object[], Object> onTimer = (timer, state, key) -> forget(first, second, timer, state);
     // The timers that are set depend on the bounds, so an upgrade must not change those.
     Definition job = first.stream.input().job;
     job.addFixed(
         name + "/bounds",
         "a join from %d ms before to %d ms after".formatted(second.reachMs, first.reachMs));
+    Tuple value = new Tuple(List.of("first", "second", "has_pages"), job.codecs.of(first.pages.valueType()), job.codecs.of(second.pages.valueType()), job.codecs.of(Boolean.class));
     Flow<Object> both =
         Processing.add(
             List.of(first.stream, second.stream),
             List.of(onFirst, onSecond),
             onTimer,
-            StateSpec.of(name, Long.class),
+            StateSpec.of(name, Object[].class),
+ value.asCodec(),
             Object.class);
     Flow<R> pairs = both.next(type, true);
     Flow<Late> late = both.next(Late.class, true);

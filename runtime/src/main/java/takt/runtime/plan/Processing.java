@@ -27,18 +27,28 @@ final class Processing {
    * @param handlers one for each stream
    * @param onTimer null if the operator has no timers
    */
-  @SuppressWarnings("unchecked")
   static <R> Flow<R> add(
       List<KeyedFlow<?, ?>> streams,
       List<Handler<?, ?, ?, R>> handlers,
       @Nullable Handler<?, ?, ?, R> onTimer,
       StateSpec<?> spec,
       Class<R> type) {
+    return add(streams, handlers, onTimer, spec, streams.get(0).input().job.codecs.of(spec.type()), type);
+  }
+
+  /** As above, for a state whose class does not say how it is encoded. */
+  @SuppressWarnings("unchecked")
+  static <R> Flow<R> add(
+      List<KeyedFlow<?, ?>> streams,
+      List<Handler<?, ?, ?, R>> handlers,
+      @Nullable Handler<?, ?, ?, R> onTimer,
+      StateSpec<?> spec,
+      Codec stateCodec,
+      Class<R> type) {
     Definition job = streams.get(0).input().job;
     int phase = streams.get(0).input().phase;
     int stage = 1 + streams.stream().mapToInt(stream -> stream.input().stage).max().orElseThrow();
     Codec keyCodec = streams.get(0).keyCodec();
-    Codec stateCodec = job.codecs.of(spec.type());
     StoreShape shape = job.addStore(StoreShape.keyed(spec, keyCodec.type, stateCodec.type));
     List<StoreShape> timerShapes = onTimer == null ? List.of() : addTimerStores(job, shape);
 
