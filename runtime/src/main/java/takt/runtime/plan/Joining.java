@@ -153,7 +153,8 @@ final class Joining {
     return all;
   }
 
-  private static void forget(Side<?, ?> first, Side<?, ?> second, Timer timer, State<Object[]> state) {
+  private static void forget(
+      Side<?, ?> first, Side<?, ?> second, Timer timer, State<Object[]> state) {
     Object[] value = state.get();
     if (value == null) {
       return;
@@ -188,24 +189,32 @@ final class Joining {
     }
     Handler<K, A, Object[], Object> onFirst =
         (a, state, key) ->
-            first.take(a, FIRST, second, state, key, b -> key.emit(UserCode.result(result.apply(a, b))));
+            first.take(
+                a, FIRST, second, state, key, b -> key.emit(UserCode.result(result.apply(a, b))));
     Handler<K, B, Object[], Object> onSecond =
         (b, state, key) ->
-            second.take(b, SECOND, first, state, key, a -> key.emit(UserCode.result(result.apply(a, b))));
-    Handler<K, Timer, Object[], Object> onTimer = (timer, state, key) -> forget(first, second, timer, state);
+            second.take(
+                b, SECOND, first, state, key, a -> key.emit(UserCode.result(result.apply(a, b))));
+    Handler<K, Timer, Object[], Object> onTimer =
+        (timer, state, key) -> forget(first, second, timer, state);
     // The timers that are set depend on the bounds, so an upgrade must not change those.
     Definition job = first.stream.input().job;
     job.addFixed(
         name + "/bounds",
         "a join from %d ms before to %d ms after".formatted(second.reachMs, first.reachMs));
-    Tuple value = new Tuple(List.of("first", "second", "has_pages"), job.codecs.of(first.pages.valueType()), job.codecs.of(second.pages.valueType()), job.codecs.of(Boolean.class));
+    Tuple value =
+        new Tuple(
+            List.of("first", "second", "has_pages"),
+            job.codecs.of(first.pages.valueType()),
+            job.codecs.of(second.pages.valueType()),
+            job.codecs.of(Boolean.class));
     Flow<Object> both =
         Processing.add(
             List.of(first.stream, second.stream),
             List.of(onFirst, onSecond),
             onTimer,
             StateSpec.of(name, Object[].class),
- value.asCodec(),
+            value.asCodec(),
             Object.class);
     Flow<R> pairs = both.next(type, true);
     Flow<Late> late = both.next(Late.class, true);

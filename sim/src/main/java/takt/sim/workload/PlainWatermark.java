@@ -76,7 +76,8 @@ final class PlainWatermark {
   }
 
   private boolean beganInTheFuture(Partition partition) {
-    Leap first = partition.frontMs == NONE && !partition.leaps.isEmpty() ? partition.leaps.get(0) : null;
+    Leap first =
+        partition.frontMs == NONE && !partition.leaps.isEmpty() ? partition.leaps.get(0) : null;
     return first != null && first.startMs > originMs + first.atMs + intervalMs;
   }
 
@@ -84,7 +85,8 @@ final class PlainWatermark {
     Partition partition = partitions.get(number);
     long silentMs = clockMs - firstHeardAtMs;
     if (partition != null) {
-      silentMs = clockMs - (beganInTheFuture(partition) ? partition.firstAtMs : partition.heardAtMs);
+      silentMs =
+          clockMs - (beganInTheFuture(partition) ? partition.firstAtMs : partition.heardAtMs);
     }
     return left.get(number) == Left.BACKLOG
         || (left.get(number) == Left.WHATEVER_COMES && silentMs < idleMs);
