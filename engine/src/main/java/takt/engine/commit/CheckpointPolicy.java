@@ -24,6 +24,7 @@ final class CheckpointPolicy {
   private final int firstRevision;
   private final long longestGapMs;
   private final long workMicros;
+  private final long lostBaseBatch;
   private long lastAtMs;
   private long notBeforeMs = Long.MIN_VALUE;
   private long batchMicros;
@@ -45,6 +46,7 @@ final class CheckpointPolicy {
     this.firstRevision = firstRevision;
     Checkpoint last = root.head().checkpoint();
     lastIsDamaged = root.checkpointDamaged();
+    lostBaseBatch = lastIsDamaged ? last.baseBatch() : Long.MIN_VALUE;
     long fixedMs = job.spec().settings().checkpointMs();
     longestGapMs =
         fixedMs == Settings.AUTOMATIC ? ModeTuning.of(job.mode()).checkpointGapMs() : fixedMs;
@@ -94,7 +96,15 @@ final class CheckpointPolicy {
     return lastIsDamaged || replacesDoubted || (isOld && nowMs >= notBeforeMs);
   }
 
-  /** Orders a checkpoint after a batch. One that the job waits for is written flat out. */
+  /** Whether a rebuild has found that a block of it has no copy. */
+  boolean isLost(Checkpoint checkpoint) {
+    return checkpoint.baseBatch() == lostBaseBatch;
+  }
+
+  /**
+   * Orders a checkpoint after a batch. One that the job waits for, or that replaces a lost one, is
+   * written flat out.
+   */
   CheckpointOrder order(
       long batch, Checkpoint last, long doubtedBeforeMs, long nowMs, boolean awaited) {
     lastIsDamaged |= isDoubted(last, doubtedBeforeMs);
@@ -106,7 +116,7 @@ final class CheckpointPolicy {
     // A full layer goes to the side on which the checkpoint to fall back on does not lie.
     int side = isDelta || lastIsDamaged ? last.side() : 1 - last.side();
     return new CheckpointOrder(
-        batch, isDelta ? last.batch() : -1, nowMs, awaited ? 0 : spreadMs, side);
+        batch, isDelta ? last.batch() : -1, nowMs, awaited || isLost(last) ? 0 : spreadMs, side);
   }
 
   /**

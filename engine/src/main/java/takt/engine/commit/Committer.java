@@ -177,8 +177,10 @@ public final class Committer {
     return new Heartbeat.Commits(
         log.confirmed(),
         !check.isComplete(),
+        check.donePermille(),
         hasEnded(),
         head.checkpoint().batch(),
+        policy.isLost(head.checkpoint()),
         punctuality.timing(log.confirmed(), clock.millis()),
         log.stalledMs());
   }

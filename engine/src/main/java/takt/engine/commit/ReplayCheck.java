@@ -25,6 +25,7 @@ final class ReplayCheck {
   private final JobRecord job;
   private final Program program;
   private final Deque<Start.Stretch> stretches = new ArrayDeque<>();
+  private final int allStretches;
   private final Deque<Digests> committed;
   private final Map<Long, Replayed> arrived = new HashMap<>();
 
@@ -41,6 +42,11 @@ final class ReplayCheck {
       stretches.addAll(start.rebuild().stretches());
       point = start.rebuild().checkpoint();
     }
+    allStretches = stretches.size();
+  }
+
+  int donePermille() {
+    return isComplete() ? 1000 : (int) (1000L * (allStretches - stretches.size()) / allStretches);
   }
 
   boolean isComplete() {

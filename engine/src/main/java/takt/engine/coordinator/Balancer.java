@@ -2,6 +2,7 @@ package takt.engine.coordinator;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import takt.engine.plan.Heartbeat;
 import takt.engine.plan.Layout;
 import takt.engine.policy.BalanceTuning;
 import takt.engine.policy.ModeTuning;
+import takt.engine.policy.RecoveryTuning;
 import takt.runtime.input.PartitionSet;
 
 /**
@@ -89,6 +91,26 @@ final class Balancer {
   @Nullable Wish admit(Layout layout) {
     int[] comers = comers(layout, sidelined(layout));
     return comers.length == 0 ? null : new Wish(arrivalOf(comers));
+  }
+
+  /**
+   * A replay in place of a lost checkpoint can take minutes. If it will be long, all workers load
+   * the job, and it begins anew on them if that ends sooner.
+   */
+  Optional<Wish> widenReplay(Layout layout, long elapsedMs, int donePermille) {
+    long wholeMs = donePermille == 0 ? 0 : elapsedMs * 1000 / donePermille;
+    if (elapsedMs < RecoveryTuning.REPLAY_JUDGED_MS
+        || wholeMs - elapsedMs < RecoveryTuning.WIDENING_GAIN_MS) {
+      return Optional.empty();
+    }
+    crew.spread().replaysLong();
+    int[] comers = comers(layout, sidelined(layout));
+    int workers = layout.seats().length;
+    long anewMs = wholeMs * workers / (workers + comers.length);
+    return 2 * comers.length >= workers
+            && wholeMs - elapsedMs - anewMs >= RecoveryTuning.WIDENING_GAIN_MS
+        ? Optional.of(new Wish(arrivalOf(comers) + " in a long replay"))
+        : Optional.empty();
   }
 
   @Nullable Wish review(Layout layout, Moment moment) {

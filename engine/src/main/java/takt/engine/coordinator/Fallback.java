@@ -88,7 +88,8 @@ final class Fallback {
   /** Why the workers cannot make it; empty unless they have said so. */
   private String refusal = "";
 
-  private long damagedBaseBatch = Long.MIN_VALUE;
+  /** The batch of the latest checkpoint that is known to be damaged. */
+  private long damagedBatch = Long.MIN_VALUE;
 
   Fallback(Term term, Scope scope, long job, Consumer<Wish> restart) {
     this.job = job;
@@ -125,11 +126,20 @@ final class Fallback {
 
   /** Whether nothing should be built on a checkpoint. */
   boolean isDamaged(Checkpoint checkpoint) {
-    return checkpoint.baseBatch() == damagedBaseBatch;
+    return checkpoint.baseBatch() <= damagedBatch;
+  }
+
+  void noteDamage(long checkpointBatch) {
+    damagedBatch = Math.max(damagedBatch, checkpointBatch);
   }
 
   /** One worker's word is not enough, since it may be the one that is cut off. */
   void heard(Heartbeat heartbeat) {
+    Heartbeat.Job state = heartbeat.job(job);
+    if (state != null && state.committer() != null && state.committer().checkpointLost()) {
+      // An earlier leader may have found that out.
+      noteDamage(state.committer().checkpointed());
+    }
     for (BlockId block : heartbeat.missingBlocks()) {
       if (hasChosen) {
         seek(block);
@@ -152,6 +162,17 @@ final class Fallback {
     failures.put(now.base.batch(), failure);
     again("the replay from " + nameOf(now.base) + " failed: " + failure);
     return true;
+  }
+
+  /** Hears that no attempt can replay from the chosen state, and so from no earlier one either. */
+  void isTooFarBack(String why) {
+    Choice now = choice;
+    if (now != null) {
+      now.bases.stream()
+          .filter(base -> base.batch() <= now.base.batch())
+          .forEach(base -> failures.put(base.batch(), why));
+      again("an attempt cannot replay from " + nameOf(now.base) + ", as " + why);
+    }
   }
 
   /** With no batch to replay, only a commit shows that the workers have their state. */
@@ -291,7 +312,7 @@ final class Fallback {
     } else if (now.isHopeless && !failures.isEmpty()) {
       askForState(now.base);
     } else if (!now.isHopeless && flaw.isPresent()) {
-      damagedBaseBatch = now.head.checkpoint().baseBatch();
+      noteDamage(now.head.checkpoint().batch());
       again(flaw.get());
     }
   }

@@ -40,7 +40,7 @@ final class Halves {
   boolean isWanted(BitSet candidates, BitSet holders) {
     JobRecord record = job.get();
     Settings.Twin wish = record.spec().settings().twin();
-    if (wish == Settings.Twin.OFF || !record.traits().allowsTwins()) {
+    if (wish == Settings.Twin.OFF || !record.traits().allowsTwins() || spread.isReplayingLong()) {
       return false;
     }
     int one = half(candidates, false).cardinality();

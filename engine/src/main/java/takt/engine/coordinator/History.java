@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import takt.engine.job.JobSpec;
 import takt.engine.log.Checkpoint;
 import takt.engine.log.Head;
 import takt.engine.log.LogReader;
@@ -18,13 +19,18 @@ import takt.engine.policy.RecoveryTuning;
  * After a loss it is read while the workers stop.
  */
 final class History {
-  /** Allows about 20,000 batches. The starts of many more take long enough to lose the lease. */
-  private static final long LEAST_WEIGHT_BYTES = 20 << 10;
+  /** Reading a manifest takes as long as writing it into the starts of this many workers. */
+  private static final int READING_POINTS = 8;
 
   private final LogReader log;
   private final Fallback fallback;
   private final Head head;
   private final Checkpoint base;
+  private final int workers;
+
+  /** With the revisions that workers still have loaded. */
+  private final JobSpec loaded;
+
   private final Checkpoint.Index[] indexes;
 
   /** Each page's manifests and the tail's, by the first batch that is wanted of them. */
@@ -33,11 +39,15 @@ final class History {
   private final Runnable arrived;
   private BiConsumer<List<Checkpoint.Index>, List<Manifest>> done = (unused, alsoUnused) -> {};
   private boolean reading;
+  private boolean isRefused;
   private long weightBytes;
+  private long points;
 
-  History(LogReader log, Footing footing) {
+  History(LogReader log, Footing footing, int workers) {
     this.log = log;
+    this.workers = workers;
     head = footing.head();
+    loaded = footing.job().spec().afterCheckpoint(head.checkpoint().batch());
     base = footing.base();
     fallback = footing.fallback();
     indexes = new Checkpoint.Index[base.layers().size()];
@@ -79,20 +89,35 @@ final class History {
           next == null ? head.committed() : next - 1,
           manifest -> keep(manifest, manifests),
           () -> {
-            parts.put(first, manifests);
-            arrived.run();
+            if (!isRefused) {
+              parts.put(first, manifests);
+              arrived.run();
+            }
           });
     }
   }
 
   private void keep(Manifest manifest, List<Manifest> into) {
-    into.add(manifest.lineage());
-    boolean fitted = weightBytes <= RecoveryTuning.MAX_FALLBACK_BYTES;
-    weightBytes +=
-        Math.max(LEAST_WEIGHT_BYTES, 600 + 100L * manifest.cuts().size() + manifest.carry().length);
-    if (fitted && weightBytes > RecoveryTuning.MAX_FALLBACK_BYTES) {
-      fallback.excuses("its lineage is too long for the coordinator's memory");
+    if (isRefused) {
+      return;
     }
+    into.add(manifest.lineage());
+    if (base.batch() == head.checkpoint().batch() || manifest.lastBatch() <= base.batch()) {
+      return;
+    }
+    weightBytes += 600 + 100L * manifest.cuts().size() + manifest.carry().length;
+    points += READING_POINTS + workers;
+    if (!loaded.continues(manifest.revision())) {
+      refuse("the job has been upgraded since");
+    } else if (weightBytes > RecoveryTuning.MAX_FALLBACK_BYTES
+        || points > RecoveryTuning.MAX_FALLBACK_POINTS) {
+      refuse("the lineage is too long to hand out at once");
+    }
+  }
+
+  private void refuse(String why) {
+    isRefused = true;
+    fallback.isTooFarBack(why);
   }
 
   /** May be called once. */

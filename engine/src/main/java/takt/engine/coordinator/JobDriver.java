@@ -60,12 +60,12 @@ final class JobDriver implements AttemptOwner, Expiry.Job {
     parameters = new ParameterChanges(entry);
     crew = Crew.of(term, this::record);
     loading = new JobLoading(term, scope, crew, this, this::record, () -> previous != null);
-    twins = new Twins(term, scope, crew, this);
     upgrades = new LiveUpgrade(term, scope, crew, this, this::running);
     stragglers = new Stragglers(term, scope, crew, this::record);
     standstill = new Standstill(term, scope, crew, this::record, this::cause);
     scope.every(Intervals.REVIEW_MS, this::review);
     fallback = new Fallback(term, scope, record().id(), this::restart);
+    twins = new Twins(term, scope, crew, this, fallback);
     afterlife = new Afterlife(term, scope, record().id());
     expiry = new Expiry(term, scope, this);
     fitToState();
@@ -291,8 +291,7 @@ final class JobDriver implements AttemptOwner, Expiry.Job {
 
   private void review() {
     if (record().state().isActive()
-        && (crew.maybeExclude()
-            || stragglers.review(isCold(), attempt != null && attempt.isOnTime()))) {
+        && (crew.maybeExclude() || stragglers.review(isCold(), attempt))) {
       rosterChanged();
     }
     if (attempt != null) {

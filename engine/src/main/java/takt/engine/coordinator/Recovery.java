@@ -79,7 +79,7 @@ final class Recovery {
     head = footing.head();
     begunAtMs = scope.millis();
     LogReader log = new LogReader(scope, term.office().blocks(), job.id());
-    history = new History(log, footing);
+    history = new History(log, footing, sessions.size());
     arrived = Countdown.of(sessions.size() + 1, this::place);
     sendStops();
     scope.every(

@@ -29,6 +29,7 @@ final class Spread {
   private boolean heavy;
   private boolean needsMemory;
   private boolean needsCores;
+  private boolean replaysLong;
   private int iteratingWorkers = ALL;
   private long wideningMs = SpreadTuning.FIRST_WIDENING_MS;
 
@@ -82,6 +83,15 @@ final class Spread {
     iteratingWorkers = Math.max(SpreadTuning.FEWEST_AT_FIRST, (lanes + lanesEach - 1) / lanesEach);
   }
 
+  /** Says that the job has a long replay to do. That holds until its usual load is measured. */
+  void replaysLong() {
+    replaysLong = true;
+  }
+
+  boolean isReplayingLong() {
+    return replaysLong;
+  }
+
   boolean hasFewJobs() {
     return fairShare() == ALL;
   }
@@ -122,6 +132,7 @@ final class Spread {
     double lanesEach =
         holders.stream().map(seat -> roster.member(seat).lanes()).average().orElse(1);
     measured = true;
+    replaysLong = false;
     double busy = busyLanes / (workers * lanesEach);
     needsCores =
         needsCores
@@ -191,7 +202,7 @@ final class Spread {
     }
     int share = fairShare();
     int held = holders.cardinality();
-    if (!traits.mode().paced() || heavy || share == ALL) {
+    if (!traits.mode().paced() || heavy || replaysLong || share == ALL) {
       return ALL;
     }
     // A job is not moved for a small change in the number of jobs, or before its load is known.

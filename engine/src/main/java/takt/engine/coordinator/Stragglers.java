@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import takt.base.Roster;
 import takt.engine.coordinator.Evidence.Charge;
 import takt.engine.job.JobRecord;
@@ -45,11 +46,12 @@ final class Stragglers {
   }
 
   /**
-   * Returns whether more are left out from now on.
+   * Returns whether more are left out from now on. None is while no checkpoint has its state.
    *
    * @param cold whether the job's code is new to most workers
    */
-  boolean review(boolean cold, boolean onTime) {
+  boolean review(boolean cold, @Nullable Supervision attempt) {
+    boolean onTime = attempt != null && attempt.isOnTime();
     JobRecord record = job.get();
     long nowMs = scope.millis();
     evidence.keep(fence -> record.state() == JobState.RUNNING && record.names(fence), nowMs);
@@ -64,7 +66,9 @@ final class Stragglers {
         charges.stream()
             .filter(charge -> crew.sessionOn(charge.seat()) != 0 && isProved(charge, cold))
             .toList();
-    if (guilty.isEmpty() || out.size() + guilty.size() > mostOut()) {
+    if (guilty.isEmpty()
+        || (attempt != null && attempt.lacksCheckpoint())
+        || out.size() + guilty.size() > mostOut()) {
       return false;
     }
     onTrial = true;

@@ -210,6 +210,11 @@ final class Supervision {
         && commits.timing().lateForMs() == 0;
   }
 
+  /** Whether the checkpoint is lost, and the next does not count yet. */
+  boolean lacksCheckpoint() {
+    return commits != null && commits.checkpointLost();
+  }
+
   Fence fence() {
     return job.fence();
   }
@@ -446,6 +451,11 @@ final class Supervision {
     }
     Heartbeat.Commits latest = commits;
     long calmMs = nowMs - Math.max(now.sinceMs(), rebuiltAtMs);
+    if (latest != null && latest.rebuilding() && latest.checkpointLost()) {
+      balancer
+          .widenReplay(now.layout(), calmMs, latest.replayedPermille())
+          .ifPresent(driver::restart);
+    }
     if (latest == null
         || latest.rebuilding()
         || ending

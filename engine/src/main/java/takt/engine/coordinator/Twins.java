@@ -23,6 +23,7 @@ final class Twins {
   private final Scope scope;
   private final Crew crew;
   private final AttemptOwner driver;
+  private final Fallback firstFallback;
   private @Nullable Supervision second;
   private Wish wish = new Wish("a twin starts");
   private long startedAtMs;
@@ -30,7 +31,8 @@ final class Twins {
   private long pauseMs = TwinTuning.FIRST_PAUSE_MS;
   private long startAtMs = Long.MIN_VALUE;
 
-  Twins(Term term, Scope scope, Crew crew, AttemptOwner driver) {
+  Twins(Term term, Scope scope, Crew crew, AttemptOwner driver, Fallback firstFallback) {
+    this.firstFallback = firstFallback;
     this.term = term;
     this.scope = scope;
     this.crew = crew;
@@ -115,6 +117,7 @@ final class Twins {
         || term.room().pausesJobs()
         || scope.millis() < startAtMs
         || !first.isInStep()
+        || first.lacksCheckpoint()
         || !first.hasOutlivedOthers()) {
       return Map.of();
     }
@@ -145,7 +148,16 @@ final class Twins {
     Supervision started = Supervision.second(term, its, driver, crew, record, team, first);
     second = started;
     startedAtMs = scope.millis();
-    Fallback fallback = new Fallback(term, its, record.id(), why -> driver.replace(started, why));
+    // A twin does not fall back. The first has the state, and its next attempt saves all of it.
+    Fallback fallback =
+        new Fallback(
+            term,
+            its,
+            record.id(),
+            why -> {
+              firstFallback.noteDamage(head.checkpoint().batch());
+              driver.restart(why);
+            });
     started.recover(
         new Footing(
             record.asTwin(),

@@ -87,14 +87,18 @@ public record Heartbeat(
    * The committer's view.
    *
    * @param rebuilding whether the attempt still replays
+   * @param replayedPermille how much of that replay is done
    * @param checkpointed the batch of the checkpoint that counts
+   * @param checkpointLost whether that is known to be damaged, so that only memory has the state
    * @param metastoreStalledMs how long its current write has gone unanswered
    */
   public record Commits(
       long committed,
       boolean rebuilding,
+      int replayedPermille,
       boolean ended,
       long checkpointed,
+      boolean checkpointLost,
       Timing timing,
       long metastoreStalledMs) {}
 

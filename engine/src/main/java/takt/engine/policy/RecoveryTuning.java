@@ -60,6 +60,18 @@ public final class RecoveryTuning {
   public static final long MAX_FALLBACK_BYTES = 400 << 20;
 
   /**
+   * The most batches times workers of a fallback. The starts take about 4 microseconds for each, on
+   * the loop that must renew the leader's lease.
+   */
+  public static final long MAX_FALLBACK_POINTS = 200_000;
+
+  /** A fallback's pace is taken for what it is after this long. */
+  public static final long REPLAY_JUDGED_MS = 1000;
+
+  /** It begins anew on more workers only if that saves this much. */
+  public static final long WIDENING_GAIN_MS = 2000;
+
+  /**
    * The ended attempts whose uncommitted blocks are still named for removal. The list travels in
    * every start.
    */

@@ -221,6 +221,9 @@ final class RemakeLanes {
       Placed placed,
       Map<Integer, List<Parcel>> rowsByLane,
       Map<BlockId, byte[]> into) {
+    if (manifest.blocks().isEmpty()) {
+      return true; // Any rows were so few that they went into the manifest.
+    }
     Map<Integer, BlockId> expected = new TreeMap<>();
     for (BlockRef block : manifest.blocks()) {
       Integer lane = placed.firstGroupOfSeat().get(block.id().index());

@@ -117,8 +117,10 @@ public final class StandIn {
             : new Heartbeat.Commits(
                 Math.min(closed, plan.throughBatch()),
                 false,
+                1000,
                 false,
                 -1,
+                false,
                 new Heartbeat.Timing(0, 0, 0),
                 0);
     return List.of(job(spec, start.fence(), plan.throughBatch(), commits, load));

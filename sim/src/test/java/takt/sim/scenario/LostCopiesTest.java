@@ -122,7 +122,10 @@ class LostCopiesTest {
     long committed = run.until(150).ledger().head().committed();
     restartLosing(name -> name.contains("CHECKPOINT"));
     run.until(committed + 60);
-    assertThat(events()).anyMatch(text -> text.contains("has been made again"));
+    assertThat(events())
+        .anyMatch(text -> text.contains("has been made again"))
+        .noneMatch(text -> text.contains("not deterministic"))
+        .noneMatch(text -> text.contains("key groups from batch 0"));
     run.finish().trial().audit();
   }
 
@@ -210,6 +213,11 @@ class LostCopiesTest {
   }
 
   private void restartLosing(Predicate<String> files) {
+    restartLosing(trial, files);
+  }
+
+  static void restartLosing(Trial trial, Predicate<String> files) {
+    List<Node> workers = trial.cluster().workers();
     for (Node worker : workers) {
       worker.machine().kill();
       SimDisk disk = worker.machine().disk();

@@ -1,0 +1,90 @@
+package takt.sim.scenario;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import takt.api.Job;
+import takt.api.StateSpec;
+import takt.engine.coordinator.Insight;
+import takt.engine.job.Settings;
+import takt.sim.input.Traffic;
+import takt.sim.scenario.Runs.Run;
+import takt.sim.workload.Fraud;
+import takt.sim.world.Simulation;
+
+/** How a job gets its state back when all its checkpoints are lost, and keeps it afterwards. */
+class LongReplaysTest {
+  private static final Settings SINGLE = Runs.settings(50, 1_000, Settings.Shuffling.DIRECT);
+  private static final Settings TWINS = SINGLE.withTwin(Settings.Twin.ON);
+
+  /** Each record takes 4 ms, and leaves some state. */
+  private record Laborious() implements Mute {
+    @Override
+    public Job job() {
+      return (pipeline, options) ->
+          pipeline
+              .source(Key.class)
+              .keyBy(key -> key.value())
+              .flatMap(
+                  StateSpec.of("seen", Long.class),
+                  Key.class,
+                  (key, state, out) -> {
+                    state.set(1L);
+                    Simulation.spend(4_000_000);
+                  })
+              .output("nothing");
+    }
+  }
+
+  private final Trial trial = Runs.cluster(1, 8);
+
+  @Test
+  void aLongReplayTakesAllWorkersAndTheJobThenHasTwinsAgain() {
+    Run run = Runs.paced(trial, new Laborious(), Traffic.steady(12, 900, 3), TWINS).until(400);
+    loseCheckpoints();
+    run.until(460);
+    assertThat(events())
+        .anyMatch(text -> text.matches(".*in a long replay.* on 8 workers.* from batch 0 .*"));
+    trial.await(() -> run.ledger().record().twin() != null, 40_000, () -> "no twin started");
+    run.finish();
+  }
+
+  @Test
+  void noTwinStartsFromALostCheckpointEvenUnderANewLeader() {
+    Settings seldom =
+        Runs.settings(50, 20_000, Settings.Shuffling.DIRECT).withTwin(Settings.Twin.ON);
+    Run run = Runs.paced(trial, new Fraud(500), Traffic.steady(12, 500, 3), seldom).until(260);
+    long committed = run.ledger().head().committed();
+    loseCheckpoints();
+    awaitEvent("key groups from batch 0");
+    requireNonNull(trial.cluster().leader()).machine().kill();
+    run.ledger()
+        .onCommit(
+            commit -> {
+              if (run.ledger().head().checkpoint().baseBatch() <= committed) {
+                assertThat(run.ledger().record().twin()).isNull();
+              }
+            });
+    run.until(committed + 30);
+    trial.await(
+        () -> run.ledger().head().checkpoint().baseBatch() > committed,
+        3000,
+        () -> "the lost checkpoint was not replaced flat out");
+    run.finish();
+  }
+
+  private void loseCheckpoints() {
+    LostCopiesTest.restartLosing(trial, name -> name.contains("CHECKPOINT"));
+  }
+
+  private void awaitEvent(String part) {
+    trial.await(
+        () -> events().stream().anyMatch(text -> text.contains(part)), 30_000, () -> "no " + part);
+  }
+
+  private List<String> events() {
+    return Runs.insight(trial).events().stream().map(Insight.Event::text).toList();
+  }
+}
