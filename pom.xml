@@ -11,9 +11,11 @@
   <modules>
     <module>api</module>
     <module>base</module>
+    <module>simworld</module>
     <module>fuzzer</module>
     <module>runtime</module>
     <module>store</module>
+    <module>model</module>
     <module>engine</module>
     <module>connectors</module>
     <module>broker</module>
@@ -25,6 +27,8 @@
     <module>testkit</module>
     <module>client</module>
     <module>server</module>
+    <module>console</module>
+    <module>tools</module>
     <module>cli</module>
     <module>dist</module>
     <module>starter</module>
@@ -44,9 +48,11 @@
     <dependencies>
       <dependency><groupId>dev.takt</groupId><artifactId>takt-api</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.takt</groupId><artifactId>takt-base</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>dev.takt</groupId><artifactId>takt-simworld</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.takt</groupId><artifactId>takt-fuzzer</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.takt</groupId><artifactId>takt-runtime</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.takt</groupId><artifactId>takt-store</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>dev.takt</groupId><artifactId>takt-model</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.takt</groupId><artifactId>takt-engine</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.takt</groupId><artifactId>takt-connectors</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.takt</groupId><artifactId>takt-broker</artifactId><version>${project.version}</version></dependency>
@@ -58,6 +64,8 @@
       <dependency><groupId>dev.takt</groupId><artifactId>takt-testkit</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.takt</groupId><artifactId>takt-client</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.takt</groupId><artifactId>takt-server</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>dev.takt</groupId><artifactId>takt-console</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>dev.takt</groupId><artifactId>takt-tools</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.takt</groupId><artifactId>takt-cli</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.netty</groupId><artifactId>netty-bom</artifactId><version>4.2.21.Final</version><type>pom</type><scope>import</scope></dependency>
       <dependency><groupId>com.fasterxml.jackson</groupId><artifactId>jackson-bom</artifactId><version>2.23.0</version><type>pom</type><scope>import</scope></dependency>

@@ -10,23 +10,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.takt</groupId>
-      <artifactId>takt-broker</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.takt</groupId>
-      <artifactId>takt-server</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.takt</groupId>
-      <artifactId>takt-reference</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>info.picocli</groupId>
-      <artifactId>picocli</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.hdrhistogram</groupId>
-      <artifactId>HdrHistogram</artifactId>
+      <artifactId>takt-tools</artifactId>
     </dependency>
   </dependencies>
   <build>

@@ -10,11 +10,16 @@
   <dependencies>
     <dependency>
       <groupId>dev.takt</groupId>
-      <artifactId>takt-engine</artifactId>
+      <artifactId>takt-model</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.takt</groupId>
       <artifactId>takt-platform</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.takt</groupId>
+      <artifactId>takt-simworld</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -10,15 +10,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.takt</groupId>
-      <artifactId>takt-base</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.takt</groupId>
-      <artifactId>takt-store</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.takt</groupId>
-      <artifactId>takt-runtime</artifactId>
+      <artifactId>takt-model</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.takt</groupId>

@@ -29,5 +29,9 @@
       <artifactId>takt-fuzzer</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.takt</groupId>
+      <artifactId>takt-engine</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -30,8 +30,7 @@
     </dependency>
     <dependency>
       <groupId>dev.takt</groupId>
-      <artifactId>takt-client</artifactId>
-      <scope>test</scope>
+      <artifactId>takt-simworld</artifactId>
     </dependency>
   </dependencies>
 </project>

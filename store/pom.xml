@@ -12,5 +12,10 @@
       <groupId>dev.takt</groupId>
       <artifactId>takt-base</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.takt</groupId>
+      <artifactId>takt-simworld</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -3,7 +3,7 @@ package takt.base;
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import takt.base.Post.Route;
+import takt.base.Messenger.Route;
 
 /**
  * A way around a slow or dead link, through a third worker. Frames, blocks and publishers' news all

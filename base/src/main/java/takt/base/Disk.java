@@ -22,7 +22,7 @@ public interface Disk {
   /** Deletes a file if it is there. A power loss may bring it back. */
   void delete(String name) throws IOException;
 
-  Space space() throws IOException;
+  DiskSpace space() throws IOException;
 
   /** One strand may append while others read. */
   interface File extends Closeable {

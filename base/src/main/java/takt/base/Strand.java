@@ -4,7 +4,7 @@ import java.util.concurrent.Executor;
 
 /**
  * A thread beside the loop that runs tasks in order. A task hands its result back with {@link
- * Loop#execute}. One that throws stops the node.
+ * EventLoop#execute}. One that throws stops the node.
  */
 public interface Strand extends Executor {
   /** The name of the class loaders of jobs' jars. */

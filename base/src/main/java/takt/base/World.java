@@ -8,7 +8,7 @@ import java.util.random.RandomGenerator;
  * machine, so the simulator can run it from a seed.
  */
 public interface World {
-  Loop loop();
+  EventLoop loop();
 
   Network network();
 

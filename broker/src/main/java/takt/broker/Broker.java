@@ -109,7 +109,7 @@ public final class Broker implements Closeable {
   }
 
   private void awaitRoom() throws InterruptedException {
-    for (int seconds = 0; Room.of(folder.root()) == Room.NONE; seconds++) {
+    for (int seconds = 0; DiskReserve.of(folder.root()) == DiskReserve.NONE; seconds++) {
       if (seconds % 10 == 0) {
         LOG.warn("Not serving yet: the disk of {} is full. Add room", folder);
       }
@@ -123,7 +123,7 @@ public final class Broker implements Closeable {
 
   /** Kafka ends the process when a write fails. If the disk is just full, only Kafka need stop. */
   private void halt(int status, @Nullable String message) {
-    if (Room.of(folder.root()) != Room.NONE) {
+    if (DiskReserve.of(folder.root()) != DiskReserve.NONE) {
       Runtime.getRuntime().halt(status);
     }
     askForRestart("its disk is full");

@@ -11,7 +11,7 @@ public final class BrokerProbe {
   /** Whether a broker serves clients. Blocks for three seconds at most. */
   public static boolean alive(Ensemble ensemble, int index, Optional<BrokerTls> tls)
       throws IOException {
-    return new Peer(ensemble, index, tls).state() == Peer.State.SERVING;
+    return new PeerBroker(ensemble, index, tls).state() == PeerBroker.State.SERVING;
   }
 
   /** Returns once every broker serves clients, or throws with the first that does not. */
@@ -19,8 +19,8 @@ public final class BrokerProbe {
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     for (int index = 0; index < ensemble.members().size(); index++) {
-      Peer peer = new Peer(ensemble, index, tls);
-      while (peer.state() != Peer.State.SERVING) {
+      PeerBroker peer = new PeerBroker(ensemble, index, tls);
+      while (peer.state() != PeerBroker.State.SERVING) {
         if (System.nanoTime() - startNanos > limit.toNanos()) {
           throw new IOException(
               peer + " is not ready after " + limit.toSeconds() + " s; see the log in its folder");

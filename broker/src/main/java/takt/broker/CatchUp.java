@@ -19,8 +19,8 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import takt.broker.Choice.Claim;
-import takt.broker.Partitions.Partition;
+import takt.broker.BestCopy.Claim;
+import takt.broker.PartitionStates.Partition;
 import takt.broker.Rebuild.Source;
 
 /**
@@ -29,7 +29,7 @@ import takt.broker.Rebuild.Source;
  * <p>Kafka trusts such a disk in two places. The broker votes on metadata that it has forgotten.
  * And when all of a partition's replicas have crashed, the last leader leads again, and the others
  * cut their logs down to match it. So a broker takes the newest metadata, and makes each of its
- * partitions equal to the {@link Choice best copy}. Any election is then safe. A sound copy that
+ * partitions equal to the {@link BestCopy best copy}. Any election is then safe. A sound copy that
  * cannot be elected, because others serve the partition, is left to Kafka's own replication.
  * Nothing is changed while there are {@link Losses} that no operator has accepted.
  */
@@ -44,14 +44,14 @@ final class CatchUp {
 
   private final BrokerOptions options;
   private final LogFolder folder;
-  private final List<Peer> peers;
+  private final List<PeerBroker> peers;
   private final long startNanos = System.nanoTime();
   private long reportedNanos = startNanos;
 
   CatchUp(BrokerOptions options, LogFolder folder) throws IOException {
     this.options = options;
     this.folder = folder;
-    peers = Peer.of(options);
+    peers = PeerBroker.of(options);
   }
 
   /** Returns once Kafka may start, however long that takes. */
@@ -78,28 +78,29 @@ final class CatchUp {
   }
 
   /** What a partition's folder is to become. */
-  private record Plan(Partition partition, Survey survey, Optional<Rebuild> rebuild, int rank) {}
+  private record Plan(
+      Partition partition, FolderSurvey survey, Optional<Rebuild> rebuild, int rank) {}
 
   /** One try, with what the other brokers say at that time. */
   private final class Attempt {
     private final int self = options.index();
-    private final Map<Integer, Peer> answering = new HashMap<>();
+    private final Map<Integer, PeerBroker> answering = new HashMap<>();
     private final Set<Integer> serving = new HashSet<>();
     private final List<Integer> voters =
         IntStream.range(0, options.ensemble().copies()).boxed().toList();
     private final Metadata own = folder.metadata();
-    private final List<Partitions> views = new ArrayList<>();
+    private final List<PartitionStates> views = new ArrayList<>();
     private final Losses losses = new Losses(folder);
     private final boolean quorumServes;
     private final Metadata newest;
 
     Attempt() throws IOException {
-      for (Peer peer : peers) {
-        Peer.State state = peer.state();
-        if (state != Peer.State.SILENT) {
+      for (PeerBroker peer : peers) {
+        PeerBroker.State state = peer.state();
+        if (state != PeerBroker.State.SILENT) {
           answering.put(peer.index(), peer);
         }
-        if (state == Peer.State.SERVING) {
+        if (state == PeerBroker.State.SERVING) {
           serving.add(peer.index());
         }
       }
@@ -127,7 +128,7 @@ final class CatchUp {
     }
 
     void run() throws IOException {
-      Partitions partitions = newest.partitions();
+      PartitionStates partitions = newest.partitions();
       Map<String, Partition> ours = new HashMap<>(partitions.byLog());
       ours.values().removeIf(partition -> !partition.isOn(self));
       if (quorumServes
@@ -142,7 +143,7 @@ final class CatchUp {
       }
       losses.requireAccepted();
 
-      Map<String, Reach> reaches = new HashMap<>();
+      Map<String, RecordedLogEnd> reaches = new HashMap<>();
       for (var each : plans.entrySet()) {
         reaches.put(each.getKey(), carryOut(each.getKey(), each.getValue()));
       }
@@ -151,13 +152,13 @@ final class CatchUp {
       Span last = newest.last();
       reaches.put(
           Metadata.LOG,
-          new Reach(Uuid.METADATA_TOPIC_ID, 0, last.to(), last.epoch(), 0, Span.NO_EPOCH));
+          new RecordedLogEnd(Uuid.METADATA_TOPIC_ID, 0, last.to(), last.epoch(), 0, Span.NO_EPOCH));
       losses.close();
       folder.handOver(reaches, partitions.registration(self));
     }
 
     private Plan plan(String log, Partition partition, boolean thinned) throws IOException {
-      Survey survey = folder.survey(log, thinned);
+      FolderSurvey survey = folder.survey(log, thinned);
       Copy ours = ofTopic(survey.copy(), partition);
       boolean served = isServedWithoutUs(log);
       if (served && survey.isWhole() && ours.equals(survey.copy())) {
@@ -170,24 +171,24 @@ final class CatchUp {
         claims.add(new Claim(copy, partition.hasInSync(broker)));
         sources.add(new Source(donor(broker), copy));
       }
-      Choice choice = Choice.among(claims, partition.state().leaderEpoch);
+      BestCopy choice = BestCopy.among(claims, partition.state().leaderEpoch);
       choice.loss().ifPresent(loss -> losses.add(log, loss));
       Rebuild rebuild = new Rebuild(folder, log, survey, sources, choice.best());
       return new Plan(
           partition, survey, Optional.of(rebuild).filter(Rebuild::isNeeded), choice.rank());
     }
 
-    private Reach carryOut(String log, Plan plan) throws IOException {
+    private RecordedLogEnd carryOut(String log, Plan plan) throws IOException {
       Uuid topicId = plan.partition.topicId();
       Copy copy = plan.survey.copy();
       if (plan.rebuild.isPresent()) {
-        copy = plan.rebuild.get().run(Partitions.idFile(topicId));
+        copy = plan.rebuild.get().run(PartitionStates.idFile(topicId));
       } else if (Files.exists(folder.path(log))) {
-        plan.survey.prepare(Partitions.idFile(topicId), copy.start());
+        plan.survey.prepare(PartitionStates.idFile(topicId), copy.start());
       }
       long start = Math.max(copy.start(), copy.first());
       long acknowledged = Math.min(copy.end(), copy.reach().acknowledged());
-      return new Reach(
+      return new RecordedLogEnd(
           topicId, start, copy.end(), Span.lastEpoch(copy.held()), acknowledged, plan.rank);
     }
 
@@ -209,12 +210,14 @@ final class CatchUp {
      */
     private Copy ofTopic(Copy copy, Partition partition) {
       boolean named = TOPIC_ID.matcher(copy.topic()).matches();
-      boolean ours = Identity.nearlyEqual(copy.topic(), Partitions.idFile(partition.topicId()));
+      boolean ours =
+          Identity.nearlyEqual(copy.topic(), PartitionStates.idFile(partition.topicId()));
       if (copy.reach().isOfAnother(partition.topicId())) {
-        return Copy.none(ours && !copy.held().isEmpty() ? Reach.UNKNOWN : Reach.NONE);
+        return Copy.none(
+            ours && !copy.held().isEmpty() ? RecordedLogEnd.UNKNOWN : RecordedLogEnd.NONE);
       }
       if (named && !ours) {
-        return Copy.none(copy.reach().end() > 0 ? Reach.UNKNOWN : copy.reach());
+        return Copy.none(copy.reach().end() > 0 ? RecordedLogEnd.UNKNOWN : copy.reach());
       }
       return copy;
     }
@@ -229,19 +232,20 @@ final class CatchUp {
       newest.store(staged, new Identity(options, folder));
       if (options.ensemble().votes(self)) {
         List<Vote> others = new ArrayList<>();
-        for (Peer peer : answering.values()) {
+        for (PeerBroker peer : answering.values()) {
           if (voters.contains(peer.index())) {
             others.add(peer.vote());
           }
         }
         Vote.read(old).after(others, self).write(staged, voters.stream().collect(toSet()));
       }
-      folder.replace(Metadata.LOG, own.isDamaged() ? Set.copyOf(Disk.list(old, ".*")) : Set.of());
+      folder.replace(
+          Metadata.LOG, own.isDamaged() ? Set.copyOf(SmallFiles.list(old, ".*")) : Set.of());
     }
 
     /** This broker, and then those of a group that answer. All must, unless others serve. */
     private List<Integer> reach(List<Integer> group, boolean served) throws IOException {
-      List<Peer> silent =
+      List<PeerBroker> silent =
           peers.stream()
               .filter(peer -> group.contains(peer.index()) && !answering.containsKey(peer.index()))
               .toList();
@@ -258,7 +262,7 @@ final class CatchUp {
     }
 
     private Donor donor(int broker) {
-      Peer peer = answering.get(broker);
+      PeerBroker peer = answering.get(broker);
       return peer == null ? folder : peer;
     }
   }

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Lets other brokers read this one's logs, before Kafka starts here and while it runs. It takes one
- * request a connection and changes nothing. {@link Peer} is the other end.
+ * request a connection and changes nothing. {@link PeerBroker} is the other end.
  */
 final class CatchUpServer implements Closeable {
   static final int VERSION = 3;
@@ -100,7 +100,7 @@ final class CatchUpServer implements Closeable {
           out.writeInt(vote.epoch());
           out.writeInt(vote.leader());
         }
-        case ROOM -> out.writeByte(serving ? Room.of(folder.root()).ordinal() : 0);
+        case ROOM -> out.writeByte(serving ? DiskReserve.of(folder.root()).ordinal() : 0);
         default -> throw new IOException("unknown request");
       }
       out.flush();

@@ -20,8 +20,14 @@ import java.util.stream.Stream;
  * @param lost what did not, as far as its epochs are known
  */
 record Copy(
-    String topic, long start, long first, long end, List<Span> held, List<Span> lost, Reach reach) {
-  static Copy none(Reach reach) {
+    String topic,
+    long start,
+    long first,
+    long end,
+    List<Span> held,
+    List<Span> lost,
+    RecordedLogEnd reach) {
+  static Copy none(RecordedLogEnd reach) {
     return new Copy("", 0, 0, 0, List.of(), List.of(), reach);
   }
 
@@ -119,6 +125,6 @@ record Copy(
         in.readLong(),
         Span.read(in),
         Span.read(in),
-        Reach.read(in));
+        RecordedLogEnd.read(in));
   }
 }

@@ -7,7 +7,7 @@ import java.io.OutputStream;
 interface Donor {
   Metadata metadata() throws IOException;
 
-  /** See {@link Survey#Survey} for {@code thinned}. */
+  /** See {@link FolderSurvey#Survey} for {@code thinned}. */
   Copy copy(String log, boolean thinned) throws IOException;
 
   /**

@@ -24,7 +24,7 @@ final class Epochs {
 
   /** A list that is out of form or order counts as empty. */
   Epochs(Path log) throws IOException {
-    String text = Disk.text(log.resolve(FILE));
+    String text = SmallFiles.text(log.resolve(FILE));
     START
         .matcher(text)
         .results()
@@ -46,7 +46,7 @@ final class Epochs {
         last = span.epoch();
       }
     }
-    Disk.write(log.resolve(FILE), list.text());
+    SmallFiles.write(log.resolve(FILE), list.text());
   }
 
   int at(long offset) {
@@ -71,7 +71,7 @@ final class Epochs {
   }
 
   private String text() {
-    return Disk.checkpoint(
+    return SmallFiles.checkpoint(
         byOffset.entrySet().stream().map(each -> each.getValue() + " " + each.getKey()).toList());
   }
 }

@@ -14,12 +14,12 @@ import org.apache.kafka.storage.internals.log.LogOffsetMetadata;
 import org.apache.kafka.storage.internals.log.LogSegment;
 import org.apache.kafka.storage.internals.log.OffsetPosition;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
-import takt.broker.Segment.Batch;
+import takt.broker.KafkaSegment.Batch;
 
 /** What Kafka calls as it reads or appends to a log; see {@link Patches}. */
 public final class Guards {
   /** One broker's part in this. */
-  record Owner(RoomWatch room, Patrol patrol, Ledger ledger) {}
+  record Owner(RoomWatch room, SegmentScrubber patrol, LogEndsFile ledger) {}
 
   /** By log folder, since tests run several brokers in a process. */
   static final Map<String, Owner> OWNERS = new ConcurrentHashMap<>();
@@ -80,8 +80,8 @@ public final class Guards {
     throw new KafkaStorageException(log.dir() + " is damaged near offset " + offset);
   }
 
-  private static boolean isSound(LocalLog log, long offset, FetchDataInfo read, Patrol patrol)
-      throws IOException {
+  private static boolean isSound(
+      LocalLog log, long offset, FetchDataInfo read, SegmentScrubber patrol) throws IOException {
     LogSegment found = log.segments().get(read.fetchOffsetMetadata.segmentBaseOffset).orElse(null);
     if (found == null) {
       throw new IOException("a segment was dropped while it was read");
@@ -94,7 +94,7 @@ public final class Guards {
     boolean fresh =
         found.baseOffset() == log.segments().activeSegment().baseOffset()
             && patrol.isFresh(log.dir().toPath(), found.baseOffset(), position);
-    Segment segment = open(found, sizeBytes);
+    KafkaSegment segment = open(found, sizeBytes);
     Batch batch = segment.at(position);
     if (batch == null || (batch.offset() > offset && skips(log, offset, batch.offset()))) {
       return false;
@@ -124,7 +124,7 @@ public final class Guards {
     if (holder == null) {
       return false;
     }
-    Segment segment = open(holder, holder.size());
+    KafkaSegment segment = open(holder, holder.size());
     OffsetPosition indexed = holder.offsetIndex().lookup(from);
     Batch batch = segment.at(indexed.position());
     if (indexed.position() > 0
@@ -151,8 +151,8 @@ public final class Guards {
         .orElse(logEnd);
   }
 
-  private static Segment open(LogSegment segment, long sizeBytes) {
-    return new Segment(segment.log().channel(), segment.baseOffset(), sizeBytes);
+  private static KafkaSegment open(LogSegment segment, long sizeBytes) {
+    return new KafkaSegment(segment.log().channel(), segment.baseOffset(), sizeBytes);
   }
 
   private static Path pathOf(LogSegment segment) {

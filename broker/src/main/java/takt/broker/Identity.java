@@ -30,7 +30,7 @@ final class Identity {
   /** Writes whose folder this is, unless it is plainly another broker's. */
   void establish() throws IOException {
     Path file = Files.createDirectories(folder.root()).resolve(FILE);
-    String found = Disk.text(file);
+    String found = SmallFiles.text(file);
     String cluster = value(found, "cluster.id", "takt\\d-\\p{XDigit}{16}");
     if (!cluster.isEmpty() && !nearlyEqual(cluster, options.ensemble().clusterId())) {
       throw new IOException(
@@ -46,7 +46,7 @@ final class Identity {
     }
     // A folder of 0dc1a56 lacks the first line, and has never had a ledger to lose.
     if (found.startsWith("version=1\n")
-        && Files.notExists(folder.root().resolveSibling(Ledger.FILE))) {
+        && Files.notExists(folder.root().resolveSibling(LogEndsFile.FILE))) {
       folder.ledger().reset(Map.of());
     }
     String identity =
@@ -54,8 +54,8 @@ final class Identity {
             .formatted(
                 options.ensemble().clusterId(), options.index(), directoryId(options.index()));
     if (!found.equals(identity)) {
-      Disk.write(file, identity);
-      Disk.sync(folder.root().resolve(".."));
+      SmallFiles.write(file, identity);
+      SmallFiles.sync(folder.root().resolve(".."));
     }
   }
 
@@ -75,7 +75,7 @@ final class Identity {
       throw new IOException("cannot format " + fresh + ": " + e.getMessage(), e);
     }
     for (Path snapshot : Metadata.snapshots(fresh.resolve(Metadata.LOG))) {
-      Files.move(snapshot, log.resolve(Disk.name(snapshot)));
+      Files.move(snapshot, log.resolve(SmallFiles.name(snapshot)));
     }
     Utils.delete(fresh.toFile());
   }

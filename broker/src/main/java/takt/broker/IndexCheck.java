@@ -32,7 +32,7 @@ final class IndexCheck {
 
   private IndexCheck(Path segment) throws IOException {
     aborts = Indexes.read(segment, Indexes.ABORTS);
-    baseOffset = Segment.baseOffset(segment);
+    baseOffset = KafkaSegment.baseOffset(segment);
   }
 
   static boolean passes(Path segment) throws IOException {

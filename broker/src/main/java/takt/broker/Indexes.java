@@ -20,7 +20,7 @@ final class Indexes {
   /** The offset of a closed segment's latest record, which is mostly its last; -1 if unknown. */
   static long lastTimedOffset(Path segment) throws IOException {
     ByteBuffer last = lastTime(segment);
-    return last.getLong() == 0 ? -1 : Segment.baseOffset(segment) + last.getInt();
+    return last.getLong() == 0 ? -1 : KafkaSegment.baseOffset(segment) + last.getInt();
   }
 
   /** The time by which Kafka lets a closed segment expire; 0 if unknown. */
@@ -38,10 +38,10 @@ final class Indexes {
 
   /** Links a segment and its indexes into another folder. */
   static void linkWithSegment(Path segment, Path into) throws IOException {
-    for (String suffix : List.of(Segment.SUFFIX, OFFSETS, TIMES, ABORTS)) {
-      Path file = Segment.beside(segment, suffix);
+    for (String suffix : List.of(KafkaSegment.SUFFIX, OFFSETS, TIMES, ABORTS)) {
+      Path file = KafkaSegment.beside(segment, suffix);
       if (Files.exists(file)) {
-        Files.createLink(into.resolve(Disk.name(file)), file);
+        Files.createLink(into.resolve(SmallFiles.name(file)), file);
       }
     }
   }
@@ -49,7 +49,7 @@ final class Indexes {
   static long checksum(Path segment) throws IOException {
     CRC32C crc = new CRC32C();
     for (String suffix : ALL) {
-      crc.update(Files.exists(Segment.beside(segment, suffix)) ? 1 : 0);
+      crc.update(Files.exists(KafkaSegment.beside(segment, suffix)) ? 1 : 0);
       crc.update(read(segment, suffix));
     }
     return crc.getValue();
@@ -58,11 +58,11 @@ final class Indexes {
   /** Kafka then makes them anew as it starts, and cuts the segment at any damage that it meets. */
   static void delete(Path segment) throws IOException {
     for (String suffix : ALL) {
-      Files.deleteIfExists(Segment.beside(segment, suffix));
+      Files.deleteIfExists(KafkaSegment.beside(segment, suffix));
     }
   }
 
   static ByteBuffer read(Path segment, String suffix) throws IOException {
-    return ByteBuffer.wrap(Disk.bytes(Segment.beside(segment, suffix)));
+    return ByteBuffer.wrap(SmallFiles.bytes(KafkaSegment.beside(segment, suffix)));
   }
 }

@@ -10,7 +10,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.KafkaStorageException;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 
-/** What Kafka calls to keep the {@link Ledger} true; see {@link Patches}. */
+/** What Kafka calls to keep the {@link LogEndsFile} true; see {@link Patches}. */
 public final class LedgerHooks {
   private LedgerHooks() {}
 
@@ -27,7 +27,7 @@ public final class LedgerHooks {
           long acknowledged = Math.min(end, Math.max(old.acknowledged(), log.highWatermark()));
           return start == old.start() && end == old.end()
               ? old
-              : new Reach(
+              : new RecordedLogEnd(
                   old.topic(), start, end, epochBefore(log, end), acknowledged, old.matched());
         });
   }
@@ -41,7 +41,7 @@ public final class LedgerHooks {
   public static void cut(UnifiedLog log) {
     try {
       log.activeSegment().flush();
-      Disk.sync(log.dir().toPath());
+      SmallFiles.sync(log.dir().toPath());
     } catch (IOException e) {
       throw failure(log, e);
     }
@@ -71,12 +71,12 @@ public final class LedgerHooks {
   }
 
   /** A deleted log has another name, and a new topic may have taken its slot. */
-  private static void change(UnifiedLog log, UnaryOperator<Reach> change) {
+  private static void change(UnifiedLog log, UnaryOperator<RecordedLogEnd> change) {
     Guards.Owner owner = Guards.OWNERS.get(log.parentDir());
     String name = log.topicPartition().toString();
     if (owner != null && log.dir().getName().equals(name)) {
       Uuid topic = log.topicId().orElse(Uuid.ZERO_UUID);
-      Reach first = new Reach(topic, 0, 0, Span.NO_EPOCH, 0, Span.NO_EPOCH);
+      RecordedLogEnd first = new RecordedLogEnd(topic, 0, 0, Span.NO_EPOCH, 0, Span.NO_EPOCH);
       try {
         owner.ledger().change(name, old -> change.apply(old.topic().equals(topic) ? old : first));
       } catch (IOException e) {

@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 import org.apache.kafka.common.utils.Utils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import takt.broker.Segment.Piece;
+import takt.broker.KafkaSegment.Piece;
 
 /** A broker's partitions on disk: one folder, a log, for each. Thread-safe. */
 final class LogFolder implements Donor {
@@ -25,13 +25,13 @@ final class LogFolder implements Donor {
   private final Path root;
   private final Path staging;
   private final Path ready;
-  private final Ledger ledger;
+  private final LogEndsFile ledger;
 
   /** The segments in which damage has been seen, whatever their seals say. */
   private final Set<Path> distrusted = ConcurrentHashMap.newKeySet();
 
   /** Kept only while Kafka is stopped, since every starting broker asks for them. */
-  private final Map<String, Survey> surveys = new HashMap<>();
+  private final Map<String, FolderSurvey> surveys = new HashMap<>();
 
   private boolean inUse;
 
@@ -39,10 +39,10 @@ final class LogFolder implements Donor {
     root = dir.toAbsolutePath().normalize().resolve("topics");
     staging = root.resolveSibling("staging");
     ready = root.resolveSibling("ready");
-    ledger = new Ledger(root.resolveSibling(""));
+    ledger = new LogEndsFile(root.resolveSibling(""));
   }
 
-  Ledger ledger() {
+  LogEndsFile ledger() {
     return ledger;
   }
 
@@ -60,8 +60,8 @@ final class LogFolder implements Donor {
 
   /** Every log but the metadata's. */
   List<String> partitions() throws IOException {
-    return Disk.list(root, NAME).stream()
-        .map(Disk::name)
+    return SmallFiles.list(root, NAME).stream()
+        .map(SmallFiles::name)
         .filter(log -> !log.equals(Metadata.LOG))
         .toList();
   }
@@ -73,8 +73,8 @@ final class LogFolder implements Donor {
   /** Takes the folder while Kafka is stopped, and finishes what a crash has left half done. */
   synchronized void takeOver() throws IOException {
     ledger.load();
-    for (Path log : Disk.list(ready, NAME)) {
-      swapIn(Disk.name(log), Set.copyOf(Segment.list(path(Disk.name(log)))));
+    for (Path log : SmallFiles.list(ready, NAME)) {
+      swapIn(SmallFiles.name(log), Set.copyOf(KafkaSegment.list(path(SmallFiles.name(log)))));
     }
     for (String log : partitions()) {
       finishCompaction(path(log));
@@ -86,28 +86,32 @@ final class LogFolder implements Donor {
   /**
    * Hands the folder to Kafka, with checkpoints that say only what the logs bear out. It is marked
    * as cleanly shut down, since its copies are as good as the controller takes them to be. Kafka
-   * would else come to trust one copy alone, and {@link Choice} needs a witness after any one loss.
+   * would else come to trust one copy alone, and {@link BestCopy} needs a witness after any one
+   * loss.
    *
    * @param reaches the new ledger
    * @param registration the broker's last
    */
-  synchronized void handOver(Map<String, Reach> reaches, long registration) throws IOException {
+  synchronized void handOver(Map<String, RecordedLogEnd> reaches, long registration)
+      throws IOException {
     ledger.reset(reaches);
     List<String> starts = new ArrayList<>();
     List<String> recoveryPoints = new ArrayList<>();
     for (String log : partitions()) {
-      List<Path> segments = Segment.list(path(log));
+      List<Path> segments = KafkaSegment.list(path(log));
       if (!segments.isEmpty()) {
-        long start = Math.max(Segment.baseOffset(segments.get(0)), new Epochs(path(log)).start());
+        long start =
+            Math.max(KafkaSegment.baseOffset(segments.get(0)), new Epochs(path(log)).start());
         starts.add(key(log) + start);
-        recoveryPoints.add(key(log) + Segment.baseOffset(segments.get(segments.size() - 1)));
+        recoveryPoints.add(key(log) + KafkaSegment.baseOffset(segments.get(segments.size() - 1)));
       }
     }
-    Disk.write(root.resolve(STARTS), Disk.checkpoint(starts));
-    Disk.write(root.resolve("recovery-point-offset-checkpoint"), Disk.checkpoint(recoveryPoints));
+    SmallFiles.write(root.resolve(STARTS), SmallFiles.checkpoint(starts));
+    SmallFiles.write(
+        root.resolve("recovery-point-offset-checkpoint"), SmallFiles.checkpoint(recoveryPoints));
     Files.deleteIfExists(root.resolve("replication-offset-checkpoint"));
     Files.deleteIfExists(root.resolve("cleaner-offset-checkpoint"));
-    Disk.write(
+    SmallFiles.write(
         root.resolve(".kafka_cleanshutdown"),
         "{\"version\":0,\"brokerEpoch\":" + registration + "}");
     distrusted.clear();
@@ -115,15 +119,15 @@ final class LogFolder implements Donor {
     inUse = true;
   }
 
-  synchronized Survey survey(String log, boolean thinned) throws IOException {
+  synchronized FolderSurvey survey(String log, boolean thinned) throws IOException {
     String key = log + " " + thinned;
-    Survey survey = surveys.get(key);
+    FolderSurvey survey = surveys.get(key);
     if (survey == null) {
       var noted =
           Pattern.compile("(?m)^" + Pattern.quote(key(log)) + "(\\d{1,18})$")
-              .matcher(Disk.text(root.resolve(STARTS)));
+              .matcher(SmallFiles.text(root.resolve(STARTS)));
       long trimmedTo = noted.find() ? Long.parseLong(noted.group(1)) : 0;
-      survey = new Survey(path(log), thinned, distrusted, trimmedTo, ledger.of(log));
+      survey = new FolderSurvey(path(log), thinned, distrusted, trimmedTo, ledger.of(log));
       if (!inUse) {
         surveys.put(key, survey);
       }
@@ -148,20 +152,20 @@ final class LogFolder implements Donor {
   @Override
   public long read(String log, long from, long to, OutputStream into) throws IOException {
     Path file = null;
-    long endOffset = Segment.OPEN;
-    for (Path segment : Segment.list(path(log))) {
-      if (Segment.baseOffset(segment) <= from) {
+    long endOffset = KafkaSegment.OPEN;
+    for (Path segment : KafkaSegment.list(path(log))) {
+      if (KafkaSegment.baseOffset(segment) <= from) {
         file = segment;
       } else {
-        endOffset = Math.min(endOffset, Segment.baseOffset(segment));
+        endOffset = Math.min(endOffset, KafkaSegment.baseOffset(segment));
       }
     }
     if (file == null) {
       return from;
     }
-    try (Segment segment = new Segment(file)) {
-      Segment.Scan scan = segment.scan(endOffset, new Epochs(path(log)));
-      boolean closed = endOffset != Segment.OPEN;
+    try (KafkaSegment segment = new KafkaSegment(file)) {
+      KafkaSegment.Scan scan = segment.scan(endOffset, new Epochs(path(log)));
+      boolean closed = endOffset != KafkaSegment.OPEN;
       if (closed && !scan.whole() && distrusted.add(file)) {
         forget(log);
       }
@@ -188,12 +192,12 @@ final class LogFolder implements Donor {
    * @param doubted the old files that are kept for an operator
    */
   void replace(String log, Set<Path> doubted) throws IOException {
-    for (Path file : Disk.list(staging, ".*")) {
-      Disk.sync(file);
+    for (Path file : SmallFiles.list(staging, ".*")) {
+      SmallFiles.sync(file);
     }
-    Disk.sync(staging);
-    Disk.move(staging, Files.createDirectories(ready).resolve(log));
-    Disk.sync(root.resolveSibling(""));
+    SmallFiles.sync(staging);
+    SmallFiles.move(staging, Files.createDirectories(ready).resolve(log));
+    SmallFiles.sync(root.resolveSibling(""));
     swapIn(log, doubted);
   }
 
@@ -209,17 +213,17 @@ final class LogFolder implements Donor {
       Path kept = Files.createDirectories(root.resolveSibling("doubted"));
       kept = Files.createTempDirectory(kept, log + ".");
       for (Path file : doubted) {
-        Files.createLink(kept.resolve(Disk.name(file)), file);
+        Files.createLink(kept.resolve(SmallFiles.name(file)), file);
       }
       LOG.warn("{} has been rebuilt. The files that it no longer uses are in {}", log, kept);
     }
     if (ledger.of(log).end() >= 0) {
-      ledger.change(log, reach -> reach.endingAt(Reach.NONE.end(), Span.NO_EPOCH));
+      ledger.change(log, reach -> reach.endingAt(RecordedLogEnd.NONE.end(), Span.NO_EPOCH));
     }
     if (Files.exists(path(log))) {
-      Disk.move(path(log), old);
+      SmallFiles.move(path(log), old);
     }
-    Disk.move(ready.resolve(log), path(log));
+    SmallFiles.move(ready.resolve(log), path(log));
     forget(log);
     Utils.delete(old.toFile());
   }
@@ -230,27 +234,27 @@ final class LogFolder implements Donor {
 
   /** Kafka would put a compacted segment in its sources' place as it starts, after our checks. */
   private static void finishCompaction(Path log) throws IOException {
-    boolean unfinished = !Disk.list(log, ".*\\.log\\.cleaned").isEmpty();
-    for (Path swap : Disk.list(log, "\\d{20}\\.log\\.swap")) {
-      Segment.Scan scan = Segment.scan(swap, Segment.OPEN - 1, new Epochs());
+    boolean unfinished = !SmallFiles.list(log, ".*\\.log\\.cleaned").isEmpty();
+    for (Path swap : SmallFiles.list(log, "\\d{20}\\.log\\.swap")) {
+      KafkaSegment.Scan scan = KafkaSegment.scan(swap, KafkaSegment.OPEN - 1, new Epochs());
       if (!unfinished && scan.whole()) {
-        long base = Segment.baseOffset(swap);
+        long base = KafkaSegment.baseOffset(swap);
         long end = scan.spans().stream().mapToLong(Span::to).max().orElse(base + 1);
-        for (Path source : Segment.list(log)) {
-          if (new Span(base, end, 0).holds(Segment.baseOffset(source))) {
+        for (Path source : KafkaSegment.list(log)) {
+          if (new Span(base, end, 0).holds(KafkaSegment.baseOffset(source))) {
             Indexes.delete(source);
-            Disk.move(source, Segment.beside(source, ".log.deleted"));
+            SmallFiles.move(source, KafkaSegment.beside(source, ".log.deleted"));
           }
         }
-        Disk.move(swap, Segment.path(log, base));
+        SmallFiles.move(swap, KafkaSegment.path(log, base));
       } else if (!unfinished) {
         // Without the mark of a deliberate deletion, the sources count as lost.
-        for (Path source : Disk.list(log, "\\d{20}\\.log\\.deleted")) {
+        for (Path source : SmallFiles.list(log, "\\d{20}\\.log\\.deleted")) {
           Files.delete(source);
         }
       }
     }
-    for (Path rest : Disk.list(log, ".*\\.swap")) {
+    for (Path rest : SmallFiles.list(log, ".*\\.swap")) {
       Files.delete(rest);
     }
   }

@@ -34,9 +34,10 @@ final class Losses {
   }
 
   void requireAccepted() throws IOException {
-    List<String> logs = Disk.text(accepted).lines().map(line -> line.split(" ", 2)[0]).toList();
+    List<String> logs =
+        SmallFiles.text(accepted).lines().map(line -> line.split(" ", 2)[0]).toList();
     if (!logs.containsAll(byLog.keySet())) {
-      Disk.write(found, byLog.values().stream().collect(joining("\n", "", "\n")));
+      SmallFiles.write(found, byLog.values().stream().collect(joining("\n", "", "\n")));
       throw new IOException(
           ("acknowledged records may be lost, since too many disks are damaged or empty: %s."
                   + " Put the files back and start again, or accept the loss: mv %s %s")
@@ -49,7 +50,7 @@ final class Losses {
   void close() throws IOException {
     Files.deleteIfExists(found);
     if (Files.deleteIfExists(accepted)) {
-      Disk.sync(accepted.resolveSibling(""));
+      SmallFiles.sync(accepted.resolveSibling(""));
     }
   }
 }

@@ -19,7 +19,7 @@ import org.apache.kafka.common.record.internal.MutableRecordBatch;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
-import takt.broker.Segment.Piece;
+import takt.broker.KafkaSegment.Piece;
 
 /**
  * A metadata log, in memory: its newest sound snapshot, and the sound batches after it. Kafka takes
@@ -41,12 +41,13 @@ final class Metadata {
   /** The first stands for the snapshot. Damage leaves holes between the others. */
   private final List<Span> spans;
 
-  private final Reach reach;
+  private final RecordedLogEnd reach;
 
   /** The end that the ledger or a damaged snapshot shows, if the spans do not reach it. */
   private final Span furthest;
 
-  private Metadata(byte[] snapshot, byte[] batches, List<Span> spans, Reach reach, Span furthest) {
+  private Metadata(
+      byte[] snapshot, byte[] batches, List<Span> spans, RecordedLogEnd reach, Span furthest) {
     this.snapshot = snapshot;
     this.batches = batches;
     this.spans = spans;
@@ -54,14 +55,14 @@ final class Metadata {
     this.furthest = furthest;
   }
 
-  static Metadata read(Path log, Reach reach) throws IOException {
+  static Metadata read(Path log, RecordedLogEnd reach) throws IOException {
     byte[] snapshot = {};
     List<Span> spans = new ArrayList<>(List.of(new Span(0, 0, Span.NO_EPOCH)));
     List<Span> ends = new ArrayList<>(List.of(new Span(0, reach.end(), reach.lastEpoch())));
     for (Path file : snapshots(log)) {
-      if (Segment.baseOffset(file) > 0) {
-        int epoch = Integer.parseInt(Disk.name(file).substring(21, 31));
-        Span covered = new Span(0, Segment.baseOffset(file), epoch);
+      if (KafkaSegment.baseOffset(file) > 0) {
+        int epoch = Integer.parseInt(SmallFiles.name(file).substring(21, 31));
+        Span covered = new Span(0, KafkaSegment.baseOffset(file), epoch);
         ends.add(covered);
         if (isWhole(file)) {
           snapshot = Files.readAllBytes(file);
@@ -71,9 +72,9 @@ final class Metadata {
     }
     var batches = new ByteArrayOutputStream();
     Epochs epochs = new Epochs(log);
-    for (Path file : Segment.list(log)) {
-      try (Segment segment = new Segment(file)) {
-        for (Piece piece : segment.scan(Segment.OPEN, epochs).pieces()) {
+    for (Path file : KafkaSegment.list(log)) {
+      try (KafkaSegment segment = new KafkaSegment(file)) {
+        for (Piece piece : segment.scan(KafkaSegment.OPEN, epochs).pieces()) {
           Span span = piece.span();
           Span last = spans.get(spans.size() - 1);
           if (span.to() > last.to() && span.epoch() >= last.epoch()) {
@@ -145,20 +146,20 @@ final class Metadata {
     }
     joined.add(0, base.spans.get(0));
     return new Metadata(
-        base.snapshot, Utils.toArray(bytes.buffer().flip()), joined, Reach.NONE, last);
+        base.snapshot, Utils.toArray(bytes.buffer().flip()), joined, RecordedLogEnd.NONE, last);
   }
 
   /** Oldest first. */
   static List<Path> snapshots(Path log) throws IOException {
-    return Disk.list(log, "\\d{20}-0\\d{9}\\.checkpoint");
+    return SmallFiles.list(log, "\\d{20}-0\\d{9}\\.checkpoint");
   }
 
   Span last() {
     return spans.get(spans.size() - 1);
   }
 
-  Partitions partitions() throws IOException {
-    Partitions partitions = new Partitions();
+  PartitionStates partitions() throws IOException {
+    PartitionStates partitions = new PartitionStates();
     partitions.replay(snapshot);
     partitions.replay(batches);
     return partitions;
@@ -175,10 +176,11 @@ final class Metadata {
     }
     if (batches.length > 0) {
       long first = ByteBuffer.wrap(batches).getLong();
-      Files.write(Segment.path(log, first), batches);
+      Files.write(KafkaSegment.path(log, first), batches);
       Epochs.write(log, first, spans.subList(1, spans.size()));
     }
-    Disk.write(log.resolve(Survey.TOPIC_ID), Partitions.idFile(Uuid.METADATA_TOPIC_ID));
+    SmallFiles.write(
+        log.resolve(FolderSurvey.TOPIC_ID), PartitionStates.idFile(Uuid.METADATA_TOPIC_ID));
   }
 
   void write(DataOutputStream out) throws IOException {
@@ -196,14 +198,14 @@ final class Metadata {
         in.readNBytes(in.readInt()),
         in.readNBytes(in.readInt()),
         Span.read(in),
-        Reach.read(in),
+        RecordedLogEnd.read(in),
         Span.read(in).get(0));
   }
 
   /** Its batches lead from a header to a footer. */
   private static boolean isWhole(Path snapshot) throws IOException {
-    try (Segment file = new Segment(snapshot, 0)) {
-      if (!file.scan(Segment.OPEN, new Epochs()).whole()) {
+    try (KafkaSegment file = new KafkaSegment(snapshot, 0)) {
+      if (!file.scan(KafkaSegment.OPEN, new Epochs()).whole()) {
         return false;
       }
     }

@@ -108,7 +108,7 @@ final class Patches {
 
   private static void rememberAborts(ClassNode segment) {
     for (String call : List.of("append", "reset", "truncateTo", "collectAbortedTxns")) {
-      redirect(segment, "/TransactionIndex", call, Aborts.class);
+      redirect(segment, "/TransactionIndex", call, AbortedTransactions.class);
     }
   }
 

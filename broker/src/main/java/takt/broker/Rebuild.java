@@ -19,7 +19,7 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import takt.broker.Survey.Sound;
+import takt.broker.FolderSurvey.Sound;
 
 /**
  * Makes a partition's folder equal to the best copy, while Kafka is stopped. A new folder is built
@@ -52,7 +52,7 @@ final class Rebuild {
   private long lastBase = -1;
 
   /** The first source is this broker's own copy. */
-  Rebuild(LogFolder folder, String log, Survey survey, List<Source> sources, Copy best)
+  Rebuild(LogFolder folder, String log, FolderSurvey survey, List<Source> sources, Copy best)
       throws IOException {
     this.folder = folder;
     this.log = log;
@@ -64,8 +64,8 @@ final class Rebuild {
     start = start(sources.stream().mapToLong(source -> source.copy.start()).max().orElse(0));
     survey.sound().forEach(this::keepIfAgreed);
     old = folder.path(log);
-    Segment.list(old).stream()
-        .map(Segment::baseOffset)
+    KafkaSegment.list(old).stream()
+        .map(KafkaSegment::baseOffset)
         .filter(base -> base < agreed)
         .forEach(boundaries::add);
   }
@@ -88,11 +88,11 @@ final class Rebuild {
         next = offered(next) == next ? fetch(next, staged) : offered(next);
       }
     }
-    Files.createFile(Segment.path(staged, best.end()));
+    Files.createFile(KafkaSegment.path(staged, best.end()));
     // Producers are remembered here after their records have been trimmed.
-    for (Path producers : Disk.list(old, "\\d{20}\\.snapshot")) {
-      if (Segment.baseOffset(producers) <= agreed) {
-        Files.createLink(staged.resolve(Disk.name(producers)), producers);
+    for (Path producers : SmallFiles.list(old, "\\d{20}\\.snapshot")) {
+      if (KafkaSegment.baseOffset(producers) <= agreed) {
+        Files.createLink(staged.resolve(SmallFiles.name(producers)), producers);
       }
     }
     NavigableMap<Long, Seals.Seal> seals = new TreeMap<>();
@@ -101,7 +101,7 @@ final class Rebuild {
     Epochs.write(
         staged, first, offers.stream().map(Offer::span).sorted(comparingLong(Span::from)).toList());
     // Compaction and accepted losses leave gaps, and each fetch has said how far it reached.
-    Survey made = new Survey(staged, true, Set.of(), first, Reach.NONE);
+    FolderSurvey made = new FolderSurvey(staged, true, Set.of(), first, RecordedLogEnd.NONE);
     requireBest(made);
     made.prepare(topic, first);
     folder.replace(log, doubted());
@@ -164,11 +164,11 @@ final class Rebuild {
     if (reached <= from) {
       throw new IOException(offer.donor + " no longer has offset " + from + " of " + log);
     }
-    try (Segment segment = new Segment(file)) {
+    try (KafkaSegment segment = new KafkaSegment(file)) {
       // Trimming may have moved the log's start into the middle of a batch.
-      Segment.Batch first = segment.at(0);
-      if (first != null && first.offset() < Segment.baseOffset(file)) {
-        Files.move(file, Segment.path(staged, first.offset()));
+      KafkaSegment.Batch first = segment.at(0);
+      if (first != null && first.offset() < KafkaSegment.baseOffset(file)) {
+        Files.move(file, KafkaSegment.path(staged, first.offset()));
       }
     }
     return reached;
@@ -178,19 +178,19 @@ final class Rebuild {
   private Path fileFor(long from, Path staged) {
     Long base = boundaries.floor(from);
     if (base != null && !kept.containsKey(base)) {
-      long madeBytes = Segment.path(staged, base).toFile().length();
+      long madeBytes = KafkaSegment.path(staged, base).toFile().length();
       if (madeBytes > 0
-          && madeBytes < Segment.path(old, base).toFile().length()
+          && madeBytes < KafkaSegment.path(old, base).toFile().length()
           && base == lastBase) {
-        return Segment.path(staged, base);
+        return KafkaSegment.path(staged, base);
       }
     }
     lastBase = from;
-    return Segment.path(staged, from);
+    return KafkaSegment.path(staged, from);
   }
 
   /** A donor that runs may have cut its log back since it told what it holds. */
-  private void requireBest(Survey made) throws IOException {
+  private void requireBest(FolderSurvey made) throws IOException {
     Copy copy = made.copy();
     boolean same =
         Span.lastEpoch(copy.held()) == Span.NO_EPOCH
@@ -202,7 +202,7 @@ final class Rebuild {
 
   /** The old segments that hold damage, or records that the new folder has not. */
   private Set<Path> doubted() throws IOException {
-    Set<Path> doubted = new HashSet<>(Segment.list(old));
+    Set<Path> doubted = new HashSet<>(KafkaSegment.list(old));
     kept.values().forEach(segment -> doubted.remove(segment.path()));
     return whole && agreed >= ours.end() ? Set.of() : doubted;
   }

@@ -17,16 +17,16 @@ final class RoomWatch implements AutoCloseable {
   private static final Duration OTHERS_EVERY = Duration.ofMillis(500);
 
   /** Only the brokers that lack room. */
-  private final ConcurrentSkipListMap<Integer, Room> lacking = new ConcurrentSkipListMap<>();
+  private final ConcurrentSkipListMap<Integer, DiskReserve> lacking = new ConcurrentSkipListMap<>();
 
   private final List<Thread> threads = new ArrayList<>();
 
   /** Calls {@code full} while this broker's own disk has no room at all. */
-  void start(int self, LogFolder folder, List<Peer> peers, Runnable full) {
-    Supplier<Room> own =
+  void start(int self, LogFolder folder, List<PeerBroker> peers, Runnable full) {
+    Supplier<DiskReserve> own =
         () -> {
-          Room room = Room.of(folder.root());
-          if (room == Room.NONE) {
+          DiskReserve room = DiskReserve.of(folder.root());
+          if (room == DiskReserve.NONE) {
             full.run();
           }
           return room;
@@ -42,14 +42,14 @@ final class RoomWatch implements AutoCloseable {
    */
   void admit(boolean input) {
     for (var each : lacking.entrySet()) {
-      if (each.getValue() != Room.SHORT || input) {
+      if (each.getValue() != DiskReserve.SHORT || input) {
         throw new KafkaStorageException(refusal(each.getKey()));
       }
     }
   }
 
-  void note(int broker, Room room) {
-    if (room == Room.ENOUGH) {
+  void note(int broker, DiskReserve room) {
+    if (room == DiskReserve.ENOUGH) {
       if (lacking.remove(broker) != null) {
         LOG.info("Broker {} no longer holds input back for lack of room", broker);
       }
@@ -68,7 +68,7 @@ final class RoomWatch implements AutoCloseable {
         .formatted(broker);
   }
 
-  private void watch(int broker, Supplier<Room> room, Duration every) {
+  private void watch(int broker, Supplier<DiskReserve> room, Duration every) {
     Thread thread =
         new Thread(
             () -> {

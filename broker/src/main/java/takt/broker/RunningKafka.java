@@ -30,7 +30,7 @@ final class RunningKafka implements AutoCloseable {
   private final KafkaRaftServer kafka;
   private final BrokerServer broker;
   private final RoomWatch room = new RoomWatch();
-  private final Patrol patrol;
+  private final SegmentScrubber patrol;
   private final Leaders leaders;
 
   /**
@@ -46,8 +46,8 @@ final class RunningKafka implements AutoCloseable {
       throws IOException {
     var settings = BrokerSettings.of(options, folder.root());
     settings.putAll(overrides);
-    List<Peer> peers = Peer.of(options);
-    patrol = new Patrol(folder, peers, this::segments, restart);
+    List<PeerBroker> peers = PeerBroker.of(options);
+    patrol = new SegmentScrubber(folder, peers, this::segments, restart);
     leaders = new Leaders(options);
     Guards.OWNERS.put(folder.root().toString(), new Guards.Owner(room, patrol, folder.ledger()));
     room.start(options.index(), folder, peers, () -> restart.accept("its disk is full"));
@@ -85,7 +85,7 @@ final class RunningKafka implements AutoCloseable {
     for (UnifiedLog log : broker.logManager().allLogs()) {
       for (LogSegment segment : log.logSegments()) {
         try {
-          Aborts.of(segment.txnIndex());
+          AbortedTransactions.of(segment.txnIndex());
           segment.largestTimestamp();
         } catch (IOException | KafkaException e) {
           LOG.debug("Kafka has dropped {} meanwhile", segment, e);
@@ -94,16 +94,17 @@ final class RunningKafka implements AutoCloseable {
     }
   }
 
-  private Map<Path, NavigableMap<Long, Patrol.Known>> segments() {
-    Map<Path, NavigableMap<Long, Patrol.Known>> logs = new HashMap<>();
+  private Map<Path, NavigableMap<Long, SegmentScrubber.Known>> segments() {
+    Map<Path, NavigableMap<Long, SegmentScrubber.Known>> logs = new HashMap<>();
     for (UnifiedLog log : broker.logManager().allLogs()) {
-      NavigableMap<Long, Patrol.Known> known = new TreeMap<>();
+      NavigableMap<Long, SegmentScrubber.Known> known = new TreeMap<>();
       List<LogSegment> segments = log.logSegments();
       for (int index = 0; index < segments.size(); index++) {
-        long to = index + 1 < segments.size() ? segments.get(index + 1).baseOffset() : Segment.OPEN;
+        long to =
+            index + 1 < segments.size() ? segments.get(index + 1).baseOffset() : KafkaSegment.OPEN;
         known.put(
             segments.get(index).baseOffset(),
-            new Patrol.Known(segments.get(index).size(), to, log.config().compact));
+            new SegmentScrubber.Known(segments.get(index).size(), to, log.config().compact));
       }
       logs.put(log.dir().toPath(), known);
     }

@@ -37,12 +37,12 @@ record Seals(NavigableMap<Long, Seal> bySegment) {
 
   /** A file that is missing, damaged or of another version counts as empty. */
   static Seals read(Path log) throws IOException {
-    byte[] bytes = Disk.bytes(log.resolve(FILE));
+    byte[] bytes = SmallFiles.bytes(log.resolve(FILE));
     int length = bytes.length - Integer.BYTES;
     NavigableMap<Long, Seal> seals = new TreeMap<>();
     var in = new DataInputStream(new ByteArrayInputStream(bytes));
     if (length <= 0
-        || ByteBuffer.wrap(bytes).getInt(length) != Disk.checksum(bytes, 0, length)
+        || ByteBuffer.wrap(bytes).getInt(length) != SmallFiles.checksum(bytes, 0, length)
         || in.readByte() != VERSION) {
       return new Seals(seals);
     }
@@ -67,7 +67,7 @@ record Seals(NavigableMap<Long, Seal> bySegment) {
       out.writeLong(each.getValue().indexes);
       Span.write(each.getValue().spans, out);
     }
-    out.writeInt(Disk.checksum(bytes.toByteArray(), 0, bytes.size()));
-    Disk.write(log.resolve(FILE), bytes.toByteArray());
+    out.writeInt(SmallFiles.checksum(bytes.toByteArray(), 0, bytes.size()));
+    SmallFiles.write(log.resolve(FILE), bytes.toByteArray());
   }
 }

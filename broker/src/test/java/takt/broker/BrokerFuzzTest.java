@@ -31,7 +31,7 @@ class BrokerFuzzTest {
   @Test
   void aMangledAccountOfACopyIsReadOrRefused() throws IOException {
     var whole = new ByteArrayOutputStream();
-    new Copy("id", 0, 0, 8, SPANS, SPANS, Reach.NONE).write(new DataOutputStream(whole));
+    new Copy("id", 0, 0, 8, SPANS, SPANS, RecordedLogEnd.NONE).write(new DataOutputStream(whole));
     Fuzzer fuzzer = new Fuzzer(Fuzzer.WORDS, 1 << 20, IOException.class);
     Fuzzer.Decoder read = bytes -> Copy.read(new DataInputStream(new ByteArrayInputStream(bytes)));
     assertThat(fuzzer.refusals(whole.toByteArray(), Fuzzer.ROUNDS, read)).isPositive();
@@ -48,18 +48,18 @@ class BrokerFuzzTest {
   void aMangledFileNeverMakesALogClaimWhatItDoesNotHold(String name) throws IOException {
     for (Span span : SPANS) {
       for (long offset = span.from(); offset < span.to(); offset += 2) {
-        Folders.append(Segment.path(log, span.from()), Folders.batch(offset, span.epoch()));
+        Folders.append(KafkaSegment.path(log, span.from()), Folders.batch(offset, span.epoch()));
       }
     }
     Epochs.write(log, 0, SPANS);
     var seal =
         new Seals.Seal(
-            Files.size(Segment.path(log, 0)), 4, Seals.Seal.DERIVED, SPANS.subList(0, 1));
+            Files.size(KafkaSegment.path(log, 0)), 4, Seals.Seal.DERIVED, SPANS.subList(0, 1));
     new Seals(new TreeMap<>(Map.of(0L, seal))).write(log);
     Fuzzer.Decoder survey =
         bytes -> {
           Files.write(log.resolve(name), bytes);
-          Copy copy = new Survey(log, false, Set.of(), 0, Reach.NONE).copy();
+          Copy copy = new FolderSurvey(log, false, Set.of(), 0, RecordedLogEnd.NONE).copy();
           assertThat(copy.start()).isZero();
           assertThat(copy.end()).isLessThanOrEqualTo(8);
           for (Span held : copy.held()) {

@@ -130,7 +130,7 @@ class CatchUpTest {
     logOnAll("011");
     byte[] acknowledged = bytes(folders.get(0).path(LOG));
     for (LogFolder folder : folders.subList(0, 3)) {
-      Folders.append(Segment.list(folder.path(LOG)).get(1), Folders.batch(6, 3));
+      Folders.append(KafkaSegment.list(folder.path(LOG)).get(1), Folders.batch(6, 3));
       cutLastByte(folder.path(LOG));
     }
     catchUp(0, 1, 2);
@@ -142,7 +142,7 @@ class CatchUpTest {
   void anOldestSegmentOrAFolderThatAllLackIsALoss() throws Exception {
     logOnAll("0113");
     for (LogFolder folder : folders.subList(0, 3)) {
-      Files.delete(Segment.list(folder.path(LOG)).get(0));
+      Files.delete(KafkaSegment.list(folder.path(LOG)).get(0));
     }
     requireStop(1, "input-0 lacks the offsets 0 to 3");
     for (LogFolder folder : folders.subList(0, 3)) {
@@ -168,7 +168,7 @@ class CatchUpTest {
   @Test
   void metadataThatIsDamagedEverywhereIsPutTogetherOrIsALoss() throws Exception {
     for (int broker = 0; broker < 3; broker++) {
-      Files.delete(Segment.list(folders.get(broker).path(Metadata.LOG)).get(broker % 2));
+      Files.delete(KafkaSegment.list(folders.get(broker).path(Metadata.LOG)).get(broker % 2));
     }
     catchUp(0, 1, 2);
     assertThat(folders.get(0).metadata().partitions().byLog()).containsOnlyKeys(LOG);
@@ -183,11 +183,11 @@ class CatchUpTest {
   void aTopicsIdIsRestored() throws Exception {
     Path log = log(0, "011");
     byte[] only = bytes(log);
-    String id = Partitions.idFile(TOPIC);
+    String id = PartitionStates.idFile(TOPIC);
     for (String damaged : List.of("", id.substring(0, 30), id.replace("AAAB", "AACB"))) {
-      Files.writeString(log.resolve(Survey.TOPIC_ID), damaged);
+      Files.writeString(log.resolve(FolderSurvey.TOPIC_ID), damaged);
       catchUp(0);
-      assertThat(log.resolve(Survey.TOPIC_ID)).hasContent(id);
+      assertThat(log.resolve(FolderSurvey.TOPIC_ID)).hasContent(id);
       assertThat(bytes(log)).isEqualTo(only);
     }
   }
@@ -195,7 +195,7 @@ class CatchUpTest {
   @Test
   void aLogOfAnotherTopicCountsAsEmptyAndIsKept() throws Exception {
     Path log = log(0, "0111");
-    Files.writeString(log.resolve(Survey.TOPIC_ID), Partitions.idFile(new Uuid(-8, -8)));
+    Files.writeString(log.resolve(FolderSurvey.TOPIC_ID), PartitionStates.idFile(new Uuid(-8, -8)));
     byte[] present = bytes(log(2, "01"));
     catchUp(0);
 
@@ -214,7 +214,7 @@ class CatchUpTest {
 
   @Test
   void metadataWithAHoleIsTakenFromTheOthers() throws Exception {
-    Files.delete(Segment.list(folders.get(0).path(Metadata.LOG)).get(0));
+    Files.delete(KafkaSegment.list(folders.get(0).path(Metadata.LOG)).get(0));
     catchUp(0);
 
     assertThat(folders.get(0).metadata().partitions().byLog()).containsOnlyKeys(LOG);
@@ -294,7 +294,7 @@ class CatchUpTest {
 
   private static void cutLastByte(Path log) throws IOException {
     Path last =
-        Segment.list(log).stream()
+        KafkaSegment.list(log).stream()
             .filter(file -> file.toFile().length() > 0)
             .reduce((earlier, later) -> later)
             .orElseThrow();

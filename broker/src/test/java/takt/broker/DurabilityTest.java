@@ -97,14 +97,14 @@ class DurabilityTest {
       for (int partition = 0; partition < PARTITIONS; partition++) {
         for (int broker : new int[] {partition % 3, (partition + 1 + partition / 3) % 3}) {
           Path log = brokers.dir(broker).resolve("topics").resolve(TOPIC + "-" + partition);
-          Path segment = log.resolve("0".repeat(20) + Segment.SUFFIX);
+          Path segment = log.resolve("0".repeat(20) + KafkaSegment.SUFFIX);
           byte[] bytes = Files.readAllBytes(segment);
           bytes[new String(bytes, ISO_8859_1).indexOf("record ", bytes.length / 3)] ^= 1;
           Files.write(segment, bytes);
         }
         // Kafka would drop the one whole copy for this.
         Path whole = brokers.dir((partition + 2 - partition / 3) % 3).resolve("topics");
-        Files.delete(whole.resolve(TOPIC + "-" + partition).resolve(Survey.TOPIC_ID));
+        Files.delete(whole.resolve(TOPIC + "-" + partition).resolve(FolderSurvey.TOPIC_ID));
         Files.deleteIfExists(whole.resolve("meta.properties"));
         Files.writeString(whole.resolve("replication-offset-checkpoint"), "0\n7\n");
       }
@@ -125,14 +125,14 @@ class DurabilityTest {
       produce(600);
       brokers.kill(0);
       Path log = new LogFolder(brokers.dir(0)).path(TOPIC + "-0");
-      Files.write(Segment.list(log).get(0), new byte[50], StandardOpenOption.APPEND);
+      Files.write(KafkaSegment.list(log).get(0), new byte[50], StandardOpenOption.APPEND);
       brokers.start(0);
       brokers.awaitReady();
       Set<String> intact = new HashSet<>(acknowledged);
       produce(1);
 
       brokers.kill(0);
-      Path last = Segment.list(log).get(1);
+      Path last = KafkaSegment.list(log).get(1);
       byte[] bytes = Files.readAllBytes(last);
       bytes[bytes.length - 2] ^= 1;
       Files.write(last, bytes);
@@ -187,7 +187,7 @@ class DurabilityTest {
       for (int partition = 0; partition < PARTITIONS; partition++) {
         for (int broker = 0; broker < 2; broker++) {
           Path log = brokers.dir(broker).resolve("topics").resolve(TOPIC + "-" + partition);
-          Files.delete(Segment.list(log).get(partition == 0 ? 0 : 1));
+          Files.delete(KafkaSegment.list(log).get(partition == 0 ? 0 : 1));
         }
       }
       brokers.start(0, 1, 2);
@@ -209,7 +209,7 @@ class DurabilityTest {
       for (int broker = 0; broker < 3; broker++) {
         for (int partition = 0; partition < PARTITIONS; partition++) {
           Path log = brokers.dir(broker).resolve("topics").resolve(TOPIC + "-" + partition);
-          try (var file = new RandomAccessFile(Segment.list(log).get(broker).toFile(), "rw")) {
+          try (var file = new RandomAccessFile(KafkaSegment.list(log).get(broker).toFile(), "rw")) {
             int at = partition % 2 == 0 ? Long.BYTES - 2 : 100;
             file.seek(at);
             int whole = file.read();
@@ -271,10 +271,10 @@ class DurabilityTest {
     }
   }
 
-  /** {@link Choice} counts on this. Kafka by itself stops trusting a broker that has crashed. */
+  /** {@link BestCopy} counts on this. Kafka by itself stops trusting a broker that has crashed. */
   private static void requireTwoTrustedThroughout(Path dir) throws IOException {
     byte[] log = Folders.bytes(new LogFolder(dir).path(Metadata.LOG));
-    Partitions partitions = new Partitions();
+    PartitionStates partitions = new PartitionStates();
     int position = 0;
     for (var batch : MemoryRecords.readableRecords(ByteBuffer.wrap(log)).batches()) {
       partitions.replay(Arrays.copyOfRange(log, position, position + batch.sizeInBytes()));
@@ -306,13 +306,14 @@ class DurabilityTest {
     Map<Path, byte[]> whole = new TreeMap<>();
     StringBuilder points = new StringBuilder("0\n" + PARTITIONS + "\n");
     for (int partition = 0; partition < PARTITIONS; partition++) {
-      List<Path> segments = Segment.list(dir.resolve("topics").resolve(TOPIC + "-" + partition));
+      List<Path> segments =
+          KafkaSegment.list(dir.resolve("topics").resolve(TOPIC + "-" + partition));
       assertThat(segments).hasSizeGreaterThan(index + 2);
       byte[] bytes = Files.readAllBytes(segments.get(index));
       whole.put(segments.get(index), bytes.clone());
       bytes[bytes.length / 2] ^= 1;
       Files.write(segments.get(index), bytes);
-      long newest = Segment.baseOffset(segments.get(segments.size() - 1));
+      long newest = KafkaSegment.baseOffset(segments.get(segments.size() - 1));
       points.append(TOPIC + " " + partition + " " + newest + "\n");
     }
     Files.writeString(dir.resolve("topics/recovery-point-offset-checkpoint"), points);

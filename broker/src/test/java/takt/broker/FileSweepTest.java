@@ -145,7 +145,7 @@ class FileSweepTest {
     Path topics = dir.resolve("topics");
     for (String topic : TOPICS) {
       Path log = topics.resolve(topic + "-0");
-      List<Path> segments = Segment.list(log);
+      List<Path> segments = KafkaSegment.list(log);
       assertThat(segments).as(topic).hasSizeGreaterThan(2);
       harm(
           harm,
@@ -164,7 +164,7 @@ class FileSweepTest {
     Path metadata = topics.resolve(Metadata.LOG);
     harm(harm, files(metadata, "partition.metadata|quorum-state|.*checkpoint|.*index|.*snapshot"));
     if (random.nextBoolean()) {
-      List<Path> segments = Segment.list(metadata);
+      List<Path> segments = KafkaSegment.list(metadata);
       harm(harm, List.of(segments.get(random.nextInt(segments.size()))));
     }
     if (harm == Harm.CUT) {

@@ -33,13 +33,13 @@ final class Folders {
   static Path log(LogFolder folder, int batchesAFile, String epochs) throws IOException {
     Utils.delete(folder.path(LOG).toFile());
     Path log = Files.createDirectories(folder.path(LOG));
-    Files.writeString(log.resolve(Survey.TOPIC_ID), Partitions.idFile(TOPIC));
+    Files.writeString(log.resolve(FolderSurvey.TOPIC_ID), PartitionStates.idFile(TOPIC));
     List<Span> spans = new ArrayList<>();
     for (int index = 0; index < epochs.length(); index++) {
       int epoch = epochs.charAt(index) - '0';
-      Path segment = Segment.path(log, 2L * (index - index % batchesAFile));
+      Path segment = KafkaSegment.path(log, 2L * (index - index % batchesAFile));
       append(segment, batch(2L * index, epoch));
-      Files.write(Segment.beside(segment, Indexes.OFFSETS), new byte[0]);
+      Files.write(KafkaSegment.beside(segment, Indexes.OFFSETS), new byte[0]);
       spans.add(new Span(2L * index, 2L * index + 2, epoch));
     }
     Epochs.write(log, 0, spans);
@@ -57,7 +57,7 @@ final class Folders {
     var value = ByteBuffer.allocate(MetadataRecordSerde.INSTANCE.recordSize(record, cache));
     MetadataRecordSerde.INSTANCE.write(record, cache, new ByteBufferAccessor(value));
     append(
-        Segment.path(Files.createDirectories(folder.path(Metadata.LOG)), offset),
+        KafkaSegment.path(Files.createDirectories(folder.path(Metadata.LOG)), offset),
         MemoryRecords.withRecords(offset, Compression.NONE, 1, new SimpleRecord(value.array())));
   }
 
@@ -68,7 +68,7 @@ final class Folders {
   /** All of a log's segments, one after the other. */
   static byte[] bytes(Path log) throws IOException {
     var all = new ByteArrayOutputStream();
-    for (Path segment : Segment.list(log)) {
+    for (Path segment : KafkaSegment.list(log)) {
       Files.copy(segment, all);
     }
     return all.toByteArray();

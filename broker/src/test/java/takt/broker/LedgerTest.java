@@ -15,17 +15,17 @@ import org.junit.jupiter.api.io.TempDir;
 import takt.fuzzer.Fuzzer;
 
 class LedgerTest {
-  private static final Reach REACH = new Reach(Folders.TOPIC, 1, 6, 2, 4, 3);
+  private static final RecordedLogEnd REACH = new RecordedLogEnd(Folders.TOPIC, 1, 6, 2, 4, 3);
 
   @TempDir Path dir;
   private byte[] whole;
 
   @BeforeEach
   void write() throws IOException {
-    Ledger ledger = new Ledger(dir);
+    LogEndsFile ledger = new LogEndsFile(dir);
     ledger.reset(Map.of());
     ledger.change(Folders.LOG, none -> REACH);
-    whole = Files.readAllBytes(dir.resolve(Ledger.FILE));
+    whole = Files.readAllBytes(dir.resolve(LogEndsFile.FILE));
   }
 
   @Test
@@ -49,9 +49,9 @@ class LedgerTest {
     for (int at = 0; at < whole.length; at++) {
       byte[] bytes = whole.clone();
       bytes[at] ^= (byte) (1 << at % 8);
-      Ledger ledger = load(bytes);
+      LogEndsFile ledger = load(bytes);
       assertThat(ledger.of(Folders.LOG)).isEqualTo(REACH);
-      assertThat(ledger.of("other-0")).isEqualTo(Reach.NONE);
+      assertThat(ledger.of("other-0")).isEqualTo(RecordedLogEnd.NONE);
     }
   }
 
@@ -59,8 +59,9 @@ class LedgerTest {
   void aSlotThatIsGoneIsNotTakenForALogWithoutRecords() throws IOException {
     for (int length = 0; length <= whole.length / 2; length++) {
       byte[] cut = Arrays.copyOf(whole, length);
-      assertThat(load(cut).of(Folders.LOG)).isEqualTo(Reach.UNKNOWN);
-      assertThat(load(Arrays.copyOf(cut, whole.length)).of(Folders.LOG)).isEqualTo(Reach.UNKNOWN);
+      assertThat(load(cut).of(Folders.LOG)).isEqualTo(RecordedLogEnd.UNKNOWN);
+      assertThat(load(Arrays.copyOf(cut, whole.length)).of(Folders.LOG))
+          .isEqualTo(RecordedLogEnd.UNKNOWN);
     }
   }
 
@@ -68,8 +69,8 @@ class LedgerTest {
   void aMangledLedgerSaysWhatWasNotedOrThatItDoesNotKnow() {
     Fuzzer.Decoder read =
         bytes -> {
-          Reach reach = load(bytes).of(Folders.LOG);
-          assertThat(reach).isIn(REACH, Reach.UNKNOWN);
+          RecordedLogEnd reach = load(bytes).of(Folders.LOG);
+          assertThat(reach).isIn(REACH, RecordedLogEnd.UNKNOWN);
           if (!reach.isKnown()) {
             throw new EOFException();
           }
@@ -78,9 +79,9 @@ class LedgerTest {
     assertThat(fuzzer.refusals(whole, Fuzzer.ROUNDS, read)).isPositive();
   }
 
-  private Ledger load(byte[] bytes) throws IOException {
-    Files.write(dir.resolve(Ledger.FILE), bytes);
-    Ledger ledger = new Ledger(dir);
+  private LogEndsFile load(byte[] bytes) throws IOException {
+    Files.write(dir.resolve(LogEndsFile.FILE), bytes);
+    LogEndsFile ledger = new LogEndsFile(dir);
     ledger.load();
     return ledger;
   }

@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
-import takt.broker.Choice.Claim;
+import takt.broker.BestCopy.Claim;
 
 /**
  * One Kafka partition on three brokers, of which two must be in sync. Each step is drawn at random:
@@ -19,7 +19,7 @@ import takt.broker.Choice.Claim;
  * the leader or who is in sync. A record is just its epoch, since an epoch has one writer.
  */
 final class PartitionModel {
-  interface Rule extends BiFunction<List<Claim>, Integer, Choice> {}
+  interface Rule extends BiFunction<List<Claim>, Integer, BestCopy> {}
 
   /** One version of the metadata. The two sets are bits. */
   private record Version(int epoch, int leader, int inSync, int eligible) {
@@ -50,7 +50,7 @@ final class PartitionModel {
       return damaged(new BitSet(), true, true);
     }
 
-    /** As {@link Survey} describes it, with some records broken. */
+    /** As {@link FolderSurvey} describes it, with some records broken. */
     Copy damaged(BitSet broken, boolean withEpochs, boolean withLedger) {
       int end = withLedger ? log.size() : broken.previousClearBit(log.size() - 1) + 1;
       List<Span> held = new ArrayList<>();
@@ -65,12 +65,12 @@ final class PartitionModel {
         }
       }
       int last = log.isEmpty() ? Span.NO_EPOCH : log.get(log.size() - 1);
-      var reach = new Reach(Folders.TOPIC, 0, log.size(), last, acknowledged, matched);
-      return new Copy("", 0, 0, end, held, lost, withLedger ? reach : Reach.UNKNOWN);
+      var reach = new RecordedLogEnd(Folders.TOPIC, 0, log.size(), last, acknowledged, matched);
+      return new Copy("", 0, 0, end, held, lost, withLedger ? reach : RecordedLogEnd.UNKNOWN);
     }
   }
 
-  private static final Copy WIPED = Copy.none(Reach.UNKNOWN);
+  private static final Copy WIPED = Copy.none(RecordedLogEnd.UNKNOWN);
 
   /** The seed picks how often each is drawn. */
   private enum Step {
@@ -182,7 +182,7 @@ final class PartitionModel {
     for (Copy state : states) {
       List<Copy> copies = copies();
       copies.set(bad, state);
-      Choice choice = choose(copies, newest());
+      BestCopy choice = choose(copies, newest());
       if (choice.loss().isPresent() || !startsWith(records(choice, copies), acknowledged)) {
         return describe(choice, copies);
       }
@@ -200,7 +200,7 @@ final class PartitionModel {
         copies.set(other, random.nextInt(4) == 0 ? WIPED : old.whole());
       }
     }
-    Choice choice = choose(copies, versions.get(random.nextInt(versions.size())));
+    BestCopy choice = choose(copies, versions.get(random.nextInt(versions.size())));
     boolean kept = startsWith(records(choice, copies), acknowledged);
     return kept || !has(acknowledgers, good) ? "" : describe(choice, copies);
   }
@@ -216,7 +216,7 @@ final class PartitionModel {
       Copy harmed = random.nextInt(4) == 0 ? WIPED : damaged(disk);
       copies.add(onlyRecords ? disk.damaged(broken(disk), true, true) : harmed);
     }
-    Choice choice = choose(copies, newest());
+    BestCopy choice = choose(copies, newest());
     List<Integer> records = records(choice, copies);
     if (choice.loss().isEmpty()) {
       return startsWith(records, acknowledged) ? "" : describe(choice, copies);
@@ -248,7 +248,7 @@ final class PartitionModel {
     return broken;
   }
 
-  private String describe(Choice choice, List<Copy> copies) {
+  private String describe(BestCopy choice, List<Copy> copies) {
     return "%s is lost from %s as %s, by %s, after %s"
         .formatted(acknowledged, disks(), copies, choice, versions);
   }
@@ -386,7 +386,7 @@ final class PartitionModel {
     Node node = nodes.get(broker);
     Version now = newest();
     if (now.trusts(broker) || nodes.get(now.leader).life != Life.SERVING) {
-      Choice choice = choose(copies(), now);
+      BestCopy choice = choose(copies(), now);
       node.disk = node.disk.with(records(choice, copies())).matching(choice.rank());
     }
     node.life = Life.CAUGHT_UP;
@@ -418,7 +418,7 @@ final class PartitionModel {
         && versions.add(version);
   }
 
-  private Choice choose(List<Copy> copies, Version version) {
+  private BestCopy choose(List<Copy> copies, Version version) {
     return rule.apply(
         IntStream.range(0, 3)
             .mapToObj(each -> new Claim(copies.get(each), version.trusts(each)))
@@ -427,7 +427,7 @@ final class PartitionModel {
   }
 
   /** What {@link Rebuild} makes of a choice. A gap has no epoch. */
-  private static List<Integer> records(Choice choice, List<Copy> copies) {
+  private static List<Integer> records(BestCopy choice, List<Copy> copies) {
     List<Integer> log =
         new ArrayList<>(Collections.nCopies((int) choice.best().end(), Span.NO_EPOCH));
     for (Copy copy : copies) {

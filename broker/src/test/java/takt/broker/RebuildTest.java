@@ -22,7 +22,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import takt.broker.Choice.Claim;
+import takt.broker.BestCopy.Claim;
 import takt.broker.Rebuild.Source;
 import takt.broker.Seals.Seal;
 
@@ -43,7 +43,7 @@ class RebuildTest {
     byte[] whole = bytes(log("b", 3, EPOCHS));
     for (int round = 0; round < ROUNDS; round++) {
       Path log = log("a", 5, EPOCHS);
-      List<Path> files = Disk.list(log, ".*\\.log|leader.*");
+      List<Path> files = SmallFiles.list(log, ".*\\.log|leader.*");
       harm(files.get(random.nextInt(files.size())));
       rebuild("a", "b");
 
@@ -56,9 +56,9 @@ class RebuildTest {
   void copiesThatAreAllDamagedMakeAWholeOne() throws IOException {
     byte[] whole = bytes(log("a", 5, "111122223333"));
     flip(log("a", 5, "111122223333"), 0, BATCH_BYTES + 70);
-    Files.delete(Segment.list(log("b", 3, "111122223333")).get(2));
+    Files.delete(KafkaSegment.list(log("b", 3, "111122223333")).get(2));
     flip(log("c", 4, "111122223"), 0, 3 * BATCH_BYTES + 70);
-    Files.delete(Segment.list(folder("a").path(LOG)).get(2));
+    Files.delete(KafkaSegment.list(folder("a").path(LOG)).get(2));
     rebuild("b", "a", "c");
     rebuild("a", "b", "c");
 
@@ -101,13 +101,13 @@ class RebuildTest {
   @Test
   void whatOthersHaveTrimmedIsNotBroughtBack() throws IOException {
     Path trimmed = log("b", 3, EPOCHS);
-    Files.delete(Segment.list(trimmed).get(0));
+    Files.delete(KafkaSegment.list(trimmed).get(0));
     Epochs.write(trimmed, 9, List.of(new Span(0, 24, 5)));
     Files.writeString(trimmed.resolveSibling("log-start-offset-checkpoint"), "0\n1\ninput 0 9\n");
     Path log = log("a", 3, "55");
     rebuild("a", "b");
 
-    assertThat(Segment.baseOffset(Segment.list(log).get(0))).isEqualTo(8);
+    assertThat(KafkaSegment.baseOffset(KafkaSegment.list(log).get(0))).isEqualTo(8);
     assertThat(new Epochs(log).start()).isEqualTo(9);
   }
 
@@ -116,9 +116,9 @@ class RebuildTest {
     thinned = true;
     byte[] whole = bytes(log("b", 3, EPOCHS));
     Path log = log("a", 3, EPOCHS);
-    folder("a").survey(LOG, true).prepare(Partitions.idFile(Folders.TOPIC), 0);
-    Path middle = Segment.list(log).get(1);
-    Path dropped = Files.move(middle, Segment.beside(middle, ".log.deleted"));
+    folder("a").survey(LOG, true).prepare(PartitionStates.idFile(Folders.TOPIC), 0);
+    Path middle = KafkaSegment.list(log).get(1);
+    Path dropped = Files.move(middle, KafkaSegment.beside(middle, ".log.deleted"));
     assertThat(folder("a").survey(LOG, true).isWhole()).isTrue();
 
     Files.delete(dropped);
@@ -129,9 +129,9 @@ class RebuildTest {
   @Test
   void aCompactionThatACrashCutShortIsFinishedFirst() throws IOException {
     Path log = log("a", 3, EPOCHS);
-    Path first = Segment.list(log).get(0);
-    Folders.append(Segment.beside(first, ".log.swap"), Folders.batch(8, 5));
-    Files.move(first, Segment.beside(first, ".log.deleted"));
+    Path first = KafkaSegment.list(log).get(0);
+    Folders.append(KafkaSegment.beside(first, ".log.swap"), Folders.batch(8, 5));
+    Files.move(first, KafkaSegment.beside(first, ".log.deleted"));
     folder("a").takeOver();
 
     assertThat(bytes(log)).hasSize(7 * BATCH_BYTES);
@@ -151,7 +151,7 @@ class RebuildTest {
   @Test
   void indexesAreKeptOnlyIfTheirSealFits() throws IOException {
     Path log = log("a", 4, EPOCHS);
-    List<Path> segments = Segment.list(log);
+    List<Path> segments = KafkaSegment.list(log);
     var seals = new TreeMap<Long, Seal>();
     for (int index = 0; index < 2; index++) {
       long indexes = Indexes.checksum(segments.get(index));
@@ -159,11 +159,11 @@ class RebuildTest {
       seals.put(span.from(), new Seal(4L * BATCH_BYTES, span.to(), indexes, List.of(span)));
     }
     new Seals(seals).write(log);
-    Files.write(Segment.beside(segments.get(1), Indexes.OFFSETS), new byte[8]);
+    Files.write(KafkaSegment.beside(segments.get(1), Indexes.OFFSETS), new byte[8]);
     folder("a").survey(LOG, false).prepare("", 0);
 
-    assertThat(Disk.list(log, ".*index"))
-        .containsExactly(Segment.beside(segments.get(0), Indexes.OFFSETS));
+    assertThat(SmallFiles.list(log, ".*index"))
+        .containsExactly(KafkaSegment.beside(segments.get(0), Indexes.OFFSETS));
   }
 
   @Test
@@ -194,7 +194,7 @@ class RebuildTest {
 
   @Test
   void indexesPassOnlyWithTheirAborts() throws IOException {
-    Path segment = Segment.path(root, 30);
+    Path segment = KafkaSegment.path(root, 30);
     var record = new SimpleRecord(0, new byte[10]);
     var abort = new EndTransactionMarker(ControlRecordType.ABORT, 0);
     Folders.append(
@@ -204,10 +204,10 @@ class RebuildTest {
     assertThat(IndexCheck.passes(segment)).isFalse();
 
     var entry = ByteBuffer.allocate(34).putShort((short) 0).putLong(9).putLong(30).putLong(31);
-    Files.write(Segment.beside(segment, Indexes.ABORTS), entry.putLong(32).array());
+    Files.write(KafkaSegment.beside(segment, Indexes.ABORTS), entry.putLong(32).array());
     assertThat(IndexCheck.passes(segment)).isTrue();
 
-    Files.write(Segment.beside(segment, Indexes.ABORTS), entry.putLong(10, 31).array());
+    Files.write(KafkaSegment.beside(segment, Indexes.ABORTS), entry.putLong(10, 31).array());
     assertThat(IndexCheck.passes(segment)).isFalse();
   }
 
@@ -222,12 +222,12 @@ class RebuildTest {
     var rebuild =
         new Rebuild(ours, LOG, ours.survey(LOG, thinned), sources(brokers), choice(brokers).best());
     if (rebuild.isNeeded()) {
-      rebuild.run(Partitions.idFile(Folders.TOPIC));
+      rebuild.run(PartitionStates.idFile(Folders.TOPIC));
     }
   }
 
-  private Choice choice(String... brokers) throws IOException {
-    return Choice.among(
+  private BestCopy choice(String... brokers) throws IOException {
+    return BestCopy.among(
         sources(brokers).stream().map(each -> new Claim(each.copy(), true)).toList(), 0);
   }
 
@@ -242,7 +242,7 @@ class RebuildTest {
 
   private void note(String broker, long end, int lastEpoch, long acknowledged, int matched)
       throws IOException {
-    var reach = new Reach(Folders.TOPIC, 0, end, lastEpoch, acknowledged, matched);
+    var reach = new RecordedLogEnd(Folders.TOPIC, 0, end, lastEpoch, acknowledged, matched);
     folder(broker).ledger().reset(Map.of(LOG, reach));
   }
 
@@ -267,7 +267,7 @@ class RebuildTest {
   }
 
   private static void flip(Path log, int segment, int at) throws IOException {
-    Path file = Segment.list(log).get(segment);
+    Path file = KafkaSegment.list(log).get(segment);
     byte[] bytes = Files.readAllBytes(file);
     bytes[at] ^= 1;
     Files.write(file, bytes);

@@ -19,9 +19,6 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
-import takt.cli.bench.BenchCommand;
-import takt.cli.bench.DemoCommand;
-import takt.cli.chaos.ChaosCommand;
 import takt.cli.cluster.ClusterCommand;
 import takt.cli.cluster.NodeCommand;
 import takt.cli.jobs.ExplainCommand;
@@ -38,10 +35,14 @@ import takt.cli.jobs.StatusCommand;
 import takt.cli.jobs.Steering;
 import takt.cli.jobs.SubmitCommand;
 import takt.cli.jobs.WeightsCommand;
-import takt.cli.load.LoadCommand;
 import takt.cli.log.LogCommand;
 import takt.client.TaktException;
 import takt.connectors.LocalPaths;
+import takt.console.Subcommand;
+import takt.tools.bench.BenchCommand;
+import takt.tools.bench.DemoCommand;
+import takt.tools.chaos.ChaosCommand;
+import takt.tools.load.LoadCommand;
 
 /** The root of the command line. Results go to stdout, progress and errors to stderr. */
 @Command(
@@ -49,7 +50,7 @@ import takt.connectors.LocalPaths;
     description = "Runs streaming and iterative jobs as small, deterministic batches.",
     versionProvider = Main.Version.class,
     footer = "%nNew here? Try 'takt demo'. For a command's options: 'takt COMMAND --help'.")
-public final class Main {
+public final class Main implements Subcommand.Root {
   /** What a shell reports of a program that wrote to a closed pipe. */
   private static final int BROKEN_PIPE = 141;
 
@@ -107,8 +108,8 @@ public final class Main {
     this.stdout = stdout;
   }
 
-  /** For results. Unlike {@link System#out}, it does not hide a full disk or a closed pipe. */
-  OutputStream stdout() {
+  @Override
+  public OutputStream stdout() {
     return stdout;
   }
 

@@ -115,7 +115,7 @@ public final class EarlyWork<T> implements AutoCloseable {
     if (batch >= oldestBatch
         && heldBytes < MAX_BYTES
         && byBatch.computeIfAbsent(batch, b -> new HashMap<>()).putIfAbsent(block, task) == null) {
-      task.weigh(Item.OVERHEAD_BYTES + rowsWeightBytes);
+      task.weigh(ReadItem.OVERHEAD_BYTES + rowsWeightBytes);
       bundle.add(task);
       bundleBytes += rows.length;
       if (bundleBytes >= BUNDLE_BYTES) {

@@ -90,7 +90,7 @@ public record ExportFolder(Path folder, Export export) {
     return ParameterFiles.PREFIX + file.length + ":" + checksum(file);
   }
 
-  public void readState(History.ChunkSink into) throws IOException {
+  public void readState(JobHistory.ChunkSink into) throws IOException {
     Path file = sized(STATE, export.stateBytes());
     try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
       long position = 0;

@@ -75,7 +75,7 @@ public final class Exporter {
   private static Export writeLatest(
       TaktClient client, String job, Path draft, Consumer<String> notices) throws IOException {
     for (int tries = 1; ; tries++) {
-      try (History history = client.history(job, notices)) {
+      try (JobHistory history = client.history(job, notices)) {
         return write(history, draft);
       } catch (OvertakenException e) {
         if (tries == TRIES) {
@@ -85,7 +85,7 @@ public final class Exporter {
     }
   }
 
-  private static Export write(History history, Path draft) throws IOException {
+  private static Export write(JobHistory history, Path draft) throws IOException {
     JobRecord job = history.job();
     JobSpec spec = job.spec();
     Head head = history.head();
@@ -137,7 +137,7 @@ public final class Exporter {
   }
 
   /** Of a file parameter, only the latest value goes along. */
-  private static List<Parameter> writeFiles(History history, List<Parameter> needed, Path draft)
+  private static List<Parameter> writeFiles(JobHistory history, List<Parameter> needed, Path draft)
       throws IOException {
     List<Parameter> exported = new ArrayList<>(needed);
     exported.removeIf(each -> StoredFile.isReference(each.json()));

@@ -44,20 +44,20 @@ public final class JobReader implements AutoCloseable {
   private final JobRecord job;
 
   /** Bounded by the prefetcher. */
-  private final BlockingQueue<Item> items = new LinkedBlockingQueue<>();
+  private final BlockingQueue<ReadItem> items = new LinkedBlockingQueue<>();
 
   private final List<BiConsumer<BlockRef, byte[]>> fetchListeners = new CopyOnWriteArrayList<>();
 
   /** Used on the loop. */
-  private @Nullable Prefetcher prefetcher;
+  private @Nullable BlockPrefetcher prefetcher;
 
-  private Item.@Nullable Start current;
-  private @Nullable Item peeked;
+  private ReadItem.@Nullable Start current;
+  private @Nullable ReadItem peeked;
   private long taken;
   private int piecesLeft;
   private @Nullable BlockRef lastBlock;
   private long consumedBytes;
-  private Item.@Nullable End end;
+  private ReadItem.@Nullable End end;
   private long patienceNanos = Long.MAX_VALUE;
 
   /**
@@ -72,7 +72,9 @@ public final class JobReader implements AutoCloseable {
     follows = reading.follow();
     scope = new Scope(world);
     scope.execute(
-        () -> prefetcher = new Prefetcher(scope, blocks, job, reading, this::fetched, items::add));
+        () ->
+            prefetcher =
+                new BlockPrefetcher(scope, blocks, job, reading, this::fetched, items::add));
   }
 
   /** The job as it stood when the reader was opened. */
@@ -124,7 +126,7 @@ public final class JobReader implements AutoCloseable {
       nextRows();
     }
     if (current == null || taken == current.count()) {
-      if (!(take() instanceof Item.Start start)) {
+      if (!(take() instanceof ReadItem.Start start)) {
         return null;
       }
       current = start;
@@ -145,7 +147,7 @@ public final class JobReader implements AutoCloseable {
       return null;
     }
     piecesLeft--;
-    Item.Rows rows = (Item.Rows) take();
+    ReadItem.Rows rows = (ReadItem.Rows) take();
     lastBlock = rows.block();
     return rows.bytes();
   }
@@ -195,7 +197,7 @@ public final class JobReader implements AutoCloseable {
 
   /** How long ago this reader learned that the current batch is committed. */
   public Duration sinceCommitSeen() {
-    Item.Start batch = Objects.requireNonNull(current, "no batch has been read");
+    ReadItem.Start batch = Objects.requireNonNull(current, "no batch has been read");
     return Duration.ofNanos(world.loop().nanos() - batch.seenAtNanos());
   }
 
@@ -222,12 +224,12 @@ public final class JobReader implements AutoCloseable {
   /** Whether the next batch has been fetched with all its rows, once the current one's are read. */
   public boolean hasWholeBatch() {
     peeked = peeked != null ? peeked : items.poll();
-    return peeked instanceof Item.Start start && items.size() >= start.pieces();
+    return peeked instanceof ReadItem.Start start && items.size() >= start.pieces();
   }
 
   /** Passes over the rest of a run of empty batches, and gives the number of the last. */
   public long skipRun() {
-    Item.Start run = Objects.requireNonNull(current, "no batch has been read");
+    ReadItem.Start run = Objects.requireNonNull(current, "no batch has been read");
     taken = run.count();
     return run.batch(taken - 1).number();
   }
@@ -247,7 +249,7 @@ public final class JobReader implements AutoCloseable {
       return;
     }
     scope.close();
-    items.add(new Item.End(cause));
+    items.add(new ReadItem.End(cause));
     world
         .loop()
         .execute(
@@ -258,9 +260,9 @@ public final class JobReader implements AutoCloseable {
             });
   }
 
-  private Item take() {
-    Item item = end != null ? end : dequeue();
-    if (item instanceof Item.End last) {
+  private ReadItem take() {
+    ReadItem item = end != null ? end : dequeue();
+    if (item instanceof ReadItem.End last) {
       end = last;
       if (last.failure() != null) {
         throw last.failure();
@@ -269,8 +271,8 @@ public final class JobReader implements AutoCloseable {
     return item;
   }
 
-  private Item dequeue() {
-    Item item;
+  private ReadItem dequeue() {
+    ReadItem item;
     try {
       item = peeked != null ? peeked : items.poll(patienceNanos, TimeUnit.NANOSECONDS);
       peeked = null;
@@ -278,7 +280,7 @@ public final class JobReader implements AutoCloseable {
       throw Waits.interrupted(e);
     }
     if (item == null) {
-      return new Item.End(
+      return new ReadItem.End(
           new UnavailableException(
               "the next output of job '%s' has been out of reach for %d s; check with 'takt status' that the workers and the metastore run"
                   .formatted(job.spec().name(), TimeUnit.NANOSECONDS.toSeconds(patienceNanos))));

@@ -28,7 +28,7 @@ public record KeyState(long batch, long committedBatch, @Nullable Object value) 
       TaktClient client, String job, String state, String key, Consumer<String> notices)
       throws IOException {
     for (int tries = 1; ; tries++) {
-      try (History history = client.history(job, notices)) {
+      try (JobHistory history = client.history(job, notices)) {
         return read(history, state, key);
       } catch (OvertakenException e) {
         if (tries == TRIES) {
@@ -38,7 +38,7 @@ public record KeyState(long batch, long committedBatch, @Nullable Object value) 
     }
   }
 
-  private static KeyState read(History history, String state, String key) throws IOException {
+  private static KeyState read(JobHistory history, String state, String key) throws IOException {
     JobSpec spec = history.job().spec();
     Checkpoint checkpoint = history.head().checkpoint();
     KeyLookup lookup = Programs.lookup(spec.code().shape(), state, key);

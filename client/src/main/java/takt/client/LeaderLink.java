@@ -32,10 +32,10 @@ final class LeaderLink {
   }
 
   private final Access access;
-  private final Catalog catalog;
+  private final MetastoreReads catalog;
   private final HttpClient http;
 
-  LeaderLink(Access access, Catalog catalog) {
+  LeaderLink(Access access, MetastoreReads catalog) {
     this.access = access;
     this.catalog = catalog;
     HttpClient.Builder builder =

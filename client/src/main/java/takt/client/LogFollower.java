@@ -11,8 +11,8 @@ import takt.engine.log.Head;
 import takt.engine.log.HeadWatch;
 import takt.engine.log.LogReader;
 import takt.engine.log.Manifest;
-import takt.engine.meta.Meta;
-import takt.engine.meta.Paths;
+import takt.engine.meta.MetastoreCalls;
+import takt.engine.meta.MetastorePaths;
 import takt.engine.meta.Scope;
 import takt.store.Blocks;
 
@@ -26,10 +26,10 @@ final class LogFollower {
   private static final long UNKNOWN = -1;
 
   private final Scope scope;
-  private final Meta meta;
+  private final MetastoreCalls meta;
   private final LogReader log;
   private final Reading reading;
-  private final Consumer<List<Item>> out;
+  private final Consumer<List<ReadItem>> out;
   private @Nullable HeadWatch headWatch;
   private Metastore.Watch jobWatch = () -> {};
   private JobRecord job;
@@ -56,22 +56,22 @@ final class LogFollower {
   private long busySinceMs;
   private boolean busy;
 
-  private final List<Item> pieces = new ArrayList<>();
+  private final List<ReadItem> pieces = new ArrayList<>();
   private long digest;
   private long rejects;
 
   LogFollower(
-      Scope scope, Blocks blocks, JobRecord job, Reading reading, Consumer<List<Item>> out) {
+      Scope scope, Blocks blocks, JobRecord job, Reading reading, Consumer<List<ReadItem>> out) {
     this.scope = scope;
     this.job = job;
     this.reading = reading;
     this.out = out;
-    meta = new Meta(scope);
+    meta = new MetastoreCalls(scope);
     log = new LogReader(scope, blocks, job.id());
     if (reading.follow()) {
       Metastore store = scope.world().metastore();
       headWatch = new HeadWatch(scope, blocks, job.id(), this::headChanged);
-      jobWatch = store.watch(Paths.job(job.spec().name()), scope.guard(this::readJob));
+      jobWatch = store.watch(MetastorePaths.job(job.spec().name()), scope.guard(this::readJob));
       readJob();
     }
   }
@@ -111,7 +111,7 @@ final class LogFollower {
   }
 
   private void readJob() {
-    meta.recent(Paths.job(job.spec().name()), this::jobRead);
+    meta.recent(MetastorePaths.job(job.spec().name()), this::jobRead);
   }
 
   private void jobRead(Metastore.@Nullable Found found) {
@@ -182,7 +182,7 @@ final class LogFollower {
         && result instanceof LogReader.Batches) {
       // The origin was stored before any batch, so the record has it by now.
       meta.recent(
-          Paths.job(job.spec().name()),
+          MetastorePaths.job(job.spec().name()),
           found -> {
             jobRead(found);
             take(result, findsEnd);
@@ -217,7 +217,7 @@ final class LogFollower {
       next = reading.fromBatch() == 0 ? 0 : zero + reading.fromBatch();
       last = Math.min(last, zero + Math.min(reading.throughBatch(), Long.MAX_VALUE - zero));
     }
-    List<Item> items = new ArrayList<>();
+    List<ReadItem> items = new ArrayList<>();
     for (Manifest manifest : manifests) {
       if (next <= last) {
         add(manifest, items);
@@ -244,7 +244,7 @@ final class LogFollower {
         : next == head.committed() + 1;
   }
 
-  private void add(Manifest manifest, List<Item> items) {
+  private void add(Manifest manifest, List<ReadItem> items) {
     long first = Math.max(next, zero);
     long through = Math.min(manifest.lastBatch(), last);
     next = through + 1;
@@ -252,10 +252,10 @@ final class LogFollower {
     rejects += manifest.totals().rejects();
     if (reading.rows()) {
       for (int i = reading.shard(); i < manifest.blocks().size(); i += reading.shards()) {
-        pieces.add(new Item.Stored(manifest.blocks().get(i), manifest.batch()));
+        pieces.add(new ReadItem.Stored(manifest.blocks().get(i), manifest.batch()));
       }
       if (manifest.rows().length > 0 && reading.shard() == 0) {
-        pieces.add(new Item.Rows(manifest.rows(), null));
+        pieces.add(new ReadItem.Rows(manifest.rows(), null));
       }
     }
     if (through < zero) {
@@ -273,10 +273,11 @@ final class LogFollower {
             manifest.committedAtMs(),
             manifest.holdup());
     long stepMs = scheduled ? job.spec().settings().intervalMs() : 0;
-    long piecesBytes = pieces.stream().mapToLong(Item::weightBytes).sum();
+    long piecesBytes = pieces.stream().mapToLong(ReadItem::weightBytes).sum();
     long nowNanos = scope.world().loop().nanos();
     items.add(
-        new Item.Start(batch, through - first + 1, stepMs, pieces.size(), piecesBytes, nowNanos));
+        new ReadItem.Start(
+            batch, through - first + 1, stepMs, pieces.size(), piecesBytes, nowNanos));
     items.addAll(pieces);
     pieces.clear();
     digest = 0;
@@ -287,7 +288,7 @@ final class LogFollower {
     if (!ended) {
       ended = true;
       close();
-      out.accept(List.of(new Item.End(cause)));
+      out.accept(List.of(new ReadItem.End(cause)));
     }
   }
 }

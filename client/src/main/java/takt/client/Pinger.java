@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import takt.base.Message;
-import takt.base.Post;
+import takt.base.Messenger;
 import takt.base.World;
 import takt.engine.meta.Scope;
 
@@ -43,7 +43,9 @@ final class Pinger {
       if (open.isEmpty() || scope.millis() - heardAtMs >= SILENCE_MS) {
         finish();
       } else {
-        open.forEach(node -> post.send(new Post.Route(post.address(), node), new Echo(number)));
+        open.forEach(
+            node ->
+                messenger.send(new Messenger.Route(messenger.address(), node), new Echo(number)));
         scope.after(RESEND_MS, this::ask);
       }
     }
@@ -69,17 +71,17 @@ final class Pinger {
   }
 
   private final World world;
-  private final Post post;
+  private final Messenger messenger;
   private final Breakdown breakdown;
   private final Map<Long, Round> running = new HashMap<>();
   private long rounds;
 
   /** Made on the loop. */
-  Pinger(World world, Post post, Breakdown breakdown) {
+  Pinger(World world, Messenger messenger, Breakdown breakdown) {
     this.world = world;
-    this.post = post;
+    this.messenger = messenger;
     this.breakdown = breakdown;
-    post.on(
+    messenger.on(
         Echo.class,
         (route, echo) -> {
           Round round = running.get(echo.round());
@@ -87,7 +89,7 @@ final class Pinger {
             round.settle(route.via(), true);
           }
         });
-    post.onBroken(
+    messenger.onBroken(
         (address, refused) -> {
           if (refused) {
             List.copyOf(running.values()).forEach(round -> round.settle(address, false));

@@ -7,14 +7,13 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import takt.base.Post;
+import takt.base.Messenger;
 import takt.base.World;
 import takt.engine.job.JobRecord;
 import takt.engine.log.Head;
 import takt.engine.meta.Leader;
 import takt.engine.meta.Scope;
-import takt.engine.plan.Control;
-import takt.engine.plan.Reasons;
+import takt.engine.meta.StandstillMessages;
 
 /** Asks the leading coordinator why jobs stand still. */
 final class Standstills {
@@ -53,7 +52,8 @@ final class Standstills {
     private static String withoutLeader(JobRecord job, Head head) {
       boolean onTime =
           job.hasSchedule()
-              && !job.isBehind(head.committed(), System.currentTimeMillis() - Reasons.LASTING_MS);
+              && !job.isBehind(
+                  head.committed(), System.currentTimeMillis() - StandstillMessages.LASTING_MS);
       return onTime || !job.state().isActive()
           ? ""
           : "The job waits for a leading coordinator, since batch %d. Check that a coordinator runs, and can reach the metastore."
@@ -62,18 +62,18 @@ final class Standstills {
   }
 
   private final World world;
-  private final Post post;
+  private final Messenger messenger;
   private final Breakdown breakdown;
   private final Map<Long, CompletableFuture<Answer>> open = new HashMap<>();
   private long questions;
 
   /** Made on the loop. */
-  Standstills(World world, Post post, Breakdown breakdown) {
+  Standstills(World world, Messenger messenger, Breakdown breakdown) {
     this.world = world;
-    this.post = post;
+    this.messenger = messenger;
     this.breakdown = breakdown;
-    post.on(
-        Control.StandstillsAre.class,
+    messenger.on(
+        StandstillMessages.StandstillsAre.class,
         (from, m) -> settle(m.question(), Optional.of(byName(m.jobs()))));
   }
 
@@ -96,7 +96,7 @@ final class Standstills {
 
   private void send(Scope scope, String address, long question) {
     if (open.containsKey(question)) {
-      post.send(address, new Control.StandstillsAsked(question));
+      messenger.send(address, new StandstillMessages.StandstillsAsked(question));
       scope.after(RESEND_MS, () -> send(scope, address, question));
     }
   }
@@ -108,9 +108,11 @@ final class Standstills {
     }
   }
 
-  private static Map<String, String> byName(List<Control.StandstillsAre.Job> jobs) {
+  private static Map<String, String> byName(List<StandstillMessages.StandstillsAre.Job> jobs) {
     return jobs.stream()
         .collect(
-            Collectors.toMap(Control.StandstillsAre.Job::name, Control.StandstillsAre.Job::why));
+            Collectors.toMap(
+                StandstillMessages.StandstillsAre.Job::name,
+                StandstillMessages.StandstillsAre.Job::why));
   }
 }

@@ -16,20 +16,20 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import takt.base.Messenger;
 import takt.base.Metastore;
-import takt.base.Post;
 import takt.base.Roster;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
 import takt.engine.job.Parameter;
 import takt.engine.job.Submission;
 import takt.engine.log.Head;
-import takt.engine.meta.Paths;
+import takt.engine.meta.MetastorePaths;
 import takt.engine.meta.Rosters;
 import takt.platform.Access;
 import takt.platform.RealWorld;
-import takt.store.BlockClient;
 import takt.store.Blocks;
+import takt.store.client.BlockClient;
 
 /**
  * A connection to a cluster. Calls block, are thread-safe, and ride out a change of leader. They
@@ -44,7 +44,7 @@ public final class TaktClient implements AutoCloseable {
   private final Set<JobReader> readers = ConcurrentHashMap.newKeySet();
   private final Breakdown breakdown = new Breakdown();
   private final RealWorld world;
-  private final Catalog catalog;
+  private final MetastoreReads catalog;
   private final Pinger pinger;
   private final Standstills standstills;
   private final Blocks blocks;
@@ -54,11 +54,11 @@ public final class TaktClient implements AutoCloseable {
   public TaktClient(Access access) {
     this.access = access;
     world = RealWorld.client(access, cause -> abort(Waits.failed(cause)));
-    catalog = new Catalog(world, PATIENCE, breakdown);
-    Post post = world.call(() -> new Post(world));
-    pinger = world.call(() -> new Pinger(world, post, breakdown));
-    standstills = world.call(() -> new Standstills(world, post, breakdown));
-    blocks = world.call(() -> watchRoster(world, new BlockClient(world, post)));
+    catalog = new MetastoreReads(world, PATIENCE, breakdown);
+    Messenger messenger = world.call(() -> new Messenger(world));
+    pinger = world.call(() -> new Pinger(world, messenger, breakdown));
+    standstills = world.call(() -> new Standstills(world, messenger, breakdown));
+    blocks = world.call(() -> watchRoster(world, new BlockClient(world, messenger)));
   }
 
   /** Connects to a cluster's folder, or to its metastore's {@code host:port,...} list. */
@@ -70,7 +70,7 @@ public final class TaktClient implements AutoCloseable {
     return access;
   }
 
-  public Catalog catalog() {
+  public MetastoreReads catalog() {
     return catalog;
   }
 
@@ -81,7 +81,7 @@ public final class TaktClient implements AutoCloseable {
 
   /** Also asks these workers and coordinators, which the metastore may not be able to name. */
   public ClusterStatus status(List<ClusterStatus.Node> known) {
-    return Survey.take(access, world, breakdown, pinger, standstills, known);
+    return ClusterSurvey.take(access, world, breakdown, pinger, standstills, known);
   }
 
   /** What the leader knows of load and progress; see {@code /v1/overview} in docs/http-api.md. */
@@ -110,7 +110,7 @@ public final class TaktClient implements AutoCloseable {
    * @param job the name of the job that the request is about, or empty for any
    */
   public String waitingFor(String job) {
-    Catalog brief = new Catalog(world, BRIEF_PATIENCE, breakdown);
+    MetastoreReads brief = new MetastoreReads(world, BRIEF_PATIENCE, breakdown);
     try {
       return Waits.get(standstills.ask(brief.leader())).about(job);
     } catch (UnavailableException e) {
@@ -152,7 +152,8 @@ public final class TaktClient implements AutoCloseable {
    * @return what ends that
    */
   public Runnable watchCommits(long jobId, Runnable listener) {
-    Metastore.Watch watch = world.call(() -> world.metastore().watch(Paths.head(jobId), listener));
+    Metastore.Watch watch =
+        world.call(() -> world.metastore().watch(MetastorePaths.head(jobId), listener));
     return () -> world.loop().execute(watch::cancel);
   }
 
@@ -161,8 +162,8 @@ public final class TaktClient implements AutoCloseable {
    *
    * @param notices hears what a call has long been waiting for
    */
-  public History history(String name, Consumer<String> notices) {
-    return new History(world, blocks, catalog, name, notices);
+  public JobHistory history(String name, Consumer<String> notices) {
+    return new JobHistory(world, blocks, catalog, name, notices);
   }
 
   /** Finds what held up those of a job's last batches that took more than {@code lateMs}. */
@@ -193,7 +194,7 @@ public final class TaktClient implements AutoCloseable {
   public void submit(Submission submission, ExportFolder from, Consumer<String> notices)
       throws IOException {
     submit(submission.startingFrom(from.export()));
-    try (History history = history(submission.name(), notices)) {
+    try (JobHistory history = history(submission.name(), notices)) {
       history.storeCheckpoint(from);
     }
     for (Parameter file : from.files()) {

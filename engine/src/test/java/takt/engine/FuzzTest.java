@@ -21,7 +21,7 @@ import takt.base.Message;
 import takt.base.MessageCodec;
 import takt.base.StoredFormat;
 import takt.base.Wire;
-import takt.engine.plan.Control;
+import takt.engine.protocol.Control;
 import takt.fuzzer.Fuzzer;
 
 /** Mangles the engine's stored records and messages. */
@@ -35,7 +35,7 @@ class FuzzTest {
   private final SplittableRandom random = fuzzer.random;
 
   static List<StoredFormat<?>> formats() {
-    return Samples.FORMATS;
+    return SampleRecords.FORMATS;
   }
 
   /** Every stored record, every message of the engine and the store, and the commands. */
@@ -46,7 +46,7 @@ class FuzzTest {
             type -> type.isAnnotationPresent(Message.class),
             name -> !name.contains("Test"));
     return Stream.<Stream<? extends Class<?>>>of(
-            Samples.FORMATS.stream().map(StoredFormat::type),
+            SampleRecords.FORMATS.stream().map(StoredFormat::type),
             messages.stream().sorted(Comparator.comparing(Class::getName)),
             Stream.of(Control.class.getClasses()).filter(Class::isRecord))
         .<Class<?>>flatMap(types -> types)
@@ -56,7 +56,7 @@ class FuzzTest {
   @ParameterizedTest
   @MethodSource("formats")
   <M extends Record> void anyDamageToAStoredRecordIsNoticed(StoredFormat<M> format) {
-    byte[] whole = format.encode(Samples.of(format.type(), random));
+    byte[] whole = format.encode(SampleRecords.of(format.type(), random));
     for (int round = 0; round < ROUNDS; round++) {
       byte[] bytes = fuzzer.mangle(whole);
       assertThat(fuzzer.decodes(bytes, format::decode))
@@ -74,7 +74,7 @@ class FuzzTest {
     BiFunction<Class<M>, byte[], M> decode = isMessage ? MessageCodec::decode : Wire::decode;
     int refused = 0;
     for (int sample = 0; sample < SAMPLES; sample++) {
-      byte[] whole = encode.apply(Samples.of(type, random));
+      byte[] whole = encode.apply(SampleRecords.of(type, random));
       assertThat(encode.apply(decode.apply(type, whole))).isEqualTo(whole);
       refused +=
           fuzzer.refusals(

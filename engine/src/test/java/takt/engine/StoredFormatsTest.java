@@ -27,7 +27,7 @@ class StoredFormatsTest {
   private static final Path GOLDEN = Path.of("src", "test", "resources", "golden");
 
   static List<StoredFormat<?>> formats() {
-    return Samples.FORMATS;
+    return SampleRecords.FORMATS;
   }
 
   @ParameterizedTest
@@ -37,7 +37,7 @@ class StoredFormatsTest {
     Path file = goldenFile(format, format.version());
     if (!Files.exists(file)) {
       Files.createDirectories(GOLDEN);
-      Files.write(file, lines(format, Samples.of(format.type(), new SplittableRandom(1))));
+      Files.write(file, lines(format, SampleRecords.of(format.type(), new SplittableRandom(1))));
       throw new AssertionError("there was no " + file + "; it is written now, so commit it");
     }
     List<String> golden = Files.readAllLines(file);
@@ -69,7 +69,7 @@ class StoredFormatsTest {
   @MethodSource("formats")
   <M extends Record> void aLaterVersionIsRefusedByName(StoredFormat<M> format) {
     StoredFormat<M> later = new StoredFormat<>(format.name(), format.version() + 1, format.type());
-    byte[] bytes = later.encode(Samples.of(format.type(), new SplittableRandom(2)));
+    byte[] bytes = later.encode(SampleRecords.of(format.type(), new SplittableRandom(2)));
 
     assertThatThrownBy(() -> format.decode(bytes))
         .isInstanceOf(DamagedException.class)
@@ -79,9 +79,11 @@ class StoredFormatsTest {
   @Test
   void everyFormatOfTheEngineIsListedHereAndInTheManual() throws IOException {
     int declared = 0;
-    try (Stream<Path> files = Files.walk(Path.of("src", "main", "java"))) {
-      for (Path file : files.filter(Files::isRegularFile).toList()) {
-        declared += Files.readString(file).split("new StoredFormat<", -1).length - 1;
+    for (String module : List.of("model", "engine")) {
+      try (Stream<Path> files = Files.walk(Path.of("..", module, "src", "main", "java"))) {
+        for (Path file : files.filter(Files::isRegularFile).toList()) {
+          declared += Files.readString(file).split("new StoredFormat<", -1).length - 1;
+        }
       }
     }
     assertThat(formats()).hasSize(declared);
@@ -95,7 +97,7 @@ class StoredFormatsTest {
 
   private static <M extends Record> List<String> lines(StoredFormat<M> format, M value) {
     List<String> lines = new ArrayList<>(List.of(HexFormat.of().formatHex(format.encode(value))));
-    Samples.spell("", value, lines);
+    SampleRecords.spell("", value, lines);
     return lines;
   }
 }

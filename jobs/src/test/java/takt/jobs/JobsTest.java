@@ -18,8 +18,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import takt.api.connector.Semantics;
 import takt.reference.BatchResult;
 import takt.reference.FraudLoop;
+import takt.reference.FraudRow;
 import takt.reference.RefitLoop;
-import takt.reference.Row;
 import takt.reference.Weights;
 import takt.runtime.LocalRun;
 import takt.runtime.Program;
@@ -36,7 +36,8 @@ class JobsTest {
 
   @TempDir Path folder;
 
-  private static LocalRun restart(Traffic traffic, Program program, LocalRun old, int lanes) {
+  private static LocalRun restart(
+      SampleTransactions traffic, Program program, LocalRun old, int lanes) {
     LocalRun run = traffic.start(program, lanes);
     run.restore(old.checkpoint());
     old.close();
@@ -46,7 +47,7 @@ class JobsTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 3, 20})
   void fraudEqualsThePlainLoopAcrossRestartsAndNewWeights(int lanes) throws IOException {
-    Traffic traffic = new Traffic(folder, 500, UNEVEN);
+    SampleTransactions traffic = new SampleTransactions(folder, 500, UNEVEN);
     long[] weights = {1, 90000, 4000, 5, -6, 7, 8, 900, 1000};
     Program program = Programs.compile(new FraudJob(), Map.of());
     FraudLoop loop = new FraudLoop(500, Weights.DEFAULT.changedFrom(20, weights));
@@ -72,8 +73,9 @@ class JobsTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 3, 20})
   void fraudHasTheFirstReleasesDigestsThoughMerchantsAreSplit(int lanes) throws IOException {
-    Traffic traffic =
-        new Traffic(folder, 500, UNEVEN.replace("\"partitions\": 5", "\"partitions\": 90"));
+    SampleTransactions traffic =
+        new SampleTransactions(
+            folder, 500, UNEVEN.replace("\"partitions\": 5", "\"partitions\": 90"));
     Program program = Programs.compile(new FraudJob(), Map.of(), Semantics.V1, () -> 0);
     LocalRun run = traffic.start(program, lanes);
     run.splitEagerly();
@@ -86,8 +88,8 @@ class JobsTest {
     assertThat(sum).isEqualTo(7668373392199634649L);
   }
 
-  private static void show(Row row, List<String> into) {
-    if (row instanceof Row.Decision d) {
+  private static void show(FraudRow row, List<String> into) {
+    if (row instanceof FraudRow.Decision d) {
       into.add(
           List.of(d.batch(), d.partition(), d.offset(), d.txnId(), d.score(), d.decision())
               .toString());
@@ -103,7 +105,7 @@ class JobsTest {
                     {"seconds": 1, "rate": 3000}, {"seconds": 86400, "rate": 0},
                     {"seconds": 1, "rate": 3000}]}
         """;
-    Traffic traffic = new Traffic(folder, 86_400_000, profile);
+    SampleTransactions traffic = new SampleTransactions(folder, 86_400_000, profile);
     LocalRun run = traffic.start(Programs.compile(new FraudJob(), Map.of()), 2);
     for (BatchResult expected : FraudLoop.run(traffic, Weights.DEFAULT, row -> {})) {
       assertThat(traffic.runNext(run).outputDigest()).isEqualTo(expected.digest());
@@ -117,7 +119,7 @@ class JobsTest {
         {"seed": 1, "cards": 2000000000, "merchants": 100, "card_zipf": 0,
          "phases": [{"seconds": 1, "rate": 200000}]}
         """;
-    Traffic traffic = new Traffic(folder, 1000, profile);
+    SampleTransactions traffic = new SampleTransactions(folder, 1000, profile);
     LocalRun run = traffic.start(Programs.compile(new FraudJob(), Map.of()), 16);
     assertThat(traffic.runNext(run).rows().length).isLessThan(12 * 200_000);
     assertThat(run.stateBytes()).isLessThan(128 * 200_000);
@@ -138,7 +140,7 @@ class JobsTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 7})
   void refitEqualsThePlainLoopToTheLastBitAcrossRestarts(int lanes) throws IOException {
-    Traffic traffic = new Traffic(folder, 2000, UNEVEN);
+    SampleTransactions traffic = new SampleTransactions(folder, 2000, UNEVEN);
     Program program = Programs.compile(new RefitJob(), Map.of("iterations", "40", "slices", "9"));
     LocalRun run = traffic.start(program, lanes);
     long rejectsDigest = 0;
@@ -162,7 +164,7 @@ class JobsTest {
 
   @Test
   void refitCheckpointsNoStateOfItsLoadOnceAnIterationIsCommitted() throws IOException {
-    Traffic traffic = new Traffic(folder, 2000, UNEVEN);
+    SampleTransactions traffic = new SampleTransactions(folder, 2000, UNEVEN);
     Program program = Programs.compile(new RefitJob(), Map.of());
     try (LocalRun run = traffic.start(program, 2)) {
       while (program.readsSource(run.carry())) {
@@ -185,7 +187,7 @@ class JobsTest {
   }
 
   private List<LocalRun.Batch> iterate(Program program, int lanes) throws IOException {
-    Traffic traffic = new Traffic(folder, 30_000, UNEVEN);
+    SampleTransactions traffic = new SampleTransactions(folder, 30_000, UNEVEN);
     List<LocalRun.Batch> batches = new ArrayList<>();
     try (LocalRun run = traffic.start(program, lanes)) {
       do {

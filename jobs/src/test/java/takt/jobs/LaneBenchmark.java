@@ -32,7 +32,7 @@ public final class LaneBenchmark {
       (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   private final Program program = Programs.compile(new FraudJob(), Map.of());
-  private final Traffic traffic;
+  private final SampleTransactions traffic;
   private final Lane[] lanes;
   private final byte[] block = new byte[256 * Txn.BYTES];
   private final long[] nanos = new long[STAGES];
@@ -42,7 +42,7 @@ public final class LaneBenchmark {
   private long chunkBytes;
   private long allocatedBefore;
 
-  private LaneBenchmark(Traffic traffic, int count, int keyGroups) {
+  private LaneBenchmark(SampleTransactions traffic, int count, int keyGroups) {
     this.traffic = traffic;
     Routing routing = new Routing(new int[keyGroups], count);
     Arrays.setAll(routing.laneOfGroup(), group -> group % count);
@@ -67,7 +67,8 @@ public final class LaneBenchmark {
         """
             .formatted(4 * given[0], given[2], rate, given[4] / 10, rate);
     Path folder = Files.createTempDirectory("takt");
-    var benchmark = new LaneBenchmark(new Traffic(folder, 100, profile), given[0], given[1]);
+    var benchmark =
+        new LaneBenchmark(new SampleTransactions(folder, 100, profile), given[0], given[1]);
     Files.delete(folder.resolve("profile.json"));
     Files.delete(folder);
     benchmark.run(given[4] / REPORTS);

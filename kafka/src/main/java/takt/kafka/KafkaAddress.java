@@ -110,7 +110,7 @@ public record KafkaAddress(String bootstrap, String topic, Map<String, String> o
    * Reads the file of client settings, if the address names one, and adds the options for the
    * registry and the decoder.
    */
-  public Connection connection() {
+  public KafkaConnection connection() {
     Map<String, String> settings = new TreeMap<>();
     String file = options.get("config");
     if (file != null) {
@@ -126,7 +126,7 @@ public record KafkaAddress(String bootstrap, String topic, Map<String, String> o
                 setting, URLDecoder.decode(value.replace("+", "%2B"), StandardCharsets.UTF_8));
           }
         });
-    return new Connection(bootstrap, settings);
+    return new KafkaConnection(bootstrap, settings);
   }
 
   private void refuseOverridden(Map<String, String> settings) {

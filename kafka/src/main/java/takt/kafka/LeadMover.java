@@ -41,11 +41,11 @@ final class LeadMover {
 
   private record Next(Step step, int heir, long atNanos) {}
 
-  private final Wire wire;
+  private final BrokerRequests wire;
   private final Map<Integer, Next> moves = new HashMap<>();
   private String refusal = "";
 
-  LeadMover(Wire wire) {
+  LeadMover(BrokerRequests wire) {
     this.wire = wire;
   }
 

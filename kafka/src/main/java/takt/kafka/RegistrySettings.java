@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 import takt.connectors.registry.Registry;
 
 /** How to reach a schema registry, in the client settings that Confluent's serializers read. */
-public record RegistrySettings(Connection connection) {
+public record RegistrySettings(KafkaConnection connection) {
   private static final String PREFIX = "schema.registry.";
   private static final String URL = PREFIX + "url";
 

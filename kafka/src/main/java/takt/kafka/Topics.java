@@ -39,15 +39,15 @@ public final class Topics implements Closeable {
   /** How long news of a topic may take to reach every broker. */
   private static final Duration SPREAD = Duration.ofSeconds(3);
 
-  private final Connection connection;
+  private final KafkaConnection connection;
   private final Admin admin;
 
-  public Topics(Connection connection) throws IOException {
+  public Topics(KafkaConnection connection) throws IOException {
     this.connection = connection;
     admin = connection.admin();
   }
 
-  public Connection connection() {
+  public KafkaConnection connection() {
     return connection;
   }
 

@@ -18,7 +18,7 @@ class KafkaAddressTest {
 
   @TempDir Path folder;
 
-  private Connection read(byte[] bytes) throws IOException {
+  private KafkaConnection read(byte[] bytes) throws IOException {
     Path file = Files.write(folder.resolve("client.properties"), bytes);
     return KafkaAddress.parse("kafka://localhost:1/t?config=" + file, List.of("config"))
         .connection();

@@ -67,7 +67,7 @@ public final class SharedBroker {
               "100",
               "log.message.timestamp.after.max.ms",
               String.valueOf(Long.MAX_VALUE)));
-      TOPICS = new Topics(new Connection(BOOTSTRAP, Map.of()));
+      TOPICS = new Topics(new KafkaConnection(BOOTSTRAP, Map.of()));
       ADMIN = TOPICS.admin();
       PRODUCER = producer(Map.of());
     } catch (IOException | InterruptedException e) {

@@ -108,7 +108,7 @@ public record Access(
   }
 
   /** Refuses an address on which this cluster's traffic would be exposed by accident. */
-  public void requireSafeToListen(Endpoint endpoint) {
+  public void requireSafeToListen(HostAndPort endpoint) {
     if (settings.transport() == Transport.LOOPBACK && !endpoint.isLoopback()) {
       throw new SetupException(
           "this cluster has no certificates, so it cannot listen on "

@@ -28,12 +28,13 @@ final class Certificates {
 
   private Certificates() {}
 
-  static void create(Path folder, List<Endpoint> members, List<String> hosts) throws IOException {
+  static void create(Path folder, List<HostAndPort> members, List<String> hosts)
+      throws IOException {
     String names =
         Stream.of(
-                members.stream().map(Endpoint::host),
+                members.stream().map(HostAndPort::host),
                 hosts.stream(),
-                Stream.of("localhost", Endpoint.LOOPBACK))
+                Stream.of("localhost", HostAndPort.LOOPBACK))
             .flatMap(stream -> stream)
             .distinct()
             .map(Certificates::subjectName)

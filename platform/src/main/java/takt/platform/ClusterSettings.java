@@ -49,7 +49,7 @@ public record ClusterSettings(
       throw new SetupException(
           "'" + metastore + "' is not a metastore; write host:port,... and optionally /root");
     }
-    List<Endpoint> members = members(metastore);
+    List<HostAndPort> members = members(metastore);
     if (members.stream().distinct().count() < members.size()) {
       throw new SetupException("the metastore '" + metastore + "' names a member twice");
     }
@@ -66,12 +66,12 @@ public record ClusterSettings(
     return replicas;
   }
 
-  public List<Endpoint> members() {
+  public List<HostAndPort> members() {
     return members(metastore);
   }
 
-  private static List<Endpoint> members(String metastore) {
-    return Endpoint.parseList(metastore.split("/", 2)[0]);
+  private static List<HostAndPort> members(String metastore) {
+    return HostAndPort.parseList(metastore.split("/", 2)[0]);
   }
 
   /** The ZooKeeper node under which the cluster keeps everything. */

@@ -14,7 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import takt.base.Disk;
-import takt.base.Space;
+import takt.base.DiskSpace;
 
 /**
  * A disk that is a folder. It counts as full while a twentieth of its file system is still free, so
@@ -48,10 +48,10 @@ final class FolderDisk implements Disk {
   }
 
   @Override
-  public Space space() {
+  public DiskSpace space() {
     long totalBytes = folder.toFile().getTotalSpace();
     long spareBytes = Math.min(MOST_SPARE_BYTES, totalBytes / 20);
-    return new Space(Math.max(0, folder.toFile().getUsableSpace() - spareBytes), totalBytes);
+    return new DiskSpace(Math.max(0, folder.toFile().getUsableSpace() - spareBytes), totalBytes);
   }
 
   private Path path(String name) {

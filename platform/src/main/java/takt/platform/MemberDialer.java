@@ -7,13 +7,13 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
-import takt.base.Loop;
+import takt.base.EventLoop;
+import takt.base.Messenger;
 import takt.base.Metastore.Change;
 import takt.base.Metastore.Missing;
 import takt.base.Metastore.Outcome;
 import takt.base.Metastore.Read;
 import takt.base.Metastore.Unreachable;
-import takt.base.Post;
 import takt.platform.MetastoreMessages.Changed;
 import takt.platform.MetastoreMessages.EndAllWatches;
 import takt.platform.MetastoreMessages.EndWatch;
@@ -35,12 +35,12 @@ final class MemberDialer implements Dialer {
   /** Counted, not timed, so that a node that was paused itself does not blame the member. */
   private static final int PINGS_UNANSWERED = 4;
 
-  private final Loop loop;
-  private final Post post;
-  private final List<Endpoint> members;
+  private final EventLoop loop;
+  private final Messenger messenger;
+  private final List<HostAndPort> members;
   private final Listener listener;
   private final Search search;
-  private final Spares spares;
+  private final SpareSessions spares;
   private @Nullable MemberSession current;
 
   /** Numbers searches and calls, so that a late answer matches nothing. */
@@ -49,20 +49,24 @@ final class MemberDialer implements Dialer {
   private long searchNumber;
   private int denials;
 
-  MemberDialer(Loop loop, Post post, List<Endpoint> members, Listener listener) {
+  MemberDialer(EventLoop loop, Messenger messenger, List<HostAndPort> members, Listener listener) {
     this.loop = loop;
-    this.post = post;
+    this.messenger = messenger;
     this.members = members;
     this.listener = listener;
-    search = new Search(loop, members, to -> post.send(to.toString(), new Hello(searchNumber)));
-    spares = new Spares(loop, post, members, () -> ++lastNumber, this::moveTo);
-    post.on(Welcome.class, (from, welcome) -> welcomed(from.address(), welcome));
-    post.on(Ping.class, (from, ping) -> ifCurrent(from.address(), s -> s.unanswered = 0));
-    post.on(Changed.class, (from, change) -> changed(from.address(), change));
-    post.on(ReadAnswer.class, (from, a) -> ifCurrent(from.address(), s -> s.answer(a.call(), a)));
-    post.on(ListAnswer.class, (from, a) -> ifCurrent(from.address(), s -> s.answer(a.call(), a)));
-    post.on(WriteAnswer.class, (from, a) -> ifCurrent(from.address(), s -> s.answer(a.call(), a)));
-    post.onBroken(
+    search =
+        new Search(loop, members, to -> messenger.send(to.toString(), new Hello(searchNumber)));
+    spares = new SpareSessions(loop, messenger, members, () -> ++lastNumber, this::moveTo);
+    messenger.on(Welcome.class, (from, welcome) -> welcomed(from.address(), welcome));
+    messenger.on(Ping.class, (from, ping) -> ifCurrent(from.address(), s -> s.unanswered = 0));
+    messenger.on(Changed.class, (from, change) -> changed(from.address(), change));
+    messenger.on(
+        ReadAnswer.class, (from, a) -> ifCurrent(from.address(), s -> s.answer(a.call(), a)));
+    messenger.on(
+        ListAnswer.class, (from, a) -> ifCurrent(from.address(), s -> s.answer(a.call(), a)));
+    messenger.on(
+        WriteAnswer.class, (from, a) -> ifCurrent(from.address(), s -> s.answer(a.call(), a)));
+    messenger.onBroken(
         (address, refused) -> {
           search.failed(refused ? "nothing listens at " + address : "no link to " + address);
           spares.broken(address);
@@ -109,10 +113,10 @@ final class MemberDialer implements Dialer {
     spares.sessionBegan(address);
     if (late != null) {
       late.pinger.cancel();
-      search.lost(Endpoint.parse(late.address), "another member answers sooner");
+      search.lost(HostAndPort.parse(late.address), "another member answers sooner");
       listener.lost();
     }
-    search.found(Endpoint.parse(address));
+    search.found(HostAndPort.parse(address));
     listener.connected(next);
   }
 
@@ -130,8 +134,8 @@ final class MemberDialer implements Dialer {
       current = null;
       dropped.pinger.cancel();
       spares.sessionEnded();
-      post.send(dropped.address, new EndAllWatches());
-      search.lost(Endpoint.parse(dropped.address), reason);
+      messenger.send(dropped.address, new EndAllWatches());
+      search.lost(HostAndPort.parse(dropped.address), reason);
       listener.lost();
     }
   }
@@ -143,7 +147,7 @@ final class MemberDialer implements Dialer {
   private final class MemberSession implements Session {
     final String address;
     final Map<Long, Consumer<Record>> awaited = new HashMap<>();
-    Loop.Timer pinger;
+    EventLoop.Timer pinger;
     int unanswered;
 
     MemberSession(String address) {
@@ -155,7 +159,7 @@ final class MemberDialer implements Dialer {
       if (++unanswered > PINGS_UNANSWERED) {
         drop("it is silent, or has no quorum");
       } else {
-        post.send(address, new Ping());
+        messenger.send(address, new Ping());
         spares.tick();
         pinger = loop.schedule(PING_GAP_MS, this::ping);
       }
@@ -163,7 +167,7 @@ final class MemberDialer implements Dialer {
 
     private <A> void call(LongFunction<Record> call, Class<A> answerType, Consumer<A> answer) {
       awaited.put(++lastNumber, message -> answer.accept(answerType.cast(message)));
-      post.send(address, call.apply(lastNumber));
+      messenger.send(address, call.apply(lastNumber));
       spares.called();
     }
 
@@ -197,20 +201,20 @@ final class MemberDialer implements Dialer {
     @Override
     public void write(List<Change> changes, Consumer<Outcome> answer) {
       call(
-          number -> new WriteCall(number, changes.stream().map(Step::of).toList()),
+          number -> new WriteCall(number, changes.stream().map(EncodedChange::of).toList()),
           WriteAnswer.class,
           a -> answer.accept(a.outcome()));
     }
 
     @Override
     public void watch(String path) {
-      post.send(address, new StartWatch(path));
+      messenger.send(address, new StartWatch(path));
       spares.watch(path);
     }
 
     @Override
     public void unwatch(String path) {
-      post.send(address, new EndWatch(path));
+      messenger.send(address, new EndWatch(path));
       spares.unwatch(path);
     }
   }

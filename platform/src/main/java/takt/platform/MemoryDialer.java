@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import takt.base.Loop;
+import takt.base.EventLoop;
 import takt.base.Metastore;
 import takt.base.Metastore.Change;
 import takt.base.Metastore.Found;
@@ -16,13 +16,13 @@ import takt.base.Metastore.Read;
 
 /** A session with a small metastore that is only in memory, for a cluster that is thrown away. */
 final class MemoryDialer implements Dialer, Dialer.Session {
-  private final Loop loop;
+  private final EventLoop loop;
   private final Listener listener;
   private final Set<String> watched = new HashSet<>();
   private NavigableMap<String, Found> entries = new TreeMap<>();
   private long writes;
 
-  MemoryDialer(Loop loop, Listener listener) {
+  MemoryDialer(EventLoop loop, Listener listener) {
     this.loop = loop;
     this.listener = listener;
     entries.put("/", new Found(new byte[0], 0));
@@ -52,9 +52,9 @@ final class MemoryDialer implements Dialer, Dialer.Session {
 
   @Override
   public void write(List<Change> changes, Consumer<Outcome> answer) {
-    List<Step> steps = changes.stream().map(Step::of).toList();
+    List<EncodedChange> steps = changes.stream().map(EncodedChange::of).toList();
     NavigableMap<String, Found> next = new TreeMap<>(entries);
-    for (Step step : steps) {
+    for (EncodedChange step : steps) {
       if (!apply(step, next)) {
         loop.execute(() -> answer.accept(Outcome.REFUSED));
         return;
@@ -64,7 +64,7 @@ final class MemoryDialer implements Dialer, Dialer.Session {
     long zxid = ++writes;
     loop.execute(() -> answer.accept(Outcome.DONE));
     steps.stream()
-        .filter(step -> step.kind() != Step.Kind.CHECK && watched.contains(step.path()))
+        .filter(step -> step.kind() != EncodedChange.Kind.CHECK && watched.contains(step.path()))
         .forEach(step -> loop.execute(() -> listener.changed(step.path(), zxid)));
   }
 
@@ -79,7 +79,7 @@ final class MemoryDialer implements Dialer, Dialer.Session {
     watched.remove(path);
   }
 
-  private static boolean apply(Step step, NavigableMap<String, Found> tree) {
+  private static boolean apply(EncodedChange step, NavigableMap<String, Found> tree) {
     String path = step.path();
     Found old = tree.get(path);
     boolean matches = old != null && old.version() == step.version();

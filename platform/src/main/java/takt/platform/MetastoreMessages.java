@@ -34,7 +34,7 @@ final class MetastoreMessages {
   record ListAnswer(long call, @Nullable List<String> names) {}
 
   @Message(tag = 307)
-  record WriteCall(long call, List<Step> steps) {}
+  record WriteCall(long call, List<EncodedChange> steps) {}
 
   @Message(tag = 308)
   record WriteAnswer(long call, Metastore.Outcome outcome) {}

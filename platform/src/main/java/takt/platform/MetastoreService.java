@@ -8,10 +8,10 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import takt.base.Messenger;
 import takt.base.Metastore;
 import takt.base.Metastore.Found;
 import takt.base.Metastore.Unreachable;
-import takt.base.Post;
 import takt.platform.MetastoreMessages.Changed;
 import takt.platform.MetastoreMessages.EndAllWatches;
 import takt.platform.MetastoreMessages.EndWatch;
@@ -34,24 +34,24 @@ import takt.platform.MetastoreMessages.WriteCall;
 public final class MetastoreService {
   private static final Logger LOG = LoggerFactory.getLogger(MetastoreService.class);
 
-  private final Post post;
+  private final Messenger messenger;
   private final SessionMetastore store;
   private final Map<String, Map<String, Metastore.Watch>> watchesByClient = new HashMap<>();
 
   /** Called on the loop. */
-  public MetastoreService(RealWorld world, Post post, Access access, Endpoint server) {
-    this(post, world.onZooKeeper(access, List.of(server)));
+  public MetastoreService(RealWorld world, Messenger messenger, Access access, HostAndPort server) {
+    this(messenger, world.onZooKeeper(access, List.of(server)));
   }
 
   /** A lone member that forgets everything when its world is closed. Called on the loop. */
-  public static MetastoreService inMemory(RealWorld world, Post post) {
+  public static MetastoreService inMemory(RealWorld world, Messenger messenger) {
     return new MetastoreService(
-        post,
+        messenger,
         new SessionMetastore(world.loop(), listener -> new MemoryDialer(world.loop(), listener)));
   }
 
-  private MetastoreService(Post post, SessionMetastore store) {
-    this.post = post;
+  private MetastoreService(Messenger messenger, SessionMetastore store) {
+    this.messenger = messenger;
     this.store = store;
     on(
         Hello.class,
@@ -60,14 +60,14 @@ public final class MetastoreService {
                 "/",
                 root -> {
                   if (root instanceof Found) {
-                    post.send(from, new Welcome(hello.search()));
+                    messenger.send(from, new Welcome(hello.search()));
                   }
                 }));
     on(
         Ping.class,
         (from, ping) -> {
           if (store.isConnected()) {
-            post.send(from, ping);
+            messenger.send(from, ping);
           }
         });
     on(ReadCall.class, this::read);
@@ -75,22 +75,23 @@ public final class MetastoreService {
         ListCall.class,
         (from, c) ->
             store.list(
-                c.path(), names -> post.send(from, new ListAnswer(c.call(), names.orElse(null)))));
+                c.path(),
+                names -> messenger.send(from, new ListAnswer(c.call(), names.orElse(null)))));
     on(
         WriteCall.class,
         (from, c) ->
             store.write(
-                c.steps().stream().map(Step::change).toList(),
-                outcome -> post.send(from, new WriteAnswer(c.call(), outcome))));
+                c.steps().stream().map(EncodedChange::change).toList(),
+                outcome -> messenger.send(from, new WriteAnswer(c.call(), outcome))));
     on(StartWatch.class, (from, watch) -> startWatch(from, watch.path()));
     on(EndWatch.class, (from, watch) -> endWatch(from, watch.path()));
     on(EndAllWatches.class, (from, end) -> endAllWatches(from));
-    post.onBroken((client, refused) -> endAllWatches(client));
+    messenger.onBroken((client, refused) -> endAllWatches(client));
   }
 
   /** A client's bad call must not stop the member, and then the next one that it turns to. */
   private <M extends Record> void on(Class<M> type, BiConsumer<String, M> handler) {
-    post.on(
+    messenger.on(
         type,
         (from, message) -> {
           try {
@@ -104,7 +105,7 @@ public final class MetastoreService {
   private void read(String client, ReadCall call) {
     Consumer<Metastore.Read> answer =
         read ->
-            post.send(
+            messenger.send(
                 client,
                 new ReadAnswer(
                     call.call(),
@@ -118,7 +119,7 @@ public final class MetastoreService {
   }
 
   private void startWatch(String client, String path) {
-    LongConsumer tell = zxid -> post.send(client, new Changed(path, zxid));
+    LongConsumer tell = zxid -> messenger.send(client, new Changed(path, zxid));
     watchesByClient
         .computeIfAbsent(client, key -> new HashMap<>())
         .computeIfAbsent(path, key -> store.watchInOrder(path, tell));

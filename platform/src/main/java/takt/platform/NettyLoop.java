@@ -15,10 +15,10 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import takt.base.Loop;
+import takt.base.EventLoop;
 
 /** The loop, which is also the Netty event loop that serves all of the node's sockets. */
-final class NettyLoop implements Loop {
+final class NettyLoop implements EventLoop {
   /** How long tasks may keep the loop from its sockets and timers. Netty's default is a second. */
   private static final long TASK_QUANTUM_MS = 1;
 

@@ -55,7 +55,7 @@ final class NettyNetwork implements Network {
   private final Protocol protocol;
   private final @Nullable Tls tls;
   private final @Nullable SslContext dialerTls;
-  private final Map<String, Link> links = new HashMap<>();
+  private final Map<String, PeerLink> links = new HashMap<>();
   private volatile String address = CLIENT_PREFIX + UUID.randomUUID();
   private @Nullable Channel listener;
   private @Nullable Receiver receiver;
@@ -81,7 +81,7 @@ final class NettyNetwork implements Network {
    * Takes a port, off the loop. Peers are accepted once there is a receiver. An advertised port of
    * 0 stands for the one that was taken.
    */
-  void bind(Endpoint listen, Endpoint advertised) {
+  void bind(HostAndPort listen, HostAndPort advertised) {
     SslContext acceptorTls = tls == null ? null : tls.serverContext();
     ChannelFuture bound =
         new ServerBootstrap()
@@ -157,11 +157,11 @@ final class NettyNetwork implements Network {
     return protocol;
   }
 
-  Link link(String peer) {
-    return links.computeIfAbsent(peer, key -> new Link(this, key));
+  PeerLink link(String peer) {
+    return links.computeIfAbsent(peer, key -> new PeerLink(this, key));
   }
 
-  void forget(Link link) {
+  void forget(PeerLink link) {
     links.remove(link.address(), link);
   }
 
@@ -198,7 +198,7 @@ final class NettyNetwork implements Network {
   }
 
   /** Starts one dial. The link hears of the result later, never inside this call. */
-  void dial(Link link) {
+  void dial(PeerLink link) {
     if (isClient(link.address())) {
       loop.execute(() -> link.dialFailed("a client cannot be dialed", true));
       return;
@@ -206,7 +206,7 @@ final class NettyNetwork implements Network {
     lookups.execute(
         () -> {
           try {
-            InetSocketAddress target = Endpoint.parse(link.address()).resolve();
+            InetSocketAddress target = HostAndPort.parse(link.address()).resolve();
             loop.execute(() -> dial(link, target));
           } catch (SetupException e) {
             loop.execute(() -> link.dialFailed(String.valueOf(e.getMessage()), false));
@@ -214,7 +214,7 @@ final class NettyNetwork implements Network {
         });
   }
 
-  private void dial(Link link, InetSocketAddress target) {
+  private void dial(PeerLink link, InetSocketAddress target) {
     if (link.isOpen() || target.isUnresolved()) {
       link.dialFailed(link.isOpen() ? "the peer dialed first" : "its name is unknown", false);
       return;
@@ -226,7 +226,7 @@ final class NettyNetwork implements Network {
       link.dialFailed(e.toString(), false); // Out of file descriptors, for now.
       return;
     }
-    Connection connection = attach(channel, dialerTls, link);
+    SocketConnection connection = attach(channel, dialerTls, link);
     link.dialing(connection);
     ChannelFutureListener onConnected =
         connected -> {
@@ -251,7 +251,8 @@ final class NettyNetwork implements Network {
         && String.valueOf(cause.getMessage()).matches("(?is).*(refused|error\\(-111\\)).*");
   }
 
-  private Connection attach(Channel channel, @Nullable SslContext context, @Nullable Link link) {
+  private SocketConnection attach(
+      Channel channel, @Nullable SslContext context, @Nullable PeerLink link) {
     ChannelConfig config = channel.config();
     config.setAllocator(allocator).setConnectTimeoutMillis(CONNECT_TIMEOUT_MS);
     config.setOption(ChannelOption.TCP_NODELAY, true);
@@ -261,11 +262,11 @@ final class NettyNetwork implements Network {
       config.setOption(EpollChannelOption.TCP_KEEPIDLE, 2);
       config.setOption(EpollChannelOption.TCP_KEEPINTVL, 1);
     }
-    return new Connection(this, channel, context, link);
+    return new SocketConnection(this, channel, context, link);
   }
 
   /** On the loop, just before it closes every socket. */
   void close() {
-    links.values().forEach(Link::close);
+    links.values().forEach(PeerLink::close);
   }
 }

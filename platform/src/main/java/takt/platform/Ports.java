@@ -82,7 +82,7 @@ public final class Ports implements AutoCloseable {
   }
 
   private static ServerSocket listen(int port) throws IOException {
-    return new ServerSocket(port, 1, Endpoint.loopback(port).resolve().getAddress());
+    return new ServerSocket(port, 1, HostAndPort.loopback(port).resolve().getAddress());
   }
 
   private static int[] ephemeralRange() {

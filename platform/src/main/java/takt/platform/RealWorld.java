@@ -21,10 +21,10 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import takt.base.Disk;
-import takt.base.Loop;
+import takt.base.EventLoop;
+import takt.base.Messenger;
 import takt.base.Metastore;
 import takt.base.Network;
-import takt.base.Post;
 import takt.base.Protocol;
 import takt.base.Strand;
 import takt.base.World;
@@ -82,7 +82,7 @@ public final class RealWorld implements World, AutoCloseable {
     blocking.execute(encrypting::prepare);
   }
 
-  SessionMetastore onZooKeeper(Access access, List<Endpoint> servers) {
+  SessionMetastore onZooKeeper(Access access, List<HostAndPort> servers) {
     return new SessionMetastore(
         loop, listener -> new ZooKeeperDialer(loop, blocking, access, servers, listener));
   }
@@ -91,11 +91,12 @@ public final class RealWorld implements World, AutoCloseable {
   private SessionMetastore onMembers(Access access) {
     NettyNetwork links =
         new NettyNetwork(loop, ALLOCATOR, blocking, access, Protocol.OF_THIS_BUILD);
-    Post post = new Post(loop, links, ALLOCATOR);
+    Messenger messenger = new Messenger(loop, links, ALLOCATOR);
     return new SessionMetastore(
         loop,
         listener -> {
-          MemberDialer dialer = new MemberDialer(loop, post, access.settings().members(), listener);
+          MemberDialer dialer =
+              new MemberDialer(loop, messenger, access.settings().members(), listener);
           links.onDenial(dialer::denied);
           return dialer;
         });
@@ -118,8 +119,8 @@ public final class RealWorld implements World, AutoCloseable {
   public static RealWorld node(
       Access access,
       Path dir,
-      Endpoint listen,
-      Endpoint advertised,
+      HostAndPort listen,
+      HostAndPort advertised,
       Consumer<Throwable> onFailure) {
     access.requireSafeToListen(listen);
     RealWorld world = new RealWorld(access, onFailure);
@@ -175,7 +176,7 @@ public final class RealWorld implements World, AutoCloseable {
   }
 
   @Override
-  public Loop loop() {
+  public EventLoop loop() {
     return loop;
   }
 

@@ -7,7 +7,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import takt.base.Loop;
+import takt.base.EventLoop;
 
 /** Tries the metastore's members in turn, without waiting for the slow ones, until one works. */
 final class Search {
@@ -19,17 +19,17 @@ final class Search {
   private static final long PAUSE_STEP_MS = 20;
   private static final long WARNING_GAP_MS = 15_000;
 
-  private final Loop loop;
-  private final List<Endpoint> members;
-  private final Consumer<Endpoint> attempt;
-  private Loop.Timer next = Loop.Timer.NONE;
+  private final EventLoop loop;
+  private final List<HostAndPort> members;
+  private final Consumer<HostAndPort> attempt;
+  private EventLoop.Timer next = EventLoop.Timer.NONE;
   private boolean searching;
   private int turn;
   private int failures;
   private long nextWarningMs;
   private String lastFailure = "";
 
-  Search(Loop loop, List<Endpoint> members, Consumer<Endpoint> attempt) {
+  Search(EventLoop loop, List<HostAndPort> members, Consumer<HostAndPort> attempt) {
     this.loop = loop;
     this.members = new ArrayList<>(members);
     this.attempt = attempt;
@@ -55,14 +55,14 @@ final class Search {
     }
   }
 
-  void found(Endpoint member) {
+  void found(HostAndPort member) {
     LOG.info("Connected to the metastore at {}", member);
     searching = false;
     next.cancel();
   }
 
   /** The next search tries this member last. */
-  void lost(Endpoint member, String reason) {
+  void lost(HostAndPort member, String reason) {
     LOG.info("Lost the metastore at {}: {}", member, reason);
     turn = members.indexOf(member);
   }

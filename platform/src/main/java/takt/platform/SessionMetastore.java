@@ -13,7 +13,7 @@ import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.apache.zookeeper.common.PathUtils;
 import org.jspecify.annotations.Nullable;
-import takt.base.Loop;
+import takt.base.EventLoop;
 import takt.base.Metastore;
 import takt.platform.Dialer.Session;
 
@@ -33,13 +33,13 @@ final class SessionMetastore implements Metastore, Dialer.Listener {
 
   private static final int HEADER_BYTES = 100;
 
-  private final Loop loop;
+  private final EventLoop loop;
   private final Dialer dialer;
   private final Set<Call<?>> calls = new LinkedHashSet<>();
   private final Map<String, List<Watching>> watches = new HashMap<>();
   private @Nullable Session session;
 
-  SessionMetastore(Loop loop, Function<Dialer.Listener, Dialer> dialer) {
+  SessionMetastore(EventLoop loop, Function<Dialer.Listener, Dialer> dialer) {
     this.loop = loop;
     this.dialer = dialer.apply(this);
   }
@@ -71,7 +71,7 @@ final class SessionMetastore implements Metastore, Dialer.Listener {
     long dataBytes = 0;
     long otherBytes = 0;
     for (Change change : changes) {
-      Step step = Step.of(change);
+      EncodedChange step = EncodedChange.of(change);
       PathUtils.validatePath(step.path());
       dataBytes += step.data().length;
       otherBytes += step.path().length() + HEADER_BYTES;
@@ -163,8 +163,8 @@ final class SessionMetastore implements Metastore, Dialer.Listener {
     private final T failure;
     private final boolean repeatable;
     private final BiConsumer<Session, Consumer<T>> request;
-    private Loop.Timer limit = Loop.Timer.NONE;
-    private Loop.Timer stall = Loop.Timer.NONE;
+    private EventLoop.Timer limit = EventLoop.Timer.NONE;
+    private EventLoop.Timer stall = EventLoop.Timer.NONE;
 
     Call(
         Consumer<T> answer,

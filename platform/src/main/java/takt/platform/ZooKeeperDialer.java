@@ -19,7 +19,7 @@ import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.client.ZKClientConfig;
 import org.apache.zookeeper.data.ACL;
 import org.jspecify.annotations.Nullable;
-import takt.base.Loop;
+import takt.base.EventLoop;
 
 /**
  * Finds a session with ZooKeeper itself: a user's own, or the server in a member's process. Each
@@ -32,17 +32,21 @@ final class ZooKeeperDialer implements Dialer {
 
   private static final long TRY_LIMIT_MS = 10_000;
 
-  private final Loop loop;
+  private final EventLoop loop;
   private final Executor blocking;
   private final Access access;
   private final Listener listener;
   private final boolean own;
   private final Search search;
-  private final Map<Endpoint, Try> tries = new HashMap<>();
+  private final Map<HostAndPort, Try> tries = new HashMap<>();
   private @Nullable Try current;
 
   ZooKeeperDialer(
-      Loop loop, Executor blocking, Access access, List<Endpoint> servers, Listener listener) {
+      EventLoop loop,
+      Executor blocking,
+      Access access,
+      List<HostAndPort> servers,
+      Listener listener) {
     this.loop = loop;
     this.blocking = blocking;
     this.access = access;
@@ -102,14 +106,14 @@ final class ZooKeeperDialer implements Dialer {
   /** One session with one server, from its dial to its end. */
   @SuppressWarnings("FutureReturnValueIgnored")
   private final class Try {
-    private final Endpoint server;
+    private final HostAndPort server;
     private final String root = access.settings().root();
-    private final Loop.Timer limit;
+    private final EventLoop.Timer limit;
     private final CompletableFuture<ZooKeeper> handle;
     private @Nullable ZooKeeperSession session;
     private boolean ended;
 
-    Try(Endpoint server) {
+    Try(HostAndPort server) {
       this.server = server;
       limit = loop.schedule(TRY_LIMIT_MS, () -> fail("it did not answer"));
       handle = CompletableFuture.supplyAsync(this::open, blocking);

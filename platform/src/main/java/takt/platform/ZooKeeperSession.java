@@ -14,7 +14,7 @@ import org.apache.zookeeper.Watcher.WatcherType;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.ACL;
 import org.jspecify.annotations.Nullable;
-import takt.base.Loop;
+import takt.base.EventLoop;
 import takt.base.Metastore;
 import takt.base.Metastore.Change;
 import takt.base.Metastore.Found;
@@ -27,7 +27,7 @@ final class ZooKeeperSession implements Dialer.Session {
   /** To ZooKeeper this matches every version, so an entry that had it could not be guarded. */
   private static final int ANY_VERSION = Metastore.NO_VERSION;
 
-  private final Loop loop;
+  private final EventLoop loop;
   private final ZooKeeper zk;
   private final String root;
   private final List<ACL> permissions;
@@ -36,7 +36,7 @@ final class ZooKeeperSession implements Dialer.Session {
   private boolean ended;
 
   ZooKeeperSession(
-      Loop loop,
+      EventLoop loop,
       ZooKeeper zk,
       String root,
       List<ACL> permissions,
@@ -126,7 +126,7 @@ final class ZooKeeperSession implements Dialer.Session {
   @Override
   public void write(List<Change> changes, Consumer<Outcome> answer) {
     zk.multi(
-        changes.stream().map(Step::of).flatMap(this::ops).toList(),
+        changes.stream().map(EncodedChange::of).flatMap(this::ops).toList(),
         (code, path, context, results) ->
             reply(
                 code,
@@ -139,7 +139,7 @@ final class ZooKeeperSession implements Dialer.Session {
         null);
   }
 
-  private Stream<Op> ops(Step step) {
+  private Stream<Op> ops(EncodedChange step) {
     String path = full(step.path());
     int version = step.version();
     if (version == Metastore.NO_VERSION) {

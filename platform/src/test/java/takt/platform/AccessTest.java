@@ -32,7 +32,7 @@ class AccessTest {
     assertThat(dir.resolve(ClusterSettings.FILE)).hasContent(VERSION_1);
     assertThat(access.settings()).isEqualTo(SETTINGS);
     assertThat(access.settings().root()).isEqualTo("/shop");
-    assertThat(access.settings().members()).last().isEqualTo(new Endpoint("::1", 7400));
+    assertThat(access.settings().members()).last().isEqualTo(new HostAndPort("::1", 7400));
   }
 
   @Test

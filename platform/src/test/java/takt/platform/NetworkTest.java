@@ -44,10 +44,10 @@ class NetworkTest {
   }
 
   private TestNode node(Access access) {
-    return node(access, Endpoint.loopback(0));
+    return node(access, HostAndPort.loopback(0));
   }
 
-  private TestNode node(Access access, Endpoint endpoint) {
+  private TestNode node(Access access, HostAndPort endpoint) {
     return keep(new TestNode(access, dir.resolve("node" + nodes.size()), endpoint));
   }
 
@@ -123,7 +123,7 @@ class NetworkTest {
   @Test
   void aDeadPeerIsReportedAndReachedAgainWhenItReturns() throws Exception {
     try (Ports ports = new Ports(Set.of())) {
-      Endpoint place = Endpoint.loopback(ports.take(1));
+      HostAndPort place = HostAndPort.loopback(ports.take(1));
       TestNode a = node(plain);
       TestNode b = node(plain, place);
       a.send(b.address(), new byte[] {1});
@@ -170,7 +170,7 @@ class NetworkTest {
     byte[] noise = new byte[304];
     new Random(2).nextBytes(noise);
     try (Socket socket = new Socket()) {
-      socket.connect(Endpoint.parse(node.address()).resolve());
+      socket.connect(HostAndPort.parse(node.address()).resolve());
       socket.getOutputStream().write(noise);
       assertThat(socket.getInputStream().readAllBytes()).hasSize(21);
     }
@@ -179,14 +179,14 @@ class NetworkTest {
 
   @Test
   void aClusterWithoutCertificatesListensOnlyOnLoopback() {
-    assertThatThrownBy(() -> node(plain, new Endpoint("0.0.0.0", 0)))
+    assertThatThrownBy(() -> node(plain, new HostAndPort("0.0.0.0", 0)))
         .isInstanceOf(SetupException.class)
         .hasMessageContaining("takt cluster init");
   }
 
   @Test
   void aFullLinkDropsMessagesButAlwaysFitsOneBigOne() {
-    Backlog backlog = new Backlog();
+    SendBacklog backlog = new SendBacklog();
     assertThat(backlog.admit(1 << 30)).isTrue();
     assertThat(backlog.admit(200 << 20)).isTrue();
     assertThat(backlog.admit(100 << 20)).isFalse();

@@ -27,7 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import takt.base.Disk;
-import takt.base.Loop;
+import takt.base.EventLoop;
 import takt.platform.ClusterSettings.Transport;
 
 class RealWorldTest {
@@ -39,7 +39,7 @@ class RealWorldTest {
   void start() {
     access =
         Access.create(dir, new ClusterSettings("127.0.0.1:1", 3, Transport.LOOPBACK), List.of());
-    node = new TestNode(access, dir.resolve("node"), Endpoint.loopback(0));
+    node = new TestNode(access, dir.resolve("node"), HostAndPort.loopback(0));
   }
 
   @AfterEach
@@ -50,7 +50,7 @@ class RealWorldTest {
   @Test
   void timersFireInOrderUnlessCancelledEvenOnABusyLoop() throws Exception {
     BlockingQueue<String> fired = new LinkedBlockingQueue<>();
-    Loop loop = node.world.loop();
+    EventLoop loop = node.world.loop();
     loop.execute(
         new Runnable() {
           @Override
@@ -105,7 +105,7 @@ class RealWorldTest {
                 Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .childOption(ChannelOption.RECVBUF_ALLOCATOR, failing)
             .childHandler(new LoggingHandler())
-            .bind(Endpoint.loopback(0).resolve());
+            .bind(HostAndPort.loopback(0).resolve());
     try (SocketChannel peer = SocketChannel.open(bound.sync().channel().localAddress())) {
       peer.write(ByteBuffer.allocate(1));
       assertThat(next(node.failures)).hasMessage("while reading");
@@ -114,10 +114,10 @@ class RealWorldTest {
 
   @Test
   void twoNodesCannotShareAFolder() {
-    assertThatThrownBy(() -> new TestNode(access, dir.resolve("node"), Endpoint.loopback(0)))
+    assertThatThrownBy(() -> new TestNode(access, dir.resolve("node"), HostAndPort.loopback(0)))
         .hasMessageContaining("another node is running");
     node.close();
-    node = new TestNode(access, dir.resolve("node"), Endpoint.loopback(0));
+    node = new TestNode(access, dir.resolve("node"), HostAndPort.loopback(0));
   }
 
   @Test

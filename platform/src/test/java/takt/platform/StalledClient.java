@@ -11,9 +11,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import takt.base.Loop;
+import takt.base.EventLoop;
+import takt.base.Messenger;
 import takt.base.Metastore;
-import takt.base.Post;
 
 /**
  * A steady caller that follows one entry, and reaches each member through a {@link StallingProxy}.
@@ -34,15 +34,16 @@ public final class StalledClient implements AutoCloseable {
 
   public StalledClient(Access access, String path) throws Exception {
     this.path = path;
-    for (Endpoint member : access.settings().members()) {
+    for (HostAndPort member : access.settings().members()) {
       proxies.add(new StallingProxy(member, this::carries));
     }
-    List<Endpoint> members = proxies.stream().map(StallingProxy::endpoint).toList();
+    List<HostAndPort> members = proxies.stream().map(StallingProxy::endpoint).toList();
     world = RealWorld.client(access, Throwable::printStackTrace);
-    Loop loop = new QuickLoop();
-    Post post = world.call(() -> new Post(loop, world.network(), world.allocator()));
+    EventLoop loop = new QuickLoop();
+    Messenger messenger = world.call(() -> new Messenger(loop, world.network(), world.allocator()));
     metastore =
-        world.call(() -> new SessionMetastore(loop, l -> new MemberDialer(loop, post, members, l)));
+        world.call(
+            () -> new SessionMetastore(loop, l -> new MemberDialer(loop, messenger, members, l)));
     world.call(() -> metastore.watch(path, () -> read(followed::add)));
     for (int left = 3000; used.size() < members.size(); left--) {
       assertThat(left).as("reads until every member has the watch").isPositive();
@@ -113,7 +114,7 @@ public final class StalledClient implements AutoCloseable {
     }
   }
 
-  private final class QuickLoop implements Loop {
+  private final class QuickLoop implements EventLoop {
     @Override
     public void execute(Runnable task) {
       world.loop().execute(task);

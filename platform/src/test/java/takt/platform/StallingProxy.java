@@ -17,7 +17,7 @@ final class StallingProxy implements AutoCloseable {
   /**
    * @param onCall sees what a client sends, before it is passed on
    */
-  StallingProxy(Endpoint target, BiConsumer<StallingProxy, String> onCall) throws IOException {
+  StallingProxy(HostAndPort target, BiConsumer<StallingProxy, String> onCall) throws IOException {
     start(
         () -> {
           while (!server.isClosed()) {
@@ -29,8 +29,8 @@ final class StallingProxy implements AutoCloseable {
         });
   }
 
-  Endpoint endpoint() {
-    return Endpoint.loopback(server.getLocalPort());
+  HostAndPort endpoint() {
+    return HostAndPort.loopback(server.getLocalPort());
   }
 
   synchronized void hold(boolean calls, boolean answers) {

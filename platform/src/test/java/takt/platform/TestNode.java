@@ -28,7 +28,7 @@ final class TestNode implements Network.Receiver, AutoCloseable {
     onLoop(() -> world.network().listen(this));
   }
 
-  TestNode(Access access, Path dir, Endpoint endpoint) {
+  TestNode(Access access, Path dir, HostAndPort endpoint) {
     world = RealWorld.node(access, dir, endpoint, endpoint, failures::add);
     onLoop(() -> world.network().listen(this));
   }

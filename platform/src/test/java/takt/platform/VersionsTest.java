@@ -31,7 +31,7 @@ class VersionsTest {
   void start() {
     var settings = new ClusterSettings("127.0.0.1:1", 3, Transport.LOOPBACK);
     access = Access.create(dir.resolve("keys"), settings, List.of());
-    node = new TestNode(access, dir.resolve("node"), Endpoint.loopback(0));
+    node = new TestNode(access, dir.resolve("node"), HostAndPort.loopback(0));
     peer = new TestNode(access);
   }
 
@@ -59,7 +59,7 @@ class VersionsTest {
   @Test
   void theFirstReleaseIsSentANoticeAndHungUpOn() throws Exception {
     try (Socket socket = new Socket()) {
-      socket.connect(Endpoint.parse(node.address()).resolve());
+      socket.connect(HostAndPort.parse(node.address()).resolve());
       byte[] challenge = Arrays.copyOfRange(socket.getInputStream().readNBytes(21), 5, 21);
       byte[] nonce = new byte[16];
       byte[] name = {'x'};

@@ -16,7 +16,7 @@ public final class FraudLoop {
   }
 
   /** Runs a whole log, and returns a result for each batch, empty ones too. */
-  public static List<BatchResult> run(Log log, Weights weights, Consumer<Row> rows) {
+  public static List<BatchResult> run(Log log, Weights weights, Consumer<FraudRow> rows) {
     FraudLoop loop = new FraudLoop(log.intervalMs(), weights);
     List<BatchResult> results = new ArrayList<>();
     for (long batch = 0; batch < log.batches(); batch++) {
@@ -31,13 +31,13 @@ public final class FraudLoop {
   }
 
   /** Runs the next batch of a log. */
-  public BatchResult runBatch(Log log, long batch, Consumer<Row> rows) {
+  public BatchResult runBatch(Log log, long batch, Consumer<FraudRow> rows) {
     long[] records = {0};
     long[] digest = {0};
     log.visit(
         batch,
         (same, partition, offset, txn) -> {
-          Row row = next(batch, partition, offset, txn);
+          FraudRow row = next(batch, partition, offset, txn);
           records[0]++;
           digest[0] += row.hash();
           rows.accept(row);
@@ -46,13 +46,13 @@ public final class FraudLoop {
   }
 
   /** Takes one record. They must come in the order (batch, partition, offset). */
-  public Row next(long batch, int partition, long offset, Txn txn) {
+  public FraudRow next(long batch, int partition, long offset, Txn txn) {
     if (!txn.valid()) {
-      return new Row.Reject(batch, partition, offset);
+      return new FraudRow.Reject(batch, partition, offset);
     }
     long clockMs = batch * intervalMs;
     long x = histories.merchant(txn.merchant(), histories.card(txn, clockMs), clockMs);
-    return new Row.Decision(
-        batch, partition, offset, txn.txnId(), Features.score(x, weights.at(batch)));
+    return new FraudRow.Decision(
+        batch, partition, offset, txn.txnId(), PackedFeatures.score(x, weights.at(batch)));
   }
 }

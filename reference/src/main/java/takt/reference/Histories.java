@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /**
  * Stages 2 and 4: what is known of each card and merchant. Calls for keys in different {@link
- * Table} shards may run at the same time.
+ * LongTable} shards may run at the same time.
  */
 final class Histories {
   private static final long FORGET_MS = 30L * 24 * 60 * 60 * 1000;
@@ -28,17 +28,17 @@ final class Histories {
   private static final int PREV_RISKY = 5;
   private static final int MERCHANT_WIDTH = 6;
 
-  private final Table cards = new Table(CARD_WIDTH);
-  private final Table merchants = new Table(MERCHANT_WIDTH);
+  private final LongTable cards = new LongTable(CARD_WIDTH);
+  private final LongTable merchants = new LongTable(MERCHANT_WIDTH);
 
-  /** See {@link Table#warm}. */
+  /** See {@link LongTable#warm}. */
   long warmCard(long card) {
     return cards.warm(card);
   }
 
   /** Updates the card, and returns the features but for the merchant's two. */
   long card(Txn txn, long clockMs) {
-    Table.Shard shard = cards.shard(txn.card());
+    LongTable.Shard shard = cards.shard(txn.card());
     int at = touch(shard, txn.card(), CARD_WIDTH, clockMs);
     long[] row = shard.cells;
 
@@ -47,7 +47,8 @@ final class Histories {
     for (int i = 0; i < Math.min(4, row[at + SEEN]); i++) {
       velocity += Math.abs(txn.timeMs() - row[at + RECENT + i]) < 60_000 ? 1 : 0;
     }
-    long spike = known ? Features.clamp(txn.amountCents() * 10 / row[at + AVG_CENTS], 0, 100) : 10;
+    long spike =
+        known ? PackedFeatures.clamp(txn.amountCents() * 10 / row[at + AVG_CENTS], 0, 100) : 10;
     boolean travel =
         known
             && txn.country() != row[at + LAST_COUNTRY]
@@ -63,18 +64,19 @@ final class Histories {
     System.arraycopy(row, at + RECENT, row, at + RECENT + 1, 3);
     row[at + RECENT] = txn.timeMs();
 
-    return Features.of(Features.ONE, 1)
-        | Features.of(Features.VELOCITY, velocity)
-        | Features.of(Features.SPIKE, spike)
-        | Features.of(Features.TRAVEL, travel)
-        | Features.of(Features.REPEAT, repeat)
-        | Features.of(Features.ONLINE, txn.channel() == 2)
-        | Features.of(Features.RISKY_MCC, mcc == 4829 || mcc == 5967 || mcc == 6051 || mcc == 7995);
+    return PackedFeatures.of(PackedFeatures.ONE, 1)
+        | PackedFeatures.of(PackedFeatures.VELOCITY, velocity)
+        | PackedFeatures.of(PackedFeatures.SPIKE, spike)
+        | PackedFeatures.of(PackedFeatures.TRAVEL, travel)
+        | PackedFeatures.of(PackedFeatures.REPEAT, repeat)
+        | PackedFeatures.of(PackedFeatures.ONLINE, txn.channel() == 2)
+        | PackedFeatures.of(
+            PackedFeatures.RISKY_MCC, mcc == 4829 || mcc == 5967 || mcc == 6051 || mcc == 7995);
   }
 
   /** Updates the merchant, and returns the card's features with the merchant's added. */
   long merchant(long merchant, long x, long clockMs) {
-    Table.Shard shard = merchants.shard(merchant);
+    LongTable.Shard shard = merchants.shard(merchant);
     int at = touch(shard, merchant, MERCHANT_WIDTH, clockMs);
     long[] row = shard.cells;
 
@@ -88,15 +90,17 @@ final class Histories {
       row[at + RISKY] = 0;
     }
     row[at + COUNT]++;
-    row[at + RISKY] += Features.cardRisk(x) >= 500 ? 1 : 0;
+    row[at + RISKY] += PackedFeatures.cardRisk(x) >= 500 ? 1 : 0;
     long risky = row[at + RISKY] + row[at + PREV_RISKY];
     long riskyShare = risky * 1000 / (row[at + COUNT] + row[at + PREV_COUNT] + 20);
-    long surge = Features.clamp(row[at + COUNT] * 10 / (row[at + PREV_COUNT] + 10), 0, 100);
-    return x | Features.of(Features.RISKY_SHARE, riskyShare) | Features.of(Features.SURGE, surge);
+    long surge = PackedFeatures.clamp(row[at + COUNT] * 10 / (row[at + PREV_COUNT] + 10), 0, 100);
+    return x
+        | PackedFeatures.of(PackedFeatures.RISKY_SHARE, riskyShare)
+        | PackedFeatures.of(PackedFeatures.SURGE, surge);
   }
 
   /** Finds a key's row, and clears it if it is due to be forgotten. */
-  private static int touch(Table.Shard shard, long key, int width, long clockMs) {
+  private static int touch(LongTable.Shard shard, long key, int width, long clockMs) {
     int at = shard.row(key);
     if (clockMs - shard.cells[at + CLOCK] >= FORGET_MS) {
       Arrays.fill(shard.cells, at, at + width, 0);

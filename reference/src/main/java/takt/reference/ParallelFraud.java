@@ -112,8 +112,9 @@ public final class ParallelFraud {
     Arrays.fill(clockMs, run.first(), end, run.batch() * log.intervalMs());
     for (int i = run.first(); i < end; i++) {
       Txn txn = txn(i);
-      cardOwner[i] = (short) (txn.valid() ? Table.shardIndex(txn.card()) % OWNERS : OWNERS);
-      merchantOwner[i] = (short) (txn.valid() ? Table.shardIndex(txn.merchant()) % OWNERS : OWNERS);
+      cardOwner[i] = (short) (txn.valid() ? LongTable.shardIndex(txn.card()) % OWNERS : OWNERS);
+      merchantOwner[i] =
+          (short) (txn.valid() ? LongTable.shardIndex(txn.merchant()) % OWNERS : OWNERS);
     }
   }
 
@@ -158,10 +159,11 @@ public final class ParallelFraud {
       long offset = run.offset() + i - run.first();
       Txn txn = txn(i);
       if (txn.valid()) {
-        int score = Features.score(features[i], current);
-        sum += new Row.Decision(run.batch(), run.partition(), offset, txn.txnId(), score).hash();
+        int score = PackedFeatures.score(features[i], current);
+        sum +=
+            new FraudRow.Decision(run.batch(), run.partition(), offset, txn.txnId(), score).hash();
       } else {
-        sum += new Row.Reject(run.batch(), run.partition(), offset).hash();
+        sum += new FraudRow.Reject(run.batch(), run.partition(), offset).hash();
       }
     }
     return sum;

@@ -18,7 +18,7 @@ public final class RefitLoop {
   public record Model(long iteration, long n, double[] theta, long digest) {
     /** The weights that this model gives the fraud job. */
     public long[] weights() {
-      long[] weights = new long[Features.COUNT];
+      long[] weights = new long[PackedFeatures.COUNT];
       for (int j = 0; j < weights.length; j++) {
         weights[j] = Math.round(100_000 * theta[j] / SCALE[j]);
       }
@@ -33,10 +33,10 @@ public final class RefitLoop {
   private final int slices;
   private final Histories histories = new Histories();
   private final Map<Long, List<Kept>> bySlice = new HashMap<>();
-  private final List<Row.Reject> rejects = new ArrayList<>();
-  private final Table cardBias = new Table(1);
-  private final Table merchantBias = new Table(1);
-  private final double[] theta = new double[Features.COUNT];
+  private final List<FraudRow.Reject> rejects = new ArrayList<>();
+  private final LongTable cardBias = new LongTable(1);
+  private final LongTable merchantBias = new LongTable(1);
+  private final double[] theta = new double[PackedFeatures.COUNT];
   private long iteration;
 
   public RefitLoop(long intervalMs, int slices) {
@@ -60,7 +60,7 @@ public final class RefitLoop {
   /** Takes one record. They must come in the order (batch, partition, offset). */
   public void load(long batch, int partition, long offset, Txn txn) {
     if (!txn.validWithLabel()) {
-      rejects.add(new Row.Reject(0, partition, offset));
+      rejects.add(new FraudRow.Reject(0, partition, offset));
       return;
     }
     long clockMs = batch * intervalMs;
@@ -71,7 +71,7 @@ public final class RefitLoop {
   }
 
   /** The load's rejects. A refit's batches are its iterations, and these belong to the first. */
-  public List<Row.Reject> rejects() {
+  public List<FraudRow.Reject> rejects() {
     return List.copyOf(rejects);
   }
 
@@ -80,12 +80,12 @@ public final class RefitLoop {
     if (iteration < slices) {
       slice.sort(Comparator.comparingInt(Kept::partition).thenComparingLong(Kept::offset));
     }
-    long[] g = new long[Features.COUNT];
-    double[] u = new double[Features.COUNT];
+    long[] g = new long[PackedFeatures.COUNT];
+    double[] u = new double[PackedFeatures.COUNT];
     for (Kept kept : slice) {
       double z = 0;
       for (int j = 0; j < u.length; j++) {
-        u[j] = Features.get(kept.x(), j) / SCALE[j];
+        u[j] = PackedFeatures.get(kept.x(), j) / SCALE[j];
         z += theta[j] * u[j];
       }
       z += bias(cardBias, kept.card());
@@ -111,21 +111,21 @@ public final class RefitLoop {
     for (double value : theta) {
       hash = Digest.withColumn(hash, Double.doubleToLongBits(value));
     }
-    return iteration == 0 ? hash + rejects.stream().mapToLong(Row::hash).sum() : hash;
+    return iteration == 0 ? hash + rejects.stream().mapToLong(FraudRow::hash).sum() : hash;
   }
 
   private static double sigmoid(double z) {
     return 1 / (1 + StrictMath.exp(-z));
   }
 
-  private static double bias(Table table, long key) {
-    Table.Shard shard = table.shard(key);
+  private static double bias(LongTable table, long key) {
+    LongTable.Shard shard = table.shard(key);
     int at = shard.row(key);
     return Double.longBitsToDouble(shard.cells[at]);
   }
 
-  private static void lower(Table table, long key, double step) {
-    Table.Shard shard = table.shard(key);
+  private static void lower(LongTable table, long key, double step) {
+    LongTable.Shard shard = table.shard(key);
     int at = shard.row(key);
     shard.cells[at] = Double.doubleToRawLongBits(Double.longBitsToDouble(shard.cells[at]) - step);
   }

@@ -19,7 +19,7 @@ public final class Weights {
 
   /** These weights before a batch, and the given ones from it on. */
   public Weights changedFrom(long batch, long... weights) {
-    if (weights.length != Features.COUNT) {
+    if (weights.length != PackedFeatures.COUNT) {
       throw new IllegalArgumentException("there are 9 weights, not " + weights.length);
     }
     Map<Long, long[]> changed = new TreeMap<>(byFirstBatch.headMap(batch));

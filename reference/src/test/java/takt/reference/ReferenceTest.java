@@ -17,12 +17,12 @@ class ReferenceTest {
   }
 
   private static int score(FraudLoop loop, long batch, Txn txn) {
-    return ((Row.Decision) loop.next(batch, 0, 0, txn)).score();
+    return ((FraudRow.Decision) loop.next(batch, 0, 0, txn)).score();
   }
 
   /** Weights under which the score is one feature. */
   private static Weights only(int feature) {
-    long[] weights = new long[Features.COUNT];
+    long[] weights = new long[PackedFeatures.COUNT];
     weights[feature] = 1000;
     return Weights.DEFAULT.changedFrom(0, weights);
   }
@@ -34,9 +34,9 @@ class ReferenceTest {
     assertThat(score(loop, 0, txn(0, 7, 9, 1000, 840))).isEqualTo(55);
     // velocity 1, spike 50, travel, repeat, online, risky trade; risk 690, so share 1000 / 22 = 45;
     // surge 2: 20000 + 55000 + 175000 + 280000 - 35000 + 45000 + 110000 + 18000 + 1800
-    Row second = loop.next(0, 0, 1, new Txn(2, 59_999, 7, 9, 5000, 7995, 276, 2, 0));
-    assertThat(second).isEqualTo(new Row.Decision(0, 0, 1, 2, 669));
-    assertThat(((Row.Decision) second).decision()).isEqualTo("REVIEW");
+    FraudRow second = loop.next(0, 0, 1, new Txn(2, 59_999, 7, 9, 5000, 7995, 276, 2, 0));
+    assertThat(second).isEqualTo(new FraudRow.Decision(0, 0, 1, 2, 669));
+    assertThat(((FraudRow.Decision) second).decision()).isEqualTo("REVIEW");
     // The next window. velocity 1, spike 10 of an average of 1500, repeat, share 1000 / 23, surge
     // 0:
     // 20000 + 55000 + 35000 - 35000 + 17200
@@ -45,7 +45,7 @@ class ReferenceTest {
 
   @Test
   void velocityCountsTheLastFourTimesOnEitherSide() {
-    FraudLoop loop = new FraudLoop(100, only(Features.VELOCITY));
+    FraudLoop loop = new FraudLoop(100, only(PackedFeatures.VELOCITY));
     List<Integer> scores =
         List.of(50L, 40L, 30L, 20L, 10L, 0L, 60_020L).stream()
             .map(timeMs -> score(loop, 0, txn(timeMs, 1, 1, 1, 1)))
@@ -55,7 +55,7 @@ class ReferenceTest {
 
   @Test
   void aCardIsForgottenAfterExactlyThirtyDays() {
-    FraudLoop loop = new FraudLoop(DAY_MS, only(Features.REPEAT));
+    FraudLoop loop = new FraudLoop(DAY_MS, only(PackedFeatures.REPEAT));
     List<Integer> scores =
         List.of(0, 29, 58, 88).stream().map(day -> score(loop, day, txn(0, 1, 1, 1, 1))).toList();
     assertThat(scores).containsExactly(0, 1, 1, 0);
@@ -63,8 +63,8 @@ class ReferenceTest {
 
   @Test
   void anInvalidRecordChangesNoStateAndOnlyTheRefitChecksTheLabel() {
-    FraudLoop loop = new FraudLoop(100, only(Features.REPEAT));
-    assertThat(loop.next(0, 1, 2, txn(0, 1, 1, 0, 1))).isEqualTo(new Row.Reject(0, 1, 2));
+    FraudLoop loop = new FraudLoop(100, only(PackedFeatures.REPEAT));
+    assertThat(loop.next(0, 1, 2, txn(0, 1, 1, 0, 1))).isEqualTo(new FraudRow.Reject(0, 1, 2));
     Txn badLabel = new Txn(1, 0, 1, 1, 1, 1, 1, 0, 7);
     assertThat(score(loop, 0, badLabel)).isZero();
     RefitLoop refit = new RefitLoop(100, 1);
@@ -76,7 +76,7 @@ class ReferenceTest {
   @Test
   void weightsChangeAtTheGivenBatch() {
     FraudLoop loop =
-        new FraudLoop(100, only(Features.ONE).changedFrom(5, 7000, 0, 0, 0, 0, 0, 0, 0, 0));
+        new FraudLoop(100, only(PackedFeatures.ONE).changedFrom(5, 7000, 0, 0, 0, 0, 0, 0, 0, 0));
     assertThat(score(loop, 4, txn(0, 1, 1, 1, 1))).isEqualTo(1);
     assertThat(score(loop, 5, txn(0, 1, 1, 1, 1))).isEqualTo(7);
   }

@@ -17,7 +17,7 @@ import java.util.stream.LongStream;
  * @param gates in the order of their numbers; none in a job all of whose records take one way
  */
 public record Errors(long firings, long count, long[] origins, String example, List<Tally> gates) {
-  /** How many records passed a {@link takt.runtime.exec.Gate}, and were struck behind it. */
+  /** How many records passed a {@link takt.runtime.exec.RecordGate}, and were struck behind it. */
   public record Tally(int gate, long passed, long struck) {
     Tally plus(Tally other) {
       return new Tally(gate, passed + other.passed, struck + other.struck);

@@ -5,8 +5,8 @@ import java.util.Map;
 
 /**
  * Finds broken code that too few records reach to use up the {@link ErrorBudget}. Each {@link
- * takt.runtime.exec.Gate} has a debt of its own, which only the records that pass it pay off. The
- * debts are not stored, so a recovery can put off the batch at which one is too high.
+ * takt.runtime.exec.RecordGate} has a debt of its own, which only the records that pass it pay off.
+ * The debts are not stored, so a recovery can put off the batch at which one is too high.
  */
 public final class GateBudget {
   private static final long ONE_IN = 10;

@@ -9,7 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import takt.runtime.codec.ByteReader;
-import takt.runtime.codec.Packer;
+import takt.runtime.codec.ColumnPacker;
 import takt.runtime.rows.RowFormat;
 
 /**
@@ -28,7 +28,7 @@ public final class RowReader {
   private final byte[] name;
   private final Column[] columns;
   private final ByteReader block = new ByteReader("output rows");
-  private final Packer packer = new Packer();
+  private final ColumnPacker packer = new ColumnPacker();
   private ByteBuf input = Unpooled.EMPTY_BUFFER;
   private int nextBlock;
   private int end;

@@ -21,7 +21,7 @@ import takt.runtime.codec.ByteReader;
 import takt.runtime.codec.ByteWriter;
 import takt.runtime.codec.Codec;
 import takt.runtime.codec.Codecs;
-import takt.runtime.codec.Packer;
+import takt.runtime.codec.ColumnPacker;
 import takt.runtime.codec.Shapes;
 import takt.runtime.codec.Trees;
 import takt.runtime.codec.Words;
@@ -232,11 +232,11 @@ class ValuesTest {
         values[i] = round % 5 == 0 && random.nextBoolean() ? 0 : value + noise;
       }
       ByteWriter out = new ByteWriter();
-      new Packer().pack(values, 0, 1, values.length, out);
+      new ColumnPacker().pack(values, 0, 1, values.length, out);
       ByteReader in =
           new ByteReader("test").load(Unpooled.wrappedBuffer(out.toArray()), 0, out.size());
       long[] back = new long[values.length];
-      new Packer().unpack(in, back, 0, 1, back.length);
+      new ColumnPacker().unpack(in, back, 0, 1, back.length);
       assertThat(back).isEqualTo(values);
       assertThat(in.remaining()).isZero();
     }

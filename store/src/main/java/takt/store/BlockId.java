@@ -5,7 +5,8 @@ import takt.base.Fence;
 /**
  * A block's name. No two different blocks ever get the same one, but for substitutes of one block.
  *
- * @param shelf decides, with the roster, which workers hold the copies; see {@link Shelves}
+ * @param shelf decides, with the roster, which workers hold the copies; see {@link
+ *     takt.store.placement.Shelves}
  * @param index tells apart blocks that are alike in all else
  */
 public record BlockId(long job, Fence fence, Kind kind, long batch, int shelf, int index) {
@@ -25,7 +26,7 @@ public record BlockId(long job, Fence fence, Kind kind, long batch, int shelf, i
     return index < 0 ? this : new BlockId(job, fence, kind, batch, shelf, ~index);
   }
 
-  boolean isSubstitute() {
+  public boolean isSubstitute() {
     return kind == Kind.OUTPUT && index < 0;
   }
 }

@@ -10,24 +10,34 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import takt.base.Loop;
-import takt.base.Post;
-import takt.base.Post.Route;
+import takt.base.DiskSpace;
+import takt.base.EventLoop;
+import takt.base.Messenger;
+import takt.base.Messenger.Route;
 import takt.base.Roster;
-import takt.base.Space;
 import takt.base.World;
-import takt.store.Messages.Ask;
-import takt.store.Messages.Block;
-import takt.store.Messages.Copies;
-import takt.store.Messages.Fetch;
-import takt.store.Messages.Fetched;
-import takt.store.Messages.Here;
-import takt.store.Messages.NotHere;
-import takt.store.Messages.Offer;
-import takt.store.Messages.Put;
-import takt.store.Messages.Receipts;
-import takt.store.Messages.Seek;
-import takt.store.Messages.Status;
+import takt.store.StoreMessages.Ask;
+import takt.store.StoreMessages.Block;
+import takt.store.StoreMessages.Copies;
+import takt.store.StoreMessages.Fetch;
+import takt.store.StoreMessages.Fetched;
+import takt.store.StoreMessages.Here;
+import takt.store.StoreMessages.NotHere;
+import takt.store.StoreMessages.Offer;
+import takt.store.StoreMessages.Put;
+import takt.store.StoreMessages.Receipts;
+import takt.store.StoreMessages.Seek;
+import takt.store.StoreMessages.Status;
+import takt.store.client.EarlyBlocks;
+import takt.store.disk.IndexRun;
+import takt.store.disk.LocalBlocks;
+import takt.store.placement.BlockPlacement;
+import takt.store.repair.BlockScrubber;
+import takt.store.repair.PendingReplicas;
+import takt.store.repair.Repair;
+import takt.store.repair.RepairPace;
+import takt.store.repair.RepairPeer;
+import takt.store.repair.RepairReceiver;
 
 /**
  * A worker's share of the block store: it keeps copies on its disk, serves them, and sees to it
@@ -50,18 +60,18 @@ public final class BlockServer {
    * @param blocksShort blocks here that not all of their holders have confirmed. New blocks count
    *     for some seconds, so it reaches zero only when writes stop
    */
-  public record Health(long storedBytes, Space space, long stalledMs, int blocksShort) {}
+  public record Health(long storedBytes, DiskSpace space, long stalledMs, int blocksShort) {}
 
   private record Receipt(long ticket, Status status) {}
 
-  private final Loop loop;
-  private final Post post;
+  private final EventLoop loop;
+  private final Messenger messenger;
   private final String workerId;
-  private final Ledger ledger;
-  private final Storage storage;
-  private final Pace pace;
+  private final PendingReplicas ledger;
+  private final LocalBlocks storage;
+  private final RepairPace pace;
   private final Repair repair;
-  private final Intake intake;
+  private final RepairReceiver intake;
   private final FetchQueue readers;
 
   /** What a crowd of readers has just fetched, since they all want the same. */
@@ -75,16 +85,16 @@ public final class BlockServer {
   /**
    * @param opened called on the loop once the disk has been scanned
    */
-  public BlockServer(World world, Post post, String workerId, Runnable opened) {
+  public BlockServer(World world, Messenger messenger, String workerId, Runnable opened) {
     this.loop = world.loop();
-    this.post = post;
+    this.messenger = messenger;
     this.workerId = workerId;
-    ledger = new Ledger(loop, workerId);
-    pace = new Pace(loop);
-    storage = new Storage(world, pace, ledger);
-    repair = new Repair(world, post, workerId, storage, ledger, pace);
-    intake = new Intake(loop, workerId, storage, pace);
-    readers = new FetchQueue(loop, post, pace, this::serve);
+    ledger = new PendingReplicas(loop, workerId);
+    pace = new RepairPace(loop);
+    storage = new LocalBlocks(world, pace, ledger);
+    repair = new Repair(world, messenger, workerId, storage, ledger, pace);
+    intake = new RepairReceiver(loop, workerId, storage, pace);
+    readers = new FetchQueue(loop, messenger, pace, this::serve);
     recent = new EarlyBlocks(loop);
     on(Put.class, this::put);
     on(Ask.class, this::ask);
@@ -97,7 +107,7 @@ public final class BlockServer {
         () -> {
           isOpen = true;
           loop.schedule(firstTickMs, this::tick);
-          loop.schedule(firstTickMs, new Scrub(loop, storage)::start);
+          loop.schedule(firstTickMs, new BlockScrubber(loop, storage)::start);
           repair.hurry();
           opened.run();
         });
@@ -106,7 +116,7 @@ public final class BlockServer {
   /** Tells of a newer roster. An older one is ignored. */
   public void use(Roster roster) {
     if (ledger.placement().isBefore(roster)) {
-      repair.use(new Placement(roster));
+      repair.use(new BlockPlacement(roster));
       repair.hurry();
     }
   }
@@ -117,8 +127,8 @@ public final class BlockServer {
   }
 
   /** Lets blocks go. Floors are not stored, so they must be told again after a restart. */
-  public void trim(Floors floors) {
-    storage.trim(floors);
+  public void trim(TrimMarks trimMarks) {
+    storage.trim(trimMarks);
   }
 
   /** Lets the output go that another attempt made of these batches. */
@@ -140,7 +150,7 @@ public final class BlockServer {
   }
 
   private <M extends Record> void on(Class<M> type, BiConsumer<Route, M> handler) {
-    post.on(
+    messenger.on(
         type,
         (from, message) -> {
           if (isOpen) {
@@ -175,7 +185,8 @@ public final class BlockServer {
     receipts.forEach(
         (to, all) -> {
           long[] tickets = all.stream().mapToLong(Receipt::ticket).toArray();
-          post.send(to, new Receipts(false, tickets, all.stream().map(Receipt::status).toList()));
+          messenger.send(
+              to, new Receipts(false, tickets, all.stream().map(Receipt::status).toList()));
         });
     receipts.clear();
   }
@@ -183,7 +194,7 @@ public final class BlockServer {
   private void ask(Route from, Ask ask) {
     if (ask.worker().equals(workerId)) {
       List<Status> statuses = ask.refs().stream().map(ref -> storage.status(ref, false)).toList();
-      post.send(from, new Receipts(true, ask.tickets(), statuses));
+      messenger.send(from, new Receipts(true, ask.tickets(), statuses));
     }
   }
 
@@ -202,19 +213,19 @@ public final class BlockServer {
     if (bytes == null) {
       read(from, fetch, new HashSet<>(), done);
     } else {
-      post.send(from, new Fetched(fetch.ticket(), null, Unpooled.wrappedBuffer(bytes)));
+      messenger.send(from, new Fetched(fetch.ticket(), null, Unpooled.wrappedBuffer(bytes)));
       done.run();
     }
   }
 
-  private void read(Route from, Fetch fetch, Set<Run.Place> tried, Runnable done) {
-    Run.Place place =
+  private void read(Route from, Fetch fetch, Set<IndexRun.Place> tried, Runnable done) {
+    IndexRun.Place place =
         storage.catalog.servable(fetch.ref()).stream()
             .filter(p -> !tried.contains(p))
             .findFirst()
             .orElse(null);
     if (place == null) {
-      post.send(from, new NotHere(fetch.ticket()));
+      messenger.send(from, new NotHere(fetch.ticket()));
       done.run();
       return;
     }
@@ -240,7 +251,7 @@ public final class BlockServer {
             if (readers.isCrowded()) {
               recent.add(served, ByteBufUtil.getBytes(bytes));
             }
-            post.send(
+            messenger.send(
                 from,
                 new Fetched(fetch.ticket(), served.equals(fetch.ref()) ? null : served, bytes));
             done.run();
@@ -250,14 +261,14 @@ public final class BlockServer {
 
   private void seek(Route from, Seek seek) {
     if (!storage.catalog.servable(seek.ref()).isEmpty()) {
-      post.send(from, new Here(seek.ticket()));
+      messenger.send(from, new Here(seek.ticket()));
     }
   }
 
   private void offer(Route from, Offer offer) {
     if (offer.worker().equals(workerId)) {
-      post.send(from, intake.answer(offer, ledger.placement().roster().version()));
-      Peer peer = ledger.peer(offer.from());
+      messenger.send(from, intake.answer(offer, ledger.placement().roster().version()));
+      RepairPeer peer = ledger.peer(offer.from());
       if (peer != null && !ledger.vouches(peer, offer.generation())) {
         repair.hurry();
       }

@@ -16,7 +16,7 @@ public interface Blocks {
 
   /**
    * Stores a block, and keeps trying until it has all its copies or is cancelled. Takes over the
-   * caller's reference to the bytes. A block that {@link Floors} let go before it is durable is
+   * caller's reference to the bytes. A block that {@link TrimMarks} let go before it is durable is
    * dropped with no callback; one that they let go later counts as copied.
    *
    * @param durable called once the block is fsynced on two holders, on two hosts if its holders

@@ -8,14 +8,14 @@ import java.util.zip.CRC32;
  * CRC-32 of buffers, which it leaves as they are. It must not be CRC-32C: checkpoint chunks and
  * stored records end in theirs, and so would all look alike.
  */
-final class Checksum {
+public final class Checksum {
   private Checksum() {}
 
-  static int of(ByteBuf bytes) {
+  public static int of(ByteBuf bytes) {
     return of(bytes, bytes.readerIndex(), bytes.readableBytes());
   }
 
-  static int of(ByteBuf bytes, int from, int length) {
+  public static int of(ByteBuf bytes, int from, int length) {
     CRC32 crc = new CRC32();
     if (length > 0) {
       for (ByteBuffer part : bytes.nioBuffers(from, length)) {
@@ -25,7 +25,7 @@ final class Checksum {
     return (int) crc.getValue();
   }
 
-  static boolean matches(BlockRef ref, ByteBuf bytes) {
+  public static boolean matches(BlockRef ref, ByteBuf bytes) {
     return bytes.readableBytes() == ref.sizeBytes() && of(bytes) == ref.checksum();
   }
 }

@@ -4,11 +4,12 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
-import takt.base.Loop;
-import takt.base.Post;
-import takt.base.Post.Route;
-import takt.store.Messages.Fetch;
-import takt.store.Messages.Queued;
+import takt.base.EventLoop;
+import takt.base.Messenger;
+import takt.base.Messenger.Route;
+import takt.store.StoreMessages.Fetch;
+import takt.store.StoreMessages.Queued;
+import takt.store.repair.RepairPace;
 
 /**
  * Serves readers' fetches of output in turn, and few at a time, so that a job's messages never wait
@@ -46,9 +47,9 @@ final class FetchQueue {
     long tellAtMs = Long.MIN_VALUE;
   }
 
-  private final Loop loop;
-  private final Post post;
-  private final Pace pace;
+  private final EventLoop loop;
+  private final Messenger messenger;
+  private final RepairPace pace;
   private final Server server;
 
   /** The next to be served first. */
@@ -59,13 +60,13 @@ final class FetchQueue {
   private boolean resting;
   private boolean telling;
 
-  FetchQueue(Loop loop, Post post, Pace pace, Server server) {
+  FetchQueue(EventLoop loop, Messenger messenger, RepairPace pace, Server server) {
     this.loop = loop;
-    this.post = post;
+    this.messenger = messenger;
     this.pace = pace;
     this.server = server;
     dueMicros = loop.nanos() / 1000;
-    post.onBroken(
+    messenger.onBroken(
         (address, refused) -> waiting.keySet().removeIf(from -> from.address().equals(address)));
   }
 
@@ -139,7 +140,7 @@ final class FetchQueue {
         (from, reader) -> {
           if (moves && nowMs >= reader.tellAtMs) {
             reader.tellAtMs = nowMs + Queued.GOOD_FOR_MS / 2;
-            post.send(from, new Queued());
+            messenger.send(from, new Queued());
           }
         });
     loop.schedule(TELL_MS, this::tell);

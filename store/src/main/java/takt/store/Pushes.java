@@ -6,22 +6,22 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import takt.base.Loop;
-import takt.base.Post;
-import takt.base.Post.Route;
-import takt.store.Messages.Follow;
-import takt.store.Messages.Pushed;
-import takt.store.Messages.Unfollow;
+import takt.base.EventLoop;
+import takt.base.Messenger;
+import takt.base.Messenger.Route;
+import takt.store.StoreMessages.Follow;
+import takt.store.StoreMessages.Pushed;
+import takt.store.StoreMessages.Unfollow;
 
 /**
  * Sends the output that this node stores to its job's followers, ahead of the commit. Nothing waits
  * for a push and none is repeated: a follower fetches what it has not got.
  */
-final class Pushes {
+public final class Pushes {
   /** A follower that has not confirmed this much gets no more. */
-  static final long WINDOW_BYTES = 1 << 20;
+  public static final long WINDOW_BYTES = 1 << 20;
 
-  static final long LEASE_MS = 5000;
+  public static final long LEASE_MS = 5000;
 
   private static final int MAX_BLOCK_BYTES = 8 << 20;
 
@@ -48,24 +48,25 @@ final class Pushes {
     }
   }
 
-  private final Loop loop;
-  private final Post post;
+  private final EventLoop loop;
+  private final Messenger messenger;
 
   /** By job and address, in the order in which they began to follow. */
   private final Map<Long, Map<String, Follower>> followers = new HashMap<>();
 
-  Pushes(Loop loop, Post post) {
+  public Pushes(EventLoop loop, Messenger messenger) {
     this.loop = loop;
-    this.post = post;
-    post.on(Follow.class, this::follow);
-    post.on(
+    this.messenger = messenger;
+    messenger.on(Follow.class, this::follow);
+    messenger.on(
         Unfollow.class,
         (from, m) -> followers.getOrDefault(m.job(), new HashMap<>()).remove(from.address()));
-    post.onBroken((address, refused) -> followers.values().forEach(all -> all.remove(address)));
+    messenger.onBroken(
+        (address, refused) -> followers.values().forEach(all -> all.remove(address)));
   }
 
   /** The bytes are only lent. They leave after what the current task sends. */
-  void offer(BlockId id, ByteBuf bytes) {
+  public void offer(BlockId id, ByteBuf bytes) {
     Map<String, Follower> all = followers.get(id.job());
     if (all != null
         && id.kind() == BlockId.Kind.OUTPUT
@@ -83,7 +84,7 @@ final class Pushes {
       Follower follower = rest.next();
       if (follower.hasRoom()) {
         follower.sentBytes += sizeBytes;
-        post.send(follower.route, new Pushed(id, follower.sentBytes, bytes));
+        messenger.send(follower.route, new Pushed(id, follower.sentBytes, bytes));
       }
     }
     if (rest.hasNext() && slicesLeft > 1) {

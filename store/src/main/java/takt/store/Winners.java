@@ -14,7 +14,7 @@ public record Winners(Fence fence, long window, long batches) {
     return new Winners(fence, windowOf(batch), 1L << (batch % Long.SIZE));
   }
 
-  static long windowOf(long batch) {
+  public static long windowOf(long batch) {
     return batch / Long.SIZE;
   }
 
@@ -27,7 +27,7 @@ public record Winners(Fence fence, long window, long batches) {
     return new Winners(fence, window, batches | other.batches);
   }
 
-  boolean beats(BlockId id) {
+  public boolean beats(BlockId id) {
     return !fence.equals(id.fence()) && (batches & of(fence, id.batch()).batches) != 0;
   }
 }

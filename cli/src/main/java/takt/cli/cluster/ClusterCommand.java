@@ -8,6 +8,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import takt.console.cluster.HostPatterns;
+import takt.console.cluster.LocalCluster;
 import takt.platform.Access;
 import takt.platform.ClusterSettings;
 import takt.platform.ClusterSettings.Transport;

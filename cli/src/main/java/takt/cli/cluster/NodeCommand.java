@@ -23,8 +23,10 @@ import takt.broker.BrokerOptions;
 import takt.broker.BrokerProbe;
 import takt.broker.BrokerTls;
 import takt.broker.Ensemble;
+import takt.console.cluster.HostPatterns;
+import takt.console.cluster.LocalCluster;
 import takt.platform.Access;
-import takt.platform.Endpoint;
+import takt.platform.HostAndPort;
 import takt.platform.PrivateFiles;
 import takt.platform.RealWorld;
 import takt.platform.Restart;
@@ -48,8 +50,8 @@ import takt.server.node.Role;
 public final class NodeCommand {
   private static final String CLUSTER = "The cluster's folder, or a copy of it.";
 
-  static Endpoint endpoint(String text, int defaultPort) {
-    return Endpoint.parse(text.matches(".*:[0-9]+") ? text : text + ":" + defaultPort);
+  static HostAndPort endpoint(String text, int defaultPort) {
+    return HostAndPort.parse(text.matches(".*:[0-9]+") ? text : text + ":" + defaultPort);
   }
 
   /** What every role takes and does. */
@@ -146,16 +148,17 @@ public final class NodeCommand {
     Nodes.Place place() throws IOException {
       Access access = Access.resolve(cluster);
       String given = listen != null ? listen : advertise;
-      boolean spansMachines = !access.settings().members().stream().allMatch(Endpoint::isLoopback);
+      boolean spansMachines =
+          !access.settings().members().stream().allMatch(HostAndPort::isLoopback);
       if (given == null && spansMachines) {
         throw new SetupException(
             "the cluster spans machines, and this node would listen on loopback alone;"
                 + " give --listen with this machine's name or address");
       }
-      Endpoint bound = endpoint(given == null ? Endpoint.LOOPBACK : given, defaultPort);
-      Endpoint known = advertise != null ? endpoint(advertise, bound.port()) : bound;
+      HostAndPort bound = endpoint(given == null ? HostAndPort.LOOPBACK : given, defaultPort);
+      HostAndPort known = advertise != null ? endpoint(advertise, bound.port()) : bound;
       if (isWildcard(known)) {
-        known = new Endpoint(InetAddress.getLocalHost().getHostName(), known.port());
+        known = new HostAndPort(InetAddress.getLocalHost().getHostName(), known.port());
       }
       if (bound.port() == 0) {
         throw new SetupException("port 0 would change with each start; choose a fixed port");
@@ -172,7 +175,7 @@ public final class NodeCommand {
       return new Nodes.Place(access, name, dir, bound, known, rehearsing);
     }
 
-    private static boolean isWildcard(Endpoint endpoint) {
+    private static boolean isWildcard(HostAndPort endpoint) {
       return endpoint.host().equals("0.0.0.0") || endpoint.host().equals("::");
     }
   }
@@ -255,7 +258,7 @@ public final class NodeCommand {
       member.run();
     }
 
-    private static int localMember(List<Endpoint> members) throws IOException {
+    private static int localMember(List<HostAndPort> members) throws IOException {
       List<Integer> local = new ArrayList<>();
       for (int i = 0; i < members.size(); i++) {
         InetSocketAddress address = members.get(i).resolve();

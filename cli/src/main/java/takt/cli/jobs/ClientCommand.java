@@ -2,8 +2,8 @@ package takt.cli.jobs;
 
 import java.io.IOException;
 import picocli.CommandLine.Option;
-import takt.cli.Subcommand;
 import takt.client.TaktClient;
+import takt.console.Subcommand;
 import takt.platform.Access;
 
 /** A command that works through a client of the cluster. */

@@ -3,11 +3,11 @@ package takt.cli.jobs;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import takt.cli.text.Milliseconds;
-import takt.cli.text.Table;
 import takt.client.Explanation;
 import takt.client.Json;
 import takt.client.TaktClient;
+import takt.console.Milliseconds;
+import takt.console.TextTable;
 
 /** {@code takt explain}. */
 @Command(
@@ -45,7 +45,7 @@ public final class ExplainCommand extends JobCommand {
             + " batches took more than "
             + lateMs
             + " ms from close to commit.");
-    Table table = new Table("BATCHES", "WORST", "ITS MS", "STEP MS", "LONGEST STEP");
+    TextTable table = new TextTable("BATCHES", "WORST", "ITS MS", "STEP MS", "LONGEST STEP");
     for (Explanation.Cause cause : explanation.causes()) {
       table.add(
           cause.batches(),

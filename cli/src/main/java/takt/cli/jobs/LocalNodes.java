@@ -5,14 +5,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import takt.cli.cluster.LocalCluster;
-import takt.cli.cluster.LocalNode;
 import takt.client.ClusterStatus;
 import takt.client.ClusterStatus.Node;
 import takt.client.TaktClient;
 import takt.client.TaktException;
+import takt.console.cluster.LocalCluster;
+import takt.console.cluster.LocalNode;
 import takt.platform.Access;
-import takt.platform.Endpoint;
+import takt.platform.HostAndPort;
 import takt.server.node.Role;
 
 /** What a local cluster's folder adds to what the cluster says of itself. */
@@ -61,7 +61,7 @@ final class LocalNodes {
   }
 
   private static Node node(LocalNode node, boolean alive) {
-    String address = Endpoint.loopback(node.port()).toString();
+    String address = HostAndPort.loopback(node.port()).toString();
     return new Node(node.id(), node.role().toString(), address, null, null, alive, false, null);
   }
 

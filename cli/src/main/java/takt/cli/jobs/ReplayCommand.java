@@ -14,13 +14,13 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import takt.client.CsvRows;
 import takt.client.ExportFolder;
-import takt.client.History;
+import takt.client.JobHistory;
 import takt.client.JobReader;
 import takt.client.TaktClient;
 import takt.client.TaktException;
 import takt.runtime.OutputSchema;
 import takt.runtime.RowReader;
-import takt.server.replay.Replay;
+import takt.server.replay.OfflineReplay;
 
 /** {@code takt replay}. */
 @Command(
@@ -68,9 +68,9 @@ public final class ReplayCommand extends JobCommand {
     ExportFolder export = from == null ? null : ExportFolder.open(from);
     Path scratch = Files.createTempDirectory("takt-replay-");
     OutputStream out = new BufferedOutputStream(stdout());
-    try (History history = client.history(name, this::notice)) {
-      Replay replay = new Replay(history, export, fromBatch, last);
-      Replay.Listener printer =
+    try (JobHistory history = client.history(name, this::notice)) {
+      OfflineReplay replay = new OfflineReplay(history, export, fromBatch, last);
+      OfflineReplay.Listener printer =
           output == null ? digests(out) : rows(JobReader.outputOf(history.job(), output), out);
       tell(name + ": replaying from " + replay.start());
       replay.run(
@@ -86,7 +86,7 @@ public final class ReplayCommand extends JobCommand {
     tell(name + ": batches " + fromBatch + " to " + last + " came out as they were committed");
   }
 
-  private static Replay.Listener digests(OutputStream out) throws IOException {
+  private static OfflineReplay.Listener digests(OutputStream out) throws IOException {
     out.write("batch,records,digest,revision\n".getBytes(UTF_8));
     return (batch, records, digest, revision, rows) ->
         out.write(
@@ -94,7 +94,8 @@ public final class ReplayCommand extends JobCommand {
                 .getBytes(UTF_8));
   }
 
-  private static Replay.Listener rows(OutputSchema schema, OutputStream out) throws IOException {
+  private static OfflineReplay.Listener rows(OutputSchema schema, OutputStream out)
+      throws IOException {
     CsvRows csv = new CsvRows(schema, out);
     csv.header().flush();
     RowReader row = new RowReader(schema);

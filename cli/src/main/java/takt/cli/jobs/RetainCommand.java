@@ -2,8 +2,8 @@ package takt.cli.jobs;
 
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
-import takt.cli.text.Milliseconds;
 import takt.client.TaktClient;
+import takt.console.Milliseconds;
 
 /** {@code takt retain}. */
 @Command(

@@ -7,7 +7,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import takt.client.History;
+import takt.client.JobHistory;
 import takt.client.JobStatus;
 import takt.client.TaktClient;
 import takt.client.TaktException;
@@ -33,7 +33,7 @@ public final class RollbackCommand extends JobCommand {
   void run(TaktClient client) {
     Code code;
     byte[] jar;
-    try (History history = client.history(name, this::notice)) {
+    try (JobHistory history = client.history(name, this::notice)) {
       code = choose(history.job());
       jar = history.jar(code);
     }

@@ -3,11 +3,11 @@ package takt.cli.jobs;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import takt.cli.text.Table;
 import takt.client.ClusterStatus;
 import takt.client.JobStatus;
 import takt.client.Json;
 import takt.client.TaktClient;
+import takt.console.TextTable;
 import takt.engine.job.JobState;
 import takt.platform.Access;
 
@@ -59,8 +59,8 @@ public final class StatusCommand extends ClientCommand {
     }
   }
 
-  private static Table nodes(ClusterStatus status) {
-    Table table = new Table("NODE", "STATE", "ADDRESS", "PID");
+  private static TextTable nodes(ClusterStatus status) {
+    TextTable table = new TextTable("NODE", "STATE", "ADDRESS", "PID");
     for (ClusterStatus.Node node : status.nodes()) {
       String state = node.leader() ? "leader" : node.alive() ? "alive" : "no answer";
       boolean notable =
@@ -74,9 +74,9 @@ public final class StatusCommand extends ClientCommand {
     return table;
   }
 
-  private static Table jobs(ClusterStatus status) {
-    Table table =
-        new Table("JOB", "STATE", "BATCH", "RECORDS", "REJECTS", "LATE", "CODE", "SOURCE");
+  private static TextTable jobs(ClusterStatus status) {
+    TextTable table =
+        new TextTable("JOB", "STATE", "BATCH", "RECORDS", "REJECTS", "LATE", "CODE", "SOURCE");
     for (JobStatus job : status.jobs()) {
       table.add(
           job.name(),

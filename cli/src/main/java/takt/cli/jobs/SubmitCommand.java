@@ -15,6 +15,7 @@ import takt.client.ExportFolder;
 import takt.client.JobStatus;
 import takt.client.TaktClient;
 import takt.client.TaktException;
+import takt.console.SettingsOptions;
 import takt.engine.job.Export;
 import takt.engine.job.JobState;
 import takt.engine.job.Settings;

@@ -8,9 +8,9 @@ import picocli.CommandLine.Parameters;
 import takt.api.connector.Source;
 import takt.api.connector.SourceContext;
 import takt.api.connector.SourceProvider;
-import takt.cli.Subcommand;
-import takt.cli.text.Milliseconds;
 import takt.connectors.Providers;
+import takt.console.Milliseconds;
+import takt.console.Subcommand;
 import takt.engine.job.Settings;
 
 /** {@code takt log}. */

@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import takt.cli.Main;
 import takt.client.Json;
+import takt.tools.bench.BenchCluster;
 
 class DemoTest {
   @Test
@@ -20,7 +21,7 @@ class DemoTest {
     JsonNode report = Json.MAPPER.readTree(out.toByteArray());
     assertThat(report.path("checked_rows").asLong()).isGreaterThan(report.path("records").asLong());
     assertThat(report.path("faults").findValuesAsText("kind")).containsExactly("kill-worker");
-    Rig.await(
+    BenchCluster.await(
         "the nodes to end", () -> ProcessHandle.current().children().allMatch(before::contains));
   }
 }

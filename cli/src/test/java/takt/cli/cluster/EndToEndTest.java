@@ -24,13 +24,16 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import takt.base.Protocol;
 import takt.cli.Main;
-import takt.cli.cluster.LocalCluster.Options;
 import takt.client.TaktClient;
 import takt.connectors.synthetic.Profile;
 import takt.connectors.synthetic.SyntheticLog;
-import takt.platform.Endpoint;
+import takt.console.cluster.LocalCluster;
+import takt.console.cluster.LocalCluster.Options;
+import takt.console.cluster.LocalNode;
+import takt.console.cluster.Waiting;
+import takt.platform.HostAndPort;
 import takt.reference.FraudLoop;
-import takt.reference.Row;
+import takt.reference.FraudRow;
 import takt.reference.TimedLog;
 import takt.reference.Weights;
 
@@ -141,7 +144,7 @@ class EndToEndTest {
         plainLoop(
             profile,
             row -> {
-              if (row instanceof Row.Decision d) {
+              if (row instanceof FraudRow.Decision d) {
                 rows.add(
                     "%d,%d,%d,%d,%d,%s"
                         .formatted(
@@ -166,7 +169,7 @@ class EndToEndTest {
         .toList();
   }
 
-  private static List<String> plainLoop(Profile profile, Consumer<Row> rows) {
+  private static List<String> plainLoop(Profile profile, Consumer<FraudRow> rows) {
     SyntheticLog log = new SyntheticLog(profile);
     return FraudLoop.run(
             new TimedLog(log.partitions(), log.batches(100), 100, log::firstOffsetAt, log::read),
@@ -199,7 +202,7 @@ class EndToEndTest {
     try (Socket socket = new Socket()) {
       socket.setSoTimeout(1_000);
       try {
-        socket.connect(Endpoint.loopback(port).resolve());
+        socket.connect(HostAndPort.loopback(port).resolve());
         socket.getOutputStream().write(request);
         socket.shutdownOutput();
         socket.getInputStream().transferTo(reply);

@@ -27,7 +27,7 @@ import org.objectweb.asm.RecordComponentVisitor;
 import org.objectweb.asm.Type;
 import takt.base.Added;
 import takt.base.Message;
-import takt.base.Post;
+import takt.base.Messenger;
 import takt.base.Protocol;
 import takt.base.Since;
 
@@ -47,8 +47,8 @@ public final class LaterBuild {
 
   private LaterBuild() {}
 
-  /** The later build's {@link Post#send(String, Record)} begins with this. */
-  public static void beforeSend(Post post, String address, Record message) {
+  /** The later build's {@link Messenger#send(String, Record)} begins with this. */
+  public static void beforeSend(Messenger post, String address, Record message) {
     if (!greeted) {
       greeted = true;
       System.err.println(GREETING + ", with protocol " + Protocol.OF_THIS_BUILD);
@@ -66,7 +66,7 @@ public final class LaterBuild {
     for (Class<?> type : records) {
       rewrite(folder, type, next -> new Widening(next, type));
     }
-    rewrite(folder, Post.class, Patching::new);
+    rewrite(folder, Messenger.class, Patching::new);
     rewrite(folder, Protocol.class, Patching::new);
   }
 
@@ -160,7 +160,7 @@ public final class LaterBuild {
             for (int slot = 0; slot < 3; slot++) {
               visitVarInsn(ALOAD, slot);
             }
-            String hook = "(" + Type.getDescriptor(Post.class) + SEND.substring(1);
+            String hook = "(" + Type.getDescriptor(Messenger.class) + SEND.substring(1);
             visitMethodInsn(
                 INVOKESTATIC, Type.getInternalName(LaterBuild.class), "beforeSend", hook, false);
           }

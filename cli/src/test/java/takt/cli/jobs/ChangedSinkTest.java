@@ -75,13 +75,13 @@ class ChangedSinkTest {
     String address = "--sink=locked:" + sink;
     String narrow =
         jar("narrow", "all.map(Narrow.class, t -> new Narrow(t.txnId())).output(\"o\");");
-    String source = "--source=" + new Traffic(3, 600).paced();
+    String source = "--source=" + new SampleTraffic(3, 600).paced();
     takt("submit", "--name=locked", narrow, source, address + "?first-secret").ok();
     Shared.await("rows in the sink", () -> !rowsIn(sink).isEmpty());
 
     Files.writeString(sink.resolve("password"), "second-secret");
     takt("reconnect", "--name=locked", address + "2?second-secret").failsWith("must still be");
-    takt("reconnect", "--name=locked", "--source=" + new Traffic(4, 600).paced())
+    takt("reconnect", "--name=locked", "--source=" + new SampleTraffic(4, 600).paced())
         .failsWith("other input");
     takt("reconnect", "--name=locked", address + "?second-secret").ok();
     String wide =

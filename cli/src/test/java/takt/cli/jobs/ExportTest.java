@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
-import takt.cli.cluster.LocalCluster;
+import takt.console.cluster.LocalCluster;
 import takt.reference.Weights;
 
 @ExtendWith(Shared.class)
@@ -32,7 +32,7 @@ class ExportTest {
 
   @Test
   void aJobGoesOnInAClusterOfAnotherSizeAsItWouldHave() throws IOException {
-    Traffic traffic = new Traffic(21, 12);
+    SampleTraffic traffic = new SampleTraffic(21, 12);
     takt("submit", "--name", "mover", "fraud", "--source", traffic.paced(), "--checkpoint", "200ms")
         .ok();
     Shared.awaitBatches("mover", 3);
@@ -63,7 +63,8 @@ class ExportTest {
               "--wait")
           .ok();
       Shared.Result read = takt(other, "read", "--name", "moved", "--batches");
-      assertThat(Traffic.withoutTimes(read.rows())).isEqualTo(expected.subList((int) first, 120));
+      assertThat(SampleTraffic.withoutTimes(read.rows()))
+          .isEqualTo(expected.subList((int) first, 120));
       assertThat(read.err()).contains("its first batch is " + first);
       takt(other, "read", "--name", "moved", "--batches", "--from-batch", "" + (first - 1))
           .failsWith("started from an export", "first batch is " + first);
@@ -78,7 +79,7 @@ class ExportTest {
 
   @Test
   void anIterativeJobGoesOnWithItsNextIteration() {
-    String source = new Traffic(22, 2).unpaced();
+    String source = new SampleTraffic(22, 2).unpaced();
     takt("submit", "--name", "fit-1", "refit", "--iterations", "1000000", "--source", source).ok();
     Shared.awaitBatches("fit-1", 5);
     takt("stop", "--name", "fit-1").ok();
@@ -110,7 +111,7 @@ class ExportTest {
 
   @Test
   void whatDoesNotFitTheExportIsRefusedByName() throws IOException {
-    String source = new Traffic(23, 600).paced();
+    String source = new SampleTraffic(23, 600).paced();
     takt(
             "submit",
             "--name",
@@ -135,7 +136,7 @@ class ExportTest {
         .failsWith("does not fit", "seen");
     submitFrom(source, "--batch", "50ms").failsWith("100ms, not 50ms");
     submitFrom(source, "--key-groups", "2").failsWith("key groups");
-    submitFrom(new Traffic(24, 600).paced()).failsWith("not the exported job's", "profile");
+    submitFrom(new SampleTraffic(24, 600).paced()).failsWith("not the exported job's", "profile");
     for (String name : List.of("checkpoint", "state", "job.jar")) {
       Path file = folder.resolve("export").resolve(name);
       byte[] whole = Files.readAllBytes(file);

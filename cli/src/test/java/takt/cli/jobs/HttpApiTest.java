@@ -47,7 +47,7 @@ class HttpApiTest {
 
   @Test
   void aJobCanBeSubmittedTwiceWithOneTokenAndFollowedOnAStandby() throws Exception {
-    String source = new Traffic(9, 2).paced();
+    String source = new SampleTraffic(9, 2).paced();
     String submit =
         Json.text(Map.of("name", "web", "job", "fraud", "source", source, "token", "t1"));
     HttpResponse<String> redirect = send("POST", url(false) + "/v1/jobs", submit);

@@ -72,7 +72,7 @@ class LeakTest {
     Files.writeString(csv.resolve("a.csv"), header + "\n" + "1,1,1,1,1,1,1,1,1\n".repeat(50_000));
     Files.writeString(jsonl.resolve("a.jsonl"), json.repeat(50_000));
     return List.of(
-        new Traffic(10, 600).unpaced(),
+        new SampleTraffic(10, 600).unpaced(),
         "files:" + csv + "?records=1",
         "files:" + jsonl + "?records=1");
   }

@@ -14,10 +14,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
-import takt.cli.cluster.LocalCluster;
-import takt.cli.cluster.LocalNode;
 import takt.client.JobStatus;
 import takt.client.Json;
+import takt.console.cluster.LocalCluster;
+import takt.console.cluster.LocalNode;
 import takt.reference.Weights;
 
 /** Each test leaves every node running again. */
@@ -48,7 +48,7 @@ class OutageTest {
 
   @Test
   void aSubmitAndAFollowerRideOutAFrozenLeaderAndAKilledWorker() throws IOException {
-    Traffic traffic = new Traffic(8, 8);
+    SampleTraffic traffic = new SampleTraffic(8, 8);
     long epoch = status().get("epoch").asLong();
     String frozen = Shared.leader();
     cluster().pause(frozen);
@@ -67,7 +67,7 @@ class OutageTest {
     cluster().resume(frozen);
     cluster().start("worker-1");
 
-    assertThat(Traffic.withoutTimes(batches.join().rows()))
+    assertThat(SampleTraffic.withoutTimes(batches.join().rows()))
         .isEqualTo(traffic.digests(Long.MAX_VALUE, Weights.DEFAULT));
     JobStatus job = client().job("rough");
     assertThat(rows.join().rows())

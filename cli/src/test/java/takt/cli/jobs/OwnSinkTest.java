@@ -77,7 +77,7 @@ class OwnSinkTest {
   void aSinkInAUsersJarGetsEachRowOnceThoughItsCommitsFail() throws IOException {
     Path jar = jar("pipeline.source(Txn.class).outputWithOrigin(\"all\");");
     Path sink = Files.createDirectory(folder.resolve("sink"));
-    String source = "synthetic:" + new Traffic(3, 2).profile().strip();
+    String source = "synthetic:" + new SampleTraffic(3, 2).profile().strip();
     takt(
             "submit",
             "--name=own",
@@ -98,7 +98,7 @@ class OwnSinkTest {
     Path jar = jar("pipeline.source(Txn.class).outputWithOrigin(\"all\");");
     Path sink = Files.createDirectory(folder.resolve("sink"));
     Files.createFile(sink.resolve("cut"));
-    String source = "--source=synthetic:" + new Traffic(3, 1).profile().strip();
+    String source = "--source=synthetic:" + new SampleTraffic(3, 1).profile().strip();
     takt("submit", "--name=cut", jar.toString(), source, "--sink=folder:" + sink, "--wait").ok();
 
     assertThat(sink.resolve("cut")).isNotEmptyFile();
@@ -136,7 +136,7 @@ class OwnSinkTest {
   }
 
   private static Shared.Result submit(Path jar, String... sinks) {
-    String source = "--source=synthetic:" + new Traffic(3, 1).profile().strip();
+    String source = "--source=synthetic:" + new SampleTraffic(3, 1).profile().strip();
     List<String> arguments =
         new ArrayList<>(List.of("--name=routed", jar.toString(), source, "--wait"));
     arguments.addAll(List.of(sinks));

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import takt.client.ClusterStatus;
-import takt.platform.Endpoint;
+import takt.platform.HostAndPort;
 
 /** Finds every port on which the cluster's processes listen, and tries each in its own protocol. */
 @ExtendWith(Shared.class)
@@ -41,7 +41,7 @@ class PortsTest {
         .contains("metastore", "coordinator", "worker");
     for (ClusterStatus.Node node : nodes) {
       Set<Integer> untried = listeningPorts(Shared.cluster().pid(node.id()).orElseThrow());
-      int port = Endpoint.parse(node.address()).port();
+      int port = HostAndPort.parse(node.address()).port();
       assertThat(untried.remove(port)).as(node.id()).isTrue();
       assertThat(answer(port, new byte[304])).startsWith("TAKT").hasSize(CHALLENGE_BYTES);
 

@@ -21,7 +21,7 @@ import takt.platform.Access;
 import takt.platform.ClusterSettings;
 import takt.platform.Secret;
 import takt.reference.FraudLoop;
-import takt.reference.Row;
+import takt.reference.FraudRow;
 import takt.reference.Weights;
 
 @ExtendWith(Shared.class)
@@ -40,7 +40,8 @@ class ReadCommandTest {
 
   @Test
   void aFollowerOfALiveJobPrintsTheBytesThatALaterReaderDoes() throws IOException {
-    Path profile = Files.writeString(folder.resolve("profile.json"), new Traffic(2, 3).profile());
+    Path profile =
+        Files.writeString(folder.resolve("profile.json"), new SampleTraffic(2, 3).profile());
     takt("submit", "--name", "pushed", "fraud", "--source", "synthetic:" + profile).ok();
     String followed = takt("read", "--name", "pushed", "--output", "decisions", "--follow").ok();
     assertThat(followed.lines()).hasSizeGreaterThan(100);
@@ -49,7 +50,7 @@ class ReadCommandTest {
 
   @Test
   void theFraudJobPrintsWhatAPlainLoopGives() throws IOException {
-    Traffic traffic = new Traffic(1, 5);
+    SampleTraffic traffic = new SampleTraffic(1, 5);
     Path profile = Files.writeString(folder.resolve("profile.json"), traffic.profile());
     String relative =
         "synthetic:" + Path.of("").toAbsolutePath().relativize(profile) + "?paced=false";
@@ -60,7 +61,7 @@ class ReadCommandTest {
         traffic.log(Long.MAX_VALUE),
         Weights.DEFAULT,
         row -> {
-          if (row instanceof Row.Decision d) {
+          if (row instanceof FraudRow.Decision d) {
             expected.add(
                 d.batch()
                     + ","
@@ -84,10 +85,11 @@ class ReadCommandTest {
 
     List<String> digests = traffic.digests(Long.MAX_VALUE, Weights.DEFAULT);
     assertThat(
-            Traffic.withoutTimes(takt("read", "--name", "plain", "--batches", "--follow").rows()))
+            SampleTraffic.withoutTimes(
+                takt("read", "--name", "plain", "--batches", "--follow").rows()))
         .isEqualTo(digests);
     assertThat(
-            Traffic.withoutTimes(
+            SampleTraffic.withoutTimes(
                 takt("read", "--name", "plain", "--batches", "--from-batch", "47").rows()))
         .isEqualTo(digests.subList(47, 50));
     assertThat(takt("explain", "--name", "plain", "--late", "0ms").ok())

@@ -33,7 +33,7 @@ class ReplayTest {
             "audited",
             Jars.counter(folder, 1, "long").toString(),
             "--source",
-            new Traffic(31, 600).paced())
+            new SampleTraffic(31, 600).paced())
         .ok();
     Shared.awaitBatches("audited", 3);
     takt("stop", "--name", "audited").ok();
@@ -50,7 +50,7 @@ class ReplayTest {
         .containsExactlyInAnyOrderElementsOf(
             takt("read", "--name", "audited", "--output", "counts").rows());
     List<String> committed =
-        Traffic.withoutTimes(takt("read", "--name", "audited", "--batches").rows());
+        SampleTraffic.withoutTimes(takt("read", "--name", "audited", "--batches").rows());
     assertThat(replay("audited", upgraded - 1, upgraded).rows())
         .containsExactly(
             committed.get((int) upgraded - 1) + ",0", committed.get((int) upgraded) + ",1");
@@ -63,7 +63,7 @@ class ReplayTest {
 
   @Test
   void batchesAreMadeAgainWithTheParametersThatTheyHad() {
-    takt("submit", "--name", "tuned", "fraud", "--source", new Traffic(32, 600).paced()).ok();
+    takt("submit", "--name", "tuned", "fraud", "--source", new SampleTraffic(32, 600).paced()).ok();
     Shared.awaitBatches("tuned", 2);
     takt("set", "--name", "tuned", "weights", "[1,2,3,4,5,6,7,8,9]").ok();
     Shared.awaitBatches("tuned", 2);
@@ -81,11 +81,11 @@ class ReplayTest {
             "--iterations",
             "6",
             "--source",
-            new Traffic(33, 2).unpaced(),
+            new SampleTraffic(33, 2).unpaced(),
             "--wait")
         .ok();
     List<String> committed =
-        Traffic.withoutTimes(takt("read", "--name", "refitted", "--batches").rows());
+        SampleTraffic.withoutTimes(takt("read", "--name", "refitted", "--batches").rows());
     assertThat(replay("refitted", 0, 5).rows())
         .isEqualTo(committed.stream().map(line -> line + ",0").toList());
     assertThat(replay("refitted", 4, 5, "--output", "model").rows())
@@ -101,7 +101,7 @@ class ReplayTest {
         {"seconds": 300, "rate": 0}, {"seconds": 1, "rate": 100}]}?paced=false""";
     takt("submit", "--name", "gappy", "fraud", "--source", source, "--wait").ok();
     List<String> committed =
-        Traffic.withoutTimes(takt("read", "--name", "gappy", "--batches").rows());
+        SampleTraffic.withoutTimes(takt("read", "--name", "gappy", "--batches").rows());
     assertThat(replay("gappy", 2000, 3019).rows())
         .isEqualTo(committed.stream().skip(2000).map(line -> line + ",0").toList());
   }

@@ -7,9 +7,9 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import takt.cli.cluster.LocalCluster;
 import takt.client.JobStatus;
 import takt.client.TaktClient;
+import takt.console.cluster.LocalCluster;
 import takt.reference.Weights;
 
 /** Has a cluster of its own, with one copy, so that a block which is not handed over is lost. */
@@ -22,14 +22,14 @@ class RetireTest {
             folder.resolve("cluster"),
             LocalCluster.Options.workers(2).withReplicas(1).withCores(1).temporary());
     try (TaktClient client = new TaktClient(cluster.access())) {
-      Traffic traffic = new Traffic(12, 3);
+      SampleTraffic traffic = new SampleTraffic(12, 3);
       takt(cluster, "submit", "--name", "moved", "fraud", "--source", traffic.paced()).ok();
       Shared.await("batch 4", () -> client.job("moved").committedBatch() >= 4);
       takt(cluster, "retire", "worker-0").ok();
       cluster.kill("worker-0");
 
       assertThat(
-              Traffic.withoutTimes(
+              SampleTraffic.withoutTimes(
                   takt(cluster, "read", "--name", "moved", "--batches", "--follow").rows()))
           .isEqualTo(traffic.digests(Long.MAX_VALUE, Weights.DEFAULT));
       JobStatus job = client.job("moved");

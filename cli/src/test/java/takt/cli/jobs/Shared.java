@@ -20,8 +20,8 @@ import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import takt.cli.Main;
-import takt.cli.cluster.LocalCluster;
 import takt.client.TaktClient;
+import takt.console.cluster.LocalCluster;
 
 /** One real cluster for all tests of the commands, and the means to run commands against it. */
 final class Shared implements BeforeAllCallback, AfterEachCallback {

@@ -45,7 +45,7 @@ class SourceChoiceTest {
     String two = Jars.build(folder, "two", RECORDS, COUNTED + PRICED).toString();
     Path table = Files.createDirectory(folder.resolve("fees"));
     Files.writeString(table.resolve("fees.csv"), "digit,cents\n0,10\n1,11\n");
-    String txns = "--source=synthetic:" + new Traffic(3, 5).profile().strip();
+    String txns = "--source=synthetic:" + new SampleTraffic(3, 5).profile().strip();
     String fees = "--source=fees=files:" + table;
     String export = folder.resolve("export").toString();
 

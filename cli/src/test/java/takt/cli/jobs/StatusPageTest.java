@@ -21,9 +21,9 @@ import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import takt.base.Roster;
-import takt.cli.cluster.LocalCluster;
+import takt.console.cluster.LocalCluster;
 import takt.engine.coordinator.Admin;
-import takt.engine.coordinator.Insight;
+import takt.engine.coordinator.ClusterView;
 import takt.server.http.HttpApi;
 
 @ExtendWith(Shared.class)
@@ -76,7 +76,8 @@ class StatusPageTest {
         .doesNotContain("Not up to date");
     assertThat(browser.evaluate("document.querySelectorAll('img, td b').length")).isEqualTo("0");
 
-    takt("submit", "--name", "newcomer", "fraud", "--source", new Traffic(11, 600).paced()).ok();
+    takt("submit", "--name", "newcomer", "fraud", "--source", new SampleTraffic(11, 600).paced())
+        .ok();
     browser.awaitText("newcomer\trunning");
     assertThat(browser.complaints()).isEmpty();
     assertThat(browser.evaluate("document.querySelector('#tiles b').innerText"))
@@ -102,7 +103,8 @@ class StatusPageTest {
 
   @Test
   void thePageOutlivesTheLeaderAndListsTheBatchesThatWereLate() throws IOException {
-    takt("submit", "--name", "watched", "fraud", "--source", new Traffic(12, 600).paced()).ok();
+    takt("submit", "--name", "watched", "fraud", "--source", new SampleTraffic(12, 600).paced())
+        .ok();
     open(client().status().http() + "/?job=watched");
     browser.awaitText("watched\trunning");
     String leader = Shared.leader();
@@ -134,15 +136,16 @@ class StatusPageTest {
       Roster.Standing standing = seat == 417 ? Roster.Standing.DOWN : Roster.Standing.UP;
       members.add(new Roster.Member("w" + seat, "", "h", 1, 1, standing));
     }
-    List<Insight.Event> events = List.of(new Insight.Event(1, Insight.Kind.WORKER, "", HOSTILE));
-    Insight insight =
-        new Insight(1, 1, new Roster(1, 3, members), Map.of(), List.of(), events, 0, 0);
+    List<ClusterView.Event> events =
+        List.of(new ClusterView.Event(1, ClusterView.Kind.WORKER, "", HOSTILE));
+    ClusterView clusterView =
+        new ClusterView(1, 1, new Roster(1, 3, members), Map.of(), List.of(), events, 0, 0);
     Admin standIn =
         (Admin)
             Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {Admin.class},
-                (self, method, arguments) -> CompletableFuture.completedFuture(insight));
+                (self, method, arguments) -> CompletableFuture.completedFuture(clusterView));
     try (HttpApi api = HttpApi.bind(cluster().access(), "stand-in", "127.0.0.1", "127.0.0.1", 0)) {
       api.start(standIn);
       open(api.url() + "/");

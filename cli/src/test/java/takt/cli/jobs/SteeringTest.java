@@ -28,14 +28,15 @@ import takt.reference.Weights;
 class SteeringTest {
   @TempDir Path folder;
 
-  private static void assertRight(String job, Traffic traffic, Weights weights) {
-    List<String> lines = Traffic.withoutTimes(takt("read", "--name", job, "--batches").rows());
+  private static void assertRight(String job, SampleTraffic traffic, Weights weights) {
+    List<String> lines =
+        SampleTraffic.withoutTimes(takt("read", "--name", job, "--batches").rows());
     assertThat(lines).isNotEmpty().isEqualTo(traffic.digests(lines.size(), weights));
   }
 
   @Test
   void aJobGoesOnExactlyAfterAStopAndAfterACancel() {
-    Traffic traffic = new Traffic(2, 600);
+    SampleTraffic traffic = new SampleTraffic(2, 600);
     takt("submit", "--name", "paused", "fraud", "--source", traffic.paced()).ok();
     Shared.awaitBatches("paused", 3);
     takt("delete", "--name", "paused").failsWith("cancel it first");
@@ -56,9 +57,16 @@ class SteeringTest {
 
     takt("delete", "--name", "paused").ok();
     takt("read", "--name", "paused", "--batches").failsWith("no job 'paused'");
-    takt("submit", "--name", "paused", "fraud", "--source", new Traffic(3, 1).unpaced(), "--wait")
+    takt(
+            "submit",
+            "--name",
+            "paused",
+            "fraud",
+            "--source",
+            new SampleTraffic(3, 1).unpaced(),
+            "--wait")
         .ok();
-    assertRight("paused", new Traffic(3, 1), Weights.DEFAULT);
+    assertRight("paused", new SampleTraffic(3, 1), Weights.DEFAULT);
   }
 
   @Test
@@ -69,7 +77,7 @@ class SteeringTest {
             "counter",
             Jars.counter(folder, 1, "long").toString(),
             "--source",
-            new Traffic(4, 600).paced())
+            new SampleTraffic(4, 600).paced())
         .ok();
     CompletableFuture<Shared.Result> follower =
         Shared.inBackground("read", "--name", "counter", "--output", "counts", "--follow");
@@ -104,7 +112,13 @@ class SteeringTest {
         "Stream<Long> cards = pipeline.source(Txn.class).map(Long.class, Txn::card); %s cards.output(\"cards\");";
     Path before = Jars.build(folder, "narrow", records, body.formatted(""));
     Path after = Jars.build(folder, "wide", records, body.formatted("cards.output(\"added\");"));
-    takt("submit", "--name", "wider", before.toString(), "--source", new Traffic(8, 600).paced())
+    takt(
+            "submit",
+            "--name",
+            "wider",
+            before.toString(),
+            "--source",
+            new SampleTraffic(8, 600).paced())
         .ok();
     Shared.awaitBatches("wider", 2);
     takt("upgrade", "--name", "wider", after.toString()).ok();
@@ -120,8 +134,8 @@ class SteeringTest {
 
   @Test
   void newWeightsApplyFromOneBatchOnEvenAfterARecoveryAcrossIt() throws IOException {
-    Traffic history = new Traffic(5, 5);
-    Traffic live = new Traffic(6, 600);
+    SampleTraffic history = new SampleTraffic(5, 5);
+    SampleTraffic live = new SampleTraffic(6, 600);
     takt("submit", "--name", "live", "fraud", "--source", live.paced(), "--checkpoint", "1h").ok();
     takt(
             "submit",
@@ -137,7 +151,7 @@ class SteeringTest {
             "--wait")
         .ok();
     List<RefitLoop.Model> models = RefitLoop.run(history.log(Long.MAX_VALUE), 4, 30);
-    assertThat(Traffic.withoutTimes(takt("read", "--name", "fit", "--batches").rows()))
+    assertThat(SampleTraffic.withoutTimes(takt("read", "--name", "fit", "--batches").rows()))
         .isEqualTo(
             models.stream()
                 .map(
@@ -191,7 +205,7 @@ class SteeringTest {
                 .map(Integer.class, (txn, context) -> new long[context.get(limit).depth() * Integer.MAX_VALUE].length)
                 .output("sizes");
             """);
-    String source = new Traffic(7, 600).paced();
+    String source = new SampleTraffic(7, 600).paced();
     takt("submit", "--name", "g", "" + jar, "--source", source, "--option", "table=2147483647")
         .failsWith("define", "OutOfMemoryError");
     takt("submit", "--name", "g", "" + jar, "--source", source).ok();
@@ -206,7 +220,7 @@ class SteeringTest {
 
   @Test
   void mistakesAreNamedAndStartNothing() throws IOException {
-    String source = new Traffic(7, 1).unpaced();
+    String source = new SampleTraffic(7, 1).unpaced();
     Path notAJar = Files.writeString(folder.resolve("text.jar"), "not a zip");
     Path throwing =
         Jars.build(folder, "throwing", "", "throw new IllegalStateException(\"no luck\");");

@@ -60,7 +60,7 @@ class UserCodeTest {
             "--option",
             "model=" + model,
             "--source",
-            new Traffic(5, 600).paced())
+            new SampleTraffic(5, 600).paced())
         .ok();
     Shared.awaitBatches(name, 2);
     return jar;

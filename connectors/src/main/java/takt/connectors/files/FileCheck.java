@@ -45,7 +45,7 @@ final class FileCheck implements RecordSink {
     String firstLine = new String(input.firstRecord(), ISO_8859_1);
     boolean open = anyDelimiter && file.layout().isCsv();
     IllegalArgumentException refusal = null;
-    for (Layout layout : open ? likeliestFirst(firstLine) : List.of(file.layout())) {
+    for (FileLayout layout : open ? likeliestFirst(firstLine) : List.of(file.layout())) {
       InputFile candidate = new InputFile(folder, file.as(layout), job);
       try {
         new FileCheck(candidate.decoder(job.recordType())).tryRecords(candidate, firstLine);
@@ -59,8 +59,8 @@ final class FileCheck implements RecordSink {
     throw Objects.requireNonNull(refusal);
   }
 
-  private static List<Layout> likeliestFirst(String header) {
-    return Delimiters.likeliestFirst(header).stream().map(Layout::separatedBy).toList();
+  private static List<FileLayout> likeliestFirst(String header) {
+    return Delimiters.likeliestFirst(header).stream().map(FileLayout::separatedBy).toList();
   }
 
   private void tryRecords(InputFile input, String firstLine) throws IOException {

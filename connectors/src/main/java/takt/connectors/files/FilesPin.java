@@ -33,7 +33,7 @@ record FilesPin(String folder, int records, char delimiter, List<PinnedFile> fil
       List<Long> sizesBytes,
       List<Long> modifiedMs,
       List<Long> checksums,
-      List<Layout> layouts) {
+      List<FileLayout> layouts) {
     PinnedFile file(int i) {
       return new PinnedFile(
           names.get(i), sizesBytes.get(i), modifiedMs.get(i), checksums.get(i), layouts.get(i));
@@ -44,8 +44,8 @@ record FilesPin(String folder, int records, char delimiter, List<PinnedFile> fil
     record File(String name, long sizeBytes, long modifiedMs, long checksum) {}
 
     PinnedFile pinned(File file) {
-      boolean csv = Layout.usualFor(file.name) == Layout.COMMAS;
-      Layout layout = csv ? Layout.separatedBy(delimiter) : Layout.JSON_LINES;
+      boolean csv = FileLayout.usualFor(file.name) == FileLayout.COMMAS;
+      FileLayout layout = csv ? FileLayout.separatedBy(delimiter) : FileLayout.JSON_LINES;
       return new PinnedFile(file.name, file.sizeBytes, file.modifiedMs, file.checksum, layout);
     }
   }

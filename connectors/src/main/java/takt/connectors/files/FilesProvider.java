@@ -38,7 +38,7 @@ public final class FilesProvider implements SourceProvider {
     int records = records(options.getOrDefault("records", "10000"));
     char delimiter = delimiter(options.getOrDefault("delimiter", ","));
     boolean anyDelimiter = !options.containsKey("delimiter");
-    Layout unnamed = format(options.get("format"));
+    FileLayout unnamed = format(options.get("format"));
     Path path = parsed.path();
     if (!Files.exists(path)) {
       throw new IllegalArgumentException("there is no folder at " + path);
@@ -52,13 +52,13 @@ public final class FilesProvider implements SourceProvider {
     List<PinnedFile> files = new ArrayList<>();
     long budgetBytes = MAX_CHECKSUMMED_BYTES;
     for (String name : names) {
-      Layout usual = Layout.usualFor(name);
-      Layout layout = usual != null ? usual : unnamed;
+      FileLayout usual = FileLayout.usualFor(name);
+      FileLayout layout = usual != null ? usual : unnamed;
       if (layout == null) {
         throw Listing.unreadable(folder, name);
       }
       if (layout.isCsv() && !anyDelimiter) {
-        layout = Layout.separatedBy(delimiter);
+        layout = FileLayout.separatedBy(delimiter);
       }
       PinnedFile file = asItIsNow(folder, name, layout, budgetBytes);
       budgetBytes -= file.checksum() == PinnedFile.NO_CHECKSUM ? 0 : file.sizeBytes();
@@ -97,7 +97,7 @@ public final class FilesProvider implements SourceProvider {
     }
   }
 
-  private static PinnedFile asItIsNow(Path folder, String name, Layout layout, long budgetBytes)
+  private static PinnedFile asItIsNow(Path folder, String name, FileLayout layout, long budgetBytes)
       throws IOException {
     Path file = folder.resolve(name);
     if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
@@ -112,13 +112,13 @@ public final class FilesProvider implements SourceProvider {
     return new PinnedFile(name, now.size(), now.lastModifiedTime().toMillis(), checksum, layout);
   }
 
-  private static @Nullable Layout format(@Nullable String text) {
+  private static @Nullable FileLayout format(@Nullable String text) {
     if (text == null) {
       return null;
     }
     return switch (text) {
-      case "csv" -> Layout.COMMAS;
-      case "json" -> Layout.JSON_LINES;
+      case "csv" -> FileLayout.COMMAS;
+      case "json" -> FileLayout.JSON_LINES;
       default ->
           throw new IllegalArgumentException("format is '" + text + "', but must be csv or json");
     };

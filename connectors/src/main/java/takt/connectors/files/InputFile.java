@@ -47,12 +47,12 @@ final class InputFile {
     return path;
   }
 
-  Layout layout() {
+  FileLayout layout() {
     return pinned.layout();
   }
 
   boolean isCompressed() {
-    return Layout.isGzip(pinned.name()) && pinned.sizeBytes() > 0;
+    return FileLayout.isGzip(pinned.name()) && pinned.sizeBytes() > 0;
   }
 
   /** Throws {@link DecodeException} if the file's header cannot serve the type. */

@@ -100,7 +100,7 @@ final class Listing extends SimpleFileVisitor<Path> {
       return FileVisitResult.CONTINUE;
     }
     Path relative = folder.relativize(entry);
-    boolean known = anyExtension || Layout.usualFor(relative.toString()) != null;
+    boolean known = anyExtension || FileLayout.usualFor(relative.toString()) != null;
     if (known || attributes.size() > 0) {
       boolean unasked = include == null && relative.getNameCount() > 1;
       (unasked ? nested : known ? names : unknown).add(relative.toString());
@@ -137,10 +137,10 @@ final class Listing extends SimpleFileVisitor<Path> {
               .formatted(folder, include == null ? "" : " that the option include matches"));
     }
     for (String name : names) {
-      if (Layout.isGzip(name) && names.contains(Layout.withoutGzip(name))) {
+      if (FileLayout.isGzip(name) && names.contains(FileLayout.withoutGzip(name))) {
         throw new IllegalArgumentException(
             "%s has both %s and %s, which may hold the same records: remove or rename one"
-                .formatted(folder, Layout.withoutGzip(name), name));
+                .formatted(folder, FileLayout.withoutGzip(name), name));
       }
     }
   }

@@ -14,10 +14,10 @@ import java.util.zip.CheckedInputStream;
  * @param name its path within the folder
  * @param checksum the content's CRC-32C, or {@link #NO_CHECKSUM}
  */
-record PinnedFile(String name, long sizeBytes, long modifiedMs, long checksum, Layout layout) {
+record PinnedFile(String name, long sizeBytes, long modifiedMs, long checksum, FileLayout layout) {
   static final long NO_CHECKSUM = -1;
 
-  PinnedFile as(Layout other) {
+  PinnedFile as(FileLayout other) {
     return new PinnedFile(name, sizeBytes, modifiedMs, checksum, other);
   }
 

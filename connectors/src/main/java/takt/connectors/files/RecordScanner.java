@@ -56,7 +56,7 @@ final class RecordScanner implements Closeable {
 
   /** Takes a stream that stands at this position of the file's text. */
   RecordScanner(
-      InputStream file, long position, Layout layout, Semantics semantics, Buffer buffer) {
+      InputStream file, long position, FileLayout layout, Semantics semantics, Buffer buffer) {
     this.file = file;
     this.base = position;
     this.csv = layout.isCsv();

@@ -26,12 +26,12 @@ public final class SyntheticLog {
       ThreadLocal.withInitial(() -> new long[BLOCK_RECORDS * Transactions.WORDS]);
 
   private final Profile profile;
-  private final Schedule schedule;
+  private final ArrivalTimes schedule;
   private final Transactions[] byPhase;
 
   public SyntheticLog(Profile profile) {
     this.profile = profile;
-    schedule = new Schedule(profile);
+    schedule = new ArrivalTimes(profile);
     ZipfTable cards = new ZipfTable(profile.cards(), profile.cardZipf());
     ZipfTable merchants = new ZipfTable(profile.merchants(), profile.merchantZipf());
     byPhase = new Transactions[profile.phases().size()];
@@ -65,9 +65,9 @@ public final class SyntheticLog {
 
   /** When a record is due, counted from the log's start and rounded down. */
   public long logTimeMicros(int partition, long offset) {
-    Schedule.Stretch stretch = schedule.stretchOf(partition, offset);
+    ArrivalTimes.Stretch stretch = schedule.stretchOf(partition, offset);
     long fractionOfMs = stretch.ticks(offset) << (Long.SIZE - stretch.tickBits());
-    return stretch.logTimeMs(offset) * 1000 + Bits.below(1000, fractionOfMs);
+    return stretch.logTimeMs(offset) * 1000 + IntegerHashes.below(1000, fractionOfMs);
   }
 
   /** Writes {@code count} records with consecutive offsets side by side, from {@code start} on. */
@@ -76,7 +76,7 @@ public final class SyntheticLog {
     LongBuffer out =
         ByteBuffer.wrap(into, start, count * RECORD_BYTES).order(LITTLE_ENDIAN).asLongBuffer();
     for (long next = offset; next < offset + count; ) {
-      Schedule.Stretch stretch = schedule.stretchOf(partition, next);
+      ArrivalTimes.Stretch stretch = schedule.stretchOf(partition, next);
       long end = Math.min(Math.min(offset + count, next + BLOCK_RECORDS), stretch.endOffset());
       int part = (int) (end - next);
       byPhase[stretch.phase()].write(partition, stretch, next, part, words);

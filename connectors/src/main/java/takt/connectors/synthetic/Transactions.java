@@ -70,11 +70,11 @@ final class Transactions {
     this.cards = cards;
     this.merchants = merchants;
     preload = phase.preload();
-    seed = Bits.mix(profile.seed());
-    cardBase = Bits.mix(seed, -1);
-    merchantBase = Bits.mix(seed, -2);
-    hotCard = Bits.scatter(cardBase + profile.cards() + index);
-    hotMerchant = Bits.scatter(merchantBase + profile.merchants() + index);
+    seed = IntegerHashes.mix(profile.seed());
+    cardBase = IntegerHashes.mix(seed, -1);
+    merchantBase = IntegerHashes.mix(seed, -2);
+    hotCard = IntegerHashes.scatter(cardBase + profile.cards() + index);
+    hotMerchant = IntegerHashes.scatter(merchantBase + profile.merchants() + index);
     hotCardOdds = odds(phase.hotCardShare());
     hotMerchantOdds = odds(phase.hotMerchantShare());
     invalidShare = preload ? 0 : profile.invalidShare();
@@ -96,9 +96,9 @@ final class Transactions {
    * Writes consecutive records of one stretch as six longs each, in several passes. One loop would
    * be a long chain of dependent steps, and the processor could not overlap many records.
    */
-  void write(int partition, Schedule.Stretch stretch, long offset, int count, long[] into) {
+  void write(int partition, ArrivalTimes.Stretch stretch, long offset, int count, long[] into) {
     int end = count * WORDS;
-    long counter = Bits.mix(seed, partition) + offset * Bits.GOLDEN;
+    long counter = IntegerHashes.mix(seed, partition) + offset * IntegerHashes.GOLDEN;
     drawCards(counter, into, end);
     if (preload) {
       takeCardsInTurn(stretch.firstInPhase() + offset - stretch.firstOffset(), into, end);
@@ -113,17 +113,17 @@ final class Transactions {
   private void drawCards(long firstCounter, long[] into, int end) {
     long counter = firstCounter;
     for (int start = 0; start < end; start += WORDS) {
-      long bits = Bits.mix(counter);
-      counter += Bits.GOLDEN;
-      into[start + CARD] = Bits.scatter(cardBase + cards.rank(bits));
-      into[start + DETAIL] = Bits.remix(bits);
+      long bits = IntegerHashes.mix(counter);
+      counter += IntegerHashes.GOLDEN;
+      into[start + CARD] = IntegerHashes.scatter(cardBase + cards.rank(bits));
+      into[start + DETAIL] = IntegerHashes.remix(bits);
     }
   }
 
   private void takeCardsInTurn(long firstRank, long[] into, int end) {
     long rank = firstRank;
     for (int start = 0; start < end; start += WORDS) {
-      into[start + CARD] = Bits.scatter(cardBase + rank++);
+      into[start + CARD] = IntegerHashes.scatter(cardBase + rank++);
     }
   }
 
@@ -133,7 +133,7 @@ final class Transactions {
       // One purchase in 16 is at the card's own favourite shop.
       long favourite = ((detail & 15) - 1) >> 63;
       long shop = (detail ^ ((detail ^ into[start + CARD]) & favourite)) * SHOP_LOT;
-      into[start + MERCHANT] = Bits.scatter(merchantBase + merchants.rank(shop));
+      into[start + MERCHANT] = IntegerHashes.scatter(merchantBase + merchants.rank(shop));
     }
   }
 
@@ -145,7 +145,8 @@ final class Transactions {
     }
   }
 
-  private void stamp(int partition, Schedule.Stretch stretch, long offset, long[] into, int end) {
+  private void stamp(
+      int partition, ArrivalTimes.Stretch stretch, long offset, long[] into, int end) {
     long partitions = profile.partitions();
     long txnId = offset * partitions + partition;
     long startMs = SyntheticLog.EPOCH_MS + stretch.startMs();
@@ -177,19 +178,21 @@ final class Transactions {
   /** Makes a record a fraud, late or invalid: at least one, and each at its own share overall. */
   private void makeUnusual(long detail, long[] into, int start) {
     double late = profile.lateShare();
-    boolean isFraud = chance(Bits.mix(detail, 1)) * unusualShare < profile.fraudShare();
+    boolean isFraud = chance(IntegerHashes.mix(detail, 1)) * unusualShare < profile.fraudShare();
     double lateOrInvalid = isFraud ? 1 : either(late, invalidShare);
-    boolean isLate = chance(Bits.mix(detail, 2)) * lateOrInvalid < late;
-    boolean isInvalid = (!isFraud && !isLate) || chance(Bits.mix(detail, 3)) < invalidShare;
+    boolean isLate = chance(IntegerHashes.mix(detail, 2)) * lateOrInvalid < late;
+    boolean isInvalid =
+        (!isFraud && !isLate) || chance(IntegerHashes.mix(detail, 3)) < invalidShare;
     long timeMs = into[start + TIME_MS];
     if (isFraud) {
-      defraud(Bits.mix(detail, 4), timeMs, into, start);
+      defraud(IntegerHashes.mix(detail, 4), timeMs, into, start);
     }
     if (isLate && profile.lateMaxMs() > 0) {
-      into[start + TIME_MS] = timeMs - 1 - Bits.below(profile.lateMaxMs(), Bits.mix(detail, 5));
+      into[start + TIME_MS] =
+          timeMs - 1 - IntegerHashes.below(profile.lateMaxMs(), IntegerHashes.mix(detail, 5));
     }
     if (isInvalid && invalidShare > 0) {
-      spoil(Bits.mix(detail, 6), into, start);
+      spoil(IntegerHashes.mix(detail, 6), into, start);
     }
   }
 
@@ -205,9 +208,9 @@ final class Transactions {
   private void defraud(long bits, long timeMs, long[] into, int start) {
     long card = into[start + CARD];
     if ((bits & 1) == 0 && card != hotCard && !preload) {
-      long burst = Bits.mix(cardBase, timeMs / BURST_MS);
-      long victim = Bits.mix(burst, Bits.below(victimsPerBurst, bits));
-      card = Bits.scatter(cardBase + cards.rank(victim));
+      long burst = IntegerHashes.mix(cardBase, timeMs / BURST_MS);
+      long victim = IntegerHashes.mix(burst, IntegerHashes.below(victimsPerBurst, bits));
+      card = IntegerHashes.scatter(cardBase + cards.rank(victim));
       into[start + CARD] = card;
     }
     long spike = (bits & 6) == 0 ? 1 : 4 + ((bits >>> 3) & 7);
@@ -221,7 +224,7 @@ final class Transactions {
   /** Puts one field out of its range. */
   private static void spoil(long bits, long[] into, int start) {
     long tail = into[start + TAIL];
-    switch ((int) Bits.below(7, bits)) {
+    switch ((int) IntegerHashes.below(7, bits)) {
       case 0 -> into[start + TIME_MS] = -into[start + TIME_MS];
       case 1 -> into[start + CARD] = ~into[start + CARD];
       case 2 -> into[start + MERCHANT] = ~into[start + MERCHANT];

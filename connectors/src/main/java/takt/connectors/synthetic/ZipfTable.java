@@ -73,6 +73,6 @@ final class ZipfTable {
     // Arithmetic, since a branch here could not be predicted.
     int choice = 2 * slot + ((chance - keepChance[slot]) >>> 31);
     int at = 2 * choice;
-    return choices[at] + Bits.below(choices[at + 1], bits * Bits.GOLDEN);
+    return choices[at] + IntegerHashes.below(choices[at + 1], bits * IntegerHashes.GOLDEN);
   }
 }

@@ -34,18 +34,18 @@ import takt.api.connector.Semantics;
 import takt.api.connector.Source;
 import takt.api.connector.SourceContext;
 import takt.api.connector.SourceReader;
-import takt.connectors.Reading;
+import takt.connectors.SourceReading;
 import takt.fuzzer.Fuzzer;
 
 class FilesTest {
   private record Sale(long saleId, String item, byte label) {}
 
-  private static final SourceContext CONTEXT = Reading.context(Sale.class, 100);
+  private static final SourceContext CONTEXT = SourceReading.context(Sale.class, 100);
 
   @TempDir Path folder;
 
   private Source open(String options) throws IOException {
-    return Reading.open("files:" + folder + options, CONTEXT);
+    return SourceReading.open("files:" + folder + options, CONTEXT);
   }
 
   private Path write(String name, String text) throws IOException {
@@ -69,7 +69,7 @@ class FilesTest {
     for (int p = 0; p < source.partitions(); p++) {
       String partition = " " + p + " ";
       Decoder<Sale> decoder = source.decoder(p, Sale.class);
-      Reading.readAll(source, p, batch -> noting(batch + partition, decoder, all));
+      SourceReading.readAll(source, p, batch -> noting(batch + partition, decoder, all));
     }
     return all;
   }
@@ -101,7 +101,7 @@ class FilesTest {
     Source source = open("?records=1&delimiter=;");
     assertThat(source.partitions()).isEqualTo(4);
     assertThat(records(source)).containsExactly("0 0 0 1/a", "1 0 1 2/b", "0 3 0 3/c,d");
-    assertThat(Reading.readAll(source, 0, batch -> (o, b, s, l) -> {})).hasSize(2);
+    assertThat(SourceReading.readAll(source, 0, batch -> (o, b, s, l) -> {})).hasSize(2);
   }
 
   @Test
@@ -140,8 +140,8 @@ class FilesTest {
       List<String> read = new ArrayList<>();
       List<String> again = new ArrayList<>();
       Position from = source.start(0);
-      for (Cut cut : Reading.readAll(source, 0, batch -> noting("", decoder, read))) {
-        try (SourceReader reader = source.open(List.of(), Reading.READER)) {
+      for (Cut cut : SourceReading.readAll(source, 0, batch -> noting("", decoder, read))) {
+        try (SourceReader reader = source.open(List.of(), SourceReading.READER)) {
           reader.reread(from, cut.end(), noting("", decoder, again));
         }
         from = cut.end();
@@ -310,7 +310,7 @@ class FilesTest {
   @Test
   @Timeout(600)
   void aMangledListOfFilesIsReadOrRefused() throws IOException {
-    var file = new PinnedFile("a.csv", 1, 2, 3, Layout.COMMAS);
+    var file = new PinnedFile("a.csv", 1, 2, 3, FileLayout.COMMAS);
     byte[] whole = new FilesPin("/data", 1, ',', List.of(file)).write().getBytes(UTF_8);
     Fuzzer fuzzer = new Fuzzer(Fuzzer.TEXT, 1 << 20, IOException.class);
     assertThat(
@@ -340,7 +340,7 @@ class FilesTest {
               random.nextInt(1 << 30),
               random.nextLong(1L << 41),
               random.nextLong(1L << 32),
-              Layout.COMMAS));
+              FileLayout.COMMAS));
     }
     FilesPin pin = new FilesPin("/data", 1, ',', files);
     assertThat(pin.write().length()).isLessThan(250_000);

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import takt.api.Lenient;
 import takt.api.Named;
 import takt.api.connector.Decoder;
-import takt.connectors.Reading;
+import takt.connectors.SourceReading;
 
 /** The short way through a record gives what the parser gives: the same value or complaint. */
 class PlainTextTest {
@@ -52,7 +52,7 @@ class PlainTextTest {
   void csvIsDecodedAsTheParserWould() throws IOException {
     byte[] header = String.join(",", NAMES).getBytes(UTF_8);
     CsvDecoder<Row> decoder =
-        CsvDecoder.withHeader(Row.class, Reading.context(Row.class, 100), header, ',');
+        CsvDecoder.withHeader(Row.class, SourceReading.context(Row.class, 100), header, ',');
     int rows = 0;
     for (int i = 0; i < RECORDS; i++) {
       String line = String.join(",", values(random.nextBoolean() ? "\"" : ""));

@@ -27,7 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import takt.api.connector.Cut;
 import takt.api.connector.Decoder;
 import takt.api.connector.Source;
-import takt.connectors.Reading;
+import takt.connectors.SourceReading;
 import takt.connectors.format.Format;
 
 class SyntheticTest {
@@ -88,7 +88,7 @@ class SyntheticTest {
   void aRecordsBatchIsItsLogTimeOverTheIntervalAndSilenceIsSkipped(long intervalMs)
       throws IOException {
     SyntheticLog log = log(UNEVEN);
-    Source source = new SyntheticSource(log, true, Reading.context(Txn.class, intervalMs));
+    Source source = new SyntheticSource(log, true, SourceReading.context(Txn.class, intervalMs));
     long total = 0;
     for (int p = 0; p < 7; p++) {
       int partition = p;
@@ -96,7 +96,7 @@ class SyntheticTest {
       long[] lastBatch = {0};
       byte[] alone = new byte[48];
       List<Cut> cuts =
-          Reading.readAll(
+          SourceReading.readAll(
               source,
               p,
               batch -> {
@@ -119,10 +119,10 @@ class SyntheticTest {
   @Test
   void aStoredSourceOfVersionOneGivesTheSameBytesForever() throws IOException {
     String pinned = Files.readString(Path.of("src/test/resources/synthetic-v1.json"));
-    Source source = new SyntheticProvider().open(pinned, Reading.context(Txn.class, 100));
+    Source source = new SyntheticProvider().open(pinned, SourceReading.context(Txn.class, 100));
     CRC32C crc = new CRC32C();
     for (int p = 0; p < source.partitions(); p++) {
-      Reading.readAll(
+      SourceReading.readAll(
           source,
           p,
           batch ->
@@ -185,7 +185,7 @@ class SyntheticTest {
     int draws = 1_000_000;
     int[] seen = new int[keys];
     for (int i = 0; i < draws; i++) {
-      seen[(int) table.rank(Bits.mix(9, i))]++;
+      seen[(int) table.rank(IntegerHashes.mix(9, i))]++;
     }
     double total = IntStream.rangeClosed(1, keys).mapToDouble(r -> Math.pow(r, -exponent)).sum();
     double gap = 0;
@@ -240,15 +240,16 @@ class SyntheticTest {
   void workersNeedNoProfileFile(@TempDir Path folder) throws IOException {
     Path file = Files.writeString(folder.resolve("a b.json"), "\uFEFF" + UNEVEN);
     SyntheticProvider provider = new SyntheticProvider();
-    String pinned = provider.pin("synthetic:" + file, Reading.context(Txn.class, 100));
-    assertThatThrownBy(() -> Reading.open("synthetic:" + file, Reading.context(Logged.class, 1)))
+    String pinned = provider.pin("synthetic:" + file, SourceReading.context(Txn.class, 100));
+    assertThatThrownBy(
+            () -> SourceReading.open("synthetic:" + file, SourceReading.context(Logged.class, 1)))
         .hasMessageContaining("cannot be read as");
-    assertThatThrownBy(() -> Reading.open("synthetic:" + file + "?pace=no", null))
+    assertThatThrownBy(() -> SourceReading.open("synthetic:" + file + "?pace=no", null))
         .hasMessageContaining("unknown option 'pace=no'");
-    assertThat(provider.pin("synthetic:" + UNEVEN, Reading.context(Txn.class, 100)))
+    assertThat(provider.pin("synthetic:" + UNEVEN, SourceReading.context(Txn.class, 100)))
         .isEqualTo(pinned);
     Files.delete(file);
-    Source source = provider.open(pinned, Reading.context(Txn.class, 100));
+    Source source = provider.open(pinned, SourceReading.context(Txn.class, 100));
     assertThat(source.partitions()).isEqualTo(7);
     assertThat(source.paced()).isTrue();
   }

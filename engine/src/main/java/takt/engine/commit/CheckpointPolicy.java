@@ -7,10 +7,10 @@ import takt.engine.job.JobRecord;
 import takt.engine.job.Settings;
 import takt.engine.log.Checkpoint;
 import takt.engine.log.Head;
-import takt.engine.plan.CheckpointOrder;
-import takt.engine.plan.Start;
 import takt.engine.policy.CheckpointTuning;
 import takt.engine.policy.ModeTuning;
+import takt.engine.protocol.AttemptStart;
+import takt.engine.protocol.CheckpointOrder;
 
 /**
  * Decides when to take a checkpoint, and whether a delta will do.
@@ -39,7 +39,7 @@ final class CheckpointPolicy {
   CheckpointPolicy(
       JobRecord job,
       int firstRevision,
-      Start.Root root,
+      AttemptStart.Root root,
       @Nullable CheckpointOrder underWay,
       long nowMs) {
     this.job = job;

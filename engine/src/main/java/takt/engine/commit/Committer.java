@@ -19,16 +19,16 @@ import takt.engine.log.Head;
 import takt.engine.log.LogReader;
 import takt.engine.log.Manifest;
 import takt.engine.log.Published;
-import takt.engine.meta.Meta;
+import takt.engine.meta.MetastoreCalls;
 import takt.engine.meta.Scope;
-import takt.engine.plan.CheckpointOrder;
-import takt.engine.plan.ClusterClock;
-import takt.engine.plan.Heartbeat;
-import takt.engine.plan.Layout;
-import takt.engine.plan.Start;
 import takt.engine.policy.CommitTuning;
 import takt.engine.policy.ModeTuning;
-import takt.engine.shuffle.Routes;
+import takt.engine.protocol.AttemptLayout;
+import takt.engine.protocol.AttemptStart;
+import takt.engine.protocol.CheckpointOrder;
+import takt.engine.protocol.ClusterClock;
+import takt.engine.protocol.Heartbeat;
+import takt.engine.shuffle.ShuffleRoutes;
 import takt.runtime.Advance;
 import takt.runtime.Program;
 import takt.runtime.Step;
@@ -43,7 +43,7 @@ public final class Committer {
   /** What the committer needs of its worker. */
   public interface Host {
     /** Passes news to this worker and down the tree. */
-    void announce(Progress progress);
+    void announce(CommitNews progress);
 
     /** Has the worker send a heartbeat now. */
     void report();
@@ -74,17 +74,17 @@ public final class Committer {
 
   private final Scope scope;
   private final ClusterClock clock;
-  private final Start start;
+  private final AttemptStart start;
   private final JobRecord job;
   private final Program program;
   private final Host host;
   private final ReplayCheck check;
   private final ErrorLedger errors;
-  private final Meta meta;
+  private final MetastoreCalls meta;
   private final LogWriter log;
-  private final RootBlocks blocks;
+  private final CommitterBlocks blocks;
   private final LogReader reader;
-  private final Hedge hedge;
+  private final TwinStoreDelay hedge;
   private final RecentWinners winners = new RecentWinners();
   private final CheckpointPolicy policy;
   private final OwnerNotes owners;
@@ -94,7 +94,7 @@ public final class Committer {
   private final EmptyBatches empty;
 
   /** Null in a second twin, which neither seals the log nor takes checkpoints. */
-  private @Nullable Sealer sealer;
+  private @Nullable LogSealer sealer;
 
   private boolean hasTwin;
 
@@ -119,10 +119,10 @@ public final class Committer {
   public Committer(
       Scope scope,
       ClusterClock clock,
-      Puts puts,
-      Start start,
-      Layout layout,
-      Routes routes,
+      PendingPuts puts,
+      AttemptStart start,
+      AttemptLayout layout,
+      ShuffleRoutes routes,
       Program program,
       Host host) {
     this.scope = scope;
@@ -131,20 +131,20 @@ public final class Committer {
     this.program = program;
     this.host = host;
     job = start.job();
-    meta = new Meta(scope);
-    Start.Root root = requireNonNull(start.root());
+    meta = new MetastoreCalls(scope);
+    AttemptStart.Root root = requireNonNull(start.root());
     check = new ReplayCheck(start, layout, program);
     errors = new ErrorLedger(root.head(), host::revisionAt);
     owners = new OwnerNotes(layout, start.committed().batch());
     reader = new LogReader(scope, puts.blocks(), job.id());
-    hedge = new Hedge(job);
+    hedge = new TwinStoreDelay(job);
     empty = new EmptyBatches(job, clock);
     owesFirstReport = layout.seats().length > Grid.DIRECT_LIMIT;
     checkpointed = start.firstDone();
     log =
         new LogWriter(
             scope, clock, job, root, reader, new TwinCheck(program::stages), owners, this::written);
-    blocks = new RootBlocks(scope, puts, job, routes.seat(routes.self()));
+    blocks = new CommitterBlocks(scope, puts, job, routes.seat(routes.self()));
     maybeStartSealing();
     scope.every(
         CommitTuning.PAUSED_EXPIRY_MS,
@@ -218,7 +218,7 @@ public final class Committer {
   }
 
   /** Takes the whole cluster's digests of a stretch of the replay. */
-  public void replayed(Replayed stretch) {
+  public void replayed(ReplayDigests stretch) {
     check.replayed(stretch);
     announce();
     if (check.isComplete()) {
@@ -330,9 +330,9 @@ public final class Committer {
   }
 
   private void maybeStartSealing() {
-    if (log.role() != Role.SECOND_TWIN) {
+    if (log.role() != TwinRole.SECOND_TWIN) {
       boolean paused = start.runsNoBatch() && job.state() == JobState.RUNNING;
-      sealer = new Sealer(scope, clock, job, log, blocks, reader, paused);
+      sealer = new LogSealer(scope, clock, job, log, blocks, reader, paused);
     }
   }
 
@@ -342,7 +342,7 @@ public final class Committer {
     } else {
       sealer.written(logged, sizeBytes);
     }
-    if (log.role() != Role.ALONE) {
+    if (log.role() != TwinRole.ALONE) {
       hasTwin = true;
       logged.forEach(manifest -> hedge.seen(manifest, clock.millis()));
       logged.forEach(winners::committed);
@@ -435,7 +435,7 @@ public final class Committer {
       checkpointed = head.checkpoint().batch();
     }
     host.announce(
-        new Progress(
+        new CommitNews(
             ++sequence,
             done,
             limit,
@@ -444,8 +444,8 @@ public final class Committer {
             empty.announced(),
             order,
             checkpointed,
-            head.floors(job.id(), start.spent()),
-            new Progress.Twin(
+            head.trimMarks(job.id(), start.spent()),
+            new CommitNews.Twin(
                 head.committed(),
                 log.leads() ? 0 : hedge.waitMs(),
                 sealer != null,

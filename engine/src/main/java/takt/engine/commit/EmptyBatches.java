@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import takt.api.connector.Cut;
 import takt.engine.job.JobRecord;
-import takt.engine.plan.ClusterClock;
 import takt.engine.policy.CommitTuning;
+import takt.engine.protocol.ClusterClock;
 
 /**
  * Decides which runs of empty batches are committed without being run. One rule holds throughout: a
@@ -26,7 +26,7 @@ final class EmptyBatches {
 
   private final JobRecord job;
   private final ClusterClock clock;
-  private final List<Progress.Leap> announced = new ArrayList<>();
+  private final List<CommitNews.Leap> announced = new ArrayList<>();
 
   EmptyBatches(JobRecord job, ClusterClock clock) {
     this.job = job;
@@ -34,7 +34,7 @@ final class EmptyBatches {
   }
 
   /** Those that workers are told of, and that are not committed yet. */
-  List<Progress.Leap> announced() {
+  List<CommitNews.Leap> announced() {
     return List.copyOf(announced);
   }
 
@@ -56,7 +56,7 @@ final class EmptyBatches {
         || announced.stream().anyMatch(leap -> leap.through() >= batch)) {
       return batch;
     }
-    announced.add(new Progress.Leap(batch, last));
+    announced.add(new CommitNews.Leap(batch, last));
     return last;
   }
 
@@ -64,7 +64,7 @@ final class EmptyBatches {
    * Likewise at a batch's receipt. Once workers have been told of runs, none comes before those.
    */
   long afterReceipt(long batch, long busyBatch) {
-    for (Progress.Leap leap : announced) {
+    for (CommitNews.Leap leap : announced) {
       if (leap.after() > batch) {
         return batch;
       }

@@ -17,16 +17,16 @@ import takt.engine.job.Settings;
 import takt.engine.log.Head;
 import takt.engine.log.Holdup;
 import takt.engine.log.LogReader;
+import takt.engine.log.LogSegment;
 import takt.engine.log.Manifest;
-import takt.engine.log.Segment;
 import takt.engine.log.Totals;
-import takt.engine.meta.Meta;
-import takt.engine.meta.Paths;
+import takt.engine.meta.MetastoreCalls;
+import takt.engine.meta.MetastorePaths;
 import takt.engine.meta.Scope;
-import takt.engine.plan.ClusterClock;
-import takt.engine.plan.Start;
 import takt.engine.policy.CommitTuning;
 import takt.engine.policy.ModeTuning;
+import takt.engine.protocol.AttemptStart;
+import takt.engine.protocol.ClusterClock;
 import takt.runtime.JobFailedException;
 
 /**
@@ -83,7 +83,7 @@ final class LogWriter {
   private final List<Metastore.Watch> watches = new ArrayList<>();
   private JobRecord record;
   private int recordVersion;
-  private Role role;
+  private TwinRole role;
   private long confirmed;
   private boolean recordIsStale;
   private boolean headIsStale;
@@ -100,7 +100,7 @@ final class LogWriter {
       Scope scope,
       ClusterClock clock,
       JobRecord job,
-      Start.Root root,
+      AttemptStart.Root root,
       LogReader reader,
       TwinCheck check,
       OwnerNotes owners,
@@ -113,14 +113,14 @@ final class LogWriter {
     this.check = check;
     this.owners = owners;
     record = job;
-    role = job.twin() == null ? Role.ALONE : Role.SECOND_TWIN;
+    role = job.twin() == null ? TwinRole.ALONE : TwinRole.SECOND_TWIN;
     confirmed = root.head().committed();
     recordVersion = root.recordVersion();
     head = root.head();
     headVersion = root.headVersion();
     pauseMs = pauseMs(job);
     fitWatches();
-    recordIsStale = role != Role.ALONE;
+    recordIsStale = role != TwinRole.ALONE;
     scope.execute(this::flush);
   }
 
@@ -135,7 +135,7 @@ final class LogWriter {
     return head;
   }
 
-  Role role() {
+  TwinRole role() {
     return role;
   }
 
@@ -217,12 +217,12 @@ final class LogWriter {
   }
 
   private void fitWatches() {
-    if (role == Role.ALONE) {
+    if (role == TwinRole.ALONE) {
       close();
     } else if (watches.isEmpty()) {
       Metastore store = scope.world().metastore();
-      watch(store, Paths.job(job.spec().name()), () -> recordIsStale = true);
-      watch(store, Paths.head(job.id()), () -> headIsStale = true);
+      watch(store, MetastorePaths.job(job.spec().name()), () -> recordIsStale = true);
+      watch(store, MetastorePaths.head(job.id()), () -> headIsStale = true);
     }
   }
 
@@ -244,18 +244,19 @@ final class LogWriter {
    * @param refused a write of which an earlier try may still have been applied
    */
   private void catchUp(@Nullable Write refused) {
-    Meta meta = new Meta(scope);
+    MetastoreCalls meta = new MetastoreCalls(scope);
     headIsStale = false;
     if (refused == null && !recordIsStale) {
-      meta.recent(Paths.head(job.id()), found -> readUpTo(found, role, null));
+      meta.recent(MetastorePaths.head(job.id()), found -> readUpTo(found, role, null));
       return;
     }
     recordIsStale = false;
     meta.latest(
-        Paths.job(job.spec().name()),
+        MetastorePaths.job(job.spec().name()),
         stored -> {
           JobRecord now = stored == null ? job : JobRecord.FORMAT.decode(stored.data());
-          Role next = stored == null || now.id() != job.id() ? null : Role.of(job.fence(), now);
+          TwinRole next =
+              stored == null || now.id() != job.id() ? null : TwinRole.of(job.fence(), now);
           if (stored == null || next == null) {
             LOG.info(
                 "Attempt {} of job {} is fenced, and commits no more",
@@ -266,11 +267,12 @@ final class LogWriter {
           }
           record = now;
           recordVersion = stored.version();
-          meta.recent(Paths.head(job.id()), found -> readUpTo(found, next, refused));
+          meta.recent(MetastorePaths.head(job.id()), found -> readUpTo(found, next, refused));
         });
   }
 
-  private void readUpTo(Metastore.@Nullable Found found, Role nextRole, @Nullable Write refused) {
+  private void readUpTo(
+      Metastore.@Nullable Found found, TwinRole nextRole, @Nullable Write refused) {
     if (found == null) {
       return; // The job is deleted.
     }
@@ -342,7 +344,7 @@ final class LogWriter {
     }
 
     void send() {
-      new Meta(scope)
+      new MetastoreCalls(scope)
           .write(
               this::changes,
               done -> {
@@ -372,7 +374,7 @@ final class LogWriter {
 
     private List<Change> changes() {
       List<Change> changes = new ArrayList<>();
-      changes.add(new Metastore.Check(Paths.job(job.spec().name()), recordVersion));
+      changes.add(new Metastore.Check(MetastorePaths.job(job.spec().name()), recordVersion));
       next = head;
       for (Edit edit : applied) {
         next = edit.change().apply(next);
@@ -380,7 +382,8 @@ final class LogWriter {
       }
       next = withEntries(next);
       changes.add(
-          new Metastore.Update(Paths.head(job.id()), headVersion, Head.FORMAT.encode(next)));
+          new Metastore.Update(
+              MetastorePaths.head(job.id()), headVersion, Head.FORMAT.encode(next)));
       if (!taken.isEmpty()) {
         long nowMs = clock.millis();
         manifests = new ArrayList<>();
@@ -391,9 +394,10 @@ final class LogWriter {
           manifests.add(owes && !manifest.isRun() ? owners.note(manifest) : manifest);
           owes &= manifest.isRun();
         }
-        byte[] bytes = Segment.FORMAT.encode(new Segment(manifests, List.of()));
+        byte[] bytes = LogSegment.FORMAT.encode(new LogSegment(manifests, List.of()));
         sizeBytes = bytes.length;
-        changes.add(new Metastore.Create(Paths.tail(job.id(), manifests.get(0).batch()), bytes));
+        changes.add(
+            new Metastore.Create(MetastorePaths.tail(job.id(), manifests.get(0).batch()), bytes));
       }
       return changes;
     }
@@ -419,7 +423,7 @@ final class LogWriter {
         tail[tail.length - 1] = from.committed() + 1;
       }
       return new Head(
-          taken.isEmpty() && (role != Role.ALONE || confirmed < committed)
+          taken.isEmpty() && (role != TwinRole.ALONE || confirmed < committed)
               ? from.writtenBy()
               : job.fence(),
           committed,

@@ -6,9 +6,9 @@ import java.util.stream.IntStream;
 import takt.base.Wire;
 import takt.engine.log.Manifest;
 import takt.engine.log.Owners;
-import takt.engine.plan.Layout;
 import takt.engine.policy.CheckpointTuning;
 import takt.engine.policy.CommitTuning;
+import takt.engine.protocol.AttemptLayout;
 import takt.runtime.Splitting;
 
 /**
@@ -27,7 +27,7 @@ final class OwnerNotes {
 
   private long last;
 
-  OwnerNotes(Layout layout, long committed) {
+  OwnerNotes(AttemptLayout layout, long committed) {
     packed =
         Wire.pack(
             new Owners(
@@ -40,8 +40,8 @@ final class OwnerNotes {
   }
 
   /** The batch at which a checkpoint that may end at this one or later should. */
-  static long checkpointBatch(long earliest, Role role) {
-    return role == Role.ALONE ? earliest : earliest | (CheckpointTuning.TWIN_ALIGNMENT - 1);
+  static long checkpointBatch(long earliest, TwinRole role) {
+    return role == TwinRole.ALONE ? earliest : earliest | (CheckpointTuning.TWIN_ALIGNMENT - 1);
   }
 
   void checkpointOrdered(long batch) {
@@ -49,11 +49,11 @@ final class OwnerNotes {
   }
 
   /** Adds the note to the next batch that has been run, if a checkpoint may end just before it. */
-  Manifest maybeNote(Manifest manifest, Role role) {
+  Manifest maybeNote(Manifest manifest, TwinRole role) {
     long batch = manifest.batch();
     boolean due =
         dueAfter.lower(batch) != null
-            || (role == Role.SECOND_TWIN
+            || (role == TwinRole.SECOND_TWIN
                 && (last <= unalignedThrough
                     || Math.floorDiv(last, CheckpointTuning.TWIN_ALIGNMENT)
                         < batch / CheckpointTuning.TWIN_ALIGNMENT));

@@ -2,8 +2,8 @@ package takt.engine.commit;
 
 import takt.engine.job.JobRecord;
 import takt.engine.log.Manifest;
-import takt.engine.plan.Heartbeat;
 import takt.engine.policy.CommitTuning;
+import takt.engine.protocol.Heartbeat;
 
 /** Watches how soon an attempt's batches are committed. Times are by the cluster's clock. */
 final class Punctuality {

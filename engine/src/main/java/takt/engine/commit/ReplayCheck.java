@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.Map;
 import takt.engine.job.JobRecord;
 import takt.engine.log.Digests;
-import takt.engine.plan.Layout;
-import takt.engine.plan.Start;
+import takt.engine.protocol.AttemptLayout;
+import takt.engine.protocol.AttemptStart;
 import takt.runtime.JobFailedException;
 import takt.runtime.Program;
 import takt.runtime.Routing;
@@ -21,18 +21,18 @@ final class ReplayCheck {
   private static final String WAY_FORWARD =
       ". `takt resume --accept-replay` keeps all committed output, and goes on with the state that the replay gives";
 
-  private final Layout layout;
+  private final AttemptLayout layout;
   private final JobRecord job;
   private final Program program;
-  private final Deque<Start.Stretch> stretches = new ArrayDeque<>();
+  private final Deque<AttemptStart.Stretch> stretches = new ArrayDeque<>();
   private final int allStretches;
   private final Deque<Digests> committed;
-  private final Map<Long, Replayed> arrived = new HashMap<>();
+  private final Map<Long, ReplayDigests> arrived = new HashMap<>();
 
   /** After the last batch that is confirmed. */
-  private Start.Point point;
+  private AttemptStart.Point point;
 
-  ReplayCheck(Start start, Layout layout, Program program) {
+  ReplayCheck(AttemptStart start, AttemptLayout layout, Program program) {
     this.layout = layout;
     this.program = program;
     job = start.job();
@@ -61,13 +61,13 @@ final class ReplayCheck {
    * Takes a stretch's digests, in any order. Throws {@link JobFailedException}, naming the cause,
    * unless its batches came out as they did before.
    */
-  void replayed(Replayed stretch) {
+  void replayed(ReplayDigests stretch) {
     arrived.put(stretch.lastBatch(), stretch);
     while (!isComplete() && arrived.containsKey(stretches.element().lastBatch())) {
-      Start.Stretch next = stretches.element();
+      AttemptStart.Stretch next = stretches.element();
       Map<Long, Digests> sums =
-          Replayed.sums(List.of(requireNonNull(arrived.remove(next.lastBatch()))));
-      for (Start.Point after : next.batches()) {
+          ReplayDigests.sums(List.of(requireNonNull(arrived.remove(next.lastBatch()))));
+      for (AttemptStart.Point after : next.batches()) {
         byte[] carry = point.carry() != null ? point.carry() : program.firstCarry();
         long batch = after.batch();
         compare(batch, carry, committed.remove(), sums.getOrDefault(batch, Digests.NONE));

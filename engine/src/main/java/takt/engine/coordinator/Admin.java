@@ -62,5 +62,5 @@ public interface Admin {
    */
   CompletableFuture<Void> retire(String worker);
 
-  CompletableFuture<Insight> insight();
+  CompletableFuture<ClusterView> clusterView();
 }

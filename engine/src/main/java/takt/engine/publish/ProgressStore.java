@@ -10,14 +10,16 @@ import takt.engine.job.JobRecord;
 import takt.engine.job.SinkRoute;
 import takt.engine.log.Head;
 import takt.engine.log.Published;
-import takt.engine.meta.Meta;
-import takt.engine.meta.Paths;
+import takt.engine.meta.MetastoreCalls;
+import takt.engine.meta.MetastorePaths;
 import takt.engine.meta.Scope;
 
-/** Keeps a sink's {@link Appended} and {@link Published} in the metastore. Neither ever falls. */
+/**
+ * Keeps a sink's {@link AppendProgress} and {@link Published} in the metastore. Neither ever falls.
+ */
 final class ProgressStore {
   private final Scope scope;
-  private final Meta meta;
+  private final MetastoreCalls meta;
   private final JobRecord job;
   private final SinkRoute route;
 
@@ -25,18 +27,18 @@ final class ProgressStore {
     this.route = route;
     this.scope = scope;
     this.job = job;
-    meta = new Meta(scope);
+    meta = new MetastoreCalls(scope);
   }
 
   /** Answers null until the sink's opening is stored. */
-  void read(Consumer<@Nullable Appended> answer) {
+  void read(Consumer<@Nullable AppendProgress> answer) {
     meta.latest(route.appendedPath(job.id()), found -> answer.accept(decode(found)));
   }
 
   /** Answers with the job's record, or with null unless the job is still meant to run. */
   void readIfActive(Consumer<@Nullable Found> answer) {
     meta.recent(
-        Paths.job(job.spec().name()),
+        MetastorePaths.job(job.spec().name()),
         found -> {
           JobRecord now = found == null ? null : JobRecord.FORMAT.decode(found.data());
           answer.accept(
@@ -48,7 +50,7 @@ final class ProgressStore {
    * Tries once, and says whether the metastore now has this much. An opening is stored only if
    * there is none.
    */
-  void raise(Appended next, Consumer<Boolean> stored) {
+  void raise(AppendProgress next, Consumer<Boolean> stored) {
     readIfActive(
         record -> {
           if (record == null) {
@@ -57,18 +59,19 @@ final class ProgressStore {
           }
           List<Metastore.Change> changes = new ArrayList<>();
           // This keeps a deleted job from getting new entries.
-          changes.add(new Metastore.Check(Paths.job(job.spec().name()), record.version()));
+          changes.add(new Metastore.Check(MetastorePaths.job(job.spec().name()), record.version()));
           meta.recent(
               route.appendedPath(job.id()),
               found -> {
-                Appended before = decode(found);
+                AppendProgress before = decode(found);
                 if (before != null && !before.plan().equals(next.plan())) {
                   stored.accept(false);
                   return;
                 }
                 if (before == null || before.mark().nextBatch() < next.mark().nextBatch()) {
                   changes.add(
-                      Meta.put(route.appendedPath(job.id()), found, Appended.FORMAT.encode(next)));
+                      MetastoreCalls.put(
+                          route.appendedPath(job.id()), found, AppendProgress.FORMAT.encode(next)));
                 }
                 writeWithPublished(changes, next.mark().nextBatch(), stored);
               });
@@ -79,7 +82,7 @@ final class ProgressStore {
       List<Metastore.Change> changes, long nextBatch, Consumer<Boolean> stored) {
     String path = route.publishedPath(job.id());
     meta.recent(
-        Paths.head(job.id()),
+        MetastorePaths.head(job.id()),
         head ->
             meta.recent(
                 path,
@@ -93,7 +96,7 @@ final class ProgressStore {
                   if (before == null
                       || Published.FORMAT.decode(before.data()).throughBatch()
                           < next.throughBatch()) {
-                    changes.add(Meta.put(path, before, Published.FORMAT.encode(next)));
+                    changes.add(MetastoreCalls.put(path, before, Published.FORMAT.encode(next)));
                   }
                   scope
                       .world()
@@ -105,7 +108,7 @@ final class ProgressStore {
                 }));
   }
 
-  private static @Nullable Appended decode(@Nullable Found found) {
-    return found == null ? null : Appended.FORMAT.decode(found.data());
+  private static @Nullable AppendProgress decode(@Nullable Found found) {
+    return found == null ? null : AppendProgress.FORMAT.decode(found.data());
   }
 }

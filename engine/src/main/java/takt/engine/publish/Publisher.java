@@ -10,21 +10,21 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.api.connector.LogException;
 import takt.api.connector.LogSink;
-import takt.base.Post.Route;
+import takt.base.Messenger.Route;
 import takt.base.Strand;
 import takt.base.World;
 import takt.engine.job.JobRecord;
 import takt.engine.meta.Scope;
 import takt.engine.policy.Intervals;
 import takt.engine.policy.PublishTuning;
-import takt.engine.worker.Followers.Host;
-import takt.engine.worker.Followers.Place;
+import takt.engine.worker.host.LogFollowers.Host;
+import takt.engine.worker.host.LogFollowers.Place;
 import takt.runtime.JobFailedException;
 import takt.store.BlockRef;
 
 /**
  * One worker's part in filling one sink's logs. The workers of the lowest ranks each run a {@link
- * Share}, which carries on through a recovery if its seat stays the same. Used on the loop.
+ * LogsPublisher}, which carries on through a recovery if its seat stays the same. Used on the loop.
  */
 public final class Publisher {
   private static final Logger LOG = LoggerFactory.getLogger(Publisher.class);
@@ -32,14 +32,14 @@ public final class Publisher {
   private final World world;
   private final Host host;
   private final JobRecord job;
-  private final Outlet outlet;
+  private final PublisherContext outlet;
   private final String topic;
   private final Scope scope;
 
   /** For the sink's calls that block. */
   private final Strand strand;
 
-  private final Reach reach;
+  private final SinkAccess reach;
   private final Relays relays;
   private Place place;
   private Scope attempt;
@@ -48,12 +48,12 @@ public final class Publisher {
   private Scope run;
 
   private @Nullable RollCall rollCall;
-  private @Nullable Workshop shop;
-  private @Nullable OutputLog log;
-  private @Nullable Seat seat;
-  private @Nullable Share share;
+  private @Nullable OpenLogs shop;
+  private @Nullable CommittedBatches log;
+  private @Nullable PublisherSlot seat;
+  private @Nullable LogsPublisher share;
 
-  Publisher(World world, Host host, JobRecord job, Outlet outlet, Place place) {
+  Publisher(World world, Host host, JobRecord job, PublisherContext outlet, Place place) {
     this.world = world;
     this.host = host;
     this.job = job;
@@ -64,8 +64,9 @@ public final class Publisher {
     attempt = scope.child();
     run = scope.child();
     strand = world.strand("sink-" + job.spec().name());
-    reach = new Reach(scope, host, job, outlet.route(), shard -> outlet.sink().reach(), strand);
-    relays = new Relays(scope, host.post());
+    reach =
+        new SinkAccess(scope, host, job, outlet.route(), shard -> outlet.sink().reach(), strand);
+    relays = new Relays(scope, host.messenger());
     place(place);
   }
 
@@ -97,13 +98,13 @@ public final class Publisher {
     return outlet.route().idOf(job.id());
   }
 
-  void heard(Route from, Partners.News news) {
+  void heard(Route from, PublisherPeers.News news) {
     if (share != null) {
       share.heard(from, news);
     }
   }
 
-  void heard(Route from, Reach.Question question) {
+  void heard(Route from, SinkAccess.Question question) {
     reach.heard(from, question);
   }
 
@@ -153,7 +154,7 @@ public final class Publisher {
     }
   }
 
-  private void found(@Nullable Appended stored) {
+  private void found(@Nullable AppendProgress stored) {
     if (stored == null && place.rank() == 0) {
       begin();
     } else if (stored == null) {
@@ -163,7 +164,7 @@ public final class Publisher {
     } else {
       try {
         shop =
-            new Workshop(
+            new OpenLogs(
                 world, job, outlet, outlet.sink().open(stored.plan()), stored.tips().size());
         start(shop, stored);
       } catch (IOException | RuntimeException e) {
@@ -190,19 +191,19 @@ public final class Publisher {
 
   private void store(LogSink.Opening opening) {
     long first = Math.max(opening.firstBatch(), job.spec().firstBatch());
-    Appended.Mark mark = new Appended.Mark(first, new long[opening.tips().size()]);
+    AppendProgress.Mark mark = new AppendProgress.Mark(first, new long[opening.tips().size()]);
     new ProgressStore(run, job, outlet.route())
         .raise(
-            new Appended(opening.plan(), first, mark, opening.tips()),
+            new AppendProgress(opening.plan(), first, mark, opening.tips()),
             stored -> startAfter(stored ? 0 : Intervals.QUICK_LOOK_MS));
   }
 
   private <T> void call(Callable<T> task, Consumer<T> done) {
-    Workshop.run(strand, run, task, done, this::fail);
+    OpenLogs.run(strand, run, task, done, this::fail);
   }
 
-  private void start(Workshop at, Appended from) {
-    Seat own = seatIn(at);
+  private void start(OpenLogs at, AppendProgress from) {
+    PublisherSlot own = seatIn(at);
     if (own.share() >= own.shares()) {
       standBy();
       return;
@@ -212,9 +213,9 @@ public final class Publisher {
         own.share(),
         job.spec().name(),
         from.mark().nextBatch());
-    OutputLog outputs = openLog(from);
+    CommittedBatches outputs = openLog(from);
     seat = own;
-    share = new Share(host, site(at), job, outputs, own, from, new Owner(at));
+    share = new LogsPublisher(host, context(at), job, outputs, own, from, new Owner(at));
   }
 
   private void standBy() {
@@ -222,21 +223,21 @@ public final class Publisher {
     host.reasons().clear(job.id(), topic);
   }
 
-  private Seat seatIn(Workshop at) {
+  private PublisherSlot seatIn(OpenLogs at) {
     int shares =
         Math.min(PublishTuning.MOST_SHARES, Math.min(at.logs.width(), place.workers().size()));
-    return new Seat(place.rank(), shares, at.logCount);
+    return new PublisherSlot(place.rank(), shares, at.logCount);
   }
 
-  private OutputLog openLog(Appended from) {
+  private CommittedBatches openLog(AppendProgress from) {
     endRun();
     run = scope.child();
-    log = new OutputLog(run, host.blocks(), job, from.firstBatch());
+    log = new CommittedBatches(run, host.blocks(), job, from.firstBatch());
     return log;
   }
 
-  private Pass.Site site(Workshop at) {
-    return new Pass.Site(run, host.blocks(), at, this::fail);
+  private BatchPass.Site context(OpenLogs at) {
+    return new BatchPass.Site(run, host.blocks(), at, this::fail);
   }
 
   /** Starts again from what is stored. */
@@ -251,10 +252,10 @@ public final class Publisher {
     startAfter(PublishTuning.RESTART_MS);
   }
 
-  private final class Owner implements Share.Owner {
-    private final Workshop at;
+  private final class Owner implements LogsPublisher.Owner {
+    private final OpenLogs at;
 
-    Owner(Workshop at) {
+    Owner(OpenLogs at) {
       this.at = at;
     }
 
@@ -286,7 +287,7 @@ public final class Publisher {
     }
 
     @Override
-    public void shrank(Appended now, int shrunk) {
+    public void shrank(AppendProgress now, int shrunk) {
       LOG.warn(
           "Log {} of the sink of job '{}' seems to have lost its end, and is filled again from entry {}",
           shrunk,
@@ -295,9 +296,9 @@ public final class Publisher {
       reach.recovered(); // The sink has answered, so this worker is not cut off from it.
       reach.waitsFor(
           "the sink, which has lost rows, to get them again", "This ends by itself.", false);
-      OutputLog outputs = openLog(now);
-      Rewind.run(
-          site(at),
+      CommittedBatches outputs = openLog(now);
+      RewindSearch.run(
+          context(at),
           outputs,
           now,
           shrunk,

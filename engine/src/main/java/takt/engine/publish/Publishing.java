@@ -3,12 +3,12 @@ package takt.engine.publish;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import takt.base.Post.Route;
+import takt.base.Messenger.Route;
 import takt.base.World;
 import takt.engine.job.JobRecord;
 import takt.engine.job.SinkRoute;
-import takt.engine.worker.Followers.Host;
-import takt.engine.worker.Followers.Place;
+import takt.engine.worker.host.LogFollowers.Host;
+import takt.engine.worker.host.LogFollowers.Place;
 
 /** A worker's {@link Publisher}s, and the messages for them. Used on the loop. */
 public final class Publishing {
@@ -20,13 +20,15 @@ public final class Publishing {
   public Publishing(World world, Host host) {
     this.world = world;
     this.host = host;
-    host.post()
-        .on(Partners.News.class, (from, m) -> of(m.sink()).forEach(each -> each.heard(from, m)));
-    host.post().on(Reach.Question.class, this::asked);
-    host.post().on(RollCall.Call.class, this::called);
+    host.messenger()
+        .on(
+            PublisherPeers.News.class,
+            (from, m) -> of(m.sink()).forEach(each -> each.heard(from, m)));
+    host.messenger().on(SinkAccess.Question.class, this::asked);
+    host.messenger().on(RollCall.Call.class, this::called);
   }
 
-  public Publisher start(JobRecord job, Outlet outlet, Place place) {
+  public Publisher start(JobRecord job, PublisherContext outlet, Place place) {
     Publisher publisher = new Publisher(world, host, job, outlet, place);
     publishers.add(publisher);
     return publisher;
@@ -51,7 +53,7 @@ public final class Publishing {
     reach.close(done);
   }
 
-  private void asked(Route from, Reach.Question question) {
+  private void asked(Route from, SinkAccess.Question question) {
     of(question.sink()).forEach(each -> each.heard(from, question));
     reaches.stream()
         .filter(each -> each.sinkId() == question.sink())
@@ -62,7 +64,7 @@ public final class Publishing {
     if (call.answered()) {
       of(call.sink()).forEach(each -> each.answeredBy(from.address()));
     } else {
-      host.post().send(from, new RollCall.Call(call.sink(), true));
+      host.messenger().send(from, new RollCall.Call(call.sink(), true));
     }
   }
 

@@ -8,7 +8,7 @@ import java.util.function.Supplier;
 import takt.base.Message;
 import takt.engine.meta.Scope;
 import takt.engine.policy.FailureTuning;
-import takt.engine.worker.Followers.Place;
+import takt.engine.worker.host.LogFollowers.Place;
 
 /**
  * Calls the workers that a publisher waits for, and accuses those that stay silent. The shuffle

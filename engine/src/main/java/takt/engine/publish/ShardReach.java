@@ -1,18 +1,18 @@
 package takt.engine.publish;
 
 import java.io.IOException;
-import takt.base.Post.Route;
+import takt.base.Messenger.Route;
 import takt.base.Strand;
 import takt.base.World;
 import takt.engine.job.JobRecord;
 import takt.engine.job.SinkRoute;
 import takt.engine.meta.Scope;
-import takt.engine.worker.Followers.Host;
-import takt.engine.worker.Followers.Place;
+import takt.engine.worker.host.LogFollowers.Host;
+import takt.engine.worker.host.LogFollowers.Place;
 
 /**
- * Gives a {@link Reach} to a sink whose shards are written by threads outside the engine. Used on
- * the loop.
+ * Gives a {@link SinkAccess} to a sink whose shards are written by threads outside the engine. Used
+ * on the loop.
  */
 public final class ShardReach {
   /** Tries whether this worker could write a shard. It may block. */
@@ -23,7 +23,7 @@ public final class ShardReach {
   private final long sinkId;
   private final Scope scope;
   private final Strand strand;
-  private final Reach reach;
+  private final SinkAccess reach;
   private Scope attempt;
   private boolean wasOutOfReach;
 
@@ -32,7 +32,7 @@ public final class ShardReach {
     scope = new Scope(world);
     attempt = scope.child();
     strand = world.strand("sink-" + job.spec().name());
-    reach = new Reach(scope, host, job, route, probe, strand);
+    reach = new SinkAccess(scope, host, job, route, probe, strand);
   }
 
   /** Tells this worker's place in a new attempt. */
@@ -70,7 +70,7 @@ public final class ShardReach {
     return sinkId;
   }
 
-  void heard(Route from, Reach.Question question) {
+  void heard(Route from, SinkAccess.Question question) {
     reach.heard(from, question);
   }
 

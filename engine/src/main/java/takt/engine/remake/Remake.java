@@ -13,18 +13,18 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import takt.engine.commit.CommitterBlocks;
 import takt.engine.commit.IndexParts;
-import takt.engine.commit.Puts;
-import takt.engine.commit.RootBlocks;
+import takt.engine.commit.PendingPuts;
 import takt.engine.job.JobRecord;
 import takt.engine.log.Checkpoint;
 import takt.engine.log.Head;
 import takt.engine.log.LogReader;
 import takt.engine.log.Manifest;
 import takt.engine.meta.Scope;
-import takt.engine.plan.Start;
 import takt.engine.policy.ModeTuning;
 import takt.engine.policy.RemakeTuning;
+import takt.engine.protocol.AttemptStart;
 import takt.engine.remake.RemakeMessages.Answer;
 import takt.engine.remake.RemakeMessages.Outcome;
 import takt.engine.remake.RemakeMessages.Round;
@@ -48,7 +48,7 @@ final class Remake {
   /** Why a range of batches cannot be made, as a clause, and what would help, as a sentence. */
   record Failure(long firstBatch, long lastBatch, String why, String remedy) {}
 
-  private final Bench bench;
+  private final RemakeContext bench;
   private final RemakeParts parts;
   private final JobRecord job;
   private final Head head;
@@ -65,7 +65,7 @@ final class Remake {
   private final Deque<Manifest> manifests = new ArrayDeque<>();
   private final Set<BlockId> awaited = new HashSet<>();
   private final RemakeTakers takers;
-  private final Puts puts;
+  private final PendingPuts puts;
 
   /** Lasts as long as one try. */
   private Scope trying;
@@ -96,7 +96,7 @@ final class Remake {
   private @Nullable Checkpoint state;
 
   Remake(
-      Bench bench,
+      RemakeContext bench,
       RemakeParts parts,
       JobRecord job,
       Head head,
@@ -109,7 +109,7 @@ final class Remake {
     this.firstBatch = firstBatch;
     this.makesState = makesState;
     takers = new RemakeTakers(bench);
-    puts = new Puts(bench.blocks());
+    puts = new PendingPuts(bench.blocks());
     trying = new Scope(bench.world());
     allBases = head.bases(job.spec().descent() == null);
     long before = makesState ? firstBatch - 1 : firstBatch;
@@ -228,14 +228,15 @@ final class Remake {
                 () -> withChunks(base.layers(), List.of(), chunks -> gatherTeam(point, chunks))));
   }
 
-  private void withPoint(Checkpoint base, Consumer<Start.Point> then) {
+  private void withPoint(Checkpoint base, Consumer<AttemptStart.Point> then) {
     if (base.batch() < 0) {
-      then.accept(new Start.Point(base.batch(), null, List.of()));
+      then.accept(new AttemptStart.Point(base.batch(), null, List.of()));
     } else {
       read(
           base.batch(),
           from ->
-              then.accept(new Start.Point(base.batch(), from.get(0).carry(), from.get(0).cuts())));
+              then.accept(
+                  new AttemptStart.Point(base.batch(), from.get(0).carry(), from.get(0).cuts())));
     }
   }
 
@@ -258,7 +259,7 @@ final class Remake {
             });
   }
 
-  private void gatherTeam(Start.Point point, List<BlockRef> chunks) {
+  private void gatherTeam(AttemptStart.Point point, List<BlockRef> chunks) {
     byte[] owners =
         manifests.stream()
             .map(Manifest::owners)
@@ -419,7 +420,7 @@ final class Remake {
   private void storeIndex(IndexParts chunks) {
     Checkpoint lost = head.checkpoint();
     JobRecord own = job.withAttempts(requireNonNull(team).fence(), null);
-    new RootBlocks(trying, puts, own, bench.seat())
+    new CommitterBlocks(trying, puts, own, bench.seat())
         .put(
             BlockId.Kind.CHECKPOINT,
             wantedThrough,

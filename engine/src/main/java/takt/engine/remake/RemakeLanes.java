@@ -26,7 +26,7 @@ import takt.engine.job.Parameter;
 import takt.engine.log.Digests;
 import takt.engine.log.Manifest;
 import takt.engine.log.Owners;
-import takt.engine.plan.Layout;
+import takt.engine.protocol.AttemptLayout;
 import takt.engine.remake.RemakeMessages.Invite;
 import takt.engine.remake.RemakeMessages.Round;
 import takt.engine.remake.RemakeMessages.Sum;
@@ -107,7 +107,7 @@ final class RemakeLanes {
   final RemakeState state;
 
   private final JobRecord job;
-  private final Layout layout;
+  private final AttemptLayout layout;
   private final ByteBufAllocator allocator;
   private final RemakeInput input;
   private final List<Batch> batches = new ArrayList<>();
@@ -116,7 +116,11 @@ final class RemakeLanes {
   private Map<String, String> parameters = Map.of();
 
   RemakeLanes(
-      Invite invite, Layout layout, int seat, ByteBufAllocator allocator, LongSupplier clockMs) {
+      Invite invite,
+      AttemptLayout layout,
+      int seat,
+      ByteBufAllocator allocator,
+      LongSupplier clockMs) {
     this.layout = layout;
     this.allocator = allocator;
     job = invite.job();

@@ -10,7 +10,7 @@ import takt.engine.job.JobRecord;
 import takt.engine.log.Checkpoint;
 import takt.engine.log.Digests;
 import takt.engine.log.Manifest;
-import takt.engine.plan.Start;
+import takt.engine.protocol.AttemptStart;
 import takt.store.BlockRef;
 
 /** What the leader of a remake and its workers say to each other. Any may be lost or repeated. */
@@ -21,7 +21,8 @@ public final class RemakeMessages {
    * Has a worker take part. Loading its state is round 0.
    *
    * @param job with the remake's own fence, which no attempt has
-   * @param layout a packed {@link takt.engine.plan.Layout} in which each key group has its own lane
+   * @param layout a packed {@link takt.engine.protocol.AttemptLayout} in which each key group has
+   *     its own lane
    * @param revision of the code that runs first
    * @param base the batch that the state follows
    * @param chunks of this worker's key groups, oldest first
@@ -33,7 +34,7 @@ public final class RemakeMessages {
       long rosterVersion,
       byte[] layout,
       int revision,
-      Start.Point base,
+      AttemptStart.Point base,
       List<BlockRef> chunks,
       byte[] owners) {}
 

@@ -14,32 +14,32 @@ import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import takt.base.MessageCodec;
+import takt.engine.code.CodeLoading;
 import takt.engine.commit.IndexParts;
 import takt.engine.job.Code;
-import takt.engine.job.JobCode;
 import takt.engine.job.JobRecord;
 import takt.engine.job.LoadedJob;
 import takt.engine.log.Manifest;
 import takt.engine.meta.Countdown;
 import takt.engine.meta.Scope;
-import takt.engine.plan.Layout;
 import takt.engine.policy.RemakeTuning;
+import takt.engine.protocol.AttemptLayout;
 import takt.engine.remake.RemakeMessages.Invite;
 import takt.engine.remake.RemakeMessages.Outcome;
 import takt.engine.remake.RemakeMessages.Round;
 import takt.engine.remake.RemakeMessages.Save;
 import takt.engine.remake.RemakeMessages.Sum;
 import takt.engine.remake.RemakeMessages.Trouble;
-import takt.engine.shuffle.Keys;
-import takt.engine.shuffle.Mail;
+import takt.engine.shuffle.FrameKeys;
+import takt.engine.shuffle.FrameTransport;
+import takt.engine.shuffle.MergeTree;
 import takt.engine.shuffle.Parcels;
-import takt.engine.shuffle.Routes;
 import takt.engine.shuffle.Shuffle;
-import takt.engine.shuffle.Tree;
+import takt.engine.shuffle.ShuffleRoutes;
 import takt.runtime.Parcel;
 import takt.store.BlockId;
 import takt.store.BlockRef;
-import takt.store.Shelves;
+import takt.store.placement.Shelves;
 
 /**
  * One worker's part in a remake. It loads its key groups, and then runs the rounds that come down
@@ -49,11 +49,11 @@ import takt.store.Shelves;
 final class RemakePart {
   private record Silence(long sinceMs, long lastMs) {}
 
-  private final Bench bench;
+  private final RemakeContext bench;
   private final Scope scope;
   private final JobRecord job;
-  private final Mail mail;
-  private final Tree tree;
+  private final FrameTransport transport;
+  private final MergeTree tree;
   private final RemakeThread thread;
   private final RemakePuts puts;
   private final Consumer<Trouble> onTrouble;
@@ -64,7 +64,7 @@ final class RemakePart {
   private final List<Parcel> sent = new ArrayList<>();
 
   private final List<Parcel> rows = new ArrayList<>();
-  private final List<JobCode> codes = new ArrayList<>();
+  private final List<CodeLoading> codes = new ArrayList<>();
   private Consumer<Outcome> atRoot = outcome -> {};
   private Map<BlockId, byte[]> unconfirmed = Map.of();
   private @Nullable Scope codeScope;
@@ -76,7 +76,11 @@ final class RemakePart {
    * @param hasRoomFor hears how many bytes the state takes here
    */
   RemakePart(
-      Bench bench, Invite invite, int seat, LongPredicate hasRoomFor, Consumer<Trouble> onTrouble) {
+      RemakeContext bench,
+      Invite invite,
+      int seat,
+      LongPredicate hasRoomFor,
+      Consumer<Trouble> onTrouble) {
     this.bench = bench;
     this.onTrouble = onTrouble;
     job = invite.job();
@@ -86,10 +90,12 @@ final class RemakePart {
                 e ->
                     onTrouble.accept(
                         new Trouble(Trouble.Kind.INPUT, "its replay fails: " + e.getMessage(), 0)));
-    Layout layout = MessageCodec.unpack(Layout.class, invite.layout());
-    Routes routes = new Routes(layout, seat);
-    mail = new Mail(scope, bench.post(), bench.clock(), job, bench.roster(), routes, this::doubt);
-    tree = new Tree(mail);
+    AttemptLayout layout = MessageCodec.unpack(AttemptLayout.class, invite.layout());
+    ShuffleRoutes routes = new ShuffleRoutes(layout, seat);
+    transport =
+        new FrameTransport(
+            scope, bench.messenger(), bench.clock(), job, bench.roster(), routes, this::doubt);
+    tree = new MergeTree(transport);
     puts = new RemakePuts(scope, bench.blocks());
     RemakeLanes lanes =
         new RemakeLanes(invite, layout, seat, bench.world().allocator(), bench.clock()::millis);
@@ -106,8 +112,8 @@ final class RemakePart {
         });
   }
 
-  Mail mail() {
-    return mail;
+  FrameTransport transport() {
+    return transport;
   }
 
   /** On the leader's worker: gets the whole team's outcome of each round. */
@@ -119,7 +125,7 @@ final class RemakePart {
   void lead(Round next) {
     scope.run(
         () -> {
-          tree.spread(Keys.carry(round + 1), next);
+          tree.spread(FrameKeys.carry(round + 1), next);
           run(next);
         });
   }
@@ -132,12 +138,12 @@ final class RemakePart {
   void close() {
     if (scope.isOpen()) {
       scope.close();
-      mail.close();
+      transport.close();
       puts.close();
       Parcels.release(sent);
       unconfirmed = Map.of();
-      List<JobCode> loaded = List.copyOf(codes);
-      thread.close(() -> loaded.forEach(JobCode::close));
+      List<CodeLoading> loaded = List.copyOf(codes);
+      thread.close(() -> loaded.forEach(CodeLoading::close));
     }
   }
 
@@ -175,7 +181,7 @@ final class RemakePart {
     }
     codeScope = scope.child();
     codes.add(
-        new JobCode(
+        new CodeLoading(
             codeScope,
             bench.blocks(),
             bench.loader(),
@@ -240,13 +246,13 @@ final class RemakePart {
 
   /** A worker always waits for its parent, so that it notices when the remake has gone. */
   private void awaitRound() {
-    if (!mail.routes().isRoot()) {
-      tree.await(Keys.carry(round + 1), Round.class, this::run);
+    if (!transport.routes().isRoot()) {
+      tree.await(FrameKeys.carry(round + 1), Round.class, this::run);
     }
   }
 
   private void run(Round next) {
-    mail.forgetThrough(Keys.receipt(round++));
+    transport.forgetThrough(FrameKeys.receipt(round++));
     Parcels.release(sent);
     sent.clear();
     rows.clear();
@@ -301,7 +307,7 @@ final class RemakePart {
 
   private void runSecondRound(Round its, int stage, RemakeLanes.Made first) {
     Shuffle.exchangeAside(
-        mail,
+        transport,
         round,
         stage,
         first.handedOut(),
@@ -342,7 +348,8 @@ final class RemakePart {
   }
 
   private void shuffle(int toStage, List<Parcel> bundles, Consumer<List<Parcel>> done) {
-    Shuffle.exchange(mail, round, toStage, bundles, 0, false, got -> done.accept(got.parcels()));
+    Shuffle.exchange(
+        transport, round, toStage, bundles, 0, false, got -> done.accept(got.parcels()));
   }
 
   private void finish(List<Parcel> ownRows) {
@@ -386,7 +393,7 @@ final class RemakePart {
         0,
         () ->
             tree.gather(
-                Keys.receipt(round),
+                FrameKeys.receipt(round),
                 Outcome.class,
                 new Outcome(
                     sums, chunksMade == 0 ? Outcome.NO_CHUNKS : IndexParts.of(puts.chunks())),

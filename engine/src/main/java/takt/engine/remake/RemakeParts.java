@@ -7,16 +7,16 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import takt.base.Fence;
-import takt.base.Post;
+import takt.base.Messenger;
 import takt.engine.meta.Scope;
-import takt.engine.plan.Machine;
 import takt.engine.policy.Intervals;
 import takt.engine.policy.RemakeTuning;
+import takt.engine.protocol.Machine;
 import takt.engine.remake.RemakeMessages.Answer;
 import takt.engine.remake.RemakeMessages.Dismiss;
 import takt.engine.remake.RemakeMessages.Invite;
 import takt.engine.remake.RemakeMessages.Trouble;
-import takt.engine.shuffle.Frame;
+import takt.engine.shuffle.ShuffleFrame;
 
 /** A worker's parts in the remakes under way. It passes each message to the one that it is for. */
 public final class RemakeParts {
@@ -25,24 +25,24 @@ public final class RemakeParts {
 
   private static final class Entry {
     final Scope scope;
-    Post.Route leader;
+    Messenger.Route leader;
     @Nullable RemakePart part;
     @Nullable Trouble trouble;
     long stateBytes;
 
-    Entry(Scope scope, Post.Route leader) {
+    Entry(Scope scope, Messenger.Route leader) {
       this.scope = scope;
       this.leader = leader;
     }
   }
 
-  private final Bench bench;
+  private final RemakeContext bench;
   private final Map<Fence, Entry> entries = new LinkedHashMap<>();
 
-  RemakeParts(Bench bench) {
+  RemakeParts(RemakeContext bench) {
     this.bench = bench;
-    bench.post().on(Invite.class, this::join);
-    bench.post().on(Dismiss.class, (from, message) -> dismiss(message.fence()));
+    bench.messenger().on(Invite.class, this::join);
+    bench.messenger().on(Dismiss.class, (from, message) -> dismiss(message.fence()));
   }
 
   public static boolean isRemake(Fence fence) {
@@ -53,19 +53,19 @@ public final class RemakeParts {
     return new Fence(EPOCH, random.nextLong() >>> 1);
   }
 
-  public void receive(Frame frame) {
-    withPart(frame.fence(), part -> part.mail().receive(frame));
+  public void receive(ShuffleFrame frame) {
+    withPart(frame.fence(), part -> part.transport().receive(frame));
   }
 
-  public void receive(Post.Route from, Frame.Ask ask) {
-    withPart(ask.fence(), part -> part.mail().receive(from, ask));
+  public void receive(Messenger.Route from, ShuffleFrame.Ask ask) {
+    withPart(ask.fence(), part -> part.transport().receive(from, ask));
     if (ask.needsAnswer() && entries.containsKey(ask.fence())) {
-      bench.post().send(from, new Frame.NotYet(ask.job(), ask.fence(), bench.seat()));
+      bench.messenger().send(from, new ShuffleFrame.NotYet(ask.job(), ask.fence(), bench.seat()));
     }
   }
 
-  public void receive(Frame.NotYet answer) {
-    withPart(answer.fence(), part -> part.mail().receive(answer));
+  public void receive(ShuffleFrame.NotYet answer) {
+    withPart(answer.fence(), part -> part.transport().receive(answer));
   }
 
   /** Frees the memory of all parts, and returns whether there were any. */
@@ -76,7 +76,7 @@ public final class RemakeParts {
   }
 
   /** Null while this worker's roster is too old. The leader then invites it again. */
-  @Nullable RemakePart join(Post.Route leader, Invite invite) {
+  @Nullable RemakePart join(Messenger.Route leader, Invite invite) {
     Fence fence = invite.job().fence();
     if (bench.roster().get().version() < invite.rosterVersion()) {
       return null;
@@ -137,7 +137,9 @@ public final class RemakeParts {
   }
 
   private void answer(Fence fence, Entry entry) {
-    bench.post().send(entry.leader, new Answer(fence, bench.seat(), roomBytes(), entry.trouble));
+    bench
+        .messenger()
+        .send(entry.leader, new Answer(fence, bench.seat(), roomBytes(), entry.trouble));
   }
 
   private void withPart(Fence fence, Consumer<RemakePart> action) {

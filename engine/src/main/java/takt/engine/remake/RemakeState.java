@@ -15,7 +15,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import takt.engine.plan.Layout;
+import takt.engine.protocol.AttemptLayout;
 import takt.runtime.Lane;
 import takt.runtime.Parcel;
 import takt.runtime.Routing;
@@ -29,7 +29,7 @@ import takt.runtime.Routing;
  * joined, so twins that commit in turns move no state. A lane has the number of its lowest group.
  */
 final class RemakeState {
-  private final Layout layout;
+  private final AttemptLayout layout;
   private final int seat;
   private final long intervalMs;
   private final NavigableMap<Integer, Lane> lanes = new TreeMap<>();
@@ -41,7 +41,7 @@ final class RemakeState {
   private boolean isAssigned;
   private boolean keptRows;
 
-  RemakeState(Layout layout, int seat, long intervalMs) {
+  RemakeState(AttemptLayout layout, int seat, long intervalMs) {
     this.layout = layout;
     this.seat = seat;
     this.intervalMs = intervalMs;

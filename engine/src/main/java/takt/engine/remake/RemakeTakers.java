@@ -11,7 +11,7 @@ import takt.engine.remake.RemakeMessages.Trouble;
 
 /** Chooses the workers that get key groups in each try of one remake. */
 final class RemakeTakers {
-  private final Bench bench;
+  private final RemakeContext bench;
   private final Set<Integer> shunned = new HashSet<>();
   private final Map<Integer, Long> roomBytes = new HashMap<>();
 
@@ -22,7 +22,7 @@ final class RemakeTakers {
 
   private int tries;
 
-  RemakeTakers(Bench bench) {
+  RemakeTakers(RemakeContext bench) {
     this.bench = bench;
   }
 

@@ -13,23 +13,23 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import takt.base.Fence;
 import takt.base.MessageCodec;
-import takt.base.Post;
+import takt.base.Messenger;
 import takt.base.Roster;
 import takt.base.Wire;
 import takt.engine.job.JobRecord;
 import takt.engine.log.Owners;
 import takt.engine.meta.Scope;
-import takt.engine.plan.Layout;
-import takt.engine.plan.Places;
-import takt.engine.plan.Start;
 import takt.engine.policy.Intervals;
 import takt.engine.policy.RemakeTuning;
+import takt.engine.protocol.AttemptLayout;
+import takt.engine.protocol.AttemptStart;
+import takt.engine.protocol.RoutePlaces;
 import takt.engine.remake.RemakeMessages.Answer;
 import takt.engine.remake.RemakeMessages.Dismiss;
 import takt.engine.remake.RemakeMessages.Invite;
 import takt.engine.remake.RemakeMessages.Trouble;
 import takt.store.BlockRef;
-import takt.store.Shelves;
+import takt.store.placement.Shelves;
 
 /** The workers of one try of a remake, as its leader sees them. */
 final class RemakeTeam {
@@ -39,19 +39,19 @@ final class RemakeTeam {
    * @param revision of the batch after it
    * @param owners packed {@link Owners} of a batch soon after it, or empty
    */
-  record Origin(Start.Point point, int revision, List<BlockRef> chunks, byte[] owners) {}
+  record Origin(AttemptStart.Point point, int revision, List<BlockRef> chunks, byte[] owners) {}
 
   /** Hears of a trouble, and of the seat that had it. */
   interface Listener {
     void troubled(Trouble trouble, int seat);
   }
 
-  private final Bench bench;
+  private final RemakeContext bench;
   private final RemakeParts parts;
   private final Scope scope;
   private final Roster roster;
   private final Fence fence;
-  private final Layout layout;
+  private final AttemptLayout layout;
   private final Listener listener;
   private final RemakePart root;
   private final Map<Integer, Invite> unanswered = new TreeMap<>();
@@ -62,7 +62,7 @@ final class RemakeTeam {
    * @param takers a seat for each key group, in rising order
    */
   RemakeTeam(
-      Bench bench,
+      RemakeContext bench,
       RemakeParts parts,
       JobRecord job,
       int[] takers,
@@ -84,9 +84,9 @@ final class RemakeTeam {
                 Collectors.groupingBy(c -> layout.seatOfGroup(Shelves.groupOf(c.id().shelf()))));
     JobRecord own = job.withAttempts(fence, null);
     for (int seat : layout.seats()) {
-      Start.Point all = origin.point();
-      Start.Point base =
-          new Start.Point(
+      AttemptStart.Point all = origin.point();
+      AttemptStart.Point base =
+          new AttemptStart.Point(
               all.batch(),
               all.carry(),
               all.cuts().stream()
@@ -98,7 +98,7 @@ final class RemakeTeam {
           new Invite(own, roster.version(), packed, origin.revision(), base, its, origin.owners()));
     }
     Invite here = requireNonNull(unanswered.remove(bench.seat()));
-    root = requireNonNull(parts.join(Post.Route.to(bench.post().address()), here));
+    root = requireNonNull(parts.join(Messenger.Route.to(bench.messenger().address()), here));
     root.atRoot(scope.guarded(onOutcome));
     invite();
     scope.every(Intervals.SLOW_LOOK_MS, this::review);
@@ -129,12 +129,12 @@ final class RemakeTeam {
     scope.close();
     parts.dismiss(fence);
     for (int seat : layout.seats()) {
-      bench.post().send(roster.member(seat).address(), new Dismiss(fence));
+      bench.messenger().send(roster.member(seat).address(), new Dismiss(fence));
     }
   }
 
   /** Groups that ran together stay together where they can, since each such set needs a lane. */
-  private Layout layOut(JobRecord job, int[] takers, byte[] owners) {
+  private AttemptLayout layOut(JobRecord job, int[] takers, byte[] owners) {
     int keyGroups = job.spec().settings().keyGroups();
     int[] ranOn =
         owners.length > 0 ? Wire.unpack(Owners.class, owners).seatOfGroup() : new int[keyGroups];
@@ -149,9 +149,9 @@ final class RemakeTeam {
       seats.set(seat);
     }
     int[] ranked = seats.stream().toArray();
-    Places places = Places.of(roster, ranked, job.spec().settings().shuffling());
+    RoutePlaces places = RoutePlaces.of(roster, ranked, job.spec().settings().shuffling());
     int leader = Arrays.binarySearch(ranked, bench.seat());
-    return new Layout(
+    return new AttemptLayout(
         ranked, places.places(), places.columns(), leader, keyGroups, laneOfGroup, new BitSet());
   }
 
@@ -162,9 +162,10 @@ final class RemakeTeam {
     unanswered.forEach(
         (seat, invite) ->
             bench
-                .post()
+                .messenger()
                 .send(
-                    new Post.Route(roster.member(seat).address(), reviews % 2 == 0 ? null : third),
+                    new Messenger.Route(
+                        roster.member(seat).address(), reviews % 2 == 0 ? null : third),
                     invite));
   }
 

@@ -9,7 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.api.connector.InputLostException;
 import takt.base.Strand;
-import takt.engine.job.Watchdog;
+import takt.engine.code.StuckCodeWatchdog;
 import takt.engine.meta.Scope;
 import takt.engine.remake.RemakeMessages.Trouble;
 import takt.engine.shuffle.Parcels;
@@ -25,7 +25,7 @@ final class RemakeThread {
   }
 
   private final Scope scope;
-  private final Bench bench;
+  private final RemakeContext bench;
   private final Strand strand;
   private final RemakeLanes lanes;
   private final LongPredicate hasRoomFor;
@@ -36,7 +36,7 @@ final class RemakeThread {
    */
   RemakeThread(
       Scope scope,
-      Bench bench,
+      RemakeContext bench,
       String job,
       RemakeLanes lanes,
       LongPredicate hasRoomFor,
@@ -49,7 +49,7 @@ final class RemakeThread {
     strand = bench.world().strand("remake-" + job);
   }
 
-  static Trouble outOfMemory(Bench bench) {
+  static Trouble outOfMemory(RemakeContext bench) {
     String why = "its share of the job's state does not fit beside the work of " + bench.workerId();
     return new Trouble(Trouble.Kind.MEMORY, why, 0);
   }
@@ -92,7 +92,7 @@ final class RemakeThread {
     strand.execute(this::closeLanes);
     strand.execute(last);
     strand.close();
-    new Watchdog(strand, () -> null).reclaim(bench.world());
+    new StuckCodeWatchdog(strand, () -> null).reclaim(bench.world());
   }
 
   private <T> void hand(T result, long stateBytes, Consumer<T> done, Consumer<T> discard) {

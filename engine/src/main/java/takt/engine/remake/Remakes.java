@@ -11,20 +11,20 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import takt.base.Post;
+import takt.base.Messenger;
 import takt.engine.job.JobRecord;
 import takt.engine.log.Checkpoint;
 import takt.engine.log.Head;
 import takt.engine.log.Published;
-import takt.engine.meta.Meta;
-import takt.engine.meta.Paths;
+import takt.engine.meta.MetastoreCalls;
+import takt.engine.meta.MetastorePaths;
 import takt.engine.meta.Scope;
 import takt.engine.policy.Intervals;
 import takt.engine.policy.RemakeTuning;
 import takt.engine.remake.RemakeMessages.Answer;
 import takt.engine.remake.RemakeMessages.StateAsked;
 import takt.engine.remake.RemakeMessages.StateIs;
-import takt.store.Remaking;
+import takt.store.RemakeRequests;
 
 /**
  * Hears from readers of output that has no copy in reach, and from a coordinator that cannot
@@ -40,7 +40,7 @@ public final class Remakes {
   private record Refusal(
       long job, long firstBatch, long lastBatch, String sentence, long untilMs) {}
 
-  private final Bench bench;
+  private final RemakeContext bench;
   private final Scope scope;
   private final RemakeParts parts;
 
@@ -59,20 +59,20 @@ public final class Remakes {
   private boolean reviewing;
   private long usedAtMs;
 
-  public Remakes(Bench bench) {
+  public Remakes(RemakeContext bench) {
     this.bench = bench;
     scope = new Scope(bench.world());
     parts = new RemakeParts(bench);
-    Post post = bench.post();
-    post.on(
-        Remaking.Lost.class,
+    Messenger messenger = bench.messenger();
+    messenger.on(
+        RemakeRequests.Lost.class,
         (from, lost) ->
-            post.send(
+            messenger.send(
                 from,
-                new Remaking.Progress(
+                new RemakeRequests.Progress(
                     lost.ticket(), asked(lost.block().job(), lost.block().batch()))));
-    post.on(StateAsked.class, (from, ask) -> post.send(from, asked(ask)));
-    post.on(
+    messenger.on(StateAsked.class, (from, ask) -> messenger.send(from, asked(ask)));
+    messenger.on(
         Answer.class,
         (from, answer) -> {
           if (running != null) {
@@ -213,7 +213,7 @@ public final class Remakes {
             scope.millis() + RemakeTuning.REFUSED_MS);
     refusals.add(refusal);
     Published.read(
-        new Meta(scope),
+        new MetastoreCalls(scope),
         job.spec(),
         published -> {
           if (published < failure.firstBatch() && refusals.contains(refusal)) {
@@ -228,12 +228,12 @@ public final class Remakes {
   /** The record is read after the head, so it has every revision and parameter that is needed. */
   private void start(long job) {
     starting = true;
-    Meta meta = new Meta(scope);
+    MetastoreCalls meta = new MetastoreCalls(scope);
     meta.latest(
-        Paths.head(job),
+        MetastorePaths.head(job),
         head ->
             meta.list(
-                Paths.JOBS,
+                MetastorePaths.JOBS,
                 names ->
                     find(job, names, head == null ? Head.EMPTY : Head.FORMAT.decode(head.data()))));
   }
@@ -245,9 +245,9 @@ public final class Remakes {
       wantedStates.keySet().removeIf(ask -> ask.job() == job);
       return;
     }
-    new Meta(scope)
+    new MetastoreCalls(scope)
         .recent(
-            Paths.job(names.get(0)),
+            MetastorePaths.job(names.get(0)),
             found -> {
               JobRecord record = found == null ? null : JobRecord.FORMAT.decode(found.data());
               if (record != null && record.id() == job) {

@@ -11,7 +11,7 @@ import takt.runtime.Parcel;
 
 /**
  * Packs the parcels of many batches into one for each lane, so that a single shuffle carries them.
- * A bundle is a {@link Series} whose keys are batches.
+ * A bundle is a {@link BufferSeries} whose keys are batches.
  */
 public final class Bundles {
   private record Entry(long batch, ByteBuf bytes) {}
@@ -29,8 +29,8 @@ public final class Bundles {
     byLane.forEach(
         (lane, entries) -> {
           long sizeBytes = entries.stream().mapToLong(entry -> entry.bytes().readableBytes()).sum();
-          ByteBuf out = Series.allocate(allocator, entries.size(), sizeBytes);
-          entries.forEach(entry -> Series.append(out, entry.batch(), entry.bytes()));
+          ByteBuf out = BufferSeries.allocate(allocator, entries.size(), sizeBytes);
+          entries.forEach(entry -> BufferSeries.append(out, entry.batch(), entry.bytes()));
           bundles.add(new Parcel(lane, out));
         });
     return bundles;
@@ -40,7 +40,7 @@ public final class Bundles {
   public static Map<Long, List<Parcel>> open(List<Parcel> bundles) {
     Map<Long, List<Parcel>> byBatch = new HashMap<>();
     for (Parcel bundle : bundles) {
-      Series.forEach(
+      BufferSeries.forEach(
           bundle.bytes(),
           batch -> true,
           (bytes, batch) ->

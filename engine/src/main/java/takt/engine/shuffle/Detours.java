@@ -12,12 +12,12 @@ import takt.base.Roster;
 
 /** Picks the third worker through which to reach a peer. */
 final class Detours {
-  private final Routes routes;
+  private final ShuffleRoutes routes;
   private final Supplier<Roster> roster;
   private final RandomGenerator random;
   private final Map<Integer, int[]> between = new HashMap<>();
 
-  Detours(Routes routes, Supplier<Roster> roster, RandomGenerator random) {
+  Detours(ShuffleRoutes routes, Supplier<Roster> roster, RandomGenerator random) {
     this.routes = routes;
     this.roster = roster;
     this.random = random;

@@ -23,20 +23,25 @@ public final class Shuffle {
   public record Delivery(
       List<Parcel> parcels, int frames, Holdup slowest, long least, boolean splits) {}
 
-  private final Mail mail;
-  private final Routes routes;
+  private final FrameTransport transport;
+  private final ShuffleRoutes routes;
   private final long firstKey;
   private final Consumer<Delivery> done;
   private Holdup slowest = Holdup.NONE;
   private long least;
   private boolean splits;
 
-  private Shuffle(Mail mail, long firstKey, long number, boolean splits, Consumer<Delivery> done) {
-    this.mail = mail;
+  private Shuffle(
+      FrameTransport transport,
+      long firstKey,
+      long number,
+      boolean splits,
+      Consumer<Delivery> done) {
+    this.transport = transport;
     this.firstKey = firstKey;
     this.splits = splits;
     this.done = done;
-    routes = mail.routes();
+    routes = transport.routes();
     least = number;
   }
 
@@ -48,20 +53,21 @@ public final class Shuffle {
    * @param splits whether this worker has set parcels aside for the stage's second round
    */
   public static void exchange(
-      Mail mail,
+      FrameTransport transport,
       long batch,
       int stage,
       List<Parcel> made,
       long number,
       boolean splits,
       Consumer<Delivery> done) {
-    new Shuffle(mail, Keys.shuffle(batch, stage, false), number, splits, done).hop(0, made);
+    new Shuffle(transport, FrameKeys.shuffle(batch, stage, false), number, splits, done)
+        .hop(0, made);
   }
 
   /** Like {@link #exchange}, for a stage's second round. */
   public static void exchangeAside(
-      Mail mail, long batch, int stage, List<Parcel> made, Consumer<Delivery> done) {
-    new Shuffle(mail, Keys.shuffle(batch, stage, true), 0, false, done).hop(0, made);
+      FrameTransport transport, long batch, int stage, List<Parcel> made, Consumer<Delivery> done) {
+    new Shuffle(transport, FrameKeys.shuffle(batch, stage, true), 0, false, done).hop(0, made);
   }
 
   private void hop(int hop, List<Parcel> parcels) {
@@ -78,14 +84,14 @@ public final class Shuffle {
     }
     byte[] body = body();
     for (int target : routes.targets(hop)) {
-      mail.send(target, key, byRank.getOrDefault(target, List.of()), body);
+      transport.send(target, key, byRank.getOrDefault(target, List.of()), body);
     }
     List<Parcel> here = byRank.getOrDefault(routes.self(), new ArrayList<>());
-    mail.expect(
+    transport.expect(
         key,
         routes.sources(hop),
         arrived -> {
-          for (Frame frame : arrived.frames()) {
+          for (ShuffleFrame frame : arrived.frames()) {
             here.addAll(frame.parcels());
             hear(frame.body());
           }
@@ -97,7 +103,7 @@ public final class Shuffle {
   /** The number, unless it is 0, and then one byte if a key is split. */
   private byte[] body() {
     if (least == 0) {
-      return splits ? new byte[1] : Mail.NO_BODY;
+      return splits ? new byte[1] : FrameTransport.NO_BODY;
     }
     return ByteBuffer.allocate(Long.BYTES + (splits ? 1 : 0)).putLong(least).array();
   }

@@ -8,21 +8,21 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.base.MessageCodec;
-import takt.base.Post;
+import takt.base.Messenger;
 import takt.base.Roster;
 import takt.base.World;
 import takt.engine.meta.Coordinators;
-import takt.engine.meta.Meta;
-import takt.engine.meta.Paths;
+import takt.engine.meta.MetastoreCalls;
+import takt.engine.meta.MetastorePaths;
 import takt.engine.meta.Scope;
-import takt.engine.plan.ClusterClock;
-import takt.engine.plan.Control;
-import takt.engine.plan.Heartbeat;
-import takt.engine.plan.Machine;
-import takt.engine.plan.Reason;
-import takt.engine.plan.Reasons;
 import takt.engine.policy.Intervals;
 import takt.engine.policy.RecoveryTuning;
+import takt.engine.protocol.ClusterClock;
+import takt.engine.protocol.Control;
+import takt.engine.protocol.Heartbeat;
+import takt.engine.protocol.Machine;
+import takt.engine.protocol.WaitReason;
+import takt.engine.protocol.WaitReasons;
 import takt.store.BlockId;
 import takt.store.BlockServer;
 import takt.store.Blocks;
@@ -32,21 +32,21 @@ import takt.store.Blocks;
  * that it has seen. Heartbeats go to standby coordinators too, so that a new leader knows every
  * worker at once.
  */
-final class CoordinatorLink {
+public final class CoordinatorLink {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorLink.class);
 
   private final Scope scope;
-  private final Post post;
+  private final Messenger messenger;
   private final ClusterClock clock;
   private final Blocks blocks;
   private final BlockServer store;
   private final Roster.Member self;
   private final Machine machine;
   private final Supplier<List<Heartbeat.Job>> jobs;
-  private final Reasons reasons;
+  private final WaitReasons reasons;
   private final DiskDoubts doubts = new DiskDoubts();
-  private final Standby standby;
-  private List<Reason> toldReasons = List.of();
+  private final SpareStatus standby;
+  private List<WaitReason> toldReasons = List.of();
   private List<BlockId> toldMissing = List.of();
   private List<Coordinators.Entry> coordinators = List.of();
   private @Nullable String leader;
@@ -63,39 +63,39 @@ final class CoordinatorLink {
   CoordinatorLink(
       World world,
       WorkerConfig config,
-      Post post,
+      Messenger messenger,
       ClusterClock clock,
       Blocks blocks,
       Supplier<List<Heartbeat.Job>> jobs) {
-    this.post = post;
+    this.messenger = messenger;
     this.clock = clock;
     this.blocks = blocks;
     this.jobs = jobs;
     scope = new Scope(world);
-    reasons = new Reasons(clock::millis);
+    reasons = new WaitReasons(clock::millis);
     machine = config.machine();
     self =
         new Roster.Member(
             config.id(),
-            post.address(),
+            messenger.address(),
             config.host(),
             config.lanes(),
             world.random().nextLong(),
             Roster.Standing.UP);
-    store = new BlockServer(world, post, config.id(), () -> scope.execute(this::storeOpened));
-    standby = new Standby(scope, this);
+    store = new BlockServer(world, messenger, config.id(), () -> scope.execute(this::storeOpened));
+    standby = new SpareStatus(scope, this);
     on(Control.RosterIs.class, Control.RosterIs::epoch, this::use);
     on(Control.Ping.class, Control.Ping::epoch, this::answer);
-    world.metastore().watch(Paths.COORDINATORS, this::findCoordinators);
+    world.metastore().watch(MetastorePaths.COORDINATORS, this::findCoordinators);
     findCoordinators();
     scope.every(Intervals.SLOW_LOOK_MS, this::maybeReportReasons);
   }
 
-  Reasons reasons() {
+  WaitReasons reasons() {
     return reasons;
   }
 
-  Standby standby() {
+  SpareStatus standby() {
     return standby;
   }
 
@@ -103,7 +103,7 @@ final class CoordinatorLink {
     return store;
   }
 
-  Roster.Member self() {
+  public Roster.Member self() {
     return self;
   }
 
@@ -112,22 +112,22 @@ final class CoordinatorLink {
   }
 
   /** The cluster's time before which stored blocks may have lost all their copies. */
-  long copiesDoubtedBeforeMs() {
+  public long copiesDoubtedBeforeMs() {
     return clock.millis() - (scope.millis() - doubts.latestAtMs());
   }
 
-  Roster roster() {
+  public Roster roster() {
     return roster;
   }
 
   /** This worker's seat, or -1 before it has one. */
-  int seat() {
+  public int seat() {
     return seat;
   }
 
   /** Handles a coordinator's message, unless a later coordinator has been heard. */
   <M extends Record> void on(Class<M> type, ToLongFunction<M> epochOf, Consumer<M> handler) {
-    post.on(
+    messenger.on(
         type,
         (from, message) -> {
           long its = epochOf.applyAsLong(message);
@@ -144,14 +144,14 @@ final class CoordinatorLink {
         });
   }
 
-  void tellLeader(Record message) {
+  public void tellLeader(Record message) {
     if (leader != null) {
-      post.send(leader, message);
+      messenger.send(leader, message);
     }
   }
 
   /** Sends the leader a heartbeat, once for all the calls in this turn of the loop. */
-  void report() {
+  public void report() {
     if (opened && !reporting) {
       reporting = true;
       scope.execute(
@@ -192,7 +192,7 @@ final class CoordinatorLink {
   private void tellAll() {
     if (opened) {
       Heartbeat heartbeat = heartbeat();
-      coordinators.forEach(coordinator -> post.send(coordinator.address(), heartbeat));
+      coordinators.forEach(coordinator -> messenger.send(coordinator.address(), heartbeat));
     }
   }
 
@@ -228,9 +228,9 @@ final class CoordinatorLink {
   }
 
   private void findCoordinators() {
-    new Meta(scope)
+    new MetastoreCalls(scope)
         .recent(
-            Paths.COORDINATORS,
+            MetastorePaths.COORDINATORS,
             found -> {
               if (found != null) {
                 coordinators = Coordinators.FORMAT.decode(found.data()).all();

@@ -8,32 +8,35 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import takt.base.Fence;
-import takt.base.Post;
+import takt.base.Messenger;
 import takt.base.World;
-import takt.engine.job.FileLoader;
+import takt.engine.code.FileLoader;
 import takt.engine.job.JobLoader;
 import takt.engine.job.JobSpec;
 import takt.engine.meta.Scope;
-import takt.engine.plan.ClusterClock;
-import takt.engine.plan.Control;
-import takt.engine.plan.Hold;
-import takt.engine.plan.Preload;
-import takt.engine.plan.Start;
 import takt.engine.policy.FailureTuning;
-import takt.engine.remake.Bench;
+import takt.engine.protocol.AttemptStart;
+import takt.engine.protocol.ClusterClock;
+import takt.engine.protocol.Control;
+import takt.engine.protocol.Hold;
+import takt.engine.protocol.Preload;
+import takt.engine.remake.RemakeContext;
 import takt.engine.remake.RemakeParts;
 import takt.engine.remake.Remakes;
-import takt.engine.shuffle.Frame;
 import takt.engine.shuffle.Neighbours;
-import takt.store.BlockClient;
+import takt.engine.shuffle.ShuffleFrame;
+import takt.engine.worker.host.JobHost;
+import takt.engine.worker.host.LogFollowers;
+import takt.engine.worker.host.NextCode;
 import takt.store.Blocks;
+import takt.store.client.BlockClient;
 
 /**
  * A worker process. It holds its share of the block store, loads the jobs that it is told to, and
  * passes each message to the job that it is for. Make it on the loop.
  */
 public final class Worker {
-  private final Node node;
+  private final WorkerContext node;
   private final Remakes remakes;
 
   /** In the order in which they were loaded. */
@@ -41,29 +44,31 @@ public final class Worker {
 
   private long unloadedAtMs = Long.MIN_VALUE;
 
-  public Worker(World world, WorkerConfig config, JobLoader plain, Followers followers) {
-    Post post = new Post(world);
-    ClusterClock clock = new ClusterClock(world, post);
-    Blocks blocks = new BlockClient(world, post);
-    JobLoader loader = new FileLoader(plain, world, post, blocks);
+  public Worker(World world, WorkerConfig config, JobLoader plain, LogFollowers followers) {
+    Messenger messenger = new Messenger(world);
+    ClusterClock clock = new ClusterClock(world, messenger);
+    Blocks blocks = new BlockClient(world, messenger);
+    JobLoader loader = new FileLoader(plain, world, messenger, blocks);
     CoordinatorLink link =
         new CoordinatorLink(
             world,
             config,
-            post,
+            messenger,
             clock,
             blocks,
             () -> jobs.values().stream().map(JobHost::state).toList());
-    node = new Node(world, config, post, clock, blocks, link.store(), loader, followers, link);
-    followers.join(new Followers.Host(post, clock, blocks, node.reasons()));
+    node =
+        new WorkerContext(
+            world, config, messenger, clock, blocks, link.store(), loader, followers, link);
+    followers.join(new LogFollowers.Host(messenger, clock, blocks, node.reasons()));
 
     LongSupplier stateBytes = () -> jobs.values().stream().mapToLong(JobHost::stateBytes).sum();
     remakes =
         new Remakes(
-            new Bench(
+            new RemakeContext(
                 world,
                 config.id(),
-                post,
+                messenger,
                 clock,
                 link::roster,
                 blocks,
@@ -76,26 +81,29 @@ public final class Worker {
     link.on(Preload.class, Preload::epoch, m -> withJob(m.spec().id(), job -> job.preload(m)));
     link.on(Hold.class, Hold::epoch, m -> withJob(m.job(), job -> job.hold(m)));
     link.on(Control.Unload.class, Control.Unload::epoch, m -> unload(m.job()));
-    link.on(Control.Trim.class, Control.Trim::epoch, m -> node.store().trim(m.floors()));
+    link.on(Control.Trim.class, Control.Trim::epoch, m -> node.store().trim(m.trimMarks()));
     link.on(Control.Stop.class, m -> m.fence().epoch(), m -> withJob(m.job(), job -> job.stop(m)));
-    link.on(Start.class, m -> m.fence().epoch(), m -> withJob(m.job().id(), job -> job.start(m)));
+    link.on(
+        AttemptStart.class,
+        m -> m.fence().epoch(),
+        m -> withJob(m.job().id(), job -> job.start(m)));
     link.on(
         Control.LayoutAsked.class,
         Control.LayoutAsked::epoch,
         m -> withJob(m.job(), JobHost::tellLayout));
     link.on(Control.Plan.class, Control.Plan::epoch, m -> withJob(m.job(), job -> job.plan(m)));
     RemakeParts parts = remakes.parts();
-    post.on(
-        Frame.class,
+    messenger.on(
+        ShuffleFrame.class,
         (from, m) -> route(m.job(), m.fence(), () -> parts.receive(m), job -> job.receive(m)));
-    post.on(
-        Frame.Ask.class,
+    messenger.on(
+        ShuffleFrame.Ask.class,
         (from, m) ->
             route(m.job(), m.fence(), () -> parts.receive(from, m), job -> job.receive(from, m)));
-    post.on(
-        Frame.NotYet.class,
+    messenger.on(
+        ShuffleFrame.NotYet.class,
         (from, m) -> route(m.job(), m.fence(), () -> parts.receive(m), job -> job.receive(m)));
-    post.onBroken((address, refused) -> jobs.values().forEach(job -> job.linkBroke(address)));
+    messenger.onBroken((address, refused) -> jobs.values().forEach(job -> job.linkBroke(address)));
   }
 
   /** Tells this process from the worker's earlier ones in the roster. */
@@ -122,7 +130,7 @@ public final class Worker {
 
   /** Whether other workers of its machine need all the cores. */
   public boolean isSpare() {
-    Standby standby = node.coordinators().standby();
+    SpareStatus standby = node.coordinators().standby();
     return standby.isOrdered() || standby.isLikely();
   }
 

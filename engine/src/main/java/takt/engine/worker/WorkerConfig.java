@@ -1,6 +1,6 @@
 package takt.engine.worker;
 
-import takt.engine.plan.Machine;
+import takt.engine.protocol.Machine;
 import takt.runtime.Splitting;
 
 /**

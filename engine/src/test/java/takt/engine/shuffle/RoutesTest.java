@@ -7,7 +7,7 @@ import java.util.BitSet;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import takt.engine.plan.Layout;
+import takt.engine.protocol.AttemptLayout;
 
 class RoutesTest {
   @Test
@@ -19,8 +19,8 @@ class RoutesTest {
           IntStream.range(0, random.nextInt(1, round % 10 == 0 ? 170 : 40))
               .filter(place -> place == 0 || random.nextDouble() < filled)
               .toArray();
-      Routes[] all = routes(places, random.nextInt(1, 15), random.nextInt(places.length));
-      for (Routes from : all) {
+      ShuffleRoutes[] all = routes(places, random.nextInt(1, 15), random.nextInt(places.length));
+      for (ShuffleRoutes from : all) {
         for (int to = 0; to < all.length; to++) {
           assertThat(carry(all, from, to)).isEqualTo(to);
         }
@@ -39,7 +39,7 @@ class RoutesTest {
   /** The last row has a single worker. */
   @Test
   void aShortRowCostsNobodyMoreThanAFewFrames() {
-    for (Routes routes : routes(IntStream.range(0, 57).toArray(), 8, 0)) {
+    for (ShuffleRoutes routes : routes(IntStream.range(0, 57).toArray(), 8, 0)) {
       assertThat(routes.framesAShuffle()).isLessThanOrEqualTo(14);
       assertThat(routes.sources(0).length + routes.sources(1).length).isLessThanOrEqualTo(15);
     }
@@ -48,14 +48,14 @@ class RoutesTest {
   @Test
   void sixHundredWorkersSendSixteenFramesEach() {
     int[] places = IntStream.range(0, 600).toArray();
-    assertThat(Arrays.stream(routes(places, 25, 0)).mapToInt(Routes::framesAShuffle))
+    assertThat(Arrays.stream(routes(places, 25, 0)).mapToInt(ShuffleRoutes::framesAShuffle))
         .containsOnly(16);
   }
 
-  private static int carry(Routes[] all, Routes from, int to) {
-    Routes at = from;
+  private static int carry(ShuffleRoutes[] all, ShuffleRoutes from, int to) {
+    ShuffleRoutes at = from;
     for (int hop = 0; hop < from.hops(); hop++) {
-      Routes next = all[at.nextToLane(hop, to)];
+      ShuffleRoutes next = all[at.nextToLane(hop, to)];
       assertThat(
               next.self() == at.self()
                   || (has(at.targets(hop), next.self()) && has(next.sources(hop), at.self())))
@@ -65,7 +65,7 @@ class RoutesTest {
     return at.self();
   }
 
-  private static int treeSize(Routes[] all, Routes top) {
+  private static int treeSize(ShuffleRoutes[] all, ShuffleRoutes top) {
     return 1 + Arrays.stream(top.children()).map(child -> treeSize(all, all[child])).sum();
   }
 
@@ -74,9 +74,12 @@ class RoutesTest {
   }
 
   /** Each worker has one lane, whose number is its seat and its rank. */
-  private static Routes[] routes(int[] places, int columns, int committer) {
+  private static ShuffleRoutes[] routes(int[] places, int columns, int committer) {
     int[] seats = IntStream.range(0, places.length).toArray();
-    Layout layout = new Layout(seats, places, columns, committer, 1, seats, new BitSet());
-    return Arrays.stream(seats).mapToObj(seat -> new Routes(layout, seat)).toArray(Routes[]::new);
+    AttemptLayout layout =
+        new AttemptLayout(seats, places, columns, committer, 1, seats, new BitSet());
+    return Arrays.stream(seats)
+        .mapToObj(seat -> new ShuffleRoutes(layout, seat))
+        .toArray(ShuffleRoutes[]::new);
   }
 }

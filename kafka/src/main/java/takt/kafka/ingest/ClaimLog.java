@@ -19,7 +19,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
-import takt.kafka.Connection;
+import takt.kafka.KafkaConnection;
 import takt.kafka.Topics;
 
 /**
@@ -34,7 +34,7 @@ final class ClaimLog implements Closeable {
           "retention.ms", String.valueOf(2 * Claims.KEPT.toMillis()),
           "retention.bytes", String.valueOf(256L * Claims.MAX_ENTRIES));
 
-  private final Connection connection;
+  private final KafkaConnection connection;
   private final TopicPartition log;
   private final Producer<byte[], byte[]> producer;
   private final Consumer<byte[], byte[]> consumer;
@@ -44,7 +44,7 @@ final class ClaimLog implements Closeable {
   private long position = -1;
 
   /** Does not wait for the network. */
-  ClaimLog(Connection connection, String inputTopicId) throws IOException {
+  ClaimLog(KafkaConnection connection, String inputTopicId) throws IOException {
     this.connection = connection;
     log = new TopicPartition(topicFor(inputTopicId), 0);
     consumer = connection.consumer();
@@ -55,7 +55,7 @@ final class ClaimLog implements Closeable {
             Map.of("linger.ms", 0, "compression.type", "none"));
   }
 
-  static void createIfMissing(Connection connection, String inputTopicId) throws IOException {
+  static void createIfMissing(KafkaConnection connection, String inputTopicId) throws IOException {
     try (Topics topics = new Topics(connection)) {
       topics.createIfMissing(topicFor(inputTopicId), 1, SETTINGS);
     }

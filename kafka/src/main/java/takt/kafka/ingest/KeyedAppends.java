@@ -43,7 +43,7 @@ final class KeyedAppends implements Closeable {
   }
 
   /** A request that was begun before stays in the partition that it had. */
-  Appended append(String key, List<byte[]> records, int partition) throws IOException {
+  AppendedRecords append(String key, List<byte[]> records, int partition) throws IOException {
     Deadline deadline = Deadline.after(PATIENCE);
     UUID name = nameOf(key);
     if (log.find(name, deadline) == null && !log.hasRoom(System.currentTimeMillis())) {
@@ -65,7 +65,7 @@ final class KeyedAppends implements Closeable {
     } catch (NotStoredException e) {
       throw new IOException(e.getMessage(), e); // Earlier pieces are stored.
     }
-    return new Appended(chosen, first.offset(), last.offset() + last.piece().records() - 1);
+    return new AppendedRecords(chosen, first.offset(), last.offset() + last.piece().records() - 1);
   }
 
   @Override

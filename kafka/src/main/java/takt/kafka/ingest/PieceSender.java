@@ -37,9 +37,9 @@ import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.ProduceResponse;
 import org.jspecify.annotations.Nullable;
-import takt.kafka.Connection;
+import takt.kafka.BrokerRequests;
+import takt.kafka.KafkaConnection;
 import takt.kafka.KafkaFailure;
-import takt.kafka.Wire;
 
 /**
  * Sends pieces, and looks for them, in requests of its own, since Kafka's producer chooses its ids
@@ -73,16 +73,16 @@ class PieceSender implements Closeable {
     }
   }
 
-  private final Connection connection;
+  private final KafkaConnection connection;
   private final String topic;
 
   /** There are no more than there were once calls at the same time. */
-  private final Deque<Wire> idle = new ConcurrentLinkedDeque<>();
+  private final Deque<BrokerRequests> idle = new ConcurrentLinkedDeque<>();
 
   /** How far the searches came that ran out of time, so that the next ones go on from there. */
   private final Map<Piece, Long> searchedTo = new ConcurrentHashMap<>();
 
-  PieceSender(Connection connection, String topic) {
+  PieceSender(KafkaConnection connection, String topic) {
     this.connection = connection;
     this.topic = topic;
   }
@@ -164,7 +164,7 @@ class PieceSender implements Closeable {
 
   @Override
   public void close() {
-    for (Wire wire = idle.poll(); wire != null; wire = idle.poll()) {
+    for (BrokerRequests wire = idle.poll(); wire != null; wire = idle.poll()) {
       wire.close();
     }
   }
@@ -211,13 +211,13 @@ class PieceSender implements Closeable {
   /** Asks the partition's leader until it succeeds, refuses a sequence, or may have stored. */
   private <R extends AbstractResponse, T> Answer<T> ask(
       int partition,
-      Function<Wire, AbstractRequest.Builder<?>> request,
+      Function<BrokerRequests, AbstractRequest.Builder<?>> request,
       Class<R> type,
       Function<R, Answer<T>> reading,
       Deadline deadline)
       throws IOException {
-    Wire polled = idle.poll();
-    Wire wire = polled != null ? polled : new Wire(connection, topic);
+    BrokerRequests polled = idle.poll();
+    BrokerRequests wire = polled != null ? polled : new BrokerRequests(connection, topic);
     boolean mayHaveStored = false;
     KafkaException trouble = new TimeoutException("it took too long");
     try {

@@ -36,7 +36,7 @@ final class PlainAppends {
     this.maxPieceBytes = maxPieceBytes;
   }
 
-  Appended append(List<byte[]> records, int partition) throws IOException {
+  AppendedRecords append(List<byte[]> records, int partition) throws IOException {
     for (Map.Entry<Piece, String> other : stalled.entrySet()) {
       if (other.getKey().partition() == partition) {
         throw new NotStoredException(other.getValue());
@@ -54,7 +54,7 @@ final class PlainAppends {
       end = offset + piece.records();
       done += piece.records();
     }
-    return new Appended(partition, firstOffset, end - 1);
+    return new AppendedRecords(partition, firstOffset, end - 1);
   }
 
   private long store(Piece piece, List<byte[]> records, boolean begun, Deadline patience)

@@ -14,7 +14,7 @@ import takt.api.connector.SinkContext;
 import takt.api.connector.WholeBatch;
 import takt.connectors.format.Format;
 
-/** The partitions of all of a job's topics, as its {@link Plan} numbers them. */
+/** The partitions of all of a job's topics, as its {@link SinkPlan} numbers them. */
 final class KafkaLogs implements Logs {
   private final String jobName;
   private final List<Long> oldShards;
@@ -22,10 +22,10 @@ final class KafkaLogs implements Logs {
   private final List<SinkTopic> topicOfLog = new ArrayList<>();
   private final List<OutputRows> outputs = new ArrayList<>();
 
-  KafkaLogs(PinnedSink pinned, SinkContext job, Plan plan) {
+  KafkaLogs(PinnedSink pinned, SinkContext job, SinkPlan plan) {
     jobName = job.jobName();
     oldShards = plan.oldShards();
-    for (Plan.Topic planned : plan.topics()) {
+    for (SinkPlan.Topic planned : plan.topics()) {
       boolean lists = topics.size() == job.outputs().size();
       if (!lists) {
         outputs.add(

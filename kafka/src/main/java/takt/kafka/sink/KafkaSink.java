@@ -22,10 +22,10 @@ import takt.api.connector.LogSink;
 import takt.api.connector.Logs;
 import takt.api.connector.ShardProgress;
 import takt.api.connector.SinkContext;
-import takt.kafka.Connection;
+import takt.kafka.BrokerRequests;
+import takt.kafka.KafkaConnection;
 import takt.kafka.KafkaFailure;
 import takt.kafka.Topics;
-import takt.kafka.Wire;
 
 /** A job's topics as a sink of logs. */
 record KafkaSink(PinnedSink pinned, SinkContext job) implements LogSink {
@@ -41,27 +41,28 @@ record KafkaSink(PinnedSink pinned, SinkContext job) implements LogSink {
           progress == null || shards == null
               ? List.of()
               : OldProgress.takeOver(topics, pinned, progress, shards, job.jobId());
-      List<Plan.Topic> planned = new ArrayList<>();
+      List<SinkPlan.Topic> planned = new ArrayList<>();
       List<Logs.Tip> tips = new ArrayList<>();
       for (String name : pinned.allTopics()) {
         TopicDescription topic = describe(topics, name);
         int partitions = name.equals(pinned.markers()) ? 1 : topic.partitions().size();
         planned.add(
-            new Plan.Topic(
+            new SinkPlan.Topic(
                 name, partitions, topics.maxBatchBytes(name), compression(topics.settings(name))));
         for (Topics.Offset end : topics.offsets(name, partitions, OffsetSpec.latest())) {
-          tips.add(new Logs.Tip(0, end.offset(), Partition.identity(topic.topicId())));
+          tips.add(new Logs.Tip(0, end.offset(), SinkPartition.identity(topic.topicId())));
         }
       }
-      Plan plan =
-          new Plan(newProducerId(), planned, old.stream().map(ShardProgress::nextBatch).toList());
+      SinkPlan plan =
+          new SinkPlan(
+              newProducerId(), planned, old.stream().map(ShardProgress::nextBatch).toList());
       return new Opening(plan.write(), old.isEmpty() ? 0 : old.get(0).nextWhole(), tips);
     }
   }
 
   @Override
   public Logs open(String plan) throws IOException {
-    return new KafkaLogs(pinned, job, Plan.read(plan));
+    return new KafkaLogs(pinned, job, SinkPlan.read(plan));
   }
 
   @Override
@@ -83,11 +84,11 @@ record KafkaSink(PinnedSink pinned, SinkContext job) implements LogSink {
 
   @Override
   public ShardProgress filled() throws IOException {
-    Connection connection = pinned.connection();
+    KafkaConnection connection = pinned.connection();
     try (Topics topics = new Topics(connection)) {
       Header ours = Marker.header(job.jobId());
       AtomicReference<ShardProgress> found = new AtomicReference<>(ShardProgress.START);
-      Backward.read(
+      BackwardSearch.read(
           connection,
           pinned.markers(),
           end(topics, pinned.markers()),
@@ -112,7 +113,7 @@ record KafkaSink(PinnedSink pinned, SinkContext job) implements LogSink {
             .setTransactionalId(null)
             .setTransactionTimeoutMs(Integer.MAX_VALUE);
     long startNanos = System.nanoTime();
-    try (Wire wire = new Wire(pinned.connection(), pinned.markers())) {
+    try (BrokerRequests wire = new BrokerRequests(pinned.connection(), pinned.markers())) {
       while (true) {
         var answer =
             wire.ask(

@@ -22,8 +22,8 @@ import takt.connectors.Pins;
 import takt.connectors.format.Format;
 import takt.connectors.registry.FramedRows;
 import takt.connectors.registry.Registry;
-import takt.kafka.Connection;
 import takt.kafka.KafkaAddress;
+import takt.kafka.KafkaConnection;
 import takt.kafka.RegistrySettings;
 import takt.kafka.TopicRisks;
 import takt.kafka.Topics;
@@ -61,7 +61,7 @@ public final class KafkaSinkProvider implements SinkProvider {
     checkKey(key, job);
     int partitions =
         (int) address.number("partitions", 1, 10_000, address.number("shards", 1, 256, 1));
-    Connection connection = address.connection();
+    KafkaConnection connection = address.connection();
     checkSettings(connection.settings());
     List<String> names = new ArrayList<>();
     for (SinkContext.Output output : job.outputs()) {
@@ -111,7 +111,7 @@ public final class KafkaSinkProvider implements SinkProvider {
 
   @Override
   public String repin(String old, String text, SinkContext job) throws IOException {
-    Connection connection = KafkaAddress.parse(text, OPTIONS).connection();
+    KafkaConnection connection = KafkaAddress.parse(text, OPTIONS).connection();
     checkSettings(connection.settings());
     String next = Pins.with(old, "", "connection", connection);
     PinnedSink pinned = PinnedSink.read(next);
@@ -157,7 +157,7 @@ public final class KafkaSinkProvider implements SinkProvider {
    * registry.
    */
   private static @Nullable List<Integer> register(
-      Format format, Connection connection, List<String> topics, SinkContext job)
+      Format format, KafkaConnection connection, List<String> topics, SinkContext job)
       throws IOException {
     if (!format.isFramed()) {
       return null;

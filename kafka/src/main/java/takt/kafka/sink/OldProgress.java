@@ -14,7 +14,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import takt.api.connector.ShardProgress;
 import takt.connectors.Pins;
-import takt.kafka.Connection;
+import takt.kafka.KafkaConnection;
 import takt.kafka.Topics;
 
 /** Finds where the transactions of a sink of version 1 have left a job. */
@@ -30,7 +30,7 @@ final class OldProgress {
   static List<ShardProgress> takeOver(
       Topics topics, PinnedSink pinned, String progress, int shards, long jobId)
       throws IOException {
-    Connection connection = pinned.connection();
+    KafkaConnection connection = pinned.connection();
     String id = topics.describe(progress).map(t -> t.topicId().toString()).orElse("");
     if (!id.equals(pinned.progressId())) {
       throw new IOException(
@@ -64,11 +64,12 @@ final class OldProgress {
 
   /** The last progress of each of a job's first shards, before an offset. */
   static List<ShardProgress> read(
-      Connection connection, String topic, long end, int shards, long jobId) throws IOException {
+      KafkaConnection connection, String topic, long end, int shards, long jobId)
+      throws IOException {
     ShardProgress[] found = new ShardProgress[shards];
     Arrays.fill(found, ShardProgress.START);
     List<String> keys = IntStream.range(0, shards).mapToObj(shard -> jobId + "/" + shard).toList();
-    Backward.read(
+    BackwardSearch.read(
         connection,
         topic,
         end,
@@ -96,7 +97,7 @@ final class OldProgress {
     long of(Producer<byte[], byte[]> producer) throws IOException;
   }
 
-  private static long use(Connection connection, Map<String, Object> fixed, Use use)
+  private static long use(KafkaConnection connection, Map<String, Object> fixed, Use use)
       throws IOException {
     Producer<byte[], byte[]> producer = connection.producer(PATIENT, fixed);
     try {

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import takt.connectors.Pins;
-import takt.kafka.Connection;
+import takt.kafka.KafkaConnection;
 
 /**
  * All that is fixed about a job's sink when it is submitted. The last three are only in version 1,
@@ -20,7 +20,7 @@ import takt.kafka.Connection;
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 record PinnedSink(
-    Connection connection,
+    KafkaConnection connection,
     List<String> topics,
     String markers,
     String format,

@@ -15,7 +15,7 @@ import takt.api.connector.Logs.Chunk;
 import takt.api.connector.Logs.Entry;
 import takt.api.connector.Logs.Loose;
 import takt.api.connector.Logs.Tip;
-import takt.kafka.Connection;
+import takt.kafka.KafkaConnection;
 
 /**
  * One topic's partitions as logs. An entry's index is its sequence, so the broker's check of an
@@ -27,17 +27,17 @@ final class SinkTopic implements AutoCloseable {
   /** A call that is yet to be sent, and the tip after it. */
   record Write(TopicLink.Call call, CompletableFuture<Tip> tip) {}
 
-  final Plan.Topic plan;
+  final SinkPlan.Topic plan;
   final int firstLog;
   final TopicLink link;
   private final long producerId;
   private final @Nullable Header marker;
-  private final Packer packer;
+  private final RecordBatchPacker packer;
 
   /** The header is for each record of the topic that lists whole batches. */
   SinkTopic(
-      Connection connection,
-      Plan.Topic plan,
+      KafkaConnection connection,
+      SinkPlan.Topic plan,
       int firstLog,
       long producerId,
       @Nullable Header marker) {
@@ -46,7 +46,7 @@ final class SinkTopic implements AutoCloseable {
     this.producerId = producerId;
     this.marker = marker;
     link = new TopicLink(connection, plan.name());
-    packer = new Packer(plan, marker);
+    packer = new RecordBatchPacker(plan, marker);
   }
 
   CompletableFuture<Tip> find(int log, Tip known) {
@@ -63,8 +63,8 @@ final class SinkTopic implements AutoCloseable {
 
   /** A write is one record batch. */
   Write prepare(Append append, long timeMs) {
-    Packer.Packed packed =
-        append.skip() == 0 && append.chunks().get(0) instanceof Packer.Packed whole
+    RecordBatchPacker.Packed packed =
+        append.skip() == 0 && append.chunks().get(0) instanceof RecordBatchPacker.Packed whole
             ? whole
             : packer.packFirst(entriesOf(append));
     MemoryRecords records =
@@ -76,7 +76,9 @@ final class SinkTopic implements AutoCloseable {
   private static List<Entry> entriesOf(Append append) {
     Chunk first = append.chunks().get(0);
     List<Entry> all =
-        first instanceof Loose loose ? loose.entries() : ((Packer.Packed) first).entries();
+        first instanceof Loose loose
+            ? loose.entries()
+            : ((RecordBatchPacker.Packed) first).entries();
     List<Entry> entries = new ArrayList<>(all.subList(append.skip(), all.size()));
     for (Chunk next : append.chunks().subList(1, append.chunks().size())) {
       if (!(next instanceof Loose loose) || entries.size() > MOST_ENTRIES) {
@@ -92,7 +94,7 @@ final class SinkTopic implements AutoCloseable {
     link.close();
   }
 
-  private Write write(Partition partition, Tip at, int count, MemoryRecords records) {
+  private Write write(SinkPartition partition, Tip at, int count, MemoryRecords records) {
     var call =
         new TopicLink.Call(
             new PartitionProduceData().setIndex(partition.index()).setRecords(records),
@@ -118,7 +120,7 @@ final class SinkTopic implements AutoCloseable {
    * have been elected that lacked records.
    */
   private static CompletableFuture<Long> identityAfter(
-      Partition partition, Tip at, long baseOffset) {
+      SinkPartition partition, Tip at, long baseOffset) {
     if (baseOffset >= at.offset()) {
       return completedFuture(at.identity());
     }
@@ -137,7 +139,7 @@ final class SinkTopic implements AutoCloseable {
             });
   }
 
-  private Partition partition(int log) {
-    return new Partition(link, plan.name(), log - firstLog);
+  private SinkPartition partition(int log) {
+    return new SinkPartition(link, plan.name(), log - firstLog);
   }
 }

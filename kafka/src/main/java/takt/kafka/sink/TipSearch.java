@@ -19,7 +19,7 @@ final class TipSearch {
   private static final long SEQUENCES = 1L << 31;
   private static final int WIDENING = 16;
 
-  private final Partition partition;
+  private final SinkPartition partition;
   private final long producerId;
   private final @Nullable Header marker;
   private final Tip known;
@@ -31,7 +31,7 @@ final class TipSearch {
   private long entries = -1;
 
   private TipSearch(
-      Partition partition,
+      SinkPartition partition,
       long producerId,
       @Nullable Header marker,
       Tip known,
@@ -47,7 +47,7 @@ final class TipSearch {
 
   /** In the topic of markers, a record of another producer with this header is a rival job's. */
   static CompletableFuture<Tip> find(
-      Partition partition, long producerId, @Nullable Header marker, Tip known) {
+      SinkPartition partition, long producerId, @Nullable Header marker, Tip known) {
     return partition
         .end()
         .thenCombine(

@@ -21,8 +21,8 @@ import org.apache.kafka.common.requests.ProduceRequest;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.LogException;
 import takt.api.connector.LogException.Kind;
-import takt.kafka.Connection;
-import takt.kafka.Wire;
+import takt.kafka.BrokerRequests;
+import takt.kafka.KafkaConnection;
 
 /**
  * A thread that takes calls to the leaders of one topic's partitions. Each is sent at most once,
@@ -76,11 +76,11 @@ final class TopicLink implements AutoCloseable {
     }
   }
 
-  private final Connection connection;
+  private final KafkaConnection connection;
   private final String topic;
   private final Queue<List<Call>> inbox = new ConcurrentLinkedQueue<>();
   private final Map<Integer, Confirmed> ends = new ConcurrentHashMap<>();
-  private volatile @Nullable Wire current;
+  private volatile @Nullable BrokerRequests current;
   private volatile boolean closed;
   private boolean started;
 
@@ -91,7 +91,7 @@ final class TopicLink implements AutoCloseable {
   private final Map<Node, Long> connections = new HashMap<>();
   private long lastConnection;
 
-  TopicLink(Connection connection, String topic) {
+  TopicLink(KafkaConnection connection, String topic) {
     this.connection = connection;
     this.topic = topic;
   }
@@ -100,7 +100,7 @@ final class TopicLink implements AutoCloseable {
     inbox.add(calls);
     if (!started) {
       started = true;
-      Connection.daemon("kafka-sink-" + topic, this::run).start();
+      KafkaConnection.daemon("kafka-sink-" + topic, this::run).start();
     }
     wake();
   }
@@ -114,7 +114,7 @@ final class TopicLink implements AutoCloseable {
    * Has the brokers asked again who leads. Only for the link's thread, which completes the calls.
    */
   void refresh() {
-    Wire wire = current;
+    BrokerRequests wire = current;
     if (wire != null) {
       wire.refresh();
     }
@@ -127,7 +127,7 @@ final class TopicLink implements AutoCloseable {
   }
 
   private void wake() {
-    Wire wire = current;
+    BrokerRequests wire = current;
     if (wire != null) {
       wire.wakeup();
     }
@@ -135,7 +135,7 @@ final class TopicLink implements AutoCloseable {
 
   private void run() {
     while (!closed) {
-      try (Wire wire = new Wire(connection, topic)) {
+      try (BrokerRequests wire = new BrokerRequests(connection, topic)) {
         current = wire;
         while (!closed) {
           takeInbox();
@@ -166,7 +166,7 @@ final class TopicLink implements AutoCloseable {
     }
   }
 
-  private void dispatch(Wire wire) {
+  private void dispatch(BrokerRequests wire) {
     // A frozen broker is not waited for once another leads in its place.
     sent.forEach(
         (broker, calls) ->
@@ -179,7 +179,7 @@ final class TopicLink implements AutoCloseable {
   }
 
   /** Puts a call among the next for its broker or fails it, unless it is to wait. */
-  private boolean isSettled(Wire wire, Call call, Map<Node, List<Call>> next) {
+  private boolean isSettled(BrokerRequests wire, Call call, Map<Node, List<Call>> next) {
     long waitedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - call.madeNanos);
     Node leader = wire.leader(call.partition);
     if (leader != null
@@ -211,7 +211,7 @@ final class TopicLink implements AutoCloseable {
             < REQUEST_BYTES;
   }
 
-  private void send(Wire wire, Node broker, List<Call> calls) {
+  private void send(BrokerRequests wire, Node broker, List<Call> calls) {
     AbstractRequest.Builder<?> request = calls.get(0).request;
     sent.put(broker, calls);
     wire.send(
@@ -243,7 +243,7 @@ final class TopicLink implements AutoCloseable {
     return new ProduceRequest.Builder(PRODUCE_VERSION, PRODUCE_VERSION, data);
   }
 
-  private static void failInSilence(Wire wire, Call call) {
+  private static void failInSilence(BrokerRequests wire, Call call) {
     fail(call, Kind.UNREACHABLE, wire.describeSilence(call.partition));
   }
 

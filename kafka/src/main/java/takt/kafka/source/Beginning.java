@@ -11,8 +11,8 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import takt.kafka.BrokerRequests;
 import takt.kafka.Topics;
-import takt.kafka.Wire;
 
 /** Finds where in a topic a new job begins, by the address's {@code start}. */
 final class Beginning implements Fetches.Subject {
@@ -157,11 +157,11 @@ final class Beginning implements Fetches.Subject {
 
   private long oldestAt(List<Long> offsets) throws IOException {
     long oldestMs = nowMs;
-    try (Wire wire = new Wire(topics.connection(), topic.name())) {
+    try (BrokerRequests wire = new BrokerRequests(topics.connection(), topic.name())) {
       Fetches fetches = new Fetches(wire, this, System::currentTimeMillis);
       for (int partition = 0; partition < offsets.size(); partition++) {
         Cursor cursor = new Cursor(partition, offsets.get(partition), gaps, FETCH_BYTES);
-        List<Message> messages = fetches.awaitRecords(cursor);
+        List<TopicRecord> messages = fetches.awaitRecords(cursor);
         if (!messages.isEmpty()) {
           oldestMs = Math.min(oldestMs, messages.get(0).timeMs());
         }

@@ -105,7 +105,7 @@ final class Cursor {
    *
    * @param leaderEpoch the highest that a sound batch can have
    */
-  List<Message> advance(PartitionData answer, int leaderEpoch, Unpacker unpacker) throws Flaw {
+  List<TopicRecord> advance(PartitionData answer, int leaderEpoch, Unpacker unpacker) throws Flaw {
     try {
       return unpack(proven(answer), answer, leaderEpoch, unpacker);
     } catch (KafkaException | IllegalArgumentException e) { // The latter for a length near 2^31.
@@ -191,13 +191,13 @@ final class Cursor {
   }
 
   /** Changes the cursor only once nothing more can fail. */
-  private List<Message> unpack(
+  private List<TopicRecord> unpack(
       List<RecordBatch> batches, PartitionData answer, int leaderEpoch, Unpacker unpacker) {
     if (batches.isEmpty()) {
       return List.of();
     }
-    List<Message> messages = new ArrayList<>();
-    Aborts aborts = new Aborts(answer.abortedTransactions());
+    List<TopicRecord> messages = new ArrayList<>();
+    AbortFilter aborts = new AbortFilter(answer.abortedTransactions());
     long from = offset();
     long end = next;
     long valueBytes = 0;

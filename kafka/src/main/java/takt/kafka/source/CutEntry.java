@@ -25,7 +25,12 @@ import takt.api.connector.InputLostException;
  * @param graceMs the least that the writer waits before it closes a batch by its clock
  */
 record CutEntry(
-    Origin origin, int logs, int partitions, Map<Integer, Seal> seals, long untilMs, long graceMs) {
+    TopicOrigin origin,
+    int logs,
+    int partitions,
+    Map<Integer, Seal> seals,
+    long untilMs,
+    long graceMs) {
   /** "cut", and then the version. */
   private static final int MAGIC = 0x63757400;
 
@@ -42,7 +47,7 @@ record CutEntry(
    *
    * @param lostBefore by partition, how far jobs had read before the log began
    */
-  static CutEntry offering(Origin origin, Map<Integer, Long> lostBefore) {
+  static CutEntry offering(TopicOrigin origin, Map<Integer, Long> lostBefore) {
     Map<Integer, Seal> marks = new HashMap<>();
     lostBefore.forEach((partition, offset) -> marks.put(partition, new Seal(offset, 0)));
     return new CutEntry(origin, 0, 0, marks, 0, 0);
@@ -77,9 +82,9 @@ record CutEntry(
   }
 
   /** Passes over records that something else wrote. */
-  static List<CutEntry> readAll(List<Message> messages) throws IOException {
+  static List<CutEntry> readAll(List<TopicRecord> messages) throws IOException {
     List<CutEntry> entries = new ArrayList<>(messages.size());
-    for (Message message : messages) {
+    for (TopicRecord message : messages) {
       CutEntry entry = read(ByteBuffer.wrap(message.bytes(), message.start(), message.length()));
       if (entry != null) {
         // A rival that began the log too late has counted batches whose cuts are in it.
@@ -105,7 +110,7 @@ record CutEntry(
   }
 
   private static CutEntry readBody(ByteBuffer in) {
-    Origin origin = new Origin(in.getLong(), in.getLong());
+    TopicOrigin origin = new TopicOrigin(in.getLong(), in.getLong());
     int logs = ByteUtils.readVarint(in);
     int partitions = ByteUtils.readVarint(in);
     long beyondMs = ByteUtils.readVarlong(in);

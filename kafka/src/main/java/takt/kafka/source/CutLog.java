@@ -22,10 +22,10 @@ final class CutLog {
    * @param exact whether it reads no more than those
    * @param acceptsLoss whether it goes on where earlier jobs' cuts are lost
    */
-  record Writer(Origin origin, int partitions, boolean exact, boolean acceptsLoss) {}
+  record Writer(TopicOrigin origin, int partitions, boolean exact, boolean acceptsLoss) {}
 
   /** A reader, and those of its partitions whose seals are in this log. */
-  private record Member(Partitions held, List<Integer> numbers) {}
+  private record Member(ReaderPartitions held, List<Integer> numbers) {}
 
   final int number;
   private final int logs;
@@ -40,9 +40,9 @@ final class CutLog {
   }
 
   /** Those of so many logs that the readers need. */
-  static List<CutLog> of(List<Partitions> readers, int logs, Writer writer) {
+  static List<CutLog> of(List<ReaderPartitions> readers, int logs, Writer writer) {
     Map<Integer, CutLog> needed = new HashMap<>();
-    for (Partitions held : readers) {
+    for (ReaderPartitions held : readers) {
       held.numbers().stream()
           .collect(Collectors.groupingBy(partition -> partition % logs))
           .forEach(
@@ -79,17 +79,17 @@ final class CutLog {
    * earliest batch, so that a batch takes one append.
    */
   @Nullable CutEntry proposal() {
-    List<Partitions.Proposal> all =
+    List<ReaderPartitions.Proposal> all =
         members.stream().map(its -> its.held.proposal(its.numbers)).toList();
-    long batch = all.stream().mapToLong(Partitions.Proposal::batch).min().orElseThrow();
-    if (batch == Partitions.Proposal.NO_BATCH
+    long batch = all.stream().mapToLong(ReaderPartitions.Proposal::batch).min().orElseThrow();
+    if (batch == ReaderPartitions.Proposal.NO_BATCH
         || all.stream().anyMatch(its -> its.batch() == batch && !its.whole())) {
       return null;
     }
     Map<Integer, Seal> seals = new HashMap<>();
     all.forEach(its -> seals.putAll(its.seals()));
     int partitions = Math.max(writer.partitions(), Collections.max(seals.keySet()) + 1);
-    long untilMs = all.stream().mapToLong(Partitions.Proposal::untilMs).max().orElseThrow();
+    long untilMs = all.stream().mapToLong(ReaderPartitions.Proposal::untilMs).max().orElseThrow();
     return new CutEntry(
         writer.origin(), logs, partitions, seals, untilMs, members.get(0).held.graceMs());
   }

@@ -21,7 +21,7 @@ record CutRules(long originMs, long intervalMs, long graceMs, long capBytes, lon
     return openMs(batch + 1);
   }
 
-  static int weight(Message message) {
+  static int weight(TopicRecord message) {
     return message.length() + RECORD_OVERHEAD_BYTES;
   }
 }

@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.api.connector.ReaderContext;
-import takt.kafka.Connection;
+import takt.kafka.BrokerRequests;
+import takt.kafka.KafkaConnection;
 import takt.kafka.Topics;
-import takt.kafka.Wire;
 
 /**
  * The topic in which all jobs on an input keep its {@link Seal seals}. It has a few partitions,
@@ -48,19 +48,19 @@ final class CutTopic implements Closeable {
    * @param acceptsLoss whether the job may read input whose earlier cuts are {@link LostCuts lost}
    */
   record Pin(
-      Connection connection,
+      KafkaConnection connection,
       String topic,
       Map<String, String> settings,
-      Origin origin,
+      TopicOrigin origin,
       int home,
       boolean acceptsLoss) {}
 
   /** The topic as a wire first finds it. Offsets mean nothing in a later one of the same name. */
   static final class Incarnation implements Fetches.Subject {
-    private final Wire wire;
+    private final BrokerRequests wire;
     private @Nullable Uuid id;
 
-    Incarnation(Wire wire) {
+    Incarnation(BrokerRequests wire) {
       this.wire = wire;
     }
 
@@ -124,7 +124,7 @@ final class CutTopic implements Closeable {
    *
    * @param atLeast how many partitions the job reads, if the context does not say
    */
-  synchronized SharedKeeper join(ReaderContext context, Partitions reader, int atLeast) {
+  synchronized SharedKeeper join(ReaderContext context, ReaderPartitions reader, int atLeast) {
     var writer =
         new CutLog.Writer(
             pin.origin(),
@@ -139,7 +139,7 @@ final class CutTopic implements Closeable {
   }
 
   /** Returns whether the reader's keeper has no more work, and is to be stopped. */
-  synchronized boolean leave(ReaderContext context, Partitions reader) {
+  synchronized boolean leave(ReaderContext context, ReaderPartitions reader) {
     boolean last = requireNonNull(keepers.get(context)).leave(reader);
     if (last) {
       keepers.remove(context);
@@ -156,7 +156,7 @@ final class CutTopic implements Closeable {
       found = topics.createIfMissing(pin.topic(), usualLogs(topics, partitions), pin.settings());
     }
     if (!found.topicId().equals(begun) || found.topicId().equals(Uuid.ZERO_UUID)) {
-      try (Wire wire = new Wire(pin.connection(), pin.topic())) {
+      try (BrokerRequests wire = new BrokerRequests(pin.connection(), pin.topic())) {
         CutTopicSetup.begin(
             topics,
             wire,

@@ -13,12 +13,12 @@ import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
-import takt.kafka.Connection;
+import takt.kafka.BrokerRequests;
 import takt.kafka.KafkaAddress;
+import takt.kafka.KafkaConnection;
 import takt.kafka.KafkaFailure;
 import takt.kafka.TopicRisks;
 import takt.kafka.Topics;
-import takt.kafka.Wire;
 
 /** Makes and tries an input's {@link CutTopic} at a submit, and settles the origin through it. */
 final class CutTopicSetup {
@@ -31,7 +31,7 @@ final class CutTopicSetup {
 
   /** Empty if the address says that the job keeps its cuts to itself. */
   static Optional<CutTopic.Pin> pin(
-      KafkaAddress address, Topics inputTopics, TopicDescription input, Origins origins)
+      KafkaAddress address, Topics inputTopics, TopicDescription input, OriginChoice origins)
       throws IOException {
     Optional<String> elsewhere = address.option("cuts");
     if (address.option("cuts_config").isPresent() && elsewhere.orElse("none").equals("none")) {
@@ -40,18 +40,19 @@ final class CutTopicSetup {
     if (elsewhere.equals(Optional.of("none"))) {
       return Optional.empty();
     }
-    Connection connection = elsewhere.isPresent() ? otherBrokers(address) : address.connection();
+    KafkaConnection connection =
+        elsewhere.isPresent() ? otherBrokers(address) : address.connection();
     String name = name(input);
     Map<String, String> settings = settings(inputTopics.settings(input.name()), address);
     try (Topics topics = new Topics(connection);
-        Wire wire = new Wire(connection, name)) {
+        BrokerRequests wire = new BrokerRequests(connection, name)) {
       int partitions = input.partitions().size();
       int logs =
           (int) address.number("cut_logs", 1, partitions, CutTopic.usualLogs(topics, partitions));
       TopicDescription cuts = topics.createIfMissing(name, logs, settings);
       new TopicRisks(topics, cuts).asInput().refuseUnless(address.accepted());
       refuseIfUnfit(name, topics.settings(name));
-      Origin offered = origins.choose(firstEntries(topics, wire));
+      TopicOrigin offered = origins.choose(firstEntries(topics, wire));
       begin(topics, wire, cuts.partitions().size(), offered, inputTopics, input.name());
       PlainWrites.append(
           wire,
@@ -59,7 +60,7 @@ final class CutTopicSetup {
           0,
           CutEntry.offering(offered, Map.of()).toRecord(System.currentTimeMillis()));
       // Another submit may have offered an origin meanwhile, and both must take the first.
-      Origin origin = origins.choose(firstEntries(topics, wire));
+      TopicOrigin origin = origins.choose(firstEntries(topics, wire));
       return Optional.of(
           new CutTopic.Pin(
               connection,
@@ -94,7 +95,7 @@ final class CutTopicSetup {
         pinned.connection(),
         name(pinned.topic(), pinned.topicId()),
         keptFor(-1),
-        new Origin(pinned.originMs(), Origin.UNKNOWN),
+        new TopicOrigin(pinned.originMs(), TopicOrigin.UNKNOWN),
         pinned.ownCluster().hashCode(),
         true);
   }
@@ -104,7 +105,12 @@ final class CutTopicSetup {
    * No reader uses a log before that, so no job moves on meanwhile whose cuts belong there.
    */
   static void begin(
-      Topics topics, Wire wire, int logs, Origin origin, Topics inputTopics, String input)
+      Topics topics,
+      BrokerRequests wire,
+      int logs,
+      TopicOrigin origin,
+      Topics inputTopics,
+      String input)
       throws IOException {
     if (topics.offsets(wire.topic(), logs, OffsetSpec.latest()).stream()
         .noneMatch(end -> end.offset() == 0)) {
@@ -128,7 +134,7 @@ final class CutTopicSetup {
     return PREFIX + input.substring(0, Math.min(input.length(), MAX_INPUT_NAME)) + "-" + id;
   }
 
-  static Connection otherBrokers(KafkaAddress address) {
+  static KafkaConnection otherBrokers(KafkaAddress address) {
     KafkaAddress other;
     try {
       other = KafkaAddress.parse("kafka://" + address.options().get("cuts") + "/cuts", List.of());
@@ -175,12 +181,13 @@ final class CutTopicSetup {
   }
 
   /** Those of partition 0, up to the first that is no offer. */
-  private static List<CutEntry> firstEntries(Topics topics, Wire wire) throws IOException {
+  private static List<CutEntry> firstEntries(Topics topics, BrokerRequests wire)
+      throws IOException {
     long start = topics.offsets(wire.topic(), 1, OffsetSpec.earliest()).get(0).offset();
     Cursor cursor = CutTopic.cursor(0, start);
     Fetches fetches = new Fetches(wire, new CutTopic.Incarnation(wire), System::currentTimeMillis);
     List<CutEntry> entries = new ArrayList<>();
-    List<Message> messages;
+    List<TopicRecord> messages;
     do {
       messages = fetches.awaitRecords(cursor);
       entries.addAll(CutEntry.readAll(messages));

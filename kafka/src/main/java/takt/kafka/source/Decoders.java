@@ -14,13 +14,13 @@ import takt.connectors.format.Format;
 import takt.connectors.format.FramedDecoders;
 import takt.connectors.format.InputField;
 import takt.connectors.registry.SchemaRulings;
-import takt.kafka.Connection;
 import takt.kafka.KafkaAddress;
+import takt.kafka.KafkaConnection;
 import takt.kafka.RegistrySettings;
 
 /** Makes a topic's decoder: a format's, or one of the user's own. */
 final class Decoders {
-  private final Connection connection;
+  private final KafkaConnection connection;
   private final Format format;
   private final String className;
   private final SourceContext job;
@@ -29,7 +29,7 @@ final class Decoders {
   /**
    * @param className of a {@link Decoder} beside the job's record class, or empty
    */
-  Decoders(Connection connection, String format, String className, SourceContext job) {
+  Decoders(KafkaConnection connection, String format, String className, SourceContext job) {
     this.connection = connection;
     this.format = Format.named(format);
     this.className = className;

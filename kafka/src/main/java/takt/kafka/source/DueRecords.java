@@ -17,10 +17,10 @@ import takt.api.connector.RecordSink;
  */
 final class DueRecords {
   /** A batch's records, and where they end. */
-  record Taken(List<List<Message>> runs, Cut cut) {
+  record Taken(List<List<TopicRecord>> runs, Cut cut) {
     void handTo(RecordSink into) {
-      for (List<Message> run : runs) {
-        for (Message message : run) {
+      for (List<TopicRecord> run : runs) {
+        for (TopicRecord message : run) {
           message.handTo(into);
         }
       }
@@ -29,13 +29,13 @@ final class DueRecords {
 
   /** Consecutive records of one batch. Without any, it says that no later one is due sooner. */
   private static final class Run {
-    final List<Message> messages;
+    final List<TopicRecord> messages;
     final long offset;
     final long due;
     final boolean late;
     long weightBytes;
 
-    Run(List<Message> messages, long offset, long due, boolean late) {
+    Run(List<TopicRecord> messages, long offset, long due, boolean late) {
       this.messages = messages;
       this.offset = offset;
       this.due = due;
@@ -60,7 +60,7 @@ final class DueRecords {
     backlogEnd = rules.batchAt(rules.backlogEndMs());
   }
 
-  void add(Message message, long due, boolean late) {
+  void add(TopicRecord message, long due, boolean late) {
     Run run = runs.peekLast();
     if (run == null || run.due != due || run.late != late || run.messages.isEmpty()) {
       run = new Run(new ArrayList<>(), message.offset(), due, late);
@@ -102,7 +102,7 @@ final class DueRecords {
 
   /** Only if {@link #canCut}. */
   Taken cut(long batch, Position from) {
-    List<List<Message>> taken = new ArrayList<>();
+    List<List<TopicRecord>> taken = new ArrayList<>();
     long roomBytes = capBytes;
     long late = 0;
     while (runs.getFirst().due <= batch) {
@@ -127,8 +127,13 @@ final class DueRecords {
    * @param lateOnes how many of them are late
    */
   Taken foresee(
-      long batch, Position from, List<Message> more, int lateOnes, long endOffset, long nextBatch) {
-    List<List<Message>> taken = new ArrayList<>();
+      long batch,
+      Position from,
+      List<TopicRecord> more,
+      int lateOnes,
+      long endOffset,
+      long nextBatch) {
+    List<List<TopicRecord>> taken = new ArrayList<>();
     long late = from.mark() % 2 == 0 ? lateOnes : 0;
     for (Run run : runs) {
       taken.add(List.copyOf(run.messages));
@@ -148,7 +153,7 @@ final class DueRecords {
       while (weightBytes < roomBytes) {
         weightBytes += CutRules.weight(run.messages.get(count++));
       }
-      List<Message> rest = run.messages.subList(count, run.messages.size());
+      List<TopicRecord> rest = run.messages.subList(count, run.messages.size());
       if (!rest.isEmpty()) {
         Run later = new Run(new ArrayList<>(rest), rest.get(0).offset(), run.due, run.late);
         later.weightBytes = run.weightBytes - weightBytes;

@@ -5,26 +5,30 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import takt.api.connector.Position;
-import takt.kafka.Wire;
+import takt.kafka.BrokerRequests;
 
 /**
  * Fetches a reader's input ahead of its batches. Until an interval ends, no record can close its
  * batch, so the brokers gather records meanwhile instead of answering for each producer's write.
  */
-final class Fetcher implements Pump.Work {
+final class Fetcher implements FetchThread.Work {
   /** Also how long a partition that has room again may wait for its broker's next fetch. */
   private static final long MAX_WAIT_MS = 50;
 
   /** Enough to be worth unpacking before the batch closes, and less than any fetch's limit. */
   private static final int GATHER_BYTES = 48 << 10;
 
-  private final Partitions partitions;
+  private final ReaderPartitions partitions;
   private final LongSupplier clockMs;
   private final Fetches fetches;
   private final List<Cursor> cursors = new ArrayList<>();
 
   Fetcher(
-      Wire wire, InputTopic topic, List<Position> from, Partitions partitions, LongSupplier clockMs)
+      BrokerRequests wire,
+      InputTopic topic,
+      List<Position> from,
+      ReaderPartitions partitions,
+      LongSupplier clockMs)
       throws IOException {
     this.partitions = partitions;
     this.clockMs = clockMs;
@@ -57,11 +61,11 @@ final class Fetcher implements Pump.Work {
 
   private Fetches.Hold hold(List<Cursor> together) {
     long nowMs = clockMs.getAsLong();
-    long untilCloseMs = partitions.earliest(together, Sealer::nextNeedMs) - nowMs;
+    long untilCloseMs = partitions.earliest(together, PartitionSealer::nextNeedMs) - nowMs;
     if (untilCloseMs > 0) {
       return new Fetches.Hold((int) Math.min(MAX_WAIT_MS, untilCloseMs), GATHER_BYTES);
     }
-    long untilQuietMs = partitions.earliest(together, Sealer::nextQuietMs) - nowMs;
+    long untilQuietMs = partitions.earliest(together, PartitionSealer::nextQuietMs) - nowMs;
     return new Fetches.Hold((int) Math.max(0, Math.min(MAX_WAIT_MS, untilQuietMs)), 1);
   }
 }

@@ -26,7 +26,7 @@ import org.apache.kafka.common.requests.FetchResponse;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import takt.kafka.Wire;
+import takt.kafka.BrokerRequests;
 
 /**
  * Moves cursors on through a topic's committed records. It waits out brokers that are down, and
@@ -67,7 +67,7 @@ final class Fetches {
    *     {@code askedAtMs}
    */
   record Fetched(
-      int partition, List<Message> messages, long endOffset, boolean atEnd, long askedAtMs) {}
+      int partition, List<TopicRecord> messages, long endOffset, boolean atEnd, long askedAtMs) {}
 
   /**
    * How long a broker may hold a fetch.
@@ -92,10 +92,10 @@ final class Fetches {
     String reason = "";
   }
 
-  private final Wire wire;
+  private final BrokerRequests wire;
   private final Subject subject;
   private final LongSupplier clockMs;
-  private final Delays delays;
+  private final OverduePartitions delays;
   private final Unpacker unpacker = new Unpacker();
   private final Map<Cursor, Request> underWay = new HashMap<>();
   private final Map<Cursor, Search> searches = new HashMap<>();
@@ -103,11 +103,11 @@ final class Fetches {
   private long verifiedNanos = System.nanoTime() - VERIFY_EVERY.toNanos();
   private long warnedNanos = System.nanoTime() - WARN_EVERY.toNanos();
 
-  Fetches(Wire wire, Subject subject, LongSupplier clockMs) {
+  Fetches(BrokerRequests wire, Subject subject, LongSupplier clockMs) {
     this.wire = wire;
     this.subject = subject;
     this.clockMs = clockMs;
-    delays = new Delays(wire);
+    delays = new OverduePartitions(wire);
   }
 
   /** How much to fetch of each of so many partitions at a time. */
@@ -126,13 +126,13 @@ final class Fetches {
   }
 
   /** Waits until the cursor has moved on. */
-  List<Message> awaitMore(Cursor cursor) throws IOException {
+  List<TopicRecord> awaitMore(Cursor cursor) throws IOException {
     return await(cursor, false);
   }
 
   /** Waits for the next records. Empty if the partition ends before any. */
-  List<Message> awaitRecords(Cursor cursor) throws IOException {
-    List<Message> messages = List.of();
+  List<TopicRecord> awaitRecords(Cursor cursor) throws IOException {
+    List<TopicRecord> messages = List.of();
     for (long at = -1; at < cursor.offset() && messages.isEmpty(); ) {
       at = cursor.offset();
       messages = await(cursor, true);
@@ -140,7 +140,7 @@ final class Fetches {
     return messages;
   }
 
-  private List<Message> await(Cursor cursor, boolean orEnd) throws IOException {
+  private List<TopicRecord> await(Cursor cursor, boolean orEnd) throws IOException {
     long startNanos = System.nanoTime();
     long from = cursor.offset();
     while (System.nanoTime() - startNanos < PATIENCE.toNanos()) {
@@ -291,7 +291,7 @@ final class Fetches {
     if (FetchResponse.isDivergingEpoch(part)) {
       throw new Cursor.Flaw("has lost records before offset " + from, true);
     }
-    List<Message> messages =
+    List<TopicRecord> messages =
         cursor.advance(part, wire.leaderEpoch(cursor.partition).orElse(-1), unpacker);
     boolean leads = request.broker().equals(wire.leader(cursor.partition));
     boolean atEnd =

@@ -62,7 +62,9 @@ final class Groups {
   /** The offsets of every group that Takt may read, by the group's name. */
   static Map<String, Map<TopicPartition, OffsetAndMetadata>> all(Topics topics) throws IOException {
     Set<String> groups =
-        topics.copiesIfOurs().isPresent() ? new Census(topics).groups() : Census.list(topics);
+        topics.copiesIfOurs().isPresent()
+            ? new ConsumerGroupList(topics).groups()
+            : ConsumerGroupList.list(topics);
     Map<String, Map<TopicPartition, OffsetAndMetadata>> all = new TreeMap<>();
     var answers =
         topics

@@ -91,8 +91,8 @@ final class InputHold {
   private void trim(Map<TopicPartition, OffsetAndMetadata> ours, long nowMs) throws IOException {
     Map<TopicPartition, Long> floors = new HashMap<>();
     ours.forEach((partition, hold) -> floors.put(partition, hold.offset()));
-    for (String other : new Census(topics).groups()) {
-      if (other.startsWith(Origins.GROUP_PREFIX)) {
+    for (String other : new ConsumerGroupList(topics).groups()) {
+      if (other.startsWith(OriginChoice.GROUP_PREFIX)) {
         continue;
       }
       var offsets = Groups.offsets(topics, other);

@@ -13,12 +13,12 @@ import takt.api.connector.SourceReader;
  * Cuts a lane's partitions. A thread of its own runs a {@link Fetcher}. Its seals go through the
  * process's {@link SharedKeeper}, so that they never wait behind a fetch that a broker holds.
  */
-final class KafkaReader implements SourceReader, Partitions.Listener {
+final class KafkaReader implements SourceReader, ReaderPartitions.Listener {
   private final InputTopic topic;
   private final ReaderContext context;
-  private final Partitions partitions;
+  private final ReaderPartitions partitions;
   private final Replayer replayer;
-  private final Pump fetcher;
+  private final FetchThread fetcher;
   private final @Nullable CutTopic cuts;
   private volatile @Nullable SharedKeeper keeper;
   private boolean closed;
@@ -31,11 +31,11 @@ final class KafkaReader implements SourceReader, Partitions.Listener {
       ReaderContext context) {
     this.topic = topic;
     this.context = context;
-    Partitions held = new Partitions(from, rules, cuts != null, this);
+    ReaderPartitions held = new ReaderPartitions(from, rules, cuts != null, this);
     partitions = held;
     replayer = new Replayer(topic, from.size());
     fetcher =
-        new Pump(
+        new FetchThread(
             "kafka-fetch",
             topic.links,
             wire -> new Fetcher(wire, topic, from, held, context.clockMs()),

@@ -66,11 +66,11 @@ public final class KafkaSourceProvider implements SourceProvider {
       boolean gaps = address.accepted().contains("cleanup.policy");
       Beginning beginning = new Beginning(topics, topic, gaps, System.currentTimeMillis());
       List<Long> firstOffsets = beginning.offsets(start, group);
-      Origins origins = new Origins(topics, topic, System.currentTimeMillis());
+      OriginChoice origins = new OriginChoice(topics, topic, System.currentTimeMillis());
       TopicRange range = endMs.isPresent() ? beginning.rangeUntil(endMs.get()) : null;
       CutTopic.Pin cuts =
           range != null ? null : CutTopicSetup.pin(address, topics, topic, origins).orElse(null);
-      Origin origin = cuts == null ? origins.ofRecords() : cuts.origin();
+      TopicOrigin origin = cuts == null ? origins.ofRecords() : cuts.origin();
       long originMs = Math.max(origin.openMs(), beginning.timeMs(start, firstOffsets));
       PinnedTopic pinned =
           new PinnedTopic(

@@ -5,22 +5,22 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
-import takt.kafka.Connection;
+import takt.kafka.BrokerRequests;
+import takt.kafka.KafkaConnection;
 import takt.kafka.Topics;
-import takt.kafka.Wire;
 
 /**
  * One process's wires and admin client for a topic. They outlast the readers, so that a recovery
  * does not wait for new connections. Thread-safe.
  */
 final class Links implements Closeable {
-  private final Connection connection;
+  private final KafkaConnection connection;
   private final String topic;
-  private final Deque<Wire> idle = new ArrayDeque<>();
+  private final Deque<BrokerRequests> idle = new ArrayDeque<>();
   private @Nullable Topics topics;
   private boolean closed;
 
-  Links(Connection connection, String topic) {
+  Links(KafkaConnection connection, String topic) {
     this.connection = connection;
     this.topic = topic;
   }
@@ -36,16 +36,16 @@ final class Links implements Closeable {
     return topics;
   }
 
-  Wire borrow() throws IOException {
+  BrokerRequests borrow() throws IOException {
     synchronized (this) {
       if (!idle.isEmpty()) {
         return idle.pop();
       }
     }
-    return new Wire(connection, topic);
+    return new BrokerRequests(connection, topic);
   }
 
-  synchronized void giveBack(Wire wire) {
+  synchronized void giveBack(BrokerRequests wire) {
     if (closed) {
       wire.close();
     } else {
@@ -60,7 +60,7 @@ final class Links implements Closeable {
   @Override
   public synchronized void close() {
     closed = true;
-    idle.forEach(Wire::close);
+    idle.forEach(BrokerRequests::close);
     idle.clear();
     if (topics != null) {
       topics.close();

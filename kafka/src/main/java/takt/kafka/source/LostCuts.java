@@ -8,8 +8,8 @@ import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import takt.api.connector.Position;
+import takt.kafka.BrokerRequests;
 import takt.kafka.Topics;
-import takt.kafka.Wire;
 
 /**
  * Finds input that an earlier job has cut, and whose cuts are not in the topic of cuts. A job that
@@ -51,7 +51,7 @@ final class LostCuts {
     Topics topics = cuts.links.topics();
     int logs = cuts.logs();
     List<Topics.Offset> starts = topics.offsets(cuts.pin.topic(), logs, OffsetSpec.earliest());
-    try (Wire wire = new Wire(cuts.pin.connection(), cuts.pin.topic())) {
+    try (BrokerRequests wire = new BrokerRequests(cuts.pin.connection(), cuts.pin.topic())) {
       Fetches fetches =
           new Fetches(wire, new CutTopic.Incarnation(wire), System::currentTimeMillis);
       for (int log = 0; log < logs; log++) {
@@ -104,7 +104,7 @@ final class LostCuts {
     Map<Integer, Reach> furthest = new HashMap<>();
     for (var group : Groups.all(input).entrySet()) {
       String name = group.getKey();
-      if (name.startsWith(InputHold.PREFIX) || name.startsWith(Origins.GROUP_PREFIX)) {
+      if (name.startsWith(InputHold.PREFIX) || name.startsWith(OriginChoice.GROUP_PREFIX)) {
         continue;
       }
       for (var each : group.getValue().entrySet()) {

@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import takt.connectors.Pins;
 import takt.connectors.format.InputField;
-import takt.kafka.Connection;
+import takt.kafka.KafkaConnection;
 
 /**
  * All that is fixed about a job's input when it is submitted.
@@ -22,14 +22,14 @@ import takt.kafka.Connection;
  *     UsualBacklog#CHOSEN}
  * @param ownCluster the brokers' cluster id if Takt runs them, or else empty
  * @param keepMs how long input outlasts the job's need for it, if so
- * @param backlogEndMs see {@link Origin#firstSubmitMs}; 0 in version 1
+ * @param backlogEndMs see {@link TopicOrigin#firstSubmitMs}; 0 in version 1
  * @param gaps whether offsets may be missing, since the user has accepted compaction; null in
  *     version 1
  * @param cuts where the cuts are shared; null if the job keeps them to itself, and in version 1
  * @param range null unless the job ends
  */
 record PinnedTopic(
-    Connection connection,
+    KafkaConnection connection,
     String topic,
     String topicId,
     String format,

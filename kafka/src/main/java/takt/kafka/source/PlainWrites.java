@@ -12,8 +12,8 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.ProduceResponse;
-import takt.kafka.Connection;
-import takt.kafka.Wire;
+import takt.kafka.BrokerRequests;
+import takt.kafka.KafkaConnection;
 
 /** Appends records that do no harm if they are written twice, and so need no producer id. */
 final class PlainWrites {
@@ -26,7 +26,7 @@ final class PlainWrites {
   private PlainWrites() {}
 
   /** A request that appends a record to each of some partitions. */
-  static ProduceRequest.Builder request(Wire wire, Map<Integer, SimpleRecord> records) {
+  static ProduceRequest.Builder request(BrokerRequests wire, Map<Integer, SimpleRecord> records) {
     var topic =
         new ProduceRequestData.TopicProduceData().setName(wire.topic()).setTopicId(wire.topicId());
     records.forEach(
@@ -48,7 +48,8 @@ final class PlainWrites {
   }
 
   /** Returns once the record is durable. */
-  static void append(Wire wire, Connection connection, int partition, SimpleRecord record)
+  static void append(
+      BrokerRequests wire, KafkaConnection connection, int partition, SimpleRecord record)
       throws IOException {
     long startNanos = System.nanoTime();
     while (true) {
@@ -79,7 +80,7 @@ final class PlainWrites {
     }
   }
 
-  private static boolean hasReadyLeader(Wire wire, int partition) {
+  private static boolean hasReadyLeader(BrokerRequests wire, int partition) {
     Node leader = wire.leader(partition);
     return leader != null && wire.isReady(leader);
   }

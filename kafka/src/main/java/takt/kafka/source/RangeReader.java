@@ -33,7 +33,7 @@ final class RangeReader implements SourceReader {
     long offset = from.offset();
     long roomBytes = rules.capBytes();
     while (true) {
-      Message next = records.first(partition, offset, endOffset);
+      TopicRecord next = records.first(partition, offset, endOffset);
       if (next == null || range.endsAt(next)) {
         return new Cut(new Position(partition, offset, 0), Cut.ENDED, 0);
       }

@@ -7,8 +7,8 @@ import java.util.regex.Pattern;
 import takt.api.connector.InputLostException;
 import takt.api.connector.SourceContext;
 import takt.connectors.Pins;
-import takt.kafka.Connection;
 import takt.kafka.KafkaAddress;
+import takt.kafka.KafkaConnection;
 import takt.kafka.Topics;
 
 /** Gives a pinned topic the brokers and client settings of a new address, once they work. */
@@ -19,7 +19,7 @@ final class Relogin {
 
   static String of(String pinned, KafkaAddress address, SourceContext job) throws IOException {
     PinnedTopic old = PinnedTopic.read(pinned);
-    Connection connection = address.connection();
+    KafkaConnection connection = address.connection();
     if (!address.topic().equals(old.topic())) {
       throw new IllegalArgumentException("the job reads topic '" + old.topic() + "'; name that");
     }
@@ -38,7 +38,7 @@ final class Relogin {
     if (cuts == null) {
       return next;
     }
-    Connection toCuts =
+    KafkaConnection toCuts =
         !address.option("cuts").orElse("none").equals("none")
             ? CutTopicSetup.otherBrokers(address)
             : cuts.connection().equals(old.connection()) ? connection : cuts.connection();
@@ -50,7 +50,7 @@ final class Relogin {
     return Pins.with(next, "/cuts", "connection", toCuts);
   }
 
-  private static Map<String, String> forDecoding(Connection connection) {
+  private static Map<String, String> forDecoding(KafkaConnection connection) {
     Map<String, String> settings = new TreeMap<>(connection.settings());
     settings
         .keySet()

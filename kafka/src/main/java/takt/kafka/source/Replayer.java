@@ -8,7 +8,7 @@ import java.util.Map;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.RecordSink;
-import takt.kafka.Wire;
+import takt.kafka.BrokerRequests;
 
 /**
  * Reads past cuts again. A replay asks for many small ranges, partition by partition, so what a
@@ -17,7 +17,7 @@ import takt.kafka.Wire;
 final class Replayer {
   /** The records of a partition from one offset up to its cursor. */
   private static final class Window {
-    final Deque<Message> messages = new ArrayDeque<>();
+    final Deque<TopicRecord> messages = new ArrayDeque<>();
     final Cursor cursor;
     long from;
 
@@ -26,7 +26,7 @@ final class Replayer {
     }
   }
 
-  private record Link(Wire wire, Fetches fetches) {}
+  private record Link(BrokerRequests wire, Fetches fetches) {}
 
   private final InputTopic topic;
   private final int partitions;
@@ -46,7 +46,7 @@ final class Replayer {
     window.from = to;
     while (true) {
       while (!window.messages.isEmpty() && window.messages.getFirst().offset() < to) {
-        Message message = window.messages.removeFirst();
+        TopicRecord message = window.messages.removeFirst();
         if (message.offset() >= from) {
           message.handTo(into);
         }
@@ -59,14 +59,14 @@ final class Replayer {
   }
 
   /** The first record in a range, or null if it has none. A later call may ask for it again. */
-  @Nullable Message first(int partition, long from, long to) throws IOException {
+  @Nullable TopicRecord first(int partition, long from, long to) throws IOException {
     if (from >= to) {
       return null;
     }
     Window window = windowAt(partition, from);
     window.from = from;
     while (true) {
-      Message message = window.messages.peekFirst();
+      TopicRecord message = window.messages.peekFirst();
       if (message != null && message.offset() < from) {
         window.messages.removeFirst();
       } else if (message != null || window.cursor.offset() >= to) {
@@ -97,7 +97,7 @@ final class Replayer {
 
   private void extend(Window window) throws IOException {
     if (link == null) {
-      Wire wire = topic.links.borrow();
+      BrokerRequests wire = topic.links.borrow();
       link = new Link(wire, new Fetches(wire, topic, System::currentTimeMillis));
     }
     try {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 import takt.connectors.Pins;
 import takt.connectors.registry.Registry;
 import takt.connectors.registry.SchemaRulings;
-import takt.kafka.Wire;
+import takt.kafka.BrokerRequests;
 
 /**
  * Keeps a registry's answers in a topic beside the cuts, where whoever comes first decides. So
@@ -34,7 +34,7 @@ final class SchemaLog implements SchemaRulings, Closeable {
 
   private record Key(String registry, int id) {}
 
-  private record Reading(Wire wire, Fetches fetches, Cursor cursor) {}
+  private record Reading(BrokerRequests wire, Fetches fetches, Cursor cursor) {}
 
   private final InputTopic input;
   private final CutTopic.@Nullable Pin cuts;
@@ -115,10 +115,10 @@ final class SchemaLog implements SchemaRulings, Closeable {
 
   private void catchUp(CutTopic.Pin pin) throws IOException {
     Reading its = reading(pin);
-    List<Message> read;
+    List<TopicRecord> read;
     do {
       read = its.fetches.awaitRecords(its.cursor);
-      for (Message each : read) {
+      for (TopicRecord each : read) {
         String text = new String(each.bytes(), each.start(), each.length(), UTF_8);
         apply(Pins.read(text, VERSION, Entry.class));
       }
@@ -127,7 +127,7 @@ final class SchemaLog implements SchemaRulings, Closeable {
 
   private Reading reading(CutTopic.Pin pin) throws IOException {
     if (reading == null) {
-      Wire wire = new Wire(pin.connection(), name(pin));
+      BrokerRequests wire = new BrokerRequests(pin.connection(), name(pin));
       Fetches fetches =
           new Fetches(wire, new CutTopic.Incarnation(wire), System::currentTimeMillis);
       reading = new Reading(wire, fetches, CutTopic.cursor(0, 0));

@@ -24,7 +24,7 @@ import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.apache.kafka.common.requests.ProduceResponse;
 import org.jspecify.annotations.Nullable;
-import takt.kafka.Wire;
+import takt.kafka.BrokerRequests;
 
 /**
  * Appends some readers' proposals to the topic of cuts, and hands them every seal there in the
@@ -67,20 +67,20 @@ final class SealKeeper {
 
   private record Answer(Request request, Map<Integer, Outcome> outcomes) {}
 
-  private final Wire wire;
-  private final List<Partitions> readers;
+  private final BrokerRequests wire;
+  private final List<ReaderPartitions> readers;
   private final CutLog.Writer writer;
   private final LongSupplier clockMs;
   private final Fetches fetches;
-  private final Delays delays;
+  private final OverduePartitions delays;
   private final Map<Integer, Log> logs = new LinkedHashMap<>();
   private final Queue<Answer> answers = new ArrayDeque<>();
   private final CutTopic.Incarnation incarnation;
 
   SealKeeper(
-      Wire wire,
+      BrokerRequests wire,
       CutTopic.Incarnation incarnation,
-      List<Partitions> readers,
+      List<ReaderPartitions> readers,
       CutLog.Writer writer,
       LongSupplier clockMs) {
     this.wire = wire;
@@ -89,7 +89,7 @@ final class SealKeeper {
     this.writer = writer;
     this.clockMs = clockMs;
     fetches = new Fetches(wire, incarnation, clockMs);
-    delays = new Delays(wire);
+    delays = new OverduePartitions(wire);
   }
 
   /** Does a little, with a brief poll of the wire. */

@@ -6,7 +6,7 @@ import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
-import takt.kafka.Connection;
+import takt.kafka.KafkaConnection;
 import takt.kafka.Topics;
 
 /**
@@ -21,10 +21,11 @@ final class SecondOpinion {
   /** Returns if all agree, and otherwise throws an error that a recovery tries again. */
   static void confirmMissing(Topics topics, String topic) throws IOException {
     String claim = "topic '" + topic + "' is missing";
-    Connection all = topics.connection();
+    KafkaConnection all = topics.connection();
     for (Node broker : all.await("list the brokers", topics.admin().describeCluster().nodes())) {
       // A new consumer takes its first metadata from the broker that it was given.
-      Connection one = new Connection(broker.host() + ":" + broker.port(), all.settings());
+      KafkaConnection one =
+          new KafkaConnection(broker.host() + ":" + broker.port(), all.settings());
       Consumer<byte[], byte[]> view = one.consumer();
       try {
         if (!view.partitionsFor(topic, PATIENCE).isEmpty()) {

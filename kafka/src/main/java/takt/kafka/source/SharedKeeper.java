@@ -5,26 +5,26 @@ import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import takt.kafka.Wire;
+import takt.kafka.BrokerRequests;
 
 /**
  * The one thread and wire that keep the seals for all readers of an attempt in a process.
  * Thread-safe.
  */
 final class SharedKeeper {
-  private final Pump pump;
+  private final FetchThread pump;
   private final CutLog.Writer writer;
   private final LongSupplier clockMs;
-  private volatile List<Partitions> readers = List.of();
+  private volatile List<ReaderPartitions> readers = List.of();
   private @Nullable IOException failure;
 
   SharedKeeper(Links links, CutLog.Writer writer, LongSupplier clockMs) {
     this.writer = writer;
     this.clockMs = clockMs;
-    pump = new Pump("kafka-seal", links, Shifts::new, this::fail);
+    pump = new FetchThread("kafka-seal", links, Shifts::new, this::fail);
   }
 
-  synchronized void join(Partitions reader) {
+  synchronized void join(ReaderPartitions reader) {
     boolean first = readers.isEmpty();
     readers = Stream.concat(readers.stream(), Stream.of(reader)).toList();
     if (failure != null) {
@@ -37,7 +37,7 @@ final class SharedKeeper {
   }
 
   /** Returns whether that was the last reader. None may join after that. */
-  synchronized boolean leave(Partitions reader) {
+  synchronized boolean leave(ReaderPartitions reader) {
     readers = readers.stream().filter(other -> !other.equals(reader)).toList();
     return readers.isEmpty();
   }
@@ -63,13 +63,13 @@ final class SharedKeeper {
    * Starts a new keeper whenever the readers change. It hands some readers their seals again, which
    * changes nothing.
    */
-  private final class Shifts implements Pump.Work {
-    private final Wire wire;
+  private final class Shifts implements FetchThread.Work {
+    private final BrokerRequests wire;
     private final CutTopic.Incarnation incarnation;
-    private List<Partitions> served = readers;
+    private List<ReaderPartitions> served = readers;
     private SealKeeper keeper;
 
-    Shifts(Wire wire) {
+    Shifts(BrokerRequests wire) {
       this.wire = wire;
       incarnation = new CutTopic.Incarnation(wire);
       keeper = new SealKeeper(wire, incarnation, served, writer, clockMs);

@@ -10,7 +10,7 @@ import java.util.List;
  * @param submitMs timestamps after this are wrong, and are ignored
  */
 record TopicRange(List<Long> endOffsets, long endMs, long submitMs) {
-  boolean endsAt(Message message) {
+  boolean endsAt(TopicRecord message) {
     return message.timeMs() >= endMs && message.timeMs() <= submitMs;
   }
 }

@@ -35,7 +35,7 @@ final class Unpacker {
    * @return their size in bytes
    * @throws KafkaException if the batch is malformed
    */
-  long unpack(RecordBatch batch, long from, List<Message> into) {
+  long unpack(RecordBatch batch, long from, List<TopicRecord> into) {
     try {
       return batch instanceof DefaultRecordBatch current
           ? parse(current, inflate(current), from, into)
@@ -63,7 +63,8 @@ final class Unpacker {
   /**
    * A record is its length, a byte of flags, two differences, the key, the value and the headers.
    */
-  private static long parse(DefaultRecordBatch batch, byte[] bytes, long from, List<Message> into) {
+  private static long parse(
+      DefaultRecordBatch batch, byte[] bytes, long from, List<TopicRecord> into) {
     ByteBuffer in = ByteBuffer.wrap(bytes);
     boolean brokersTime = batch.timestampType() == TimestampType.LOG_APPEND_TIME;
     long baseTimeMs = brokersTime ? batch.maxTimestamp() : batch.baseTimestamp();
@@ -85,7 +86,7 @@ final class Unpacker {
       int valueBytes = skipText(in);
       if (offset >= from) {
         long timeMs = baseTimeMs + (brokersTime ? 0 : laterMs);
-        into.add(new Message(offset, timeMs, bytes, in.position() - valueBytes, valueBytes));
+        into.add(new TopicRecord(offset, timeMs, bytes, in.position() - valueBytes, valueBytes));
         sizeBytes += length;
       }
       in.limit(bytes.length).position(end);
@@ -104,14 +105,14 @@ final class Unpacker {
   }
 
   /** Brokers before 4.0 can still hold records in the formats from before 0.11. */
-  private long unpackOldFormat(RecordBatch batch, long from, List<Message> into) {
+  private long unpackOldFormat(RecordBatch batch, long from, List<TopicRecord> into) {
     long sizeBytes = 0;
     try (var records = batch.streamingIterator(buffers)) {
       while (records.hasNext()) {
         Record record = records.next();
         if (record.offset() >= from) {
           byte[] value = record.hasValue() ? Utils.toArray(record.value()) : new byte[0];
-          into.add(new Message(record.offset(), record.timestamp(), value, 0, value.length));
+          into.add(new TopicRecord(record.offset(), record.timestamp(), value, 0, value.length));
           sizeBytes += record.sizeInBytes();
         }
       }

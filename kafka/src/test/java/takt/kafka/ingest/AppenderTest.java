@@ -48,14 +48,14 @@ class AppenderTest {
 
   @Test
   void aRepeatGetsTheFirstAnswerFromAnyAppenderAndStoresNothing() throws IOException {
-    try (Appender first = appender();
-        Appender second = appender()) {
+    try (RequestAppender first = appender();
+        RequestAppender second = appender()) {
       assertThat(second.knows("a")).isFalse();
-      assertThat(first.append("a", records("a", 100), 1)).isEqualTo(new Appended(1, 0, 99));
-      assertThat(first.append(records("plain", 2), 1)).isEqualTo(new Appended(1, 100, 101));
+      assertThat(first.append("a", records("a", 100), 1)).isEqualTo(new AppendedRecords(1, 0, 99));
+      assertThat(first.append(records("plain", 2), 1)).isEqualTo(new AppendedRecords(1, 100, 101));
       assertThat(second.knows("a")).isTrue();
-      assertThat(first.append("a", records("a", 100), 0)).isEqualTo(new Appended(1, 0, 99));
-      assertThat(second.append("a", records("a", 100), 0)).isEqualTo(new Appended(1, 0, 99));
+      assertThat(first.append("a", records("a", 100), 0)).isEqualTo(new AppendedRecords(1, 0, 99));
+      assertThat(second.append("a", records("a", 100), 0)).isEqualTo(new AppendedRecords(1, 0, 99));
       assertThatThrownBy(() -> second.append("a", records("a", 101), 1))
           .isInstanceOf(KeyReusedException.class);
     }
@@ -77,7 +77,7 @@ class AppenderTest {
           throw new IOException("no answer");
         };
     try (KeyedAppends old = appends(dying);
-        Appender next = appender()) {
+        RequestAppender next = appender()) {
       assertThatThrownBy(() -> old.append("a", records("a", 100), 0)).hasMessage("no answer");
       old.append("b", records("b", 100), 0);
       assertThat(next.append("a", records("a", 100), 1).partition()).isZero();
@@ -99,7 +99,7 @@ class AppenderTest {
     Step unanswered =
         (sender, piece, records, deadline) -> {
           sender.send(piece, records, deadline);
-          try (Appender other = appender()) {
+          try (RequestAppender other = appender()) {
             other.append(records("later" + piece.producerId(), 50), 0);
           }
           throw TOPICS.connection().failure("append", new NetworkException("no answer"));
@@ -112,10 +112,10 @@ class AppenderTest {
     try (KeyedAppends old = appends(dying);
         KeyedAppends next = appends(unanswered)) {
       assertThatThrownBy(() -> old.append("a", records("a", 3), 0)).hasMessageContaining("answer");
-      assertThat(next.append("a", records("a", 3), 0)).isEqualTo(new Appended(0, 0, 2));
+      assertThat(next.append("a", records("a", 3), 0)).isEqualTo(new AppendedRecords(0, 0, 2));
     }
     PlainAppends plain = new PlainAppends(sender(unanswered), 200);
-    assertThat(plain.append(records("b", 3), 0)).isEqualTo(new Appended(0, 3, 5));
+    assertThat(plain.append(records("b", 3), 0)).isEqualTo(new AppendedRecords(0, 3, 5));
     assertThat(SharedBroker.values(topic)).hasSize(56).doesNotHaveDuplicates();
   }
 
@@ -136,13 +136,13 @@ class AppenderTest {
           .isInstanceOf(NotStoredException.class)
           .hasMessageContaining("no room");
     }
-    assertThat(plain.append(records("a", 30), 0)).isEqualTo(new Appended(0, 0, 29));
+    assertThat(plain.append(records("a", 30), 0)).isEqualTo(new AppendedRecords(0, 0, 29));
     assertThat(SharedBroker.values(topic)).containsExactly(texts("a", 30));
   }
 
   @Test
   void aPieceThatArrivesLongAfterItsRepeatIsNotStoredAgain() throws IOException {
-    try (Appender next = appender()) {
+    try (RequestAppender next = appender()) {
       Step frozen =
           (sender, piece, records, deadline) -> {
             next.append("a", records("a", 3), 1);
@@ -150,7 +150,7 @@ class AppenderTest {
             return sender.send(piece, records, deadline);
           };
       try (KeyedAppends old = appends(frozen)) {
-        assertThat(old.append("a", records("a", 3), 0)).isEqualTo(new Appended(0, 0, 2));
+        assertThat(old.append("a", records("a", 3), 0)).isEqualTo(new AppendedRecords(0, 0, 2));
       }
     }
     assertThat(SharedBroker.values(topic)).hasSize(103).doesNotHaveDuplicates();
@@ -159,16 +159,16 @@ class AppenderTest {
   @Test
   void racingRepeatsAllGetOneAnswerAndBrokersGetFewProducersToRemember() throws Exception {
     ExecutorService threads = Executors.newFixedThreadPool(4);
-    try (Appender first = appender();
-        Appender second = appender()) {
+    try (RequestAppender first = appender();
+        RequestAppender second = appender()) {
       for (int i = 0; i < 10; i++) {
         String key = "race" + i;
-        List<Callable<Appended>> tries = new ArrayList<>();
-        for (Appender each : List.of(first, second, first, second)) {
+        List<Callable<AppendedRecords>> tries = new ArrayList<>();
+        for (RequestAppender each : List.of(first, second, first, second)) {
           tries.add(() -> each.append(key, records(key, 30), 0));
         }
-        for (Future<Appended> answer : threads.invokeAll(tries)) {
-          assertThat(answer.get()).isEqualTo(new Appended(0, 30L * i, 30L * i + 29));
+        for (Future<AppendedRecords> answer : threads.invokeAll(tries)) {
+          assertThat(answer.get()).isEqualTo(new AppendedRecords(0, 30L * i, 30L * i + 29));
         }
       }
       for (int i = 0; i < 50; i++) {
@@ -183,8 +183,8 @@ class AppenderTest {
     assertThat(producers.partitionResult(partition).get().activeProducers()).hasSizeLessThan(4);
   }
 
-  private Appender appender() {
-    return new Appender(TOPICS.connection(), topic, topicId);
+  private RequestAppender appender() {
+    return new RequestAppender(TOPICS.connection(), topic, topicId);
   }
 
   private KeyedAppends appends(Step step) throws IOException {

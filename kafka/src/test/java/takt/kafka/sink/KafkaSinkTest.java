@@ -416,7 +416,7 @@ class KafkaSinkTest {
         {"version":1,"producer_id":9,"topics":[{"name":"t","partitions":2,"max_batch_bytes":1000,\
         "compression":"lz4"}],"old_shards":[7,6]}\
         """;
-    assertThat(Plan.read(plan).write()).isEqualTo(plan);
+    assertThat(SinkPlan.read(plan).write()).isEqualTo(plan);
     begin(sink("format=binary"));
     assertThat(HexFormat.of().formatHex(logs.encode(0, 0, new Word("hi")).value()))
         .isEqualTo("020000006869" + "0000000000000000" + "02");

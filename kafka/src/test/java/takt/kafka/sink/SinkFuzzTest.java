@@ -18,8 +18,9 @@ class SinkFuzzTest {
 
   @Test
   void aMangledMarkerPlanOrProgressIsReadOrRefused() throws IOException {
-    Plan plan = new Plan(7, List.of(new Plan.Topic("out", 2, 1_000, "lz4")), List.of(3L));
-    assertSomeRefused(plan.write(), bytes -> Plan.read(new String(bytes, UTF_8)));
+    SinkPlan plan =
+        new SinkPlan(7, List.of(new SinkPlan.Topic("out", 2, 1_000, "lz4")), List.of(3L));
+    assertSomeRefused(plan.write(), bytes -> SinkPlan.read(new String(bytes, UTF_8)));
     assertSomeRefused(Pins.write(1, new Marker("pay", 1, 2, 3, "0a")), Marker::decode);
     assertSomeRefused(Pins.write(1, new ShardProgress(5, 4)), OldProgress::decode);
   }

@@ -33,12 +33,12 @@ class BeginningTest {
   @Test
   void latestReadsOnlyWhatComesNext() throws Exception {
     long beforeMs = System.currentTimeMillis();
-    try (Run run = new Run(topic, "start=latest")) {
+    try (ReaderRun run = new ReaderRun(topic, "start=latest")) {
       send(topic, 1, System.currentTimeMillis(), "next");
       assertThat(run.until(1).untilNow().values()).containsExactly("next");
-      assertThat(run.originMs).isGreaterThan(beforeMs - Run.INTERVAL_MS);
+      assertThat(run.originMs).isGreaterThan(beforeMs - ReaderRun.INTERVAL_MS);
     }
-    try (Run whole = new Run(topic, "start=earliest").until(5)) {
+    try (ReaderRun whole = new ReaderRun(topic, "start=earliest").until(5)) {
       assertThat(whole.records).startsWith("0 0 a", "3 1 d", "5 0 b", "9 0 c");
     }
   }
@@ -46,10 +46,10 @@ class BeginningTest {
   @Test
   void aTimeOpensBatch0() throws Exception {
     var time = Instant.ofEpochMilli(past + 400).atOffset(ZoneOffset.ofHours(2));
-    try (Run run = new Run(topic, "start=" + time).untilNow()) {
+    try (ReaderRun run = new ReaderRun(topic, "start=" + time).untilNow()) {
       assertThat(run.records).containsExactly("1 0 b", "5 0 c");
     }
-    try (Run run = new Run(topic, "start=1900-01-01T00:00:00Z")) {
+    try (ReaderRun run = new ReaderRun(topic, "start=1900-01-01T00:00:00Z")) {
       assertThat(run.originMs).isEqualTo(past);
     }
   }
@@ -57,7 +57,7 @@ class BeginningTest {
   @Test
   void aGroupIsGoneOnFromAndItsUnreadPartitionsAreReadWhole() throws Exception {
     Groups.commit(TOPICS, topic, Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(2)));
-    try (Run run = new Run(topic, "start=group&group=" + topic).untilNow()) {
+    try (ReaderRun run = new ReaderRun(topic, "start=group&group=" + topic).untilNow()) {
       assertThat(run.records).containsExactly("0 1 d", "6 0 c");
     }
   }
@@ -77,7 +77,7 @@ class BeginningTest {
         .forEach(
             (options, why) ->
                 assertThatIllegalArgumentException()
-                    .isThrownBy(() -> new Run(topic, options))
+                    .isThrownBy(() -> new ReaderRun(topic, options))
                     .withMessageContaining(why));
   }
 
@@ -87,19 +87,19 @@ class BeginningTest {
     send(topic, 1, past + 600, "e");
     send(topic, 1, past + 950, "f");
     String start = "start=" + Instant.ofEpochMilli(past + 300);
-    try (Run run = new Run(topic, start + "&end=" + Instant.ofEpochMilli(past + 900))) {
+    try (ReaderRun run = new ReaderRun(topic, start + "&end=" + Instant.ofEpochMilli(past + 900))) {
       assertThat(run.untilEnd().records).containsExactly("0 1 d", "0 1 wrong", "2 0 b", "3 1 e");
     }
-    try (Run run = new Run(topic, "end=latest&cap_bytes=1")) {
+    try (ReaderRun run = new ReaderRun(topic, "end=latest&cap_bytes=1")) {
       send(topic, 0, past + 900, "later");
       assertThat(run.untilEnd().values()).containsExactly("a", "d", "wrong", "b", "e", "c", "f");
       run.source.committed(run.positions());
     }
-    try (Run live = new Run(topic, "")) {
+    try (ReaderRun live = new ReaderRun(topic, "")) {
       live.source.checkStart(List.of());
     }
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> new Run(topic, start + "&end=2011-01-01T00:00:00Z"))
+        .isThrownBy(() -> new ReaderRun(topic, start + "&end=2011-01-01T00:00:00Z"))
         .withMessageContaining("after start");
   }
 }

@@ -107,7 +107,7 @@ class CursorTest {
       long before = cursor.fetchOffset();
       try {
         PartitionData answer = copy.fetch(before, cursor.limitBytes());
-        for (Message message : cursor.advance(answer, 0, new Unpacker())) {
+        for (TopicRecord message : cursor.advance(answer, 0, new Unpacker())) {
           assertThat(ByteBuffer.wrap(message.bytes()).getLong(message.start()))
               .isEqualTo(message.offset());
           read.add(message.offset());

@@ -48,7 +48,7 @@ class CutsTest {
     send(topic, 0, past + 14 * DAY_MS, "c");
     send(topic, 1, 0, "from 1970");
     send(topic, 1, past + 199, "d");
-    try (Run run = new Run(topic, "").untilNow()) {
+    try (ReaderRun run = new ReaderRun(topic, "").untilNow()) {
       assertThat(run.originMs).isEqualTo(past);
       assertThat(run.records)
           .containsExactly(
@@ -91,8 +91,8 @@ class CutsTest {
         }
       }
     }
-    try (Run calm = new Run(topic, "cap_bytes=600").until(committed.size());
-        Run shaken = new Run(topic, "cap_bytes=600")) {
+    try (ReaderRun calm = new ReaderRun(topic, "cap_bytes=600").until(committed.size());
+        ReaderRun shaken = new ReaderRun(topic, "cap_bytes=600")) {
       while (shaken.records.size() < committed.size()) {
         shaken.step();
         shaken.reopen();
@@ -108,7 +108,7 @@ class CutsTest {
   @Test
   void aBackfillAgreesWithTheLiveJobOnLateAndFutureRecordsAndNewPartitions() throws Exception {
     String topic = newTopic(2);
-    try (Run live = new Run(topic, "").untilNow()) {
+    try (ReaderRun live = new ReaderRun(topic, "").untilNow()) {
       send(topic, 0, System.currentTimeMillis(), "first");
       live.until(1).untilNow();
       send(topic, 1, past, "stray");
@@ -121,8 +121,8 @@ class CutsTest {
       live.untilNow().untilNow().reopen();
       live.until(4);
       Thread.sleep(Math.max(0, soonMs - System.currentTimeMillis()));
-      try (Run backfill = new Run(topic, "").until(4);
-          Run byTimestamps = new Run(topic, "cuts=none").until(4)) {
+      try (ReaderRun backfill = new ReaderRun(topic, "").until(4);
+          ReaderRun byTimestamps = new ReaderRun(topic, "cuts=none").until(4)) {
         assertThat(backfill.records).isEqualTo(live.records);
         assertThat(backfill.source.backlogEndMs()).isEqualTo(live.source.backlogEndMs());
         assertThat(byTimestamps.records).startsWith("0 1 stray");
@@ -133,18 +133,18 @@ class CutsTest {
   @Test
   void rivalsThatRunAheadOfTheirSealsAgreeWithABackfill() throws Exception {
     String topic = newTopic(3);
-    try (Run one = new Run(topic, "").inLanes(2).untilNow();
-        Run other = new Run(topic, "").untilNow();
+    try (ReaderRun one = new ReaderRun(topic, "").inLanes(2).untilNow();
+        ReaderRun other = new ReaderRun(topic, "").untilNow();
         var producer = SharedBroker.producer(Map.of())) {
-      FutureTask<Run> first = new FutureTask<>(() -> one.until(600));
-      FutureTask<Run> second = new FutureTask<>(() -> other.until(600));
+      FutureTask<ReaderRun> first = new FutureTask<>(() -> one.until(600));
+      FutureTask<ReaderRun> second = new FutureTask<>(() -> other.until(600));
       List.of(first, second).forEach(task -> new Thread(task).start());
       for (int i = 0; i < 600; i++) {
         var unused =
             producer.send(record(topic, i % 3, System.currentTimeMillis() - i % 7, "r" + i));
         Thread.sleep(2);
       }
-      try (Run backfill = new Run(topic, "").until(600)) {
+      try (ReaderRun backfill = new ReaderRun(topic, "").until(600)) {
         assertThat(first.get().records).isEqualTo(second.get().records).isEqualTo(backfill.records);
       }
     }
@@ -153,8 +153,8 @@ class CutsTest {
   @Test
   void aJobThatNoticesANewPartitionLaterWaitsAndThenAgrees() throws Exception {
     String topic = newTopic(2);
-    try (Run early = new Run(topic, "cut_logs=2").untilNow();
-        Run late = new Run(topic, "").untilNow()) {
+    try (ReaderRun early = new ReaderRun(topic, "cut_logs=2").untilNow();
+        ReaderRun late = new ReaderRun(topic, "").untilNow()) {
       ADMIN.createPartitions(Map.of(topic, NewPartitions.increaseTo(3))).all().get();
       send(topic, 2, System.currentTimeMillis(), "first");
       late.untilNow().untilNow();
@@ -162,7 +162,7 @@ class CutsTest {
       early.until(1).untilNow();
       assertThat(late.untilStuck()).contains("new partitions");
       late.reopen();
-      try (Run backfill = new Run(topic, "").until(1)) {
+      try (ReaderRun backfill = new ReaderRun(topic, "").until(1)) {
         assertThat(late.until(1).records).isEqualTo(early.records).isEqualTo(backfill.records);
       }
     }
@@ -171,7 +171,7 @@ class CutsTest {
   @Test
   void theLanesOfAProcessStoreABatchOfManyIdlePartitionsInOneSmallEntry() throws Exception {
     String topic = newTopic(24);
-    try (Run run = new Run(topic, "cut_logs=1").inLanes(4).untilNow()) {
+    try (ReaderRun run = new ReaderRun(topic, "cut_logs=1").inLanes(4).untilNow()) {
       var cuts = new TopicPartition(CutTopicSetup.name(TOPICS.describe(topic).orElseThrow()), 0);
       run.untilNow();
       long entries = endOffset(cuts);
@@ -179,7 +179,7 @@ class CutsTest {
       for (int i = 0; i < 5; i++) {
         run.step();
       }
-      long opened = (System.currentTimeMillis() - run.originMs) / Run.INTERVAL_MS;
+      long opened = (System.currentTimeMillis() - run.originMs) / ReaderRun.INTERVAL_MS;
       assertThat(endOffset(cuts)).isLessThan(2 * opened + 10);
       assertThat(sizeBytes(cuts) - bytes).isLessThan(200 * (endOffset(cuts) - entries + 1));
     }
@@ -188,11 +188,11 @@ class CutsTest {
   @Test
   void aJobOfVersion1GetsStoredCutsOnTaktsBrokers() throws Exception {
     String topic = newTopic(1);
-    try (Run live = Run.ofVersion1(topic).untilNow()) {
+    try (ReaderRun live = ReaderRun.ofVersion1(topic).untilNow()) {
       assertThat(live.source.cutsRepeatably()).isTrue();
       send(topic, 0, live.originMs, "late");
       live.until(1);
-      try (Run backfill = new Run(topic, "").until(1)) {
+      try (ReaderRun backfill = new ReaderRun(topic, "").until(1)) {
         assertThat(backfill.records).isEqualTo(live.records).doesNotContain("0 0 late");
       }
     }
@@ -201,7 +201,7 @@ class CutsTest {
   @Test
   void aJobGoesOnIfItsCutsAreDeletedAndTheyCanBeKeptOnOtherBrokers() throws Exception {
     String topic = newTopic(1);
-    try (Run run = new Run(topic, "cuts=" + SharedBroker.BOOTSTRAP).untilNow()) {
+    try (ReaderRun run = new ReaderRun(topic, "cuts=" + SharedBroker.BOOTSTRAP).untilNow()) {
       String cuts = CutTopicSetup.name(TOPICS.describe(topic).orElseThrow());
       ADMIN.deleteTopics(List.of(cuts)).all().get();
       run.source.partitions();
@@ -209,7 +209,7 @@ class CutsTest {
       send(topic, 0, past, "late");
       run.reopen();
       assertThat(run.until(1).values()).containsExactly("late");
-      try (Run backfill = new Run(topic, "").until(1)) {
+      try (ReaderRun backfill = new ReaderRun(topic, "").until(1)) {
         assertThat(backfill.records).isEqualTo(run.records);
       }
     }
@@ -218,8 +218,8 @@ class CutsTest {
   @Test
   void noJobCrossesCutsThatWereDeletedUnlessItAcceptsThat() throws Exception {
     String topic = newTopic(1);
-    try (Run live = new Run(topic, "").untilNow();
-        Run behind = new Run(topic, "")) {
+    try (ReaderRun live = new ReaderRun(topic, "").untilNow();
+        ReaderRun behind = new ReaderRun(topic, "")) {
       behind.pause();
       send(topic, 0, past, "late");
       live.until(1).report().pause();
@@ -229,7 +229,7 @@ class CutsTest {
           .get();
 
       assertThatIllegalArgumentException()
-          .isThrownBy(() -> new Run(topic, ""))
+          .isThrownBy(() -> new ReaderRun(topic, ""))
           .withMessageContainingAll(
               "offsets 0 to 0 of the input's partition 0", "accept=lost_cuts");
       assertThatThrownBy(() -> behind.recoverUntil(1))
@@ -238,9 +238,9 @@ class CutsTest {
       send(topic, 0, past, "later");
       live.recoverUntil(2).report();
       Groups.delete(TOPICS, "takt-" + live.job.jobName());
-      assertThatIllegalArgumentException().isThrownBy(() -> new Run(topic, ""));
-      try (Run accepting = new Run(topic, "accept=lost_cuts").until(2);
-          Run latest = new Run(topic, "start=latest").untilNow()) {
+      assertThatIllegalArgumentException().isThrownBy(() -> new ReaderRun(topic, ""));
+      try (ReaderRun accepting = new ReaderRun(topic, "accept=lost_cuts").until(2);
+          ReaderRun latest = new ReaderRun(topic, "start=latest").untilNow()) {
         assertThat(accepting.values()).containsExactly("late", "later");
         assertThat(latest.records).isEmpty();
       }
@@ -250,13 +250,13 @@ class CutsTest {
   @Test
   void noJobCrossesCutsThatAnotherKeptToItselfButItsHeirGoesOn() throws Exception {
     String topic = newTopic(1);
-    try (Run early = new Run(topic, "");
-        Run own = new Run(topic, "cuts=none")) {
+    try (ReaderRun early = new ReaderRun(topic, "");
+        ReaderRun own = new ReaderRun(topic, "cuts=none")) {
       early.pause();
       send(topic, 0, System.currentTimeMillis(), "a");
       own.until(1).report();
       assertThatIllegalArgumentException()
-          .isThrownBy(() -> new Run(topic, ""))
+          .isThrownBy(() -> new ReaderRun(topic, ""))
           .withMessageContaining("group 'takt-%s' keeps them to itself", own.job.jobName());
       early.source.checkStart(own.positions());
     }
@@ -265,7 +265,7 @@ class CutsTest {
   @Test
   void noJobCrossesCutsThatHaveExpired() throws Exception {
     String topic = newTopic(1);
-    try (Run live = new Run(topic, "").untilNow()) {
+    try (ReaderRun live = new ReaderRun(topic, "").untilNow()) {
       send(topic, 0, past, "late");
       live.until(1).untilNow();
       var log = new TopicPartition(CutTopicSetup.name(TOPICS.describe(topic).orElseThrow()), 0);
@@ -273,7 +273,7 @@ class CutsTest {
       send(topic, 0, past, "later");
       live.until(2);
       assertThatIllegalArgumentException()
-          .isThrownBy(() -> new Run(topic, ""))
+          .isThrownBy(() -> new ReaderRun(topic, ""))
           .withMessageContaining("expired");
     }
   }
@@ -284,8 +284,8 @@ class CutsTest {
     for (int i = 0; i < 6; i++) {
       send(topic, 0, past, "old" + i);
     }
-    try (Run ahead = new Run(topic, "cap_bytes=1").until(4);
-        Run behind = new Run(topic, "cap_bytes=1").until(1)) {
+    try (ReaderRun ahead = new ReaderRun(topic, "cap_bytes=1").until(4);
+        ReaderRun behind = new ReaderRun(topic, "cap_bytes=1").until(1)) {
       ADMIN.createPartitions(Map.of(topic, NewPartitions.increaseTo(2))).all().get();
       send(topic, 1, past, "new");
       behind.reopen();
@@ -298,13 +298,13 @@ class CutsTest {
   @Test
   void theOriginOfAnEarlierReleaseStandsUnlessHistoryWasLoadedSince() throws Exception {
     String topic = newTopic(1);
-    String group = Origins.GROUP_PREFIX + TOPICS.describe(topic).orElseThrow().topicId();
+    String group = OriginChoice.GROUP_PREFIX + TOPICS.describe(topic).orElseThrow().topicId();
     Groups.commit(TOPICS, group, Map.of(new TopicPartition(topic, 0), Groups.noted(0, past)));
-    try (Run neverCuts = new Run(topic, "")) {
+    try (ReaderRun neverCuts = new ReaderRun(topic, "")) {
       assertThat(neverCuts.originMs).isEqualTo(past);
     }
     send(topic, 0, past - 500, "history");
-    try (Run run = new Run(topic, "")) {
+    try (ReaderRun run = new ReaderRun(topic, "")) {
       assertThat(run.originMs).isEqualTo(past - 500);
     }
   }
@@ -312,7 +312,7 @@ class CutsTest {
   @Test
   void anOpenTransactionHoldsUpNoBatchAndItsRecordsComeLate() throws Exception {
     String topic = newTopic(1);
-    try (Run run = new Run(topic, "");
+    try (ReaderRun run = new ReaderRun(topic, "");
         var producer = SharedBroker.producer(Map.of("transactional.id", topic))) {
       producer.initTransactions();
       producer.beginTransaction();
@@ -334,7 +334,7 @@ class CutsTest {
         var unused = producer.send(record(topic, i % 10 == 0 ? 1 : 0, past + i, i + padding));
       }
     }
-    try (Run run = new Run(topic, "")) {
+    try (ReaderRun run = new ReaderRun(topic, "")) {
       Thread.sleep(300);
       assertThat(run.until(5_000).records.stream().map(r -> r.replace(padding, "")))
           .doesNotHaveDuplicates()
@@ -355,7 +355,7 @@ class CutsTest {
         .sum();
   }
 
-  private static List<String> replay(Run run) throws Exception {
+  private static List<String> replay(ReaderRun run) throws Exception {
     List<String> values = new ArrayList<>();
     SourceReader reader = run.reopen();
     for (int i = 1; i < run.cuts.size(); i++) {

@@ -11,12 +11,13 @@ import takt.api.connector.Cut;
 import takt.api.connector.Position;
 
 /** Batch 1 is from 1,100 to 1,200, and its grace ends at 1,250. */
-class EarlyCutTest implements Partitions.Listener {
+class EarlyCutTest implements ReaderPartitions.Listener {
   private static final CutRules RULES = new CutRules(1_000, 100, 50, 1 << 20, 0);
   private static final List<Integer> NUMBERS = List.of(0);
   private static final Position START = new Position(0, 0, 2);
 
-  private final Partitions partitions = new Partitions(List.of(START), RULES, true, this);
+  private final ReaderPartitions partitions =
+      new ReaderPartitions(List.of(START), RULES, true, this);
 
   @Test
   void aBatchRunsBeforeItsSealAndTheNextOnlyAfterIt() throws IOException {
@@ -70,13 +71,14 @@ class EarlyCutTest implements Partitions.Listener {
 
   private void store(Seal seal, long graceMs) {
     partitions.addSeals(
-        NUMBERS, List.of(new CutEntry(new Origin(1_000, 0), 1, 1, Map.of(0, seal), 0, graceMs)));
+        NUMBERS,
+        List.of(new CutEntry(new TopicOrigin(1_000, 0), 1, 1, Map.of(0, seal), 0, graceMs)));
   }
 
   private void fetch(long nowMs, long offset, long... timesMs) {
-    List<Message> messages = new ArrayList<>();
+    List<TopicRecord> messages = new ArrayList<>();
     for (long timeMs : timesMs) {
-      messages.add(new Message(offset + messages.size(), timeMs, new byte[0], 0, 0));
+      messages.add(new TopicRecord(offset + messages.size(), timeMs, new byte[0], 0, 0));
     }
     partitions.add(
         List.of(new Fetches.Fetched(0, messages, offset + messages.size(), true, nowMs)), nowMs);

@@ -39,8 +39,8 @@ import org.apache.kafka.common.requests.ResponseHeader;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import takt.api.connector.InputLostException;
-import takt.kafka.Connection;
-import takt.kafka.Wire;
+import takt.kafka.BrokerRequests;
+import takt.kafka.KafkaConnection;
 
 /** Reads a partition of which three fake brokers each have a copy. Broker 0 leads it. */
 class FetchesTest {
@@ -125,15 +125,15 @@ class FetchesTest {
       while (servers.size() < COPIES.size()) {
         servers.add(new ServerSocket(0, 0, InetAddress.getLoopbackAddress()));
       }
-      COPIES.forEach(id -> Connection.daemon("broker-" + id, () -> accept(id)).start());
+      COPIES.forEach(id -> KafkaConnection.daemon("broker-" + id, () -> accept(id)).start());
     }
 
     List<Long> read() throws IOException {
-      var connection = new Connection("127.0.0.1:" + servers.get(1).getLocalPort(), Map.of());
-      try (Wire wire = new Wire(connection, TOPIC)) {
+      var connection = new KafkaConnection("127.0.0.1:" + servers.get(1).getLocalPort(), Map.of());
+      try (BrokerRequests wire = new BrokerRequests(connection, TOPIC)) {
         Cursor cursor = new Cursor(0, OFFSET, false, Fetches.limitBytes(1));
         Fetches fetches = new Fetches(wire, new Input(), System::currentTimeMillis);
-        return fetches.awaitMore(cursor).stream().map(Message::offset).toList();
+        return fetches.awaitMore(cursor).stream().map(TopicRecord::offset).toList();
       }
     }
 
@@ -148,7 +148,7 @@ class FetchesTest {
       try {
         while (true) {
           Socket socket = servers.get(id).accept();
-          Connection.daemon("broker-" + id, () -> serve(id, socket)).start();
+          KafkaConnection.daemon("broker-" + id, () -> serve(id, socket)).start();
         }
       } catch (IOException closed) {
         // The test is over.

@@ -49,7 +49,7 @@ import takt.kafka.Topics;
 @Timeout(120)
 class InputSafetyTest {
   /** A user's own decoder. */
-  public static final class Shouting implements Decoder<Run.Word> {
+  public static final class Shouting implements Decoder<ReaderRun.Word> {
     private final String mark;
 
     public Shouting(Options options) {
@@ -57,15 +57,15 @@ class InputSafetyTest {
     }
 
     @Override
-    public Run.Word decode(byte[] bytes, int start, int length) {
-      return new Run.Word(new String(bytes, start, length, UTF_8) + mark);
+    public ReaderRun.Word decode(byte[] bytes, int start, int length) {
+      return new ReaderRun.Word(new String(bytes, start, length, UTF_8) + mark);
     }
   }
 
   @Test
   void inputTrimmedUnreadStopsTheJobAndIsNamed() throws Exception {
     String topic = filled(5);
-    try (Run run = new Run(topic, "")) {
+    try (ReaderRun run = new ReaderRun(topic, "")) {
       var before = Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(3));
       ADMIN.deleteRecords(before).all().get();
       var reader = run.reopen();
@@ -77,7 +77,7 @@ class InputSafetyTest {
           .isInstanceOf(InputLostException.class)
           .hasMessageContainingAll("offsets 0 to 2 of partition 0", topic);
     }
-    try (Run later = new Run(topic, "").until(2)) {
+    try (ReaderRun later = new ReaderRun(topic, "").until(2)) {
       assertThat(later.values()).containsExactly("3", "4");
     }
   }
@@ -85,7 +85,7 @@ class InputSafetyTest {
   @Test
   void aDeletedTopicFailsTheJobOnlyIfEveryBrokerSaysSo() throws Exception {
     String topic = filled(5);
-    try (Run run = new Run(topic, "")) {
+    try (ReaderRun run = new ReaderRun(topic, "")) {
       assertThatThrownBy(() -> SecondOpinion.confirmMissing(TOPICS, topic))
           .isExactlyInstanceOf(IOException.class);
       ADMIN.deleteTopics(List.of(topic)).all().get();
@@ -98,7 +98,7 @@ class InputSafetyTest {
   @Test
   void offsetsThatNoCopyHasStopTheJobAndAreNamedUnlessCompactionIsAccepted() throws Exception {
     String topic = newTopic(1);
-    try (Run run = new Run(topic, "");
+    try (ReaderRun run = new ReaderRun(topic, "");
         var producer = SharedBroker.producer(Map.of())) {
       run.pause();
       var compacted =
@@ -119,7 +119,7 @@ class InputSafetyTest {
       assertThatThrownBy(() -> run.until(3))
           .isInstanceOf(InputLostException.class)
           .hasMessageContainingAll(topic, "up to offset 2", "where 2 should be");
-      try (Run accepting = new Run(topic, "accept=cleanup.policy").untilNow()) {
+      try (ReaderRun accepting = new ReaderRun(topic, "accept=cleanup.policy").untilNow()) {
         assertThat(accepting.values()).startsWith("0", "1").endsWith("" + (sent - 1));
       }
     }
@@ -133,7 +133,7 @@ class InputSafetyTest {
       file.seek(file.length() / 5 * 2);
       file.writeLong(2 | 1 << 16);
     }
-    try (Run run = new Run(topic, "")) {
+    try (ReaderRun run = new ReaderRun(topic, "")) {
       var reader = run.reopen();
       while (!reader.ready(0) && reader.waitingFor().isEmpty()) {
         Thread.sleep(20);
@@ -144,7 +144,7 @@ class InputSafetyTest {
 
   @Test
   void aReaderSaysThatItCannotReachTheBrokers() throws Exception {
-    try (Run run = new Run(filled(1), "");
+    try (ReaderRun run = new ReaderRun(filled(1), "");
         var silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       String address = "127.0.0.1:" + silent.getLocalPort();
       String moved = run.pinned.replace(SharedBroker.BOOTSTRAP, address);
@@ -162,7 +162,7 @@ class InputSafetyTest {
   @Test
   void noRecordOfATopicMadeAnewIsRead() throws Exception {
     String topic = newTopic(1);
-    try (Run run = new Run(topic, "").untilNow()) {
+    try (ReaderRun run = new ReaderRun(topic, "").untilNow()) {
       ADMIN.deleteTopics(List.of(topic)).all().get();
       send(createTopic(topic, 1, Map.of()), 0, System.currentTimeMillis(), "impostor");
       assertThatThrownBy(() -> run.until(1))
@@ -186,7 +186,7 @@ class InputSafetyTest {
                 "retention.bytes", "1000000",
                 "unclean.leader.election.enable", "true"));
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> new Run(topic, "accept=flush.messages"))
+        .isThrownBy(() -> new ReaderRun(topic, "accept=flush.messages"))
         .withMessageContainingAll(
             "cleanup.policy=compact",
             "retention.ms=60000",
@@ -195,29 +195,30 @@ class InputSafetyTest {
         .withMessageNotContaining("flush.messages=1000");
     String all =
         "flush.messages,unclean.leader.election.enable,cleanup.policy,retention.bytes,retention.ms";
-    new Run(topic, "accept=" + all).close();
+    new ReaderRun(topic, "accept=" + all).close();
   }
 
   @Test
   void inputIsTrimmedOnlyOnceEveryJobHasReleasedItAndItsKeepHasPassed() throws Exception {
     String topic = filled(6);
-    try (Run first = new Run(topic, "keep_hours=0");
-        Run second = new Run(topic, "keep_hours=0")) {
+    try (ReaderRun first = new ReaderRun(topic, "keep_hours=0");
+        ReaderRun second = new ReaderRun(topic, "keep_hours=0")) {
       first.source.released(List.of(new Position(0, 4, 0)));
       assertThat(firstOffset(topic)).isZero();
       second.source.released(List.of(new Position(0, 2, 0)));
       assertThat(firstOffset(topic)).isEqualTo(2);
-      try (Inlet deleted = new Inlet(second.pinned, second.job.jobName(), second.job.jobId())) {
+      try (TopicIngest deleted =
+          new TopicIngest(second.pinned, second.job.jobName(), second.job.jobId())) {
         deleted.forgetJob();
       }
       first.source.released(List.of(new Position(0, 4, 0)));
       assertThat(firstOffset(topic)).isEqualTo(4);
     }
     String kept = filled(6);
-    try (Run run = new Run(kept, "keep_hours=1")) {
+    try (ReaderRun run = new ReaderRun(kept, "keep_hours=1")) {
       var hold =
           new InputHold(TOPICS, PinnedTopic.read(run.pinned), run.job.jobName(), run.job.jobId());
-      var refused = new SourceContext("refused", 0, 100, Run.Word.class, Set.of());
+      var refused = new SourceContext("refused", 0, 100, ReaderRun.Word.class, Set.of());
       new KafkaSourceProvider().pin(SharedBroker.address(kept, ""), refused);
       long nowMs = System.currentTimeMillis() + 1;
       hold.release(List.of(new Position(0, 2, 0)), nowMs);
@@ -230,7 +231,7 @@ class InputSafetyTest {
 
   @Test
   void sealsAreTrimmedOnlyWellBehindTheOldestRecordThatIsLeft() throws Exception {
-    try (Run run = new Run(newTopic(1), "").untilNow();
+    try (ReaderRun run = new ReaderRun(newTopic(1), "").untilNow();
         CutTopic cuts = new CutTopic(requireNonNull(PinnedTopic.read(run.pinned).cuts()))) {
       String name = requireNonNull(PinnedTopic.read(run.pinned).cuts()).topic();
       long nowMs = System.currentTimeMillis();
@@ -241,7 +242,7 @@ class InputSafetyTest {
       assertThat(firstOffset(name)).isZero();
       cuts.trim(List.of(new Topics.Offset(-1, -1)), aMarginLaterMs);
       assertThat(firstOffset(name)).isPositive();
-      try (Run later = new Run(PinnedTopic.read(run.pinned).topic(), "").untilNow()) {
+      try (ReaderRun later = new ReaderRun(PinnedTopic.read(run.pinned).topic(), "").untilNow()) {
         assertThat(later.originMs).isEqualTo(run.originMs);
       }
     }
@@ -249,14 +250,14 @@ class InputSafetyTest {
 
   @Test
   void nothingIsTrimmedByAListOfGroupsThatMayLackSome() throws Exception {
-    try (Run run = new Run(filled(1), "")) {
+    try (ReaderRun run = new ReaderRun(filled(1), "")) {
       String hold = "takt-hold-" + run.job.jobName() + "-" + run.job.jobId();
-      Census census = new Census(TOPICS);
+      ConsumerGroupList census = new ConsumerGroupList(TOPICS);
       assertThat(census.groups()).contains(hold);
 
-      Census.Listing whileItsPartitionMoves =
+      ConsumerGroupList.Listing whileItsPartitionMoves =
           () ->
-              Census.list(TOPICS).stream()
+              ConsumerGroupList.list(TOPICS).stream()
                   .filter(group -> census.partitionOf(group) != census.partitionOf(hold))
                   .collect(Collectors.toSet());
       assertThatThrownBy(() -> census.complete(whileItsPartitionMoves))
@@ -278,8 +279,8 @@ class InputSafetyTest {
   @Test
   void progressShowsInAConsumerGroupAndLowersTheBacklog() throws Exception {
     String topic = filled(5);
-    try (Run run = new Run(topic, "group=lag-" + topic).until(5);
-        Inlet inlet = new Inlet(run.pinned, run.job.jobName(), run.job.jobId())) {
+    try (ReaderRun run = new ReaderRun(topic, "group=lag-" + topic).until(5);
+        TopicIngest inlet = new TopicIngest(run.pinned, run.job.jobName(), run.job.jobId())) {
       inlet.appender().append(List.of(new byte[] {1}, new byte[] {2}), 0);
       assertThat(inlet.backlog()).isEqualTo(7);
       run.source.committed(run.positions());
@@ -292,23 +293,23 @@ class InputSafetyTest {
   @Test
   void aUsersOwnDecoderIsUsed() throws Exception {
     String topic = newTopic(1);
-    try (Run run = new Run(topic, "decoder=" + Shouting.class.getName())) {
-      assertThat(run.source.decoder(0, Run.Word.class).decode("hi".getBytes(UTF_8), 0, 2))
-          .isEqualTo(new Run.Word("hi!"));
+    try (ReaderRun run = new ReaderRun(topic, "decoder=" + Shouting.class.getName())) {
+      assertThat(run.source.decoder(0, ReaderRun.Word.class).decode("hi".getBytes(UTF_8), 0, 2))
+          .isEqualTo(new ReaderRun.Word("hi!"));
     }
     String shouting = "decoder=" + Shouting.class.getName();
-    try (Run run = new Run(topic, shouting + "&decoder.mark=+%26")) {
-      assertThat(run.source.decoder(0, Run.Word.class).decode(new byte[0], 0, 0))
-          .isEqualTo(new Run.Word("+&"));
+    try (ReaderRun run = new ReaderRun(topic, shouting + "&decoder.mark=+%26")) {
+      assertThat(run.source.decoder(0, ReaderRun.Word.class).decode(new byte[0], 0, 0))
+          .isEqualTo(new ReaderRun.Word("+&"));
     }
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> new Run(topic, shouting + "&decoder.nark=x"))
+        .isThrownBy(() -> new ReaderRun(topic, shouting + "&decoder.nark=x"))
         .withMessage("The decoder has no option 'nark'; it has [mark]");
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> new Run(topic, "format=avro"))
+        .isThrownBy(() -> new ReaderRun(topic, "format=avro"))
         .withMessageContaining("registry=URL");
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> new Run(topic, "decoder=java.lang.String"))
+        .isThrownBy(() -> new ReaderRun(topic, "decoder=java.lang.String"))
         .withMessageContaining("implements Decoder<Word>");
   }
 
@@ -324,7 +325,7 @@ class InputSafetyTest {
         sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule required %s;
         """;
     Files.writeString(file, login.formatted("username=\"ann\" password=\"" + PASSWORD + "\""));
-    try (Run run = new Run(address).until(1)) {
+    try (ReaderRun run = new ReaderRun(address).until(1)) {
       assertThat(PinnedTopic.read(run.pinned).toString()).doesNotContain(PASSWORD);
     }
     for (String wrong :
@@ -348,7 +349,7 @@ class InputSafetyTest {
         sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule required username="ann" password="%s";
         """;
     KafkaSourceProvider provider = new KafkaSourceProvider();
-    for (Run old : List.of(new Run(topic, ""), Run.ofVersion1(topic))) {
+    for (ReaderRun old : List.of(new ReaderRun(topic, ""), ReaderRun.ofVersion1(topic))) {
       try (old) {
         Files.writeString(file, login.formatted("wrong"));
         assertThatThrownBy(() -> provider.repin(old.pinned, address, old.job))
@@ -366,9 +367,9 @@ class InputSafetyTest {
   void aMissingTopicIsNamedUnlessItIsToBeCreated() throws Exception {
     String topic = newName();
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> new Run(topic, ""))
+        .isThrownBy(() -> new ReaderRun(topic, ""))
         .withMessageContainingAll("no topic '" + topic + "'", "partitions=N");
-    try (Run run = new Run(topic, "partitions=3")) {
+    try (ReaderRun run = new ReaderRun(topic, "partitions=3")) {
       assertThat(run.source.partitions()).isEqualTo(3);
     }
   }
@@ -403,12 +404,13 @@ class InputSafetyTest {
     assertThat(PinnedTopic.read(golden).write()).isEqualTo(golden);
     CutEntry entry =
         new CutEntry(
-            new Origin(3, 4), 2, 6, Map.of(1, new Seal(7, 100), 5, new Seal(0, 99)), 103, 50);
+            new TopicOrigin(3, 4), 2, 6, Map.of(1, new Seal(7, 100), 5, new Seal(0, 99)), 103, 50);
     byte[] bytes = entry.toBytes();
     assertThat(bytes)
         .asHexString()
         .isEqualTo("63757401%016X%016X040C0664020EC801080001".formatted(3, 4));
-    var stored = List.of(new Message(0, 0, bytes, 0, 3), new Message(1, 0, bytes, 0, bytes.length));
+    var stored =
+        List.of(new TopicRecord(0, 0, bytes, 0, 3), new TopicRecord(1, 0, bytes, 0, bytes.length));
     assertThat(CutEntry.readAll(stored)).containsExactly(entry);
     bytes[3] = 2;
     assertThatThrownBy(() -> CutEntry.readAll(stored)).hasMessageContaining("upgrade Takt");
@@ -416,7 +418,7 @@ class InputSafetyTest {
 
   private static void assertRefusedWithoutPassword(String address) {
     StringWriter trace = new StringWriter();
-    catchThrowable(() -> new Run(address)).printStackTrace(new PrintWriter(trace));
+    catchThrowable(() -> new ReaderRun(address)).printStackTrace(new PrintWriter(trace));
     assertThat(trace.toString()).doesNotContain(PASSWORD);
   }
 

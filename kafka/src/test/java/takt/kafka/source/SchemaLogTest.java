@@ -45,7 +45,7 @@ class SchemaLogTest {
     registry.start();
     String topic = newTopic(1);
     String options = "format=avro&registry=http://localhost:" + registry.getAddress().getPort();
-    try (Run live = new Run(topic, options)) {
+    try (ReaderRun live = new ReaderRun(topic, options)) {
       send(topic, 0, 0, "stands for the record at offset 0");
       send(topic, 0, 0, "and at 1");
       status = 503;
@@ -55,14 +55,14 @@ class SchemaLogTest {
       status = 404;
       assertThatThrownBy(() -> decode(live.source, 0)).isInstanceOf(DecodeException.class);
       status = 200;
-      assertThat(decode(live.source, 2)).isEqualTo(new Run.Word("a"));
+      assertThat(decode(live.source, 2)).isEqualTo(new ReaderRun.Word("a"));
       for (int later : new int[] {200, 404, 503}) {
         status = later;
         try (Source replay = new KafkaSourceProvider().open(live.pinned, live.job)) {
           assertThatThrownBy(() -> decode(replay, 1))
               .isInstanceOf(DecodeException.class)
               .hasMessageContaining("schema 7");
-          assertThat(decode(replay, 2)).isEqualTo(new Run.Word("a"));
+          assertThat(decode(replay, 2)).isEqualTo(new ReaderRun.Word("a"));
         }
       }
     } finally {
@@ -81,7 +81,7 @@ class SchemaLogTest {
             """);
   }
 
-  private static Run.Word decode(Source source, long offset) throws IOException {
-    return source.decoder(0, Run.Word.class).decodeAt(offset, RECORD, 0, RECORD.length);
+  private static ReaderRun.Word decode(Source source, long offset) throws IOException {
+    return source.decoder(0, ReaderRun.Word.class).decodeAt(offset, RECORD, 0, RECORD.length);
   }
 }

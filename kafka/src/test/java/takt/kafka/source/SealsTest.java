@@ -17,7 +17,7 @@ class SealsTest {
 
   private static final long BACKLOG_END_MS = ORIGIN_MS + 1_700;
 
-  private final List<Message> log = new ArrayList<>();
+  private final List<TopicRecord> log = new ArrayList<>();
   private final List<Seal> seals = new ArrayList<>();
   private long endOffset;
   private long nowMs;
@@ -38,7 +38,7 @@ class SealsTest {
     Position at = new Position(0, 0, 0);
     long batch;
     DueRecords due;
-    Sealer sealer;
+    PartitionSealer sealer;
     long fetchedTo;
     int sealsRead;
 
@@ -49,7 +49,7 @@ class SealsTest {
 
     void restart() {
       due = new DueRecords(rules);
-      sealer = new Sealer(at, rules, due);
+      sealer = new PartitionSealer(at, rules, due);
       fetchedTo = at.offset();
       sealsRead = 0;
     }
@@ -118,7 +118,7 @@ class SealsTest {
         step(false);
       }
       assertThat(batchOfOffset.keySet())
-          .containsExactlyElementsOf(log.stream().map(Message::offset).toList());
+          .containsExactlyElementsOf(log.stream().map(TopicRecord::offset).toList());
     }
   }
 
@@ -163,7 +163,7 @@ class SealsTest {
           case 1 -> random.nextInt(2_000);
           default -> -random.nextInt(30);
         };
-    log.add(new Message(endOffset, nowMs + errorMs, new byte[0], 0, 0));
+    log.add(new TopicRecord(endOffset, nowMs + errorMs, new byte[0], 0, 0));
     endOffset += random.nextInt(10) == 0 ? 2 : 1;
   }
 }

@@ -46,7 +46,7 @@ class SourceFuzzTest {
                   .setRecords(MemoryRecords.readableRecords(ByteBuffer.wrap(bytes)));
           Cursor cursor = new Cursor(0, 0, false, 1 << 20);
           List<String> found = new ArrayList<>();
-          for (Message message : cursor.advance(answer, 0, new Unpacker())) {
+          for (TopicRecord message : cursor.advance(answer, 0, new Unpacker())) {
             assertThat(message.offset()).isEqualTo(found.size());
             found.add(new String(message.bytes(), message.start(), message.length(), UTF_8));
           }
@@ -84,7 +84,7 @@ class SourceFuzzTest {
                   .setLogStartOffset(0)
                   .setRecords(MemoryRecords.readableRecords(batch));
           assertThat(new Cursor(0, 0, false, 1 << 20).advance(answer, 0, unpacker))
-              .extracting(Message::offset)
+              .extracting(TopicRecord::offset)
               .containsExactly(0L, 1L, 2L, 3L);
         };
     Fuzzer fuzzer = new Fuzzer(Fuzzer.NUMBERS, 2 << 20, Cursor.Flaw.class);
@@ -95,18 +95,18 @@ class SourceFuzzTest {
   @Test
   void aMangledSealPutsNoRecordInTwoBatchesOrOutOfOrder() {
     CutRules rules = new CutRules(1_000, 100, 50, 1 << 20, 1_000);
-    Origin origin = new Origin(1_000, 1_000);
-    List<Message> log = new ArrayList<>();
+    TopicOrigin origin = new TopicOrigin(1_000, 1_000);
+    List<TopicRecord> log = new ArrayList<>();
     for (int offset = 0; offset < 4; offset++) {
-      log.add(new Message(offset, 1_000 + 100 * offset, new byte[1], 0, 1));
+      log.add(new TopicRecord(offset, 1_000 + 100 * offset, new byte[1], 0, 1));
     }
     Fuzzer.Decoder cut =
         bytes -> {
           Position at = new Position(0, 0, 0);
           DueRecords due = new DueRecords(rules);
-          Sealer sealer = new Sealer(at, rules, due);
+          PartitionSealer sealer = new PartitionSealer(at, rules, due);
           sealer.add(new Fetches.Fetched(0, log, log.size(), true, 2_000), 2_000);
-          List<Message> entries = List.of(new Message(0, 0, bytes, 0, bytes.length));
+          List<TopicRecord> entries = List.of(new TopicRecord(0, 0, bytes, 0, bytes.length));
           sealer.add(
               CutEntry.readAll(entries).stream()
                   .flatMap(entry -> Stream.ofNullable(entry.sealOf(0)))

@@ -26,7 +26,7 @@ class UnpackerTest {
     for (int round = 0; round < 100; round++) {
       MemoryRecords records = randomBatch(CompressionType.values()[round % 5], round % 7 == 0);
       long from = 100L + random.nextInt(10);
-      List<Message> messages = new ArrayList<>();
+      List<TopicRecord> messages = new ArrayList<>();
       records.batches().forEach(batch -> unpacker.unpack(batch, from, messages));
       List<List<Object>> expected = new ArrayList<>();
       for (Record each : records.records()) {

@@ -13,7 +13,7 @@ import takt.platform.metastore.Inquiry.Report;
  * The most that a restarted member can have confirmed or promised before, whatever its disk says.
  * It may help no leader that has less.
  */
-record Floor(Progress progress, long acceptedEpoch) {
+record Floor(MemberProgress progress, long acceptedEpoch) {
   /**
    * Works the floor out from the reports of a member and of the others that answered, or is empty
    * if the member must go on waiting.
@@ -33,7 +33,7 @@ record Floor(Progress progress, long acceptedEpoch) {
     if (!majority && !all) {
       return Optional.empty();
     }
-    Progress highest =
+    MemberProgress highest =
         heard.stream().map(Report::progress).max(Comparator.naturalOrder()).orElseThrow();
     // Members that lag would only elect each other and be refused, so they let the highest go
     // first.

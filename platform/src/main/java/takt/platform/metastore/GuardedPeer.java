@@ -92,7 +92,7 @@ final class GuardedPeer extends QuorumPeer {
 
   private @Nullable Vote elect(int algorithm) throws InterruptedException {
     while (true) {
-      Progress floor = caughtUp ? Progress.NONE : awaitFloor();
+      MemberProgress floor = caughtUp ? MemberProgress.NONE : awaitFloor();
       if (election == null) {
         election = super.createElectionAlgorithm(algorithm);
         joining = true;
@@ -107,13 +107,13 @@ final class GuardedPeer extends QuorumPeer {
     }
   }
 
-  private Progress progressOf(int member) {
+  private MemberProgress progressOf(int member) {
     Report report =
         member == self ? report() : inquiry.ask(Set.of(member), ASK_LIMIT_MS).get(member);
-    return report == null ? new Progress(-1, -1) : report.progress();
+    return report == null ? new MemberProgress(-1, -1) : report.progress();
   }
 
-  private Progress awaitFloor() throws InterruptedException {
+  private MemberProgress awaitFloor() throws InterruptedException {
     long reminderNanos = System.nanoTime() + REMINDER_GAP_MS * 1_000_000;
     while (isRunning()) {
       Map<Integer, Report> reports = new TreeMap<>(inquiry.ask(others, ASK_LIMIT_MS));
@@ -224,7 +224,8 @@ final class GuardedPeer extends QuorumPeer {
         phase = joining ? Phase.JOINING : Phase.WAITING;
       }
       long pid = ProcessHandle.current().pid();
-      return new Report(phase, new Progress(epoch, zxid), getAcceptedEpoch(), pid, dir.toString());
+      return new Report(
+          phase, new MemberProgress(epoch, zxid), getAcceptedEpoch(), pid, dir.toString());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

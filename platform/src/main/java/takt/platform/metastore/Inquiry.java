@@ -7,11 +7,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import takt.base.Loop;
+import takt.base.DiskSpace;
+import takt.base.EventLoop;
 import takt.base.Message;
-import takt.base.Post;
-import takt.base.Space;
-import takt.platform.Endpoint;
+import takt.base.Messenger;
+import takt.platform.HostAndPort;
 import takt.platform.RealWorld;
 
 /** Asks members about themselves, over the cluster's own authenticated network. */
@@ -42,27 +42,27 @@ final class Inquiry {
   }
 
   /** {@code acceptedEpoch} is the highest that the member has promised to any would-be leader. */
-  record Report(Phase phase, Progress progress, long acceptedEpoch, long pid, String dir) {}
+  record Report(Phase phase, MemberProgress progress, long acceptedEpoch, long pid, String dir) {}
 
   @Message(tag = 321)
-  record Answer(long number, Report report, Space space) {}
+  record Answer(long number, Report report, DiskSpace space) {}
 
   private final RealWorld world;
-  private final Post post;
+  private final Messenger messenger;
   private final List<String> addresses;
   private final Map<Integer, Report> reports = new HashMap<>();
-  private final Map<Integer, Space> spaces = new ConcurrentHashMap<>();
+  private final Map<Integer, DiskSpace> spaces = new ConcurrentHashMap<>();
   private final Set<Integer> awaited = new HashSet<>();
   private CompletableFuture<Map<Integer, Report>> result = new CompletableFuture<>();
-  private Loop.Timer limit = Loop.Timer.NONE;
+  private EventLoop.Timer limit = EventLoop.Timer.NONE;
   private long number;
 
   /** Called on the loop. */
-  Inquiry(RealWorld world, Post post, List<Endpoint> members) {
+  Inquiry(RealWorld world, Messenger messenger, List<HostAndPort> members) {
     this.world = world;
-    this.post = post;
-    addresses = members.stream().map(Endpoint::toString).toList();
-    post.on(
+    this.messenger = messenger;
+    addresses = members.stream().map(HostAndPort::toString).toList();
+    messenger.on(
         Answer.class,
         (from, answer) -> {
           int member = addresses.indexOf(from.address());
@@ -72,7 +72,7 @@ final class Inquiry {
             settle(member);
           }
         });
-    post.onBroken((address, refused) -> settle(addresses.indexOf(address)));
+    messenger.onBroken((address, refused) -> settle(addresses.indexOf(address)));
   }
 
   /** Blocks, off the loop and one call at a time. Members that do not answer are left out. */
@@ -85,15 +85,15 @@ final class Inquiry {
               awaited.addAll(members);
               Question question = new Question(++number);
               limit = world.loop().schedule(members.isEmpty() ? 0 : limitMs, this::finish);
-              members.forEach(member -> post.send(addresses.get(member), question));
+              members.forEach(member -> messenger.send(addresses.get(member), question));
               return result;
             })
         .join();
   }
 
   /** The room on a member's disk, when it last answered. */
-  Space spaceOf(int member) {
-    return spaces.getOrDefault(member, Space.NONE);
+  DiskSpace spaceOf(int member) {
+    return spaces.getOrDefault(member, DiskSpace.NONE);
   }
 
   private void settle(int member) {

@@ -17,11 +17,11 @@ import org.apache.zookeeper.util.ServiceUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import takt.base.Post;
-import takt.base.Space;
+import takt.base.DiskSpace;
+import takt.base.Messenger;
 import takt.base.Strand;
 import takt.platform.Access;
-import takt.platform.Endpoint;
+import takt.platform.HostAndPort;
 import takt.platform.MetastoreService;
 import takt.platform.PrivateFiles;
 import takt.platform.RealWorld;
@@ -43,11 +43,11 @@ public final class Member {
   private static final long ROOM_GAP_MS = 500;
 
   private final Access access;
-  private final List<Endpoint> members;
+  private final List<HostAndPort> members;
   private final int index;
   private final Path dir;
   private final Path data;
-  private final Endpoint listen;
+  private final HostAndPort listen;
   private final Set<Integer> gone;
   private final RealWorld world;
   private final Strand reporter;
@@ -57,7 +57,7 @@ public final class Member {
   /** What to report while no server runs, or null if one is about to. */
   private volatile @Nullable Phase idlePhase;
 
-  private Member(Access access, int index, Path dir, Endpoint listen, Set<Integer> gone) {
+  private Member(Access access, int index, Path dir, HostAndPort listen, Set<Integer> gone) {
     this.listen = listen;
     this.gone = gone;
     this.access = access;
@@ -66,15 +66,15 @@ public final class Member {
     members = access.settings().members();
     data = dir.resolve("data");
     world = RealWorld.node(access, dir, listen, members.get(index), RealWorld::halt);
-    Endpoint server = new MemberPorts(listen).zooKeeper();
+    HostAndPort server = new MemberPorts(listen).zooKeeper();
     reporter = world.strand("reporter");
     inquiry =
         world.call(
             () -> {
-              Post post = new Post(world);
-              post.on(Question.class, (from, question) -> answer(post, from, question));
-              new MetastoreService(world, post, access, server);
-              return new Inquiry(world, post, members);
+              Messenger messenger = new Messenger(world);
+              messenger.on(Question.class, (from, question) -> answer(messenger, from, question));
+              new MetastoreService(world, messenger, access, server);
+              return new Inquiry(world, messenger, members);
             });
   }
 
@@ -87,7 +87,7 @@ public final class Member {
    */
   public static Member open(
       Access access, int index, Path dir, @Nullable String listenHost, Set<Integer> gone) {
-    List<Endpoint> members = access.settings().members();
+    List<HostAndPort> members = access.settings().members();
     if (access.settings().ownZooKeeper()) {
       throw new SetupException(
           "this cluster uses your own ZooKeeper at " + access.metastore() + "; start that instead");
@@ -98,8 +98,8 @@ public final class Member {
       throw new SetupException(
           "cannot go without members " + gone + ": a majority, and this member, must remain");
     }
-    Endpoint named = members.get(index);
-    Endpoint listen = listenHost == null ? named : new Endpoint(listenHost, named.port());
+    HostAndPort named = members.get(index);
+    HostAndPort listen = listenHost == null ? named : new HostAndPort(listenHost, named.port());
     return new Member(access, index, dir.toAbsolutePath(), listen, gone);
   }
 
@@ -119,7 +119,7 @@ public final class Member {
         : "it has not caught up with a majority of the members";
   }
 
-  private static void requireMember(int index, List<Endpoint> members) {
+  private static void requireMember(int index, List<HostAndPort> members) {
     if (index < 0 || index >= members.size()) {
       throw new SetupException(
           "there is no member %d in %s; they count from 0".formatted(index, members));
@@ -231,7 +231,7 @@ public final class Member {
   }
 
   /** A member that is still reading its disk says nothing, since it does not yet know. */
-  private void answer(Post post, Post.Route from, Question question) {
+  private void answer(Messenger messenger, Messenger.Route from, Question question) {
     reporter.execute(
         () -> {
           GuardedPeer running = peer;
@@ -240,13 +240,17 @@ public final class Member {
           if (running != null && running.isLoaded()) {
             report = running.report();
           } else if (idle != null) {
-            report = new Report(idle, Progress.NONE, 0, ProcessHandle.current().pid(), "" + dir);
+            report =
+                new Report(idle, MemberProgress.NONE, 0, ProcessHandle.current().pid(), "" + dir);
           } else {
-            world.loop().schedule(50, () -> answer(post, from, question));
+            world.loop().schedule(50, () -> answer(messenger, from, question));
             return;
           }
-          Space space = new Space(dir.toFile().getUsableSpace(), dir.toFile().getTotalSpace());
-          world.loop().execute(() -> post.send(from, new Answer(question.number(), report, space)));
+          DiskSpace space =
+              new DiskSpace(dir.toFile().getUsableSpace(), dir.toFile().getTotalSpace());
+          world
+              .loop()
+              .execute(() -> messenger.send(from, new Answer(question.number(), report, space)));
         });
   }
 

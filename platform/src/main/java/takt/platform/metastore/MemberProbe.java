@@ -10,11 +10,11 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
-import takt.base.Post;
-import takt.base.Space;
+import takt.base.DiskSpace;
+import takt.base.Messenger;
 import takt.platform.Access;
 import takt.platform.Daemons;
-import takt.platform.Endpoint;
+import takt.platform.HostAndPort;
 import takt.platform.RealWorld;
 import takt.platform.metastore.Inquiry.Phase;
 import takt.platform.metastore.Inquiry.Report;
@@ -31,7 +31,7 @@ public final class MemberProbe {
     if (access.settings().ownZooKeeper()) {
       return List.of();
     }
-    List<Endpoint> members = access.settings().members();
+    List<HostAndPort> members = access.settings().members();
     try (RealWorld world = open(access)) {
       Map<Integer, Report> reports = inquiry(world, members).ask(all(members), LIMIT_MS);
       return IntStream.range(0, members.size())
@@ -41,11 +41,11 @@ public final class MemberProbe {
   }
 
   /** Tells every few seconds, from a thread of its own, of the disks of the members that answer. */
-  public static void watchDisks(Access access, Consumer<Map<String, Space>> listener) {
+  public static void watchDisks(Access access, Consumer<Map<String, DiskSpace>> listener) {
     if (access.settings().ownZooKeeper()) {
       return;
     }
-    List<Endpoint> members = access.settings().members();
+    List<HostAndPort> members = access.settings().members();
     Inquiry inquiry = inquiry(open(access), members);
     Runnable look =
         () ->
@@ -62,11 +62,11 @@ public final class MemberProbe {
         access, e -> LoggerFactory.getLogger(MemberProbe.class).error("A probe failed", e));
   }
 
-  private static Inquiry inquiry(RealWorld world, List<Endpoint> members) {
-    return world.call(() -> new Inquiry(world, new Post(world), members));
+  private static Inquiry inquiry(RealWorld world, List<HostAndPort> members) {
+    return world.call(() -> new Inquiry(world, new Messenger(world), members));
   }
 
-  private static Set<Integer> all(List<Endpoint> members) {
+  private static Set<Integer> all(List<HostAndPort> members) {
     return IntStream.range(0, members.size()).boxed().collect(Collectors.toSet());
   }
 

@@ -7,7 +7,7 @@ import java.util.Properties;
 import org.apache.zookeeper.server.auth.SASLAuthenticationProvider;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import takt.platform.Access;
-import takt.platform.Endpoint;
+import takt.platform.HostAndPort;
 import takt.platform.PrivateFiles;
 import takt.platform.ZooKeeperLogin;
 
@@ -16,12 +16,12 @@ final class ServerSettings {
   private ServerSettings() {}
 
   /** ZooKeeper numbers its servers from 1. */
-  static QuorumPeerConfig apply(Access access, int index, Endpoint listen, Path data)
+  static QuorumPeerConfig apply(Access access, int index, HostAndPort listen, Path data)
       throws IOException, QuorumPeerConfig.ConfigException {
     PrivateFiles.createFolder(data.resolve("version-2"));
     PrivateFiles.write(data.resolve("myid"), (index + 1) + "\n");
     Properties settings = new Properties();
-    List<Endpoint> members = access.settings().members();
+    List<HostAndPort> members = access.settings().members();
     for (int i = 0; i < members.size(); i++) {
       MemberPorts ports = new MemberPorts(members.get(i));
       settings.put("server." + (i + 1), ports.quorum() + ":" + ports.election().port());
@@ -72,7 +72,7 @@ final class ServerSettings {
     settings.put("snapshotSizeFactor", "-1");
   }
 
-  private static void security(Properties settings, Access access, Endpoint listen) {
+  private static void security(Properties settings, Access access, HostAndPort listen) {
     String section = ZooKeeperLogin.section(access.secret());
     settings.put("fips-mode", "false");
     settings.put("sasl.serverconfig", section);
@@ -84,7 +84,7 @@ final class ServerSettings {
     settings.put("quorum.auth.serverRequireSasl", "true");
     settings.put("quorum.auth.learner.saslLoginContext", section);
     settings.put("quorum.auth.server.saslLoginContext", section);
-    Endpoint clients = new MemberPorts(listen).zooKeeper();
+    HostAndPort clients = new MemberPorts(listen).zooKeeper();
     settings.put("clientPortAddress", clients.host());
     settings.put("clientPort", "" + clients.port());
     if (access.tls().isPresent()) {

@@ -18,7 +18,7 @@ class FloorTest {
   private final Map<Integer, Report> reports = new HashMap<>();
 
   private void hear(int member, Phase phase, long epoch, long zxid) {
-    reports.put(member, new Report(phase, new Progress(epoch, zxid), epoch, 0, ""));
+    reports.put(member, new Report(phase, new MemberProgress(epoch, zxid), epoch, 0, ""));
   }
 
   @Test
@@ -29,7 +29,7 @@ class FloorTest {
     hear(3, JOINING, 1, 5);
     assertThat(Floor.of(0, 5, reports, Set.of())).isEmpty();
     hear(3, ELECTING, 1, 5);
-    assertThat(Floor.of(0, 5, reports, Set.of())).hasValue(new Floor(new Progress(2, 9), 2));
+    assertThat(Floor.of(0, 5, reports, Set.of())).hasValue(new Floor(new MemberProgress(2, 9), 2));
   }
 
   @Test
@@ -40,8 +40,8 @@ class FloorTest {
     assertThat(Floor.of(1, 3, reports, Set.of(2))).isPresent();
     hear(2, WAITING, 0, 0);
     assertThat(Floor.of(0, 3, reports, Set.of())).isEmpty();
-    assertThat(Floor.of(1, 3, reports, Set.of())).hasValue(new Floor(new Progress(2, 7), 2));
+    assertThat(Floor.of(1, 3, reports, Set.of())).hasValue(new Floor(new MemberProgress(2, 7), 2));
     hear(1, JOINING, 2, 7);
-    assertThat(Floor.of(0, 3, reports, Set.of())).hasValue(new Floor(new Progress(2, 7), 2));
+    assertThat(Floor.of(0, 3, reports, Set.of())).hasValue(new Floor(new MemberProgress(2, 7), 2));
   }
 }

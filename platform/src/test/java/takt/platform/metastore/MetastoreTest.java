@@ -29,7 +29,7 @@ import takt.base.Metastore.Read;
 import takt.base.Metastore.Update;
 import takt.platform.Access;
 import takt.platform.ClusterSettings.Transport;
-import takt.platform.Endpoint;
+import takt.platform.HostAndPort;
 import takt.platform.Secret;
 import takt.platform.StalledClient;
 
@@ -179,7 +179,7 @@ class MetastoreTest {
 
   @Test
   void aClientWithoutTheSecretCanReadNothing() throws Exception {
-    Endpoint server = new MemberPorts(ensemble.access.settings().members().get(0)).zooKeeper();
+    HostAndPort server = new MemberPorts(ensemble.access.settings().members().get(0)).zooKeeper();
     ZooKeeper stranger = new ZooKeeper(server.toString(), 10_000, event -> {});
     assertThatThrownBy(() -> stranger.getChildren("/", false)).isInstanceOf(KeeperException.class);
     stranger.close();

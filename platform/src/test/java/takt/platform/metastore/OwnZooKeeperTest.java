@@ -19,16 +19,17 @@ import takt.base.Metastore.Update;
 import takt.platform.Access;
 import takt.platform.ClusterSettings;
 import takt.platform.ClusterSettings.Transport;
-import takt.platform.Endpoint;
+import takt.platform.HostAndPort;
 
 class OwnZooKeeperTest {
   @TempDir Path dir;
 
   @Test
   void aStockZooKeeperServesAClusterAndHidesItFromAnother() throws Exception {
-    ServerCnxnFactory server = ServerCnxnFactory.createFactory(Endpoint.loopback(0).resolve(), 10);
+    ServerCnxnFactory server =
+        ServerCnxnFactory.createFactory(HostAndPort.loopback(0).resolve(), 10);
     server.startup(new ZooKeeperServer(dir.toFile(), dir.toFile(), 2_000));
-    String address = Endpoint.loopback(server.getLocalPort()) + "/shop";
+    String address = HostAndPort.loopback(server.getLocalPort()) + "/shop";
     ClusterSettings settings = new ClusterSettings(address, true, 3, Transport.LOOPBACK, Map.of());
     try (TestClient owner = new TestClient(Access.create(dir.resolve("a"), settings, List.of()));
         TestClient other = new TestClient(Access.create(dir.resolve("b"), settings, List.of()))) {
@@ -47,10 +48,11 @@ class OwnZooKeeperTest {
 
   @Test
   void anEntryStaysGuardedAsItsVersionWraps() throws Exception {
-    ServerCnxnFactory server = ServerCnxnFactory.createFactory(Endpoint.loopback(0).resolve(), 10);
+    ServerCnxnFactory server =
+        ServerCnxnFactory.createFactory(HostAndPort.loopback(0).resolve(), 10);
     ZooKeeperServer zooKeeper = new ZooKeeperServer(dir.toFile(), dir.toFile(), 2_000);
     server.startup(zooKeeper);
-    String address = Endpoint.loopback(server.getLocalPort()) + "/shop";
+    String address = HostAndPort.loopback(server.getLocalPort()) + "/shop";
     ClusterSettings settings = new ClusterSettings(address, true, 3, Transport.LOOPBACK, Map.of());
     try (TestClient client = new TestClient(Access.create(dir.resolve("a"), settings, List.of()))) {
       client.put("/head", "");

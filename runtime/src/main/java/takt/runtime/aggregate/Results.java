@@ -8,13 +8,13 @@ import takt.runtime.codec.Words;
 import takt.runtime.exec.Receiver;
 import takt.runtime.exec.Stage;
 import takt.runtime.exec.UserCode;
-import takt.runtime.time.Origins;
+import takt.runtime.time.FiringOrigins;
 
 /** Turns an aggregate's values into records, and passes them on. */
 public final class Results {
   private final Stage stage;
   private final Codec keyCodec;
-  private final Origins origins;
+  private final FiringOrigins origins;
   private final Result<Object, Object, Object> function;
   private final Receiver next;
 
@@ -25,7 +25,7 @@ public final class Results {
       Receiver next) {
     this.stage = stage;
     this.keyCodec = aggregation.keyCodec();
-    this.origins = new Origins(stage, aggregation.edge());
+    this.origins = new FiringOrigins(stage, aggregation.edge());
     this.function = function;
     this.next = next;
   }

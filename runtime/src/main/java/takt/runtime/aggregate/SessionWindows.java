@@ -21,8 +21,8 @@ import takt.runtime.time.EventTime;
  * Session windows. All of a key's open sessions are one entry, so that a session that grows leaves
  * no cleared entries behind.
  *
- * <p>Where {@link Stragglers} are taken, an entry also has a <em>floor</em>, a time after which
- * none of the key's closed sessions ends. It outlasts the last session by the gap.
+ * <p>Where {@link BehindWatermark} are taken, an entry also has a <em>floor</em>, a time after
+ * which none of the key's closed sessions ends. It outlasts the last session by the gap.
  */
 public final class SessionWindows extends WindowTask {
   /** The head's bits that say that the bounds and the values are there. */
@@ -54,7 +54,7 @@ public final class SessionWindows extends WindowTask {
   private long floorMs;
 
   /**
-   * @param takesStragglers whether a {@link Stragglers} runs after this task, and finishes its
+   * @param takesStragglers whether a {@link BehindWatermark} runs after this task, and finishes its
    *     batch
    */
   public SessionWindows(

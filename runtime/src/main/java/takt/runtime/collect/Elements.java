@@ -21,7 +21,7 @@ import takt.runtime.state.StoreCursor;
 abstract class Elements {
   static final Tuple HEAD = new Tuple(List.of("oldest_ms", "first", "last", "size", "slots"));
 
-  final Layout layout;
+  final CollectionLayout layout;
   final Stage stage;
   final Journal journal;
 
@@ -40,7 +40,7 @@ abstract class Elements {
   long size;
   long slotsUsed;
 
-  Elements(Stage stage, Layout layout, Journal journal, Words key) {
+  Elements(Stage stage, CollectionLayout layout, Journal journal, Words key) {
     this.stage = stage;
     this.layout = layout;
     this.journal = journal;

@@ -15,9 +15,9 @@ public final class KeyCollections {
   private final Words key = new Words();
   private final Map<String, Elements> byName = new LinkedHashMap<>();
 
-  public KeyCollections(Stage stage, List<Layout> layouts) {
+  public KeyCollections(Stage stage, List<CollectionLayout> layouts) {
     this.stage = stage;
-    for (Layout layout : layouts) {
+    for (CollectionLayout layout : layouts) {
       byName.put(
           layout.spec().name(),
           layout.mapKey() == null

@@ -11,7 +11,7 @@ import takt.runtime.exec.Stage;
 
 /** A list's elements lie in slots without gaps. */
 final class StoredList extends Elements implements ListState<Object> {
-  StoredList(Stage stage, Layout layout, Journal journal, Words key) {
+  StoredList(Stage stage, CollectionLayout layout, Journal journal, Words key) {
     super(stage, layout, journal, key);
   }
 

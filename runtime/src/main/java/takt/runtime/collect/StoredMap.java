@@ -27,10 +27,11 @@ final class StoredMap extends Elements implements MapState<Object, Object> {
   private final Words indexKey = new Words();
   private final Words scratch = new Words();
 
-  StoredMap(Stage stage, Layout layout, Journal journal, Words key) {
+  StoredMap(Stage stage, CollectionLayout layout, Journal journal, Words key) {
     super(stage, layout, journal, key);
     keyCodec = requireNonNull(layout.mapKey());
-    index = StoreCursor.byKeyAndSuffix(stage.state(), layout.shapes().get(2), Layout.SLOT);
+    index =
+        StoreCursor.byKeyAndSuffix(stage.state(), layout.shapes().get(2), CollectionLayout.SLOT);
   }
 
   @Override

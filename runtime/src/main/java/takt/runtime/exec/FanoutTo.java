@@ -2,7 +2,7 @@ package takt.runtime.exec;
 
 /** The part of a {@link Fanout} that calls the next step. A {@link Template}. */
 public final class FanoutTo extends Fanout {
-  private final Gate gate;
+  private final RecordGate gate;
   private final Receiver next;
 
   FanoutTo(Frame frame, Receiver next) {

@@ -6,7 +6,7 @@ import java.util.function.Predicate;
 public final class FilterStep implements Receiver {
   private final Predicate<Object> keep;
   private final Frame frame;
-  private final Gate gate;
+  private final RecordGate gate;
   private final Receiver next;
 
   FilterStep(Predicate<Object> keep, Frame frame, Receiver next) {

@@ -17,9 +17,9 @@ public final class Frame implements Context {
   public final Words path = new Words();
 
   /** Every lane opens a stage's steps in the same order, so a gate's index is the same on all. */
-  final List<Gate> gates = new ArrayList<>();
+  final List<RecordGate> gates = new ArrayList<>();
 
-  private @Nullable Gate blamed;
+  private @Nullable RecordGate blamed;
   private final List<Setting<?>> settings;
   private final Object[] sources;
   private final Object[] values;
@@ -82,21 +82,21 @@ public final class Frame implements Context {
     return path.size - 1;
   }
 
-  public Gate newGate() {
-    Gate gate = new Gate();
+  public RecordGate newGate() {
+    RecordGate gate = new RecordGate();
     gates.add(gate);
     return gate;
   }
 
   /** Called as a throw comes back through a gate. The first is the last that the record passed. */
-  public void blame(Gate gate) {
+  public void blame(RecordGate gate) {
     if (blamed == null) {
       blamed = gate;
     }
   }
 
-  @Nullable Gate takeBlamed() {
-    Gate gate = blamed;
+  @Nullable RecordGate takeBlamed() {
+    RecordGate gate = blamed;
     blamed = null;
     return gate;
   }

@@ -2,7 +2,7 @@ package takt.runtime.exec;
 
 import takt.runtime.codec.Codec;
 import takt.runtime.codec.Words;
-import takt.runtime.rows.RowWriter;
+import takt.runtime.rows.RowEncoder;
 
 /** Encodes each record for an output. A {@link Template}. */
 public final class RowStep implements Receiver {
@@ -19,10 +19,10 @@ public final class RowStep implements Receiver {
   @Override
   public void accept(Object record) {
     Words out = tape.append();
-    int start = out.extend(RowWriter.HEADER_WORDS);
+    int start = out.extend(RowEncoder.HEADER_WORDS);
     codec.write(record, out);
     Words.checkSize(out.size - start);
     out.array[start] = frame.offset();
-    out.array[start + 1] = RowWriter.header(frame.partition(), out.size - start);
+    out.array[start + 1] = RowEncoder.header(frame.partition(), out.size - start);
   }
 }

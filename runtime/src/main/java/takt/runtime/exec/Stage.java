@@ -30,7 +30,7 @@ import takt.runtime.codec.Type;
 import takt.runtime.codec.Words;
 import takt.runtime.input.CombinedSource;
 import takt.runtime.rows.Output;
-import takt.runtime.rows.RowWriter;
+import takt.runtime.rows.RowEncoder;
 import takt.runtime.scan.Handouts;
 import takt.runtime.scan.Splitter;
 import takt.runtime.shuffle.Arrivals;
@@ -67,7 +67,7 @@ public final class Stage {
   private final List<Tape> tapes = new ArrayList<>();
   private final Map<Integer, Tape> outboxes = new HashMap<>();
   private final ByteWriter rows = new ByteWriter();
-  private final RowWriter rejectWriter;
+  private final RowEncoder rejectWriter;
   private final Tape rejectTape;
   private final long[] recordsByGroup;
   private final List<Runnable> resets = new ArrayList<>();
@@ -83,9 +83,9 @@ public final class Stage {
   @Nullable Splitter splitter;
 
   /** One for each operator, if the job has any gate in this stage or an earlier one. */
-  private final List<Gate> entrances = new ArrayList<>();
+  private final List<RecordGate> entrances = new ArrayList<>();
 
-  private @Nullable Gate entrance;
+  private @Nullable RecordGate entrance;
 
   /** A second round has other gates than its stage, and so numbers them apart. */
   int firstGate;
@@ -114,7 +114,7 @@ public final class Stage {
     this.operators = operators;
     frame = new Frame(plan.settings());
     recordsByGroup = new long[lane.state.keyGroups()];
-    rejectWriter = new RowWriter(plan.rejects(), plan.semantics());
+    rejectWriter = new RowEncoder(plan.rejects(), plan.semantics());
     rejectTape = rowTape(rejectWriter);
     for (Operator operator : operators) {
       tasks.add(operator.open(this));
@@ -190,8 +190,8 @@ public final class Stage {
     skipsStage |= stage > depth + 1;
   }
 
-  /** Adds a tape of records laid out for a {@link RowWriter}. */
-  public Tape rowTape(RowWriter writer) {
+  /** Adds a tape of records laid out for a {@link RowEncoder}. */
+  public Tape rowTape(RowEncoder writer) {
     return tape(
         words -> {
           long batch = feedback.shownBatch(frame.step());
@@ -271,8 +271,8 @@ public final class Stage {
     if (UserCode.limitMet(failure) != null) {
       throw UserCode.failed(describe(record), failure);
     }
-    Gate inner = frame.takeBlamed();
-    Gate gate = inner != null ? inner : entrance;
+    RecordGate inner = frame.takeBlamed();
+    RecordGate gate = inner != null ? inner : entrance;
     String reason = UserCode.reason(failure, undecodable);
     if (semantics != Semantics.V1 && !(failure instanceof RejectedException)) {
       if (IoFailures.behind(failure) != null) {
@@ -376,7 +376,7 @@ public final class Stage {
   }
 
   private void runTask(int index, Arrivals arrivals) {
-    Gate gate = entrances.isEmpty() ? null : entrances.get(index);
+    RecordGate gate = entrances.isEmpty() ? null : entrances.get(index);
     long before = arrivals.shown() + firings;
     entrance = gate;
     startOn(operators.get(index).name());
@@ -389,7 +389,7 @@ public final class Stage {
   private List<Errors.Tally> tallies() {
     List<Errors.Tally> tallies = new ArrayList<>();
     for (int i = 0; i < frame.gates.size(); i++) {
-      Gate gate = frame.gates.get(i);
+      RecordGate gate = frame.gates.get(i);
       if (gate.passed > 0) {
         tallies.add(
             new Errors.Tally(depth << Short.SIZE | (firstGate + i), gate.passed, gate.struck));
@@ -420,7 +420,7 @@ public final class Stage {
     rejects = 0;
     errors = Errors.NONE;
     firings = 0;
-    for (Gate gate : frame.gates) {
+    for (RecordGate gate : frame.gates) {
       gate.passed = 0;
       gate.struck = 0;
     }

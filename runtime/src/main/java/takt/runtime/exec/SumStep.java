@@ -6,9 +6,9 @@ import takt.api.Sums;
 /** Lets a function add to an iteration's totals. A {@link Template}. */
 public final class SumStep implements Receiver {
   private final BiConsumer<Object, Sums> function;
-  private final Totals totals;
+  private final LaneSums totals;
 
-  SumStep(BiConsumer<Object, Sums> function, Totals totals) {
+  SumStep(BiConsumer<Object, Sums> function, LaneSums totals) {
     this.function = function;
     this.totals = totals;
   }

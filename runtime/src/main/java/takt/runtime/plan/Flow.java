@@ -35,6 +35,7 @@ import takt.runtime.exec.Feedback;
 import takt.runtime.exec.FilterStep;
 import takt.runtime.exec.FlatMapStep;
 import takt.runtime.exec.ForkStep;
+import takt.runtime.exec.LaneSums;
 import takt.runtime.exec.MapStep;
 import takt.runtime.exec.Receiver;
 import takt.runtime.exec.Reducer;
@@ -45,9 +46,8 @@ import takt.runtime.exec.Sender;
 import takt.runtime.exec.Stage;
 import takt.runtime.exec.SumStep;
 import takt.runtime.exec.Template;
-import takt.runtime.exec.Totals;
 import takt.runtime.rows.Output;
-import takt.runtime.rows.RowWriter;
+import takt.runtime.rows.RowEncoder;
 
 /** A stream in a job's definition, with all its uses. */
 final class Flow<T> implements Stream<T> {
@@ -65,7 +65,7 @@ final class Flow<T> implements Stream<T> {
 
   final SourceTrail trail;
 
-  private Link uses = lane -> record -> {};
+  private StreamUse uses = lane -> record -> {};
   private boolean used;
 
   Flow(Definition job, Class<T> type, int phase, int stage, boolean repeats, SourceTrail trail) {
@@ -86,9 +86,9 @@ final class Flow<T> implements Stream<T> {
     return job.codecs.of(type);
   }
 
-  void use(Link link) {
+  void use(StreamUse link) {
     job.requireUnfinished();
-    Link earlier = uses;
+    StreamUse earlier = uses;
     if (!used) {
       uses = link;
     } else {
@@ -263,12 +263,12 @@ final class Flow<T> implements Stream<T> {
     use(
         lane ->
             step.make(
-                output.codec(), lane.frame, lane.rowTape(new RowWriter(output, job.semantics))));
+                output.codec(), lane.frame, lane.rowTape(new RowEncoder(output, job.semantics))));
   }
 
   @Override
   public <M> Iteration<T, M> iterate(String name, int slices, Class<M> modelType, M initial) {
-    return new Loop<>(this, name, slices, job.codecs.of(modelType), initial);
+    return new IterationFlow<>(this, name, slices, job.codecs.of(modelType), initial);
   }
 
   @Override
@@ -282,7 +282,7 @@ final class Flow<T> implements Stream<T> {
         new long[size],
         (left, right) -> Addition.addAll(left, right, size),
         totals -> Addition.whole(totals, size, job.semantics),
-        lane -> step.make(add, new Totals(lane, size, codec)));
+        lane -> step.make(add, new LaneSums(lane, size, codec)));
   }
 
   @Override

@@ -40,14 +40,14 @@ record KeyedFlow<K, T>(
     Flow<T> input,
     Codec keyCodec,
     Function<Stage, KeyWriter> keyWriter,
-    Function<Edge, Link> sender,
+    Function<Edge, StreamUse> sender,
     List<CollectionSpec> collections)
     implements KeyedStream<K, T> {
   KeyedFlow(
       Flow<T> input,
       Codec keyCodec,
       Function<Stage, KeyWriter> keyWriter,
-      Function<Edge, Link> sender) {
+      Function<Edge, StreamUse> sender) {
     this(input, keyCodec, keyWriter, sender, List.of());
   }
 
@@ -123,7 +123,7 @@ record KeyedFlow<K, T>(
 
   @Override
   public <B> ConnectedStreams<K, T, B> connect(KeyedStream<K, B> second) {
-    return new Connection<>(this, (KeyedFlow<K, B>) second);
+    return new ConnectedFlows<>(this, (KeyedFlow<K, B>) second);
   }
 
   @Override

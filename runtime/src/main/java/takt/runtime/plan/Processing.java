@@ -7,8 +7,8 @@ import takt.api.KeyedStream.Handler;
 import takt.api.StateSpec;
 import takt.runtime.codec.Codec;
 import takt.runtime.codec.Shapes;
+import takt.runtime.collect.CollectionLayout;
 import takt.runtime.collect.KeyCollections;
-import takt.runtime.collect.Layout;
 import takt.runtime.exec.Operator;
 import takt.runtime.exec.StateCell;
 import takt.runtime.exec.Template;
@@ -53,13 +53,13 @@ final class Processing {
     StoreShape shape = job.addStore(StoreShape.keyed(spec, keyCodec.type, stateCodec.type));
     List<StoreShape> timerShapes = onTimer == null ? List.of() : addTimerStores(job, shape);
 
-    List<Layout> layouts =
+    List<CollectionLayout> layouts =
         streams.stream()
             .flatMap(stream -> stream.collections().stream())
             .distinct()
-            .map(each -> Layout.of(each, keyCodec.type, job.codecs))
+            .map(each -> CollectionLayout.of(each, keyCodec.type, job.codecs))
             .toList();
-    for (Layout layout : layouts) {
+    for (CollectionLayout layout : layouts) {
       job.addStore(layout.shapes().get(0));
       layout.shapes().stream().skip(1).forEach(job::addOwnStore);
     }

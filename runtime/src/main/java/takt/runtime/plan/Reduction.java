@@ -14,7 +14,7 @@ final class Reduction<R> implements Reduced<R> {
   private final byte[] none;
   private final BinaryOperator<R> combine;
   private final UnaryOperator<R> finish;
-  private final Link step;
+  private final StreamUse step;
   private boolean used;
 
   /**
@@ -26,9 +26,10 @@ final class Reduction<R> implements Reduced<R> {
       R none,
       BinaryOperator<R> combine,
       UnaryOperator<R> finish,
-      Link step) {
+      StreamUse step) {
     Definition.require(
-        input.phase == Loop.PHASE, "sum and reduce work only on the records of an iteration");
+        input.phase == IterationFlow.PHASE,
+        "sum and reduce work only on the records of an iteration");
     this.input = input;
     this.codec = codec;
     this.none = Carries.encode(0, codec, none);

@@ -16,10 +16,10 @@ import takt.api.WindowedStream;
 import takt.api.Windows;
 import takt.api.connector.Semantics;
 import takt.runtime.aggregate.Aggregation;
+import takt.runtime.aggregate.BehindWatermark;
 import takt.runtime.aggregate.PanedWindows;
 import takt.runtime.aggregate.SessionWindows;
 import takt.runtime.aggregate.SlidingWindows;
-import takt.runtime.aggregate.Stragglers;
 import takt.runtime.aggregate.WindowStep;
 import takt.runtime.codec.Codec;
 import takt.runtime.codec.Shapes;
@@ -109,7 +109,7 @@ final class WindowedFlow<K, T> implements WindowedStream<K, T> {
     Aggregation aggregation = ends.aggregation;
     var parts = ends.parts(paneMs());
     var step = Flow.copy(WindowStep.class);
-    Consumer<Link> divide =
+    Consumer<StreamUse> divide =
         missed ->
             keyed
                 .input()
@@ -152,7 +152,7 @@ final class WindowedFlow<K, T> implements WindowedStream<K, T> {
 
   /** Adds the operator that follows the one at this index, and gives what sends records to it. */
   @SuppressWarnings("unchecked")
-  private Link addStragglers(int sessions) {
+  private StreamUse addStragglers(int sessions) {
     Edge edge = job.addEdge(job.nextSite(late.phase, late.stage), keyed.keyCodec().type.words());
     Codec codec = late.codec();
     var time = (ToLongFunction<Object>) requireNonNull(timeMs);
@@ -161,7 +161,7 @@ final class WindowedFlow<K, T> implements WindowedStream<K, T> {
         late.stage,
         name,
         lane ->
-            new Stragglers(
+            new BehindWatermark(
                 lane, edge, codec, time, (SessionWindows) lane.task(sessions), openLate(lane)));
     return keyed.sender().apply(edge);
   }

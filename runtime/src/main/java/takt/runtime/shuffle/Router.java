@@ -35,7 +35,7 @@ public final class Router {
   }
 
   private final Edge[] edges;
-  private final Outbox outbox;
+  private final SheetOutbox outbox;
   private final SheetReader reader = new SheetReader();
   private final Words rerouted = new Words();
   private final Buckets byLane = new Buckets();
@@ -50,7 +50,7 @@ public final class Router {
 
   public Router(Edge[] edges, ByteBufAllocator allocator) {
     this.edges = edges;
-    outbox = new Outbox(allocator);
+    outbox = new SheetOutbox(allocator);
   }
 
   /**

@@ -7,7 +7,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import takt.runtime.codec.ByteReader;
 import takt.runtime.codec.ByteWriter;
-import takt.runtime.codec.Packer;
+import takt.runtime.codec.ColumnPacker;
 import takt.runtime.codec.Type;
 import takt.runtime.codec.Words;
 
@@ -132,7 +132,7 @@ public final class CacheStore implements Store {
   @Override
   public Saver save(int group, long since, long batch, boolean tombstones) {
     return new Saver() {
-      private final Segment segment = new Segment(ORIGIN_WORDS, type.words());
+      private final ChunkSegment segment = new ChunkSegment(ORIGIN_WORDS, type.words());
       private int slice;
       private int at;
 
@@ -143,7 +143,7 @@ public final class CacheStore implements Store {
           step(all.get(slice));
         }
         if (segment.isFull() || slice >= all.size()) {
-          segment.flush(new Packer(), out);
+          segment.flush(new ColumnPacker(), out);
         }
         return slice < all.size();
       }
@@ -173,7 +173,7 @@ public final class CacheStore implements Store {
       own.restored = own.restoring;
       own.restoring = batch;
     }
-    Segment.readAll(
+    ChunkSegment.readAll(
         chunk,
         ORIGIN_WORDS,
         stored,

@@ -89,7 +89,7 @@ public final class KeyLookup {
     }
     int suffix = isCollection ? 1 : 0;
     Type type = Shapes.parse(searched.value());
-    Segment.readAll(
+    ChunkSegment.readAll(
         opened.body(),
         keyType.words() == Type.VARIABLE ? Type.VARIABLE : keyType.words() + suffix,
         opened.shape(),

@@ -5,8 +5,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import takt.runtime.codec.ByteReader;
 import takt.runtime.codec.ByteWriter;
+import takt.runtime.codec.ColumnPacker;
 import takt.runtime.codec.Hashes;
-import takt.runtime.codec.Packer;
 import takt.runtime.codec.Type;
 import takt.runtime.codec.Words;
 
@@ -30,11 +30,11 @@ public final class KeyedStore implements Store {
   private final UndoLog undo;
   private final Sweeper sweeper;
   private final Compactor compactor;
-  private final ArrayDeque<Segment> spareSegments = new ArrayDeque<>();
+  private final ArrayDeque<ChunkSegment> spareSegments = new ArrayDeque<>();
   public final Prefetcher prefetcher = new Prefetcher(this);
   final KeyHash keyHash;
   final Arena arena;
-  final Packer packer = new Packer();
+  final ColumnPacker packer = new ColumnPacker();
   final ByteWriter packing = new ByteWriter();
   final int[] wanted = new int[Prefetcher.ENTRY_BLOCK];
   final Cell keys;
@@ -299,13 +299,13 @@ public final class KeyedStore implements Store {
     return saver;
   }
 
-  Segment newSegment() {
+  ChunkSegment newSegment() {
     return spareSegments.isEmpty()
-        ? new Segment(keys.fixedWords, values.fixedWords)
+        ? new ChunkSegment(keys.fixedWords, values.fixedWords)
         : spareSegments.pop();
   }
 
-  void recycle(Segment empty) {
+  void recycle(ChunkSegment empty) {
     if (spareSegments.size() < 2) {
       spareSegments.push(empty);
     }
@@ -317,7 +317,7 @@ public final class KeyedStore implements Store {
     table.due = null;
     // Expired keys are freed at no fixed time, so a longer expiry must bring none of them back.
     long expired = stored.expiryMs() < shape.expiryMs() ? lane.expiredInChunk(stored) : -1;
-    Segment.readAll(
+    ChunkSegment.readAll(
         chunk,
         keys.fixedWords,
         stored,

@@ -23,7 +23,7 @@ final class TableSaver implements Store.Saver {
   /** Full segments, packed at once: a table may wait many seconds for its turn. */
   private final ArrayDeque<byte[]> packed = new ArrayDeque<>(2);
 
-  private @Nullable Segment open;
+  private @Nullable ChunkSegment open;
   private int scanned;
 
   TableSaver(KeyedStore store, int group, long since, long batch, boolean tombstones) {

@@ -43,7 +43,7 @@ public final class Fronts implements Operator.Task {
   private final Words encoded = new Words();
   private long partition = -1;
   private @Nullable Follower follower;
-  private Reach reach = Reach.NOTHING;
+  private AllowedWatermarks reach = AllowedWatermarks.NOTHING;
   private long nextBatch;
 
   /**
@@ -130,7 +130,7 @@ public final class Fronts implements Operator.Task {
     if (stage.semantics() != Semantics.V1) {
       stage.partitionsWithInput.stream().filter(covers).forEach(this::hearDroppedRecords);
     }
-    reach = Reach.NOTHING;
+    reach = AllowedWatermarks.NOTHING;
     nextBatch = Long.MAX_VALUE;
     Map<Integer, Remainder> unheard = new HashMap<>(stage.remainders());
     unheard.keySet().removeIf(number -> !covers.test(number));
@@ -143,7 +143,9 @@ public final class Fronts implements Operator.Task {
     for (int group = groups.nextSetBit(0); group >= 0; group = groups.nextSetBit(group + 1)) {
       fronts.forEach(group, include);
     }
-    unheard.values().forEach(remainder -> reach = reach.and(Reach.ofUnheard(remainder)));
+    unheard
+        .values()
+        .forEach(remainder -> reach = reach.and(AllowedWatermarks.ofUnheard(remainder)));
     stage.addWork(fronts.digest());
   }
 
@@ -179,7 +181,9 @@ public final class Fronts implements Operator.Task {
       nextBatch = step.batch() + 1;
     }
     reach =
-        reach.and(new Reach(holds ? allowedMs : Long.MAX_VALUE, allowedMs, patientBefore, false));
+        reach.and(
+            new AllowedWatermarks(
+                holds ? allowedMs : Long.MAX_VALUE, allowedMs, patientBefore, false));
     for (long wake : new long[] {idleBatch, patientBefore, now.nextLeapBatch()}) {
       nextBatch = wake > step.batch() ? Math.min(nextBatch, wake) : nextBatch;
     }

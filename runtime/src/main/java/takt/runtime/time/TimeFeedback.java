@@ -15,13 +15,14 @@ public enum TimeFeedback implements Feedback {
 
   @Override
   public byte[] merge(byte[] carry, byte[] left, byte[] right) {
-    return Reach.of(left).and(Reach.of(right)).toPartial();
+    return AllowedWatermarks.of(left).and(AllowedWatermarks.of(right)).toPartial();
   }
 
   @Override
   public Advance advance(Step step, byte[] partial, boolean inputEnded) {
     EventTime time = EventTime.of(step);
-    long reachedMs = inputEnded ? EventTime.ENDED : Reach.of(partial).watermarkMs(step.batch());
+    long reachedMs =
+        inputEnded ? EventTime.ENDED : AllowedWatermarks.of(partial).watermarkMs(step.batch());
     EventTime next = new EventTime(time.watermarkMs(), Math.max(time.watermarkMs(), reachedMs));
     return new Advance(next.toCarry(), new byte[0], 0, time.inputEnded());
   }

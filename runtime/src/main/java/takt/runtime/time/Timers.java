@@ -20,7 +20,7 @@ import takt.runtime.state.StoreShape;
  * that led to it since the input ended.
  *
  * <p>Keys cannot see each other, so timers fire one key group at a time and no list of all that are
- * due is ever made. {@link Origins} puts what they emit in order.
+ * due is ever made. {@link FiringOrigins} puts what they emit in order.
  */
 public final class Timers {
   public static final Type VALUE = new Type.Boxed(Type.Primitive.LONG);
@@ -36,7 +36,7 @@ public final class Timers {
   private final Stage stage;
   private final String name;
   private final boolean hasWatermarks;
-  private final Origins origins;
+  private final FiringOrigins origins;
   private final StoreCursor[] stores = new StoreCursor[KINDS.length];
 
   /** The current call's changes: for each its kind, its time and its value. */
@@ -65,7 +65,7 @@ public final class Timers {
     this.stage = stage;
     this.name = name;
     this.hasWatermarks = hasWatermarks;
-    origins = new Origins(stage, edge);
+    origins = new FiringOrigins(stage, edge);
     for (int kind = 0; kind < KINDS.length; kind++) {
       stores[kind] = StoreCursor.byKeyAndTime(stage.state(), shapes.get(kind), key, VALUE);
     }

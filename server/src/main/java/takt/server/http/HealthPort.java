@@ -13,7 +13,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import takt.client.Api;
 import takt.platform.Daemons;
-import takt.platform.Endpoint;
+import takt.platform.HostAndPort;
 import takt.platform.SetupException;
 
 /**
@@ -35,7 +35,7 @@ public final class HealthPort implements AutoCloseable {
   }
 
   /** Answers at once, so that a node which is slow to start is not taken for hung. */
-  public static HealthPort open(Endpoint listen) {
+  public static HealthPort open(HostAndPort listen) {
     HttpApi.configureServers();
     try {
       HealthPort port = new HealthPort(HttpServer.create(listen.resolve(), 0));

@@ -15,7 +15,7 @@ import takt.client.TaktClient;
 import takt.engine.coordinator.Admin;
 import takt.platform.Access;
 import takt.platform.Daemons;
-import takt.platform.Endpoint;
+import takt.platform.HostAndPort;
 import takt.platform.SetupException;
 import takt.server.ingest.Ingest;
 
@@ -30,7 +30,7 @@ public final class HttpApi implements AutoCloseable {
   private final HttpServer server;
   private final String url;
   private final TaktClient client;
-  private final Routes routes = new Routes();
+  private final HttpRoutes routes = new HttpRoutes();
 
   /** A connection that finds no thread is closed. */
   private final ExecutorService threads =
@@ -48,14 +48,14 @@ public final class HttpApi implements AutoCloseable {
     this.access = access;
     this.server = server;
     String scheme = access.tls().isPresent() ? "https://" : "http://";
-    url = scheme + new Endpoint(advertisedHost, server.getAddress().getPort());
+    url = scheme + new HostAndPort(advertisedHost, server.getAddress().getPort());
     client = new TaktClient(access);
   }
 
   /** Takes the port, or a free one for 0. It uses TLS if the cluster has certificates. */
   public static HttpApi bind(
       Access access, String id, String bindHost, String advertisedHost, int port) {
-    Endpoint listen = new Endpoint(bindHost, port);
+    HostAndPort listen = new HostAndPort(bindHost, port);
     access.requireSafeToListen(listen);
     configureServers();
     try {
@@ -96,7 +96,7 @@ public final class HttpApi implements AutoCloseable {
     return url;
   }
 
-  public Routes routes() {
+  public HttpRoutes routes() {
     return routes;
   }
 
@@ -113,7 +113,7 @@ public final class HttpApi implements AutoCloseable {
     ingest.addTo(routes);
     new WatchRoutes(admin, client).addTo(routes);
     new PageRoutes(client).addTo(routes);
-    server.createContext("/", new Gate(access.secret(), routes, this::otherLeader));
+    server.createContext("/", new RequestFilter(access.secret(), routes, this::otherLeader));
     server.setExecutor(threads);
     server.start();
   }

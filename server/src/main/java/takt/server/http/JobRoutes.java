@@ -38,7 +38,7 @@ final class JobRoutes {
     this.client = client;
   }
 
-  void addTo(Routes routes) {
+  void addTo(HttpRoutes routes) {
     routes.add("POST", "/v1/jobs", withJar(this::submit));
     routes.add("POST", "/v1/jobs/{name}/imported", request -> act(request, admin::imported));
     routes.add("POST", "/v1/jobs/{name}/cancel", request -> act(request, admin::cancel));
@@ -62,7 +62,7 @@ final class JobRoutes {
         request -> done(request, admin.retire(request.path("id"))));
   }
 
-  private Routes.Handler withJar(Routes.Handler handler) {
+  private HttpRoutes.Handler withJar(HttpRoutes.Handler handler) {
     return request -> {
       if (!request.isLargerThan(MAX_JSON_BYTES)) {
         handler.handle(request);

@@ -6,12 +6,12 @@ import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import takt.base.Roster;
-import takt.client.Catalog;
 import takt.client.JobStatus;
-import takt.engine.coordinator.Insight;
+import takt.client.MetastoreReads;
+import takt.engine.coordinator.ClusterView;
 import takt.engine.job.JobRecord;
 import takt.engine.log.Head;
-import takt.engine.plan.Heartbeat;
+import takt.engine.protocol.Heartbeat;
 
 /**
  * What the leader knows of load and progress, summed up for the status page and the metrics.
@@ -23,7 +23,7 @@ record Overview(
     long nowMs,
     List<Worker> workers,
     List<Job> jobs,
-    List<Insight.Event> events,
+    List<ClusterView.Event> events,
     long messagesSent,
     long messagesReceived) {
   private static final int HOT_GROUPS = 8;
@@ -74,22 +74,24 @@ record Overview(
    */
   record KeyGroup(int group, String worker, double load, long stateBytes) {}
 
-  static Overview of(Insight insight, Catalog catalog) {
+  static Overview of(ClusterView clusterView, MetastoreReads catalog) {
     return new Overview(
-        insight.epoch(),
-        insight.nowMs(),
-        insight.roster().members().stream()
+        clusterView.epoch(),
+        clusterView.nowMs(),
+        clusterView.roster().members().stream()
             .filter(member -> member.standing() != Roster.Standing.GONE)
-            .map(member -> worker(member, insight))
+            .map(member -> worker(member, clusterView))
             .toList(),
-        insight.jobs().stream().map(job -> job(job, catalog.head(job.record()), insight)).toList(),
-        insight.events(),
-        insight.messagesSent(),
-        insight.messagesReceived());
+        clusterView.jobs().stream()
+            .map(job -> job(job, catalog.head(job.record()), clusterView))
+            .toList(),
+        clusterView.events(),
+        clusterView.messagesSent(),
+        clusterView.messagesReceived());
   }
 
-  private static Worker worker(Roster.Member member, Insight insight) {
-    Heartbeat beat = heartbeat(member, insight);
+  private static Worker worker(Roster.Member member, ClusterView clusterView) {
+    Heartbeat beat = heartbeat(member, clusterView);
     long micros = 0;
     long stateBytes = 0;
     for (Heartbeat.Job job : beat == null ? List.<Heartbeat.Job>of() : beat.jobs()) {
@@ -109,18 +111,18 @@ record Overview(
   }
 
   /** That of a worker which is down is out of date. */
-  private static @Nullable Heartbeat heartbeat(Roster.Member member, Insight insight) {
-    return member.standing().answers() ? insight.heartbeats().get(member.id()) : null;
+  private static @Nullable Heartbeat heartbeat(Roster.Member member, ClusterView clusterView) {
+    return member.standing().answers() ? clusterView.heartbeats().get(member.id()) : null;
   }
 
-  private static Job job(Insight.Job job, Head head, Insight insight) {
+  private static Job job(ClusterView.Job job, Head head, ClusterView clusterView) {
     JobRecord record = job.record();
     return new Job(
         JobStatus.of(record, head, job.waitingFor()),
         record.spec().code().stages(),
         record.mode().paced(),
         record.mode().iterates(),
-        backlog(record, head, insight.nowMs()),
+        backlog(record, head, clusterView.nowMs()),
         job.waitingFor(),
         job.committer(),
         job.workers(),
@@ -129,7 +131,7 @@ record Overview(
         job.groupStart(),
         job.groupSize(),
         head.checkpoint().startedAtMs(),
-        hotKeyGroups(record.id(), insight));
+        hotKeyGroups(record.id(), clusterView));
   }
 
   private static long backlog(JobRecord job, Head head, long nowMs) {
@@ -140,10 +142,10 @@ record Overview(
     return Math.max(0, job.batchesClosedBy(nowMs) - 1 - head.committed());
   }
 
-  private static List<KeyGroup> hotKeyGroups(long job, Insight insight) {
+  private static List<KeyGroup> hotKeyGroups(long job, ClusterView clusterView) {
     List<KeyGroup> groups = new ArrayList<>();
-    for (Roster.Member member : insight.roster().members()) {
-      Heartbeat beat = heartbeat(member, insight);
+    for (Roster.Member member : clusterView.roster().members()) {
+      Heartbeat beat = heartbeat(member, clusterView);
       Heartbeat.Job share = beat == null ? null : beat.job(job);
       Heartbeat.Load load = share == null ? Heartbeat.Load.NONE : share.load();
       for (int i = 0; i < load.groups().length; i++) {

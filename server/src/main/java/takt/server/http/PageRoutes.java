@@ -42,7 +42,7 @@ final class PageRoutes {
     signIn = new SignIn(client.access().secret());
   }
 
-  void addTo(Routes routes) {
+  void addTo(HttpRoutes routes) {
     routes.add("GET", "/", this::page, "job", "not");
     ASSETS.forEach(
         (name, type) -> routes.add("GET", "/" + name, request -> asset(request, name, type)));
@@ -56,7 +56,7 @@ final class PageRoutes {
   }
 
   private void page(Request request) throws IOException {
-    request.setHeader("Content-Security-Policy", Gate.policy(coordinators()));
+    request.setHeader("Content-Security-Policy", RequestFilter.policy(coordinators()));
     asset(request, "status.html", "text/html");
   }
 

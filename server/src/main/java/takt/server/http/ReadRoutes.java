@@ -75,7 +75,7 @@ final class ReadRoutes {
     polls = new LongPolls(this::recentStatus, client::watchCommits);
   }
 
-  void addTo(Routes routes) {
+  void addTo(HttpRoutes routes) {
     routes.add("GET", "/v1/status", request -> request.reply(200, client.status()));
     routes.add(
         "GET",

@@ -15,7 +15,7 @@ final class StateRoutes {
     this.client = client;
   }
 
-  void addTo(Routes routes) {
+  void addTo(HttpRoutes routes) {
     routes.add("GET", "/v1/jobs/{name}/state/{state}", this::state, "key");
   }
 

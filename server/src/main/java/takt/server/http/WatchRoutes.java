@@ -16,7 +16,7 @@ import takt.client.Reading;
 import takt.client.TaktClient;
 import takt.client.TaktException;
 import takt.engine.coordinator.Admin;
-import takt.engine.coordinator.Insight;
+import takt.engine.coordinator.ClusterView;
 import takt.engine.coordinator.NotLeaderException;
 
 /** The requests that watch a cluster: health checks, metrics and the status page. */
@@ -32,14 +32,14 @@ final class WatchRoutes {
     this.client = client;
   }
 
-  void addTo(Routes routes) {
+  void addTo(HttpRoutes routes) {
     routes.add("GET", "/health", request -> health(request, 200));
     routes.add("GET", "/health/leader", request -> health(request, 503));
     routes.add("GET", "/metrics", this::metrics);
     routes.add(
         "GET",
         "/v1/overview",
-        request -> request.reply(200, Overview.of(insight(), client.catalog())));
+        request -> request.reply(200, Overview.of(clusterView(), client.catalog())));
   }
 
   /** An answer shows that the coordinator's loop turns. */
@@ -53,8 +53,8 @@ final class WatchRoutes {
     request.reply(200, Metrics.CONTENT_TYPE, text.getBytes(UTF_8));
   }
 
-  private String leaderMetrics(Insight insight) {
-    Overview overview = Overview.of(insight, client.catalog());
+  private String leaderMetrics(ClusterView clusterView) {
+    Overview overview = Overview.of(clusterView, client.catalog());
     Map<String, long[]> delaysMs = new TreeMap<>();
     for (Overview.Job job : overview.jobs()) {
       if (job.status().state().isActive()) {
@@ -83,13 +83,13 @@ final class WatchRoutes {
     return delays.build().sorted().toArray();
   }
 
-  private Insight insight() {
-    return Answers.toQuestion(admin.insight());
+  private ClusterView clusterView() {
+    return Answers.toQuestion(admin.clusterView());
   }
 
-  private Optional<Insight> insightIfLeading() {
+  private Optional<ClusterView> insightIfLeading() {
     try {
-      return Optional.of(insight());
+      return Optional.of(clusterView());
     } catch (NotLeaderException e) {
       return Optional.empty();
     }

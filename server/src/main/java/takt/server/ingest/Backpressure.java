@@ -13,7 +13,7 @@ import java.util.concurrent.RejectedExecutionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.engine.coordinator.Admin;
-import takt.engine.coordinator.Insight;
+import takt.engine.coordinator.ClusterView;
 import takt.engine.coordinator.NotLeaderException;
 import takt.engine.job.Endpoint;
 import takt.engine.job.JobRecord;
@@ -38,7 +38,7 @@ final class Backpressure implements AutoCloseable {
   private record Key(long job, String source) {}
 
   private final Admin admin;
-  private final Map<Key, Backlog> backlogs = new ConcurrentHashMap<>();
+  private final Map<Key, SourceBacklog> backlogs = new ConcurrentHashMap<>();
 
   /** What this leader last set on each cluster of brokers. */
   private final Map<String, Boolean> slowed = new ConcurrentHashMap<>();
@@ -56,7 +56,7 @@ final class Backpressure implements AutoCloseable {
   }
 
   /** Throws {@link NotLeaderException} on a standby, and {@link HttpError} if there is none. */
-  synchronized Backlog of(String name, String source) throws IOException {
+  synchronized SourceBacklog of(String name, String source) throws IOException {
     // Asked anew each time, since the name may just have passed to a job with another topic.
     JobRecord job =
         refresh().stream()
@@ -71,7 +71,7 @@ final class Backpressure implements AutoCloseable {
               ? "job '%s' has one source; leave out ?source".formatted(name)
               : "job '%s' has the sources %s; name one with ?source=NAME".formatted(name, names));
     }
-    Backlog backlog = backlogs.get(new Key(job.id(), source));
+    SourceBacklog backlog = backlogs.get(new Key(job.id(), source));
     if (backlog == null) {
       String reader =
           (source.isEmpty() ? "" : "source '" + source + "' of ") + "job '" + name + "'";
@@ -106,16 +106,18 @@ final class Backpressure implements AutoCloseable {
 
   private synchronized List<JobRecord> refresh() throws IOException {
     List<JobRecord> jobs =
-        Answers.toQuestion(admin.insight()).jobs().stream().map(Insight.Job::record).toList();
-    Map<Key, Backlog> deleted = new HashMap<>(backlogs);
+        Answers.toQuestion(admin.clusterView()).jobs().stream()
+            .map(ClusterView.Job::record)
+            .toList();
+    Map<Key, SourceBacklog> deleted = new HashMap<>(backlogs);
     for (JobRecord job : jobs) {
       for (Endpoint.Member part : job.spec().source().parts()) {
         Key key = new Key(job.id(), part.name());
-        Backlog known = deleted.remove(key);
+        SourceBacklog known = deleted.remove(key);
         if (known != null && known.pinned.equals(part.pinned())) {
           known.update(job);
         } else if (part.scheme().equals(KafkaAddress.SCHEME)) {
-          backlogs.put(key, new Backlog(job, part));
+          backlogs.put(key, new SourceBacklog(job, part));
           if (known != null) {
             retire(known);
           }
@@ -128,8 +130,8 @@ final class Backpressure implements AutoCloseable {
   }
 
   private void measureAndSlow() {
-    Map<String, List<Backlog>> byCluster = new HashMap<>();
-    for (Backlog backlog : backlogs.values()) {
+    Map<String, List<SourceBacklog>> byCluster = new HashMap<>();
+    for (SourceBacklog backlog : backlogs.values()) {
       if (!backlog.hasEnded()) {
         start("Measuring the backlog of " + backlog.title(), backlog::measure);
       }
@@ -138,14 +140,14 @@ final class Backpressure implements AutoCloseable {
     byCluster.remove("");
     byCluster.forEach(
         (cluster, jobs) -> {
-          boolean slow = jobs.stream().anyMatch(Backlog::presses);
+          boolean slow = jobs.stream().anyMatch(SourceBacklog::presses);
           if (slowed.getOrDefault(cluster, !slow) != slow) {
             start("Setting the quotas of " + cluster, () -> slow(jobs.get(0), slow));
           }
         });
   }
 
-  private void slow(Backlog through, boolean slow) throws IOException {
+  private void slow(SourceBacklog through, boolean slow) throws IOException {
     Boolean before = slowed.remove(through.inlet.ownCluster());
     through.inlet.slowProducers(slow);
     slowed.put(through.inlet.ownCluster(), slow);
@@ -157,7 +159,7 @@ final class Backpressure implements AutoCloseable {
   }
 
   /** Closes the connections that have a former login, once the requests on them have ended. */
-  private void retire(Backlog replaced) {
+  private void retire(SourceBacklog replaced) {
     threads.execute(
         () -> {
           try (var unused = replaced.inlet) {
@@ -170,7 +172,7 @@ final class Backpressure implements AutoCloseable {
         });
   }
 
-  private void forget(Backlog deleted) {
+  private void forget(SourceBacklog deleted) {
     start(
         "Removing the consumer groups of deleted " + deleted.title(),
         () -> {

@@ -8,14 +8,14 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import takt.client.UnavailableException;
 import takt.engine.coordinator.Admin;
-import takt.kafka.ingest.Appended;
-import takt.kafka.ingest.Appender;
+import takt.kafka.ingest.AppendedRecords;
 import takt.kafka.ingest.KeyReusedException;
 import takt.kafka.ingest.NotStoredException;
-import takt.kafka.source.Inlet;
+import takt.kafka.ingest.RequestAppender;
+import takt.kafka.source.TopicIngest;
 import takt.server.http.HttpError;
+import takt.server.http.HttpRoutes;
 import takt.server.http.Request;
-import takt.server.http.Routes;
 
 /** {@code POST /v1/ingest/NAME}, which appends records to the topic that a job reads. */
 public final class Ingest implements AutoCloseable {
@@ -42,7 +42,7 @@ public final class Ingest implements AutoCloseable {
     backpressure = new Backpressure(admin);
   }
 
-  public void addTo(Routes routes) {
+  public void addTo(HttpRoutes routes) {
     routes.add("POST", "/v1/ingest/{name}", this::handle, "key", "source");
   }
 
@@ -62,7 +62,7 @@ public final class Ingest implements AutoCloseable {
         throw new HttpError(415, "a compressed body is not taken; send it as it is");
       }
       Optional<String> key = idempotencyKey(request);
-      Backlog backlog = backlogOf(request.path("name"), request.query("source").orElse(""));
+      SourceBacklog backlog = backlogOf(request.path("name"), request.query("source").orElse(""));
       try {
         if (backlog.requests.incrementAndGet() > MAX_REQUESTS_A_JOB) {
           throw notNow("more than " + MAX_REQUESTS_A_JOB + " requests for the job are under way");
@@ -77,7 +77,7 @@ public final class Ingest implements AutoCloseable {
   }
 
   /** To a sender of input, a status from 500 up would mean that it may be stored. */
-  private Backlog backlogOf(String job, String source) {
+  private SourceBacklog backlogOf(String job, String source) {
     try {
       return backpressure.of(job, source);
     } catch (HttpError e) {
@@ -87,9 +87,10 @@ public final class Ingest implements AutoCloseable {
     }
   }
 
-  private Receipt append(Request request, Backlog backlog, Optional<String> key, byte[] body) {
-    Inlet inlet = backlog.inlet;
-    Appender appender = inlet.appender();
+  private Receipt append(
+      Request request, SourceBacklog backlog, Optional<String> key, byte[] body) {
+    TopicIngest inlet = backlog.inlet;
+    RequestAppender appender = inlet.appender();
     try {
       // A request that was begun is finished and answered, whatever has become of the job since.
       Optional<HttpError> refusal = refusal(backlog);
@@ -103,7 +104,7 @@ public final class Ingest implements AutoCloseable {
       backlog.admit(records.size());
       int route = request.query("key").map(String::hashCode).orElseGet(turn::getAndIncrement);
       int partition = Math.floorMod(route, inlet.partitions());
-      Appended at =
+      AppendedRecords at =
           key.isPresent()
               ? appender.append(key.get(), records, partition)
               : appender.append(records, partition);
@@ -125,7 +126,7 @@ public final class Ingest implements AutoCloseable {
   }
 
   /** Why the job takes no new request now. */
-  private static Optional<HttpError> refusal(Backlog backlog) {
+  private static Optional<HttpError> refusal(SourceBacklog backlog) {
     if (backlog.hasEnded()) {
       String name = backlog.job().spec().name();
       return Optional.of(

@@ -26,10 +26,10 @@ final class JobSinks {
   private static final String STORE = Endpoint.STORE.label();
   private static final String DISCARD = Endpoint.DISCARD.label();
 
-  private final JobCode code;
+  private final CompiledJob code;
   private final List<OutputSchema> outputs;
 
-  JobSinks(JobCode code) {
+  JobSinks(CompiledJob code) {
     this.code = code;
     outputs = code.program().outputs();
   }

@@ -24,10 +24,10 @@ import takt.runtime.input.InputSchema;
  * without its name, so that the name may change.
  */
 final class JobSources {
-  private final JobCode code;
+  private final CompiledJob code;
   private final List<InputSchema> inputs;
 
-  JobSources(JobCode code) {
+  JobSources(CompiledJob code) {
     this.code = code;
     inputs = code.program().inputs();
   }

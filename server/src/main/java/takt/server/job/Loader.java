@@ -21,8 +21,8 @@ public final class Loader implements JobLoader {
 
   @Override
   public Pinned pin(long jobId, Submission submission) throws IOException {
-    try (JobCode code =
-        JobCode.open(
+    try (CompiledJob code =
+        CompiledJob.open(
             submission.code(), submission.jar(), submission.options(), Semantics.LATEST, scratch)) {
       return new Pinned(
           new JobSources(code).pin(jobId, submission), new JobSinks(code).pin(jobId, submission));
@@ -31,7 +31,7 @@ public final class Loader implements JobLoader {
 
   @Override
   public OpenJob load(JobSpec spec, byte[] jar) throws IOException {
-    JobCode code = open(spec.code(), jar);
+    CompiledJob code = open(spec.code(), jar);
     try {
       return new OpenJob(code, new JobSources(code).open(spec));
     } catch (IOException | RuntimeException | Error e) {
@@ -44,7 +44,7 @@ public final class Loader implements JobLoader {
   public Pinned repin(
       JobSpec spec, byte[] jar, Map<String, String> sources, Map<String, String> sinks)
       throws IOException {
-    try (JobCode code = open(spec.code(), jar)) {
+    try (CompiledJob code = open(spec.code(), jar)) {
       return new Pinned(
           new JobSources(code).repin(spec, sources), new JobSinks(code).repin(spec, sinks));
     }
@@ -53,12 +53,12 @@ public final class Loader implements JobLoader {
   @Override
   public String widen(JobSpec spec, byte[] jar, SinkRoute before, SinkRoute after)
       throws IOException {
-    try (JobCode code = open(spec.code(), jar)) {
+    try (CompiledJob code = open(spec.code(), jar)) {
       return new JobSinks(code).widen(spec, before, after);
     }
   }
 
-  private JobCode open(Code code, byte[] jar) throws IOException {
-    return JobCode.open(code.name(), jar, code.options(), code.semantics(), scratch);
+  private CompiledJob open(Code code, byte[] jar) throws IOException {
+    return CompiledJob.open(code.name(), jar, code.options(), code.semantics(), scratch);
   }
 }

@@ -15,10 +15,10 @@ import takt.runtime.Program;
 
 /** A job that the {@link Loader} has loaded. */
 public final class OpenJob implements LoadedJob {
-  private final JobCode code;
+  private final CompiledJob code;
   private final Source source;
 
-  OpenJob(JobCode code, Source source) {
+  OpenJob(CompiledJob code, Source source) {
     this.code = code;
     this.source = source;
   }

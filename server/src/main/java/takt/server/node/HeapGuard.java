@@ -5,7 +5,7 @@ import java.lang.management.ManagementFactory;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
-import takt.base.Loop;
+import takt.base.EventLoop;
 import takt.platform.RealWorld;
 
 /**
@@ -27,7 +27,7 @@ final class HeapGuard {
   private static final long MOST_STILL_MS = 120_000;
 
   private final RealWorld world;
-  private final Loop loop;
+  private final EventLoop loop;
   private final LongConsumer shedJob;
   private final long alarmBytes;
   private final long fullBytes;

@@ -9,16 +9,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.engine.coordinator.Coordinator;
 import takt.engine.coordinator.CoordinatorConfig;
-import takt.engine.meta.Meta;
-import takt.engine.meta.Paths;
+import takt.engine.meta.MetastoreCalls;
+import takt.engine.meta.MetastorePaths;
 import takt.engine.meta.Scope;
-import takt.engine.plan.Machine;
+import takt.engine.protocol.Machine;
 import takt.engine.worker.Worker;
 import takt.engine.worker.WorkerConfig;
 import takt.platform.Access;
 import takt.platform.Cores;
 import takt.platform.Daemons;
-import takt.platform.Endpoint;
+import takt.platform.HostAndPort;
 import takt.platform.RealWorld;
 import takt.platform.metastore.MemberProbe;
 import takt.server.http.HealthPort;
@@ -57,8 +57,8 @@ public final class Nodes {
       Access access,
       String id,
       Path dir,
-      Endpoint listen,
-      Endpoint advertised,
+      HostAndPort listen,
+      HostAndPort advertised,
       Rehearsing rehearsing) {
     private void rehearse(RealWorld world, int rounds, LongPredicate isOverAfterMs) {
       world.setRehearsing(true);
@@ -157,9 +157,9 @@ public final class Nodes {
         .loop()
         .execute(
             () ->
-                new Meta(new Scope(world))
+                new MetastoreCalls(new Scope(world))
                     .list(
-                        Paths.JOBS,
+                        MetastorePaths.JOBS,
                         jobs -> {
                           if (jobs.isEmpty() && place.rehearsing == Rehearsing.AT_ITS_START) {
                             place.rehearse(world, COORDINATOR_ROUNDS, ms -> false);

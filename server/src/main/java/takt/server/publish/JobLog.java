@@ -12,16 +12,16 @@ import java.util.function.Consumer;
 import takt.api.connector.Position;
 import takt.base.Metastore;
 import takt.base.World;
-import takt.client.Catalog;
 import takt.client.JobReader;
+import takt.client.MetastoreReads;
 import takt.client.Reading;
 import takt.engine.job.JobRecord;
 import takt.engine.job.SinkRoute;
 import takt.engine.log.Head;
 import takt.engine.log.LogReader;
 import takt.engine.log.Published;
-import takt.engine.meta.Meta;
-import takt.engine.meta.Paths;
+import takt.engine.meta.MetastoreCalls;
+import takt.engine.meta.MetastorePaths;
 import takt.engine.meta.Scope;
 import takt.store.Blocks;
 
@@ -31,10 +31,10 @@ final class JobLog {
 
   private final World world;
   private final Blocks blocks;
-  private final Catalog catalog;
+  private final MetastoreReads catalog;
   private volatile JobRecord job;
 
-  JobLog(World world, Blocks blocks, Catalog catalog, JobRecord job) {
+  JobLog(World world, Blocks blocks, MetastoreReads catalog, JobRecord job) {
     this.world = world;
     this.blocks = blocks;
     this.catalog = catalog;
@@ -74,7 +74,7 @@ final class JobLog {
 
   /** Raises a sink's {@link Published} entry; false if this attempt is over, or lost a race. */
   boolean storePublished(SinkRoute route, long throughBatch) throws IOException {
-    String jobPath = Paths.job(job.spec().name());
+    String jobPath = MetastorePaths.job(job.spec().name());
     String path = route.publishedPath(job.id());
     Optional<Metastore.Found> record = recent(jobPath);
     if (record.filter(found -> isOurAttempt(JobRecord.FORMAT.decode(found.data()))).isEmpty()) {
@@ -87,7 +87,7 @@ final class JobLog {
     List<Metastore.Change> changes =
         List.of(
             new Metastore.Check(jobPath, record.orElseThrow().version()),
-            Meta.put(path, before, Published.FORMAT.encode(new Published(throughBatch))));
+            MetastoreCalls.put(path, before, Published.FORMAT.encode(new Published(throughBatch))));
     Metastore.Outcome outcome = await((scope, answer) -> world.metastore().write(changes, answer));
     return outcome == Metastore.Outcome.DONE;
   }
@@ -99,7 +99,8 @@ final class JobLog {
   private Optional<Metastore.Found> recent(String path) throws IOException {
     return await(
         (scope, answer) ->
-            new Meta(scope).recent(path, found -> answer.accept(Optional.ofNullable(found))));
+            new MetastoreCalls(scope)
+                .recent(path, found -> answer.accept(Optional.ofNullable(found))));
   }
 
   private <T> T await(BiConsumer<Scope, Consumer<T>> question) throws IOException {

@@ -11,7 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.engine.job.JobRecord;
 import takt.engine.job.SinkRoute;
-import takt.engine.worker.Followers.Place;
+import takt.engine.worker.host.LogFollowers.Place;
 import takt.platform.Daemons;
 import takt.server.job.OpenJob;
 
@@ -33,8 +33,8 @@ final class JobPublisher {
   /** Owns the fields below, and keeps a connector's code off the loop. */
   private final ExecutorService control;
 
-  private final List<Chore> reports = new ArrayList<>();
-  private final List<Chore> stopping = new ArrayList<>();
+  private final List<RepeatingTask> reports = new ArrayList<>();
+  private final List<RepeatingTask> stopping = new ArrayList<>();
   private @Nullable Reporter reporter;
   private volatile @Nullable Place place;
 
@@ -71,7 +71,7 @@ final class JobPublisher {
   }
 
   private void moveTo(JobRecord attempt, Place next) {
-    stopping.removeIf(Chore::hasEnded);
+    stopping.removeIf(RepeatingTask::hasEnded);
     sinks.forEach(sink -> sink.leaveFor(next));
     // Only now, so that a shard which has left cannot pass for current and be claimed here.
     log.enter(attempt);
@@ -97,12 +97,14 @@ final class JobPublisher {
   private void startReports() {
     Reporter next = new Reporter(log, code.source(), sinks);
     reporter = next;
-    reports.add(Chore.start(task("Reporting the progress"), TELL_EVERY_MS, next::tellCommitted));
-    reports.add(Chore.start(task("Releasing the input"), RELEASE_EVERY_MS, next::tellReleased));
+    reports.add(
+        RepeatingTask.start(task("Reporting the progress"), TELL_EVERY_MS, next::tellCommitted));
+    reports.add(
+        RepeatingTask.start(task("Releasing the input"), RELEASE_EVERY_MS, next::tellReleased));
   }
 
   private void stopReports() {
-    reports.forEach(Chore::stop);
+    reports.forEach(RepeatingTask::stop);
     stopping.addAll(reports);
     reports.clear();
     reporter = null;
@@ -114,7 +116,7 @@ final class JobPublisher {
       reporter.awaitTold(LAST_WORD_MS);
     }
     stopReports();
-    for (Chore chore : stopping) {
+    for (RepeatingTask chore : stopping) {
       chore.finish();
     }
     for (SinkFiller sink : sinks) {

@@ -4,26 +4,26 @@ import java.util.concurrent.CountDownLatch;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.LogSink;
-import takt.base.Loop;
+import takt.base.EventLoop;
 import takt.engine.job.JobRecord;
 import takt.engine.job.SinkRoute;
-import takt.engine.publish.Outlet;
 import takt.engine.publish.Publisher;
+import takt.engine.publish.PublisherContext;
 import takt.engine.publish.Publishing;
-import takt.engine.worker.Followers.Place;
+import takt.engine.worker.host.LogFollowers.Place;
 
 /** Hands one {@link LogSink} to the engine's publisher, from a thread beside the loop. */
 final class LogFiller {
   private static final int MOST_THREADS = 8;
   private static final long MOST_BYTES = 256 << 20;
 
-  private final Loop loop;
+  private final EventLoop loop;
   private final Publishing publishing;
 
   /** Used on the loop. */
   private @Nullable Publisher publisher;
 
-  LogFiller(Loop loop, Publishing publishing) {
+  LogFiller(EventLoop loop, Publishing publishing) {
     this.loop = loop;
     this.publishing = publishing;
   }
@@ -35,8 +35,8 @@ final class LogFiller {
 
   void place(JobRecord job, Place place, SinkRoute route, LogSink sink, LongConsumer wholeBefore) {
     Runtime jvm = Runtime.getRuntime();
-    Outlet outlet =
-        new Outlet(
+    PublisherContext outlet =
+        new PublisherContext(
             route,
             sink,
             SinkRows::new,

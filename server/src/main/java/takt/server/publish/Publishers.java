@@ -7,15 +7,15 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import takt.base.World;
-import takt.client.Catalog;
+import takt.client.MetastoreReads;
 import takt.engine.job.JobRecord;
 import takt.engine.job.LoadedJob;
 import takt.engine.publish.Publishing;
-import takt.engine.worker.Followers;
+import takt.engine.worker.host.LogFollowers;
 import takt.server.job.OpenJob;
 
 /** A worker's share of the publishing of all jobs. Used on the loop. */
-public final class Publishers implements Followers {
+public final class Publishers implements LogFollowers {
   private static final Duration METASTORE_PATIENCE = Duration.ofSeconds(5);
 
   private final World world;
@@ -58,7 +58,7 @@ public final class Publishers implements Followers {
   }
 
   private JobPublisher start(JobRecord job, OpenJob code) {
-    Catalog catalog = new Catalog(world, METASTORE_PATIENCE);
+    MetastoreReads catalog = new MetastoreReads(world, METASTORE_PATIENCE);
     return new JobPublisher(
         new JobLog(world, Objects.requireNonNull(host).blocks(), catalog, job),
         code,

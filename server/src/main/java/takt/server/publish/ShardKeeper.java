@@ -13,7 +13,7 @@ import takt.api.connector.Sink;
  * then claimed anew, which shows whether the sink is in reach, and the next call gets twice the
  * time.
  */
-final class ShardKeeper implements Chore.Work {
+final class ShardKeeper implements RepeatingTask.Work {
   private static final long LOOK_MS = 250;
   private static final long RECLAIM_MS = 10;
   private static final Duration FIRST_PATIENCE = Duration.ofSeconds(4);
@@ -21,16 +21,16 @@ final class ShardKeeper implements Chore.Work {
   private final String name;
   private final Sink sink;
   private final int shard;
-  private final Function<WatchedWriter, Chore.Work> publisherOf;
+  private final Function<WatchedWriter, RepeatingTask.Work> publisherOf;
   private final SinkStalls stalls;
-  private final List<Chore> threads = new ArrayList<>();
+  private final List<RepeatingTask> threads = new ArrayList<>();
   private Duration patience = FIRST_PATIENCE;
 
   ShardKeeper(
       String name,
       Sink sink,
       int shard,
-      Function<WatchedWriter, Chore.Work> publisherOf,
+      Function<WatchedWriter, RepeatingTask.Work> publisherOf,
       SinkStalls stalls) {
     this.name = name;
     this.sink = sink;
@@ -54,16 +54,16 @@ final class ShardKeeper implements Chore.Work {
     } catch (InterruptedException e) {
       stalls.forget(this);
     } finally {
-      threads.forEach(Chore::finishDespiteInterrupts);
+      threads.forEach(RepeatingTask::finishDespiteInterrupts);
       Thread.currentThread().interrupt();
     }
   }
 
   private WatchedWriter start(WatchedWriter.@Nullable Stall earlier) {
-    threads.forEach(Chore::stop);
-    threads.removeIf(Chore::hasEnded);
+    threads.forEach(RepeatingTask::stop);
+    threads.removeIf(RepeatingTask::hasEnded);
     WatchedWriter writer = new WatchedWriter(sink, shard, earlier);
-    threads.add(Chore.start(name, RECLAIM_MS, publisherOf.apply(writer)));
+    threads.add(RepeatingTask.start(name, RECLAIM_MS, publisherOf.apply(writer)));
     return writer;
   }
 }

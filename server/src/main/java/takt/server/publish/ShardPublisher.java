@@ -18,7 +18,7 @@ import takt.engine.job.SinkRoute;
  * since both write the same committed rows from the progress that the sink holds. And it happens at
  * most once, since every claim first asks the metastore whether the attempt is still current.
  */
-final class ShardPublisher implements Chore.Work {
+final class ShardPublisher implements RepeatingTask.Work {
   private static final Logger LOG = LoggerFactory.getLogger(ShardPublisher.class);
   private static final long ASK_AGAIN_MS = 100;
 
@@ -59,7 +59,7 @@ final class ShardPublisher implements Chore.Work {
             shard,
             log.job().spec().name(),
             writer.claimedAt().nextBatch());
-        new Pump(reader, route.outputs(), writer, shard == 0, this::wholeBefore).run();
+        new ShardPump(reader, route.outputs(), writer, shard == 0, this::wholeBefore).run();
       }
       watched.isDone();
       // The job has ended, but may be resumed before it has left this worker.

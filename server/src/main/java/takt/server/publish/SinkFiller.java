@@ -15,7 +15,7 @@ import takt.api.connector.Sink;
 import takt.engine.job.SinkRoute;
 import takt.engine.log.Head;
 import takt.engine.log.Published;
-import takt.engine.worker.Followers.Place;
+import takt.engine.worker.host.LogFollowers.Place;
 import takt.server.job.OpenJob;
 
 /**
@@ -37,10 +37,10 @@ final class SinkFiller {
   /** The first batch that shard 0 does not know to be whole in the sink. */
   private final AtomicLong nextWhole = new AtomicLong();
 
-  private final Map<Integer, Chore> shards = new TreeMap<>();
-  private final List<Chore> stopping = new ArrayList<>();
+  private final Map<Integer, RepeatingTask> shards = new TreeMap<>();
+  private final List<RepeatingTask> stopping = new ArrayList<>();
   private @Nullable Sink sink;
-  private @Nullable Chore storing;
+  private @Nullable RepeatingTask storing;
   private List<CountDownLatch> ended = List.of();
   private volatile long stored = -1;
 
@@ -59,7 +59,7 @@ final class SinkFiller {
 
   /** Stops what does not belong to this place. */
   void leaveFor(Place next) {
-    stopping.removeIf(Chore::hasEnded);
+    stopping.removeIf(RepeatingTask::hasEnded);
     for (int shard : List.copyOf(shards.keySet())) {
       if (!next.first() || shard % next.workers().size() != next.rank()) {
         stop(shards.remove(shard));
@@ -92,7 +92,8 @@ final class SinkFiller {
         }
       }
       if (at.rank() == 0 && storing == null) {
-        storing = Chore.start(task("Storing the progress"), STORE_EVERY_MS, this::storeProgress);
+        storing =
+            RepeatingTask.start(task("Storing the progress"), STORE_EVERY_MS, this::storeProgress);
       }
       return true;
     } catch (IOException | RuntimeException | LinkageError e) {
@@ -115,7 +116,7 @@ final class SinkFiller {
   /** Follows {@link #stop()}, and returns once no thread uses the sink. */
   void close() throws IOException, InterruptedException {
     stop(storing);
-    for (Chore chore : stopping) {
+    for (RepeatingTask chore : stopping) {
       chore.finish();
     }
     for (CountDownLatch latch : ended) {
@@ -126,9 +127,9 @@ final class SinkFiller {
     }
   }
 
-  private Chore startShard(Sink open, int shard) {
+  private RepeatingTask startShard(Sink open, int shard) {
     String name = task("Publishing shard " + shard);
-    return Chore.start(
+    return RepeatingTask.start(
         name,
         0,
         new ShardKeeper(
@@ -159,7 +160,7 @@ final class SinkFiller {
     }
   }
 
-  private void stop(@Nullable Chore chore) {
+  private void stop(@Nullable RepeatingTask chore) {
     if (chore != null) {
       chore.stop();
       stopping.add(chore);

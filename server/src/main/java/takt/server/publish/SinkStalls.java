@@ -5,25 +5,25 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
-import takt.base.Loop;
+import takt.base.EventLoop;
 import takt.engine.job.JobRecord;
 import takt.engine.job.SinkRoute;
 import takt.engine.publish.Publishing;
 import takt.engine.publish.ShardReach;
-import takt.engine.worker.Followers.Place;
+import takt.engine.worker.host.LogFollowers.Place;
 
 /** Tells the engine why this worker's shards of one sink stand still. For any thread. */
 final class SinkStalls {
   private record Note(int shard, WatchedWriter.Stall stall) {}
 
-  private final Loop loop;
+  private final EventLoop loop;
   private final Publishing publishing;
 
   // Used on the loop.
   private final Map<Object, Note> notes = new LinkedHashMap<>();
   private @Nullable ShardReach reach;
 
-  SinkStalls(Loop loop, Publishing publishing) {
+  SinkStalls(EventLoop loop, Publishing publishing) {
     this.loop = loop;
     this.publishing = publishing;
   }

@@ -5,18 +5,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import takt.base.Post;
+import takt.base.Messenger;
 import takt.client.TaktClient;
 import takt.engine.coordinator.Admin;
 import takt.engine.coordinator.Coordinator;
 import takt.engine.coordinator.CoordinatorConfig;
 import takt.engine.job.JobLoader;
-import takt.engine.worker.Followers;
 import takt.engine.worker.Worker;
 import takt.engine.worker.WorkerConfig;
+import takt.engine.worker.host.LogFollowers;
 import takt.platform.Access;
 import takt.platform.ClusterSettings;
-import takt.platform.Endpoint;
+import takt.platform.HostAndPort;
 import takt.platform.MetastoreService;
 import takt.platform.RealWorld;
 import takt.platform.Secret;
@@ -26,7 +26,7 @@ import takt.platform.Secret;
  * alone and has a secret of its own, so no other node can mistake it for a peer.
  */
 final class Miniature implements AutoCloseable {
-  private static final Endpoint ANY_PORT = Endpoint.loopback(0);
+  private static final HostAndPort ANY_PORT = HostAndPort.loopback(0);
   private static final long KEPT_BYTES = 4 << 20;
 
   private record Member(RealWorld world, Worker worker) {}
@@ -44,14 +44,14 @@ final class Miniature implements AutoCloseable {
     this.loader = loader;
     ClusterSettings settings =
         new ClusterSettings(
-            Endpoint.loopback(1).toString(), real.replicas(), real.settings().transport());
+            HostAndPort.loopback(1).toString(), real.replicas(), real.settings().transport());
     access = new Access(settings, Secret.generate(), real.tls(), Optional.empty());
   }
 
   /** Starts the metastore and a coordinator. */
   Admin start() {
     RealWorld store = open("metastore");
-    store.call(() -> MetastoreService.inMemory(store, new Post(store)));
+    store.call(() -> MetastoreService.inMemory(store, new Messenger(store)));
     ClusterSettings settings =
         new ClusterSettings(
             store.network().address(), access.replicas(), access.settings().transport());
@@ -109,7 +109,8 @@ final class Miniature implements AutoCloseable {
     String id = "worker-" + index;
     RealWorld world = open(id);
     WorkerConfig config = new WorkerConfig(id, id, 1, KEPT_BYTES);
-    return new Member(world, world.call(() -> new Worker(world, config, loader, Followers.NONE)));
+    return new Member(
+        world, world.call(() -> new Worker(world, config, loader, LogFollowers.NONE)));
   }
 
   private RealWorld open(String id) {

@@ -7,14 +7,14 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import org.junit.jupiter.api.Test;
-import takt.platform.Endpoint;
+import takt.platform.HostAndPort;
 
 class HealthPortTest {
   private final HttpClient http = HttpClient.newHttpClient();
 
   @Test
   void aNodeThatWaitsIsAliveAndOneThatHangsIsNot() throws Exception {
-    try (HealthPort port = HealthPort.open(Endpoint.loopback(0))) {
+    try (HealthPort port = HealthPort.open(HostAndPort.loopback(0))) {
       assertThat(get(port, "/health")).startsWith("200");
       assertThat(get(port, "/health/ready")).startsWith("503").contains("starting");
       port.use(new HealthPort.Check(Runnable::run, () -> ""));
@@ -26,7 +26,7 @@ class HealthPortTest {
   }
 
   private String get(HealthPort port, String path) throws Exception {
-    URI uri = URI.create("http://" + Endpoint.loopback(port.port()) + path);
+    URI uri = URI.create("http://" + HostAndPort.loopback(port.port()) + path);
     var answer =
         http.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString());
     return answer.statusCode() + " " + answer.body();

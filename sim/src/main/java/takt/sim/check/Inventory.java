@@ -14,11 +14,11 @@ import takt.store.Blocks;
 /** A client that fetches all that a job at rest would need to go on: its checkpoints and jar. */
 public final class Inventory {
 
-  private final Ledger ledger;
+  private final CommitJudge ledger;
   private final Set<BlockRef> missing = new LinkedHashSet<>();
   private boolean started;
 
-  public Inventory(Ledger ledger) {
+  public Inventory(CommitJudge ledger) {
 
     this.ledger = ledger;
   }

@@ -3,10 +3,10 @@ package takt.sim.check;
 import java.util.ArrayList;
 import java.util.List;
 import takt.base.Roster;
-import takt.engine.meta.Paths;
-import takt.sim.cluster.Node;
+import takt.engine.meta.MetastorePaths;
 import takt.sim.cluster.SimCluster;
-import takt.sim.world.SimProcess;
+import takt.sim.cluster.SimNode;
+import takt.simworld.SimProcess;
 
 /** What a cluster that has no jobs still holds: entries, files, threads and buffers. */
 public record Leftovers(SimCluster cluster) {
@@ -16,7 +16,7 @@ public record Leftovers(SimCluster cluster) {
   }
 
   public void requireGone() {
-    for (Node node : cluster.nodes()) {
+    for (SimNode node : cluster.nodes()) {
       SimProcess process = node.machine().process();
       if (process != null) {
         process.allocator().requireAllReleased(node.id());
@@ -27,9 +27,12 @@ public record Leftovers(SimCluster cluster) {
 
   private List<String> list() {
     List<String> left = new ArrayList<>(cluster.sim().metastore().paths());
-    left.removeIf(path -> !path.startsWith(Paths.LOGS + "/") && !path.startsWith(Paths.JOBS + "/"));
+    left.removeIf(
+        path ->
+            !path.startsWith(MetastorePaths.LOGS + "/")
+                && !path.startsWith(MetastorePaths.JOBS + "/"));
     Roster roster = cluster.roster();
-    for (Node node : cluster.nodes()) {
+    for (SimNode node : cluster.nodes()) {
       SimProcess process = node.machine().process();
       if (process == null) {
         continue;

@@ -17,7 +17,7 @@ import takt.sim.input.SimLog;
 import takt.sim.input.Traffic;
 import takt.sim.workload.Row;
 import takt.sim.workload.Workload;
-import takt.sim.world.Simulation;
+import takt.simworld.Simulation;
 
 /** Runs a job's plain loop over the cuts that were committed, and checks the cuts themselves. */
 final class Oracle {

@@ -16,8 +16,8 @@ import takt.store.BlockRef;
 import takt.store.Blocks;
 
 /**
- * A client that follows a job's output, and shows the {@link Ledger} all it gets. It remembers its
- * place when its process is restarted.
+ * A client that follows a job's output, and shows the {@link CommitJudge} all it gets. It remembers
+ * its place when its process is restarted.
  */
 public final class Reader {
   private static final long POLL_MS = 200;
@@ -28,11 +28,11 @@ public final class Reader {
   /** It fetches for this long, then has rows pushed to it for as long, and so on. */
   private static final long SPAN_MS = 8_000;
 
-  private final Ledger ledger;
+  private final CommitJudge ledger;
   private long next;
   private String waitingFor = "its start";
 
-  public Reader(Ledger ledger) {
+  public Reader(CommitJudge ledger) {
     this.ledger = ledger;
   }
 

@@ -5,9 +5,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import takt.base.Metastore;
 import takt.engine.meta.Leader;
-import takt.engine.meta.Paths;
-import takt.sim.world.SimProcess;
-import takt.sim.world.Simulation;
+import takt.engine.meta.MetastorePaths;
+import takt.simworld.SimProcess;
+import takt.simworld.Simulation;
 
 /** Checks that epochs rise, and that only the latest leader changes the roster or a job. */
 public final class Succession {
@@ -22,7 +22,7 @@ public final class Succession {
 
   private void applied(SimProcess writer, List<Metastore.Change> changes) {
     Map<String, byte[]> written = Writes.dataByPath(changes);
-    byte[] elected = written.get(Paths.LEADER);
+    byte[] elected = written.get(MetastorePaths.LEADER);
     if (elected != null) {
       long next = Leader.FORMAT.decode(elected).epoch();
       Violation.unless(next > epoch, () -> "epoch " + next + " followed epoch " + epoch);
@@ -31,7 +31,9 @@ public final class Succession {
     }
     for (String path : written.keySet()) {
       Violation.unless(
-          writer == leader || !(path.equals(Paths.ROSTER) || path.startsWith(Paths.JOBS + "/")),
+          writer == leader
+              || !(path.equals(MetastorePaths.ROSTER)
+                  || path.startsWith(MetastorePaths.JOBS + "/")),
           () -> writer.machine() + " wrote " + path + " under a stale epoch; it is " + epoch);
     }
   }

@@ -23,13 +23,13 @@ import takt.engine.coordinator.NotLeaderException;
 import takt.engine.job.JobRecord;
 import takt.engine.log.Head;
 import takt.engine.meta.Leader;
-import takt.engine.meta.Paths;
-import takt.engine.plan.Machine;
+import takt.engine.meta.MetastorePaths;
+import takt.engine.protocol.Machine;
 import takt.engine.worker.Worker;
 import takt.engine.worker.WorkerConfig;
 import takt.sim.sink.SimPublishers;
-import takt.sim.world.SimMachine;
-import takt.sim.world.Simulation;
+import takt.simworld.SimMachine;
+import takt.simworld.Simulation;
 
 /** The nodes of one cluster, and what its metastore holds at this instant. */
 public final class SimCluster {
@@ -38,10 +38,10 @@ public final class SimCluster {
   private final Simulation sim;
   private final int copies;
   private final SimLoader loader = new SimLoader();
-  private final List<Node> coordinators = new ArrayList<>();
+  private final List<SimNode> coordinators = new ArrayList<>();
   private final Map<String, Worker> latestWorkers = new HashMap<>();
-  private final List<Node> workers = new ArrayList<>();
-  private final List<Node> all = new ArrayList<>();
+  private final List<SimNode> workers = new ArrayList<>();
+  private final List<SimNode> all = new ArrayList<>();
   private final Map<String, Coordinator> latestCoordinators = new HashMap<>();
 
   public SimCluster(Simulation sim, int copies) {
@@ -61,20 +61,20 @@ public final class SimCluster {
     return loader;
   }
 
-  public Node addCoordinator() {
+  public SimNode addCoordinator() {
     String id = "c" + coordinators.size();
     CoordinatorConfig config = new CoordinatorConfig(id, "", copies);
-    Node node =
+    SimNode node =
         add(id, id, world -> latestCoordinators.put(id, new Coordinator(world, config, loader)));
     coordinators.add(node);
     return node;
   }
 
-  public Node addWorker(
+  public SimNode addWorker(
       String host, int lanes, long keptBytes, Machine machine, int hotRecordsPerMs) {
     WorkerConfig config =
         new WorkerConfig("w" + workers.size(), host, lanes, keptBytes, machine, hotRecordsPerMs);
-    Node node =
+    SimNode node =
         add(
             config.id(),
             host,
@@ -93,30 +93,30 @@ public final class SimCluster {
   }
 
   /** Starts a program on a new machine. */
-  public Node add(String id, String host, Consumer<World> main) {
-    Node node = new Node(sim.addMachine(id), host, main);
+  public SimNode add(String id, String host, Consumer<World> main) {
+    SimNode node = new SimNode(sim.addMachine(id), host, main);
     all.add(node);
     node.start();
     return node;
   }
 
-  public List<Node> coordinators() {
+  public List<SimNode> coordinators() {
     return Collections.unmodifiableList(coordinators);
   }
 
   /** Every worker that was ever added. */
-  public List<Node> workers() {
+  public List<SimNode> workers() {
     return Collections.unmodifiableList(workers);
   }
 
   /** Coordinators, workers and clients. */
-  public List<Node> nodes() {
+  public List<SimNode> nodes() {
     return Collections.unmodifiableList(all);
   }
 
   /** The coordinator that was elected last, whether it still runs or not. */
-  public @Nullable Node leader() {
-    Leader leader = peek(Paths.LEADER, Leader.FORMAT);
+  public @Nullable SimNode leader() {
+    Leader leader = peek(MetastorePaths.LEADER, Leader.FORMAT);
     return coordinators.stream()
         .filter(node -> leader != null && node.id().equals(leader.coordinator().id()))
         .findFirst()
@@ -124,30 +124,30 @@ public final class SimCluster {
   }
 
   public long epoch() {
-    Leader leader = peek(Paths.LEADER, Leader.FORMAT);
+    Leader leader = peek(MetastorePaths.LEADER, Leader.FORMAT);
     return leader == null ? 0 : leader.epoch();
   }
 
   public Roster roster() {
-    Roster roster = peek(Paths.ROSTER, Paths.ROSTER_FORMAT);
+    Roster roster = peek(MetastorePaths.ROSTER, MetastorePaths.ROSTER_FORMAT);
     return roster == null ? Roster.EMPTY : roster;
   }
 
   /** A worker that the roster does not list counts as gone. */
-  public Roster.Standing standing(Node worker) {
+  public Roster.Standing standing(SimNode worker) {
     Roster roster = roster();
     int seat = roster.seatOf(worker.id());
     return seat < 0 ? Roster.Standing.GONE : roster.member(seat).standing();
   }
 
   public @Nullable JobRecord job(String name) {
-    return peek(Paths.job(name), JobRecord.FORMAT);
+    return peek(MetastorePaths.job(name), JobRecord.FORMAT);
   }
 
   /** The head of a job's log, which is empty before its first write. */
   public Head head(String name) {
     JobRecord job = job(name);
-    Head head = job == null ? null : peek(Paths.head(job.id()), Head.FORMAT);
+    Head head = job == null ? null : peek(MetastorePaths.head(job.id()), Head.FORMAT);
     return head == null ? Head.EMPTY : head;
   }
 
@@ -158,7 +158,7 @@ public final class SimCluster {
   public <T> void ask(
       Function<Admin, CompletableFuture<T>> request,
       BiConsumer<@Nullable T, @Nullable Throwable> answer) {
-    Node leader = leader();
+    SimNode leader = leader();
     Coordinator coordinator = leader == null ? null : latestCoordinators.get(leader.id());
     CompletableFuture<T> result =
         coordinator == null ? new CompletableFuture<>() : request.apply(coordinator.admin()).copy();

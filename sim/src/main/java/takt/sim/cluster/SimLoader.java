@@ -19,7 +19,7 @@ import takt.runtime.Program;
 import takt.runtime.Programs;
 import takt.sim.sink.SimSink;
 import takt.sim.workload.Workload;
-import takt.sim.world.Simulation;
+import takt.simworld.Simulation;
 
 /** Finds jobs by their names, for all of a cluster's nodes. */
 public final class SimLoader implements JobLoader {

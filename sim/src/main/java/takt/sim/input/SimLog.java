@@ -10,8 +10,8 @@ import java.util.SplittableRandom;
 import java.util.function.LongFunction;
 import takt.api.connector.Source;
 import takt.runtime.input.CombinedSource;
-import takt.sim.world.SimMachine;
-import takt.sim.world.Simulation;
+import takt.simworld.SimMachine;
+import takt.simworld.Simulation;
 
 /**
  * An input log outside the cluster. A record is 64 bits that follow from its partition and offset;

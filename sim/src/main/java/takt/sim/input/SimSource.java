@@ -14,7 +14,7 @@ import takt.api.connector.ReaderContext;
 import takt.api.connector.RecordSink;
 import takt.api.connector.Source;
 import takt.api.connector.SourceReader;
-import takt.sim.world.Simulation;
+import takt.simworld.Simulation;
 
 /**
  * Reads one source's share of a {@link SimLog}, and holds the engine to the contract of a source.

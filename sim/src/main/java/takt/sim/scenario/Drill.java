@@ -8,15 +8,15 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import takt.base.Roster;
 import takt.engine.job.Settings;
-import takt.sim.check.Ledger;
-import takt.sim.cluster.Node;
+import takt.sim.check.CommitJudge;
 import takt.sim.cluster.SimCluster;
 import takt.sim.cluster.SimJob;
+import takt.sim.cluster.SimNode;
 import takt.sim.input.SimLog;
 import takt.sim.input.Traffic;
 import takt.sim.workload.Fraud;
-import takt.sim.world.SimMachine;
-import takt.sim.world.Simulation;
+import takt.simworld.SimMachine;
+import takt.simworld.Simulation;
 
 /**
  * The fraud job with all defaults on many one-core machines that behave as rented ones did when
@@ -68,7 +68,7 @@ public final class Drill {
   private final Consumer<String> out;
   private final Trial trial;
   private final SimCluster cluster;
-  private final List<Node> struck = new ArrayList<>();
+  private final List<SimNode> struck = new ArrayList<>();
   private final List<Runnable> stutters = new ArrayList<>();
   private final DrillMeter meter;
 
@@ -103,7 +103,7 @@ public final class Drill {
     Traffic traffic = Traffic.steady(cluster.workers().size(), 1_000_000, RECORDS_A_BATCH);
     SimLog log = new SimLog(sim, SimLog.Kind.PACED, traffic, 100, sim.seed());
     log.setCost(BATCH_NANOS / RECORDS_A_BATCH);
-    Ledger ledger =
+    CommitJudge ledger =
         trial
             .submit(
                 new SimJob("fraud", new Fraud(100_000), log, Settings.DEFAULT.withTwin(twin), 0))
@@ -146,7 +146,7 @@ public final class Drill {
         List<SimMachine> sound =
             cluster.nodes().stream()
                 .filter(node -> !struck.contains(node))
-                .map(Node::machine)
+                .map(SimNode::machine)
                 .toList();
         sound.forEach(SimMachine::freeze);
         sim.runFor(4_000);
@@ -187,7 +187,7 @@ public final class Drill {
         stutters.forEach(Runnable::run);
         stutters.clear();
         struck.forEach(node -> node.machine().kill());
-        struck.forEach(Node::start);
+        struck.forEach(SimNode::start);
         struck.clear();
         sim.runFor(10_000);
       }
@@ -200,12 +200,12 @@ public final class Drill {
     }
   }
 
-  private void strike(Node worker, Consumer<SimMachine> fault) {
+  private void strike(SimNode worker, Consumer<SimMachine> fault) {
     struck.add(worker);
     fault.accept(worker.machine());
   }
 
-  private Node sound() {
+  private SimNode sound() {
     return Pick.from(
         random, cluster.workers().stream().filter(node -> !struck.contains(node)).toList());
   }

@@ -6,11 +6,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import takt.base.Fence;
-import takt.sim.check.Ledger;
-import takt.sim.cluster.Node;
+import takt.sim.check.CommitJudge;
 import takt.sim.cluster.SimCluster;
-import takt.sim.world.SimProcess;
-import takt.sim.world.Simulation;
+import takt.sim.cluster.SimNode;
+import takt.simworld.SimProcess;
+import takt.simworld.Simulation;
 
 /** What one stretch of a {@link Drill} costs. */
 final class DrillMeter {
@@ -44,7 +44,7 @@ final class DrillMeter {
 
   void reset() {
     closeToCommitMs.clear();
-    for (Node node : cluster.nodes()) {
+    for (SimNode node : cluster.nodes()) {
       SimProcess process = node.machine().process();
       if (process != null) {
         busyBeforeNanos.put(process, process.busyNanos());
@@ -59,7 +59,7 @@ final class DrillMeter {
     rosterBefore = cluster.roster().version();
   }
 
-  void committed(Ledger.Commit commit) {
+  void committed(CommitJudge.Commit commit) {
     long tookMs = commit.unixMs() - commit.manifest().closedAtMs();
     closeToCommitMs.add(tookMs);
     // A batch's first record has waited an interval by the time it closes.
@@ -109,9 +109,9 @@ final class DrillMeter {
   }
 
   /** In percent of a core, sorted. */
-  private List<Double> shares(List<Node> nodes) {
+  private List<Double> shares(List<SimNode> nodes) {
     List<Double> shares = new ArrayList<>();
-    for (Node node : nodes) {
+    for (SimNode node : nodes) {
       SimProcess process = node.machine().process();
       if (process != null) {
         long nanos = process.busyNanos() - busyBeforeNanos.getOrDefault(process, 0L);

@@ -1,10 +1,10 @@
 package takt.sim.scenario;
 
 import takt.engine.coordinator.Admin;
-import takt.engine.coordinator.Insight;
+import takt.engine.coordinator.ClusterView;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
-import takt.sim.check.Ledger;
+import takt.sim.check.CommitJudge;
 import takt.sim.check.Violation;
 import takt.sim.cluster.SimCluster;
 
@@ -16,12 +16,12 @@ final class Explanations {
   private static final int MOST_SILENT_ANSWERS = 10;
 
   private final SimCluster cluster;
-  private final Ledger ledger;
+  private final CommitJudge ledger;
   private long committed = -1;
   private long epoch;
   private int silentAnswers;
 
-  Explanations(SimCluster cluster, Ledger ledger) {
+  Explanations(SimCluster cluster, CommitJudge ledger) {
     this.cluster = cluster;
     this.ledger = ledger;
     // A job may be cancelled and resumed between two looks, and waits for nothing meanwhile.
@@ -48,10 +48,10 @@ final class Explanations {
       return;
     }
     cluster.ask(
-        Admin::insight,
-        (insight, failure) -> {
-          if (insight != null) {
-            check(insight);
+        Admin::clusterView,
+        (clusterView, failure) -> {
+          if (clusterView != null) {
+            check(clusterView);
           }
           watch();
         });
@@ -71,14 +71,14 @@ final class Explanations {
     return job.state() == JobState.STOPPING || (job.state() == JobState.RUNNING && !early);
   }
 
-  private void check(Insight insight) {
+  private void check(ClusterView clusterView) {
     String name = ledger.job().name();
     boolean silent =
-        insight.epoch() == epoch
-            && insight.jobs().stream()
+        clusterView.epoch() == epoch
+            && clusterView.jobs().stream()
                 .anyMatch(
                     job -> job.record().spec().name().equals(name) && job.waitingFor().isEmpty());
-    epoch = insight.epoch();
+    epoch = clusterView.epoch();
     silentAnswers = silent ? silentAnswers + 1 : 0;
     Violation.unless(
         silentAnswers <= MOST_SILENT_ANSWERS,

@@ -8,7 +8,7 @@ import takt.engine.coordinator.NotLeaderException;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
 import takt.engine.job.Parameter;
-import takt.sim.check.Ledger;
+import takt.sim.check.CommitJudge;
 import takt.sim.check.Reader;
 import takt.sim.check.Violation;
 import takt.sim.cluster.SimCluster;
@@ -35,9 +35,9 @@ public final class Owner {
 
   private final SimCluster cluster;
   private final SimJob job;
-  private final Ledger ledger;
+  private final CommitJudge ledger;
   private final Reader reader;
-  private Wish wish = Wish.RUN;
+  private Wish request = Wish.RUN;
   private long wishedAtMs;
   private boolean asking;
 
@@ -45,7 +45,7 @@ public final class Owner {
     this.cluster = cluster;
     this.job = job;
     cluster.loader().add(job);
-    ledger = new Ledger(cluster, job);
+    ledger = new CommitJudge(cluster, job);
     reader = new Reader(ledger);
     cluster.add("r-" + job.name(), "r-" + job.name(), reader::main);
     new Explanations(cluster, ledger).watch();
@@ -56,13 +56,13 @@ public final class Owner {
     return job;
   }
 
-  public Ledger ledger() {
+  public CommitJudge ledger() {
     return ledger;
   }
 
-  public void wish(Wish next) {
+  public void request(Wish next) {
     cluster.sim().log("the user wants " + job.name() + " to " + next);
-    wish = next;
+    request = next;
     wishedAtMs = cluster.sim().millis();
   }
 
@@ -97,7 +97,7 @@ public final class Owner {
     boolean finished = record.state() == JobState.FINISHED;
     Violation.unless(
         !finished || ledger.head().ended(), () -> job.name() + " is finished, but its log is not");
-    return switch (wish) {
+    return switch (request) {
       case RUN ->
           job.log().kind() == SimLog.Kind.LIVE
               ? ledger.isComplete() && isOnSchedule(record, reader.nextBatch(), READER_LAG_MS)
@@ -120,7 +120,7 @@ public final class Owner {
     JobRecord record = ledger.record();
     String state = record == null ? "not submitted" : record.state() + " at " + record.fence();
     return "%s should %s and is %s with batch %d committed; %s"
-        .formatted(job.name(), wish, state, ledger.head().committed(), reader);
+        .formatted(job.name(), request, state, ledger.head().committed(), reader);
   }
 
   private boolean isOnSchedule(JobRecord record, long nextBatch, long slackMs) {
@@ -139,16 +139,16 @@ public final class Owner {
     JobState state = record.state();
     if (state == JobState.FAILED) {
       throw new Violation(job.name() + " failed: " + record.failure());
-    } else if (wish == Wish.RUN
+    } else if (request == Wish.RUN
         && (state == JobState.STOPPED
             || state == JobState.CANCELLED
             || waitsOnlyForItsSink(record))) {
       insist(admin -> admin.resume(job.name()));
-    } else if (wish == Wish.STOP && state == JobState.RUNNING) {
+    } else if (request == Wish.STOP && state == JobState.RUNNING) {
       insist(admin -> admin.stop(job.name()));
-    } else if ((wish == Wish.CANCEL || wish == Wish.DELETE) && state.isActive()) {
+    } else if ((request == Wish.CANCEL || request == Wish.DELETE) && state.isActive()) {
       insist(admin -> admin.cancel(job.name()));
-    } else if (wish == Wish.DELETE && cluster.job(job.name()) != null) {
+    } else if (request == Wish.DELETE && cluster.job(job.name()) != null) {
       insist(admin -> admin.delete(job.name()));
     }
   }

@@ -15,9 +15,9 @@ import takt.sim.workload.Fraud;
 import takt.sim.workload.Refit;
 import takt.sim.workload.Tallies;
 import takt.sim.workload.Timed;
-import takt.sim.workload.Words;
+import takt.sim.workload.WordCount;
 import takt.sim.workload.Workload;
-import takt.sim.world.Simulation;
+import takt.simworld.Simulation;
 
 /** Makes up jobs that last about as long as a storm, and that the calm cluster can keep up with. */
 final class RandomJobs {
@@ -47,7 +47,7 @@ final class RandomJobs {
           case 1 -> new Timed(Pick.of(random, 5L, 300L), Pick.of(random, 300L, 2_000L));
           case 2 -> new Fraud(Pick.of(random, 20, 2_000));
           case 3 -> new Tallies(Pick.of(random, 3, 30));
-          default -> new Words(Pick.of(random, 30L, 3_000L), Pick.of(random, 300L, 5_000L));
+          default -> new WordCount(Pick.of(random, 30L, 3_000L), Pick.of(random, 300L, 5_000L));
         };
     if (sim.seed() % 10 == 3) {
       workload = new Enriched(Pick.of(random, 5L, 300L), Pick.of(random, 0L, 0L, 300L, 2_000L));

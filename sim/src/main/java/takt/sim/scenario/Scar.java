@@ -2,11 +2,11 @@ package takt.sim.scenario;
 
 import java.util.ArrayList;
 import java.util.List;
-import takt.sim.cluster.Node;
 import takt.sim.cluster.SimCluster;
-import takt.sim.world.SimMachine;
-import takt.sim.world.SimNetwork;
-import takt.sim.world.Simulation;
+import takt.sim.cluster.SimNode;
+import takt.simworld.SimMachine;
+import takt.simworld.SimNetwork;
+import takt.simworld.Simulation;
 
 /** A fault of one node that does not pass, so that the cluster must get on without the node. */
 enum Scar {
@@ -25,7 +25,7 @@ enum Scar {
   private static final long HUNG_MS = 3_600_000;
 
   /** Returns what ends it. */
-  Runnable inflict(Trial trial, Node node) {
+  Runnable inflict(Trial trial, SimNode node) {
     SimCluster cluster = trial.cluster();
     List<Runnable> mends = new ArrayList<>();
     Simulation sim = cluster.sim();
@@ -61,7 +61,7 @@ enum Scar {
     };
   }
 
-  private static List<SimMachine> machines(List<Node> nodes) {
-    return nodes.stream().map(Node::machine).toList();
+  private static List<SimMachine> machines(List<SimNode> nodes) {
+    return nodes.stream().map(SimNode::machine).toList();
   }
 }

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import takt.base.Roster;
 import takt.engine.job.Settings;
-import takt.sim.cluster.Node;
-import takt.sim.world.Simulation;
+import takt.sim.cluster.SimNode;
+import takt.simworld.Simulation;
 
 /**
  * One run, all of which follows from a seed: a cluster, its jobs, and a storm of some kinds of
@@ -66,7 +66,7 @@ public final class Scenario {
     trial.finish(stormMs + Trial.PATIENCE_MS);
     trial
         .owners()
-        .forEach(owner -> owner.wish(Pick.of(random, Owner.Wish.STOP, Owner.Wish.CANCEL)));
+        .forEach(owner -> owner.request(Pick.of(random, Owner.Wish.STOP, Owner.Wish.CANCEL)));
     trial.finish(Trial.PATIENCE_MS);
     if (random.nextBoolean()) {
       trial.audit();
@@ -91,9 +91,9 @@ public final class Scenario {
       return;
     }
     restartWithout(shape.copies());
-    trial.owners().forEach(owner -> owner.wish(Owner.Wish.RUN));
+    trial.owners().forEach(owner -> owner.request(Owner.Wish.RUN));
     trial.finish(limitMs);
-    trial.owners().forEach(owner -> owner.wish(Owner.Wish.CANCEL));
+    trial.owners().forEach(owner -> owner.request(Owner.Wish.CANCEL));
     trial.finish(Trial.PATIENCE_MS);
     trial.owners().forEach(trial::readAll);
   }
@@ -107,23 +107,23 @@ public final class Scenario {
     restartWithout(undamaged ? Math.min(shape.copies(), holders().size()) - 1 : 0);
   }
 
-  private List<Node> holders() {
+  private List<SimNode> holders() {
     return trial.cluster().workers().stream()
         .filter(worker -> trial.cluster().standing(worker) == Roster.Standing.UP)
         .toList();
   }
 
   private void restartWithout(int disks) {
-    List<Node> running =
+    List<SimNode> running =
         trial.cluster().nodes().stream().filter(node -> node.machine().isRunning()).toList();
-    List<Node> holders = new ArrayList<>(holders());
+    List<SimNode> holders = new ArrayList<>(holders());
     running.forEach(node -> node.machine().losePower());
     for (int i = 0; i < disks; i++) {
-      Node worker = Pick.from(random, holders);
+      SimNode worker = Pick.from(random, holders);
       holders.remove(worker);
       sim.log("wipe " + worker);
       worker.machine().disk().wipe();
     }
-    running.forEach(Node::start);
+    running.forEach(SimNode::start);
   }
 }

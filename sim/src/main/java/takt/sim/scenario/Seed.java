@@ -1,7 +1,7 @@
 package takt.sim.scenario;
 
 import java.util.function.Consumer;
-import takt.sim.world.Simulation;
+import takt.simworld.Simulation;
 
 /**
  * Names one {@link Scenario}.

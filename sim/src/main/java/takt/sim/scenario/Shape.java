@@ -2,7 +2,7 @@ package takt.sim.scenario;
 
 import java.util.BitSet;
 import java.util.random.RandomGenerator;
-import takt.engine.plan.Machine;
+import takt.engine.protocol.Machine;
 import takt.runtime.Splitting;
 
 /**

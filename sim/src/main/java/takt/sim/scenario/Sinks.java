@@ -9,7 +9,7 @@ import takt.engine.job.SinkRoute;
 import takt.sim.cluster.SimLoader;
 import takt.sim.sink.SimSink;
 import takt.sim.workload.Enriched;
-import takt.sim.world.Simulation;
+import takt.simworld.Simulation;
 
 /** Has a job that was submitted at this instant publish to simulated brokers. */
 final class Sinks {

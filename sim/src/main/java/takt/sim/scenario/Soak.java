@@ -10,15 +10,15 @@ import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import takt.engine.coordinator.Admin;
 import takt.engine.job.Settings;
-import takt.sim.check.Ledger;
+import takt.sim.check.CommitJudge;
 import takt.sim.check.Violation;
-import takt.sim.cluster.Node;
 import takt.sim.cluster.SimCluster;
 import takt.sim.cluster.SimJob;
+import takt.sim.cluster.SimNode;
 import takt.sim.input.SimLog;
 import takt.sim.input.Traffic;
-import takt.sim.workload.Words;
-import takt.sim.world.Simulation;
+import takt.sim.workload.WordCount;
+import takt.simworld.Simulation;
 
 /**
  * A long job of tiny batches, whose keys never repeat and soon expire. It loses its leader and a
@@ -72,9 +72,9 @@ public final class Soak {
             true);
     SimLog log =
         new SimLog(sim, SimLog.Kind.PACED, Traffic.steady(3, batches, 1), INTERVAL_MS, sim.seed());
-    Ledger ledger =
+    CommitJudge ledger =
         trial
-            .submit(new SimJob("soak", new Words(Long.MAX_VALUE - 1, 5_000), log, settings, 0))
+            .submit(new SimJob("soak", new WordCount(Long.MAX_VALUE - 1, 5_000), log, settings, 0))
             .ledger();
     List<Usage> rounds = new ArrayList<>();
     for (int round = 1; round <= ROUNDS; round++) {
@@ -94,7 +94,7 @@ public final class Soak {
     trial.cleanUp();
   }
 
-  private Usage round(Ledger ledger, long untilBatch, Node victim) {
+  private Usage round(CommitJudge ledger, long untilBatch, SimNode victim) {
     trial.await(() -> ledger.head().committed() >= 0, 10_000, () -> "the job did not start");
     long killedMs = sim.millis();
     long electedMs = takeOver();
@@ -127,7 +127,7 @@ public final class Soak {
 
   /** Kills the leader, and returns when its successor was elected. That one now plans the job. */
   private long takeOver() {
-    Node leader = Objects.requireNonNull(cluster.leader());
+    SimNode leader = Objects.requireNonNull(cluster.leader());
     long epoch = cluster.epoch();
     long limitMs = sim.millis() + 10_000;
     leader.machine().kill();
@@ -137,19 +137,19 @@ public final class Soak {
     while (!plans[0]) {
       Violation.unless(sim.millis() < limitMs, () -> "no takeover");
       cluster.ask(
-          Admin::insight,
-          (insight, failure) ->
+          Admin::clusterView,
+          (clusterView, failure) ->
               plans[0] |=
-                  insight != null
-                      && insight.epoch() > epoch
-                      && insight.jobs().stream().anyMatch(job -> !job.committer().isEmpty()));
+                  clusterView != null
+                      && clusterView.epoch() > epoch
+                      && clusterView.jobs().stream().anyMatch(job -> !job.committer().isEmpty()));
       sim.runFor(1);
     }
     leader.start();
     return electedMs;
   }
 
-  private long sum(ToLongFunction<Node> measure) {
+  private long sum(ToLongFunction<SimNode> measure) {
     return cluster.nodes().stream().mapToLong(measure).sum();
   }
 

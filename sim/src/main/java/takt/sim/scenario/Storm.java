@@ -9,14 +9,14 @@ import org.jspecify.annotations.Nullable;
 import takt.base.Fence;
 import takt.base.Metastore;
 import takt.engine.job.JobRecord;
-import takt.engine.meta.Paths;
-import takt.sim.cluster.Node;
+import takt.engine.meta.MetastorePaths;
 import takt.sim.cluster.SimCluster;
+import takt.sim.cluster.SimNode;
 import takt.sim.input.SimLog;
-import takt.sim.world.SimDisk;
-import takt.sim.world.SimMachine;
-import takt.sim.world.SimNetwork;
-import takt.sim.world.Simulation;
+import takt.simworld.SimDisk;
+import takt.simworld.SimMachine;
+import takt.simworld.SimNetwork;
+import takt.simworld.Simulation;
 
 /**
  * Strikes a cluster with faults at random, and undoes each after a while. Faults overlap, and often
@@ -40,9 +40,9 @@ final class Storm {
   private final long meanGapMs;
   private final long endMs;
   private final Set<Runnable> undos = new LinkedHashSet<>();
-  private final List<Node> retired = new ArrayList<>();
+  private final List<SimNode> retired = new ArrayList<>();
   private final List<SimDisk.Snapshot> oldDisks = new ArrayList<>();
-  private final @Nullable Node doomed;
+  private final @Nullable SimNode doomed;
   private final int founders;
   private long strikes;
   private long hungUntilMs;
@@ -79,7 +79,7 @@ final class Storm {
     over = true;
     List.copyOf(undos).forEach(this::undo);
     cluster.nodes().forEach(node -> node.machine().disk().cancelInterruption());
-    cluster.nodes().forEach(Node::start);
+    cluster.nodes().forEach(SimNode::start);
     trial.owners().forEach(owner -> owner.job().log().addPartitions(1 << 16));
     Runnable mend = maybeLeaveScar();
     sim.runFor(Math.max(0, hungUntilMs - sim.millis()));
@@ -87,7 +87,7 @@ final class Storm {
   }
 
   private Runnable maybeLeaveScar() {
-    List<Node> staying = cluster.workers().stream().filter(w -> !retired.contains(w)).toList();
+    List<SimNode> staying = cluster.workers().stream().filter(w -> !retired.contains(w)).toList();
     Scar scar = Pick.of(random, Scar.values());
     int choice = random.nextInt(6);
     if (choice <= 1 && doomed != null && staying.size() > 2) {
@@ -120,7 +120,8 @@ final class Storm {
 
   private static boolean startsRecovery(Metastore.Change change) {
     return change instanceof Metastore.Update update
-        && (update.path().startsWith(Paths.JOBS) || update.path().equals(Paths.LEADER));
+        && (update.path().startsWith(MetastorePaths.JOBS)
+            || update.path().equals(MetastorePaths.LEADER));
   }
 
   private void strikeOnce(long turn) {
@@ -133,7 +134,7 @@ final class Storm {
 
   private void strike(Fault fault) {
     sim.log("fault: " + fault);
-    Node worker = worker();
+    SimNode worker = worker();
     SimMachine any = node().machine();
     SimDisk disk = worker.machine().disk();
     Owner owner = Pick.from(random, trial.owners());
@@ -191,8 +192,10 @@ final class Storm {
               .workload()
               .someParameter(random)
               .ifPresent(value -> owner.setParameter(value.getKey(), value.getValue()));
-      case STOP -> during(() -> owner.wish(Owner.Wish.STOP), () -> owner.wish(Owner.Wish.RUN));
-      case CANCEL -> during(() -> owner.wish(Owner.Wish.CANCEL), () -> owner.wish(Owner.Wish.RUN));
+      case STOP ->
+          during(() -> owner.request(Owner.Wish.STOP), () -> owner.request(Owner.Wish.RUN));
+      case CANCEL ->
+          during(() -> owner.request(Owner.Wish.CANCEL), () -> owner.request(Owner.Wish.RUN));
       case UPGRADE -> owner.upgrade();
       case OVERLOAD ->
           log.setOverload(
@@ -210,8 +213,8 @@ final class Storm {
       JobRecord job = owner.ledger().record();
       Fence twin = job == null ? null : job.twin();
       if (job != null && twin != null) {
-        List<Node> first = workersOf(job, job.fence());
-        List<Node> second = workersOf(job, twin);
+        List<SimNode> first = workersOf(job, job.fence());
+        List<SimNode> second = workersOf(job, twin);
         if (!first.isEmpty() && !second.isEmpty()) {
           sim.log("both twins of " + owner.job().name() + " are struck");
           List.of(Pick.from(random, first), Pick.from(random, second)).forEach(this::stopSomehow);
@@ -232,13 +235,13 @@ final class Storm {
     }
   }
 
-  private List<Node> workersOf(JobRecord job, Fence attempt) {
+  private List<SimNode> workersOf(JobRecord job, Fence attempt) {
     return cluster.workers().stream()
         .filter(worker -> cluster.attemptOn(worker.machine(), job.id()).equals(attempt))
         .toList();
   }
 
-  private void stopSomehow(Node worker) {
+  private void stopSomehow(SimNode worker) {
     SimMachine machine = worker.machine();
     switch (random.nextInt(5)) {
       case 0 -> kill(worker);
@@ -249,12 +252,12 @@ final class Storm {
     }
   }
 
-  private void kill(Node node) {
+  private void kill(SimNode node) {
     during(node.machine()::kill, node::start);
   }
 
-  private void losePower(List<Node> nodes) {
-    for (Node node : nodes) {
+  private void losePower(List<SimNode> nodes) {
+    for (SimNode node : nodes) {
       during(node.machine()::losePower, node::start);
     }
   }
@@ -288,14 +291,14 @@ final class Storm {
         () -> sim.metastore().setReachable(machine, true));
   }
 
-  private void hang(Node worker) {
+  private void hang(SimNode worker) {
     long durationMs = durationMs();
     sim.log("the disk of " + worker + " hangs for " + durationMs + " ms");
     worker.machine().disk().hang(durationMs);
     hungUntilMs = Math.max(hungUntilMs, sim.millis() + durationMs);
   }
 
-  private void fill(Node worker) {
+  private void fill(SimNode worker) {
     SimDisk disk = worker.machine().disk();
     sim.log("the disk of " + worker + " fills up");
     during(
@@ -322,7 +325,7 @@ final class Storm {
     }
   }
 
-  private void skew(Node node) {
+  private void skew(SimNode node) {
     long mostMs = cluster.coordinators().contains(node) ? COORDINATOR_SKEW_MS : WORKER_SKEW_MS;
     node.machine().skewClock(Pick.of(random, -1, 1) * Pick.scaled(random, 10, mostMs));
   }
@@ -337,8 +340,8 @@ final class Storm {
    * To retire a worker that is down is to give up its disk, and any worker may be down by the time
    * the leader hears the request. So only the doomed one retires, and two others must stay.
    */
-  private void retire(Node worker) {
-    Node leaving = faults.stream().anyMatch(Storm::stopsWorkers) ? doomed : worker;
+  private void retire(SimNode worker) {
+    SimNode leaving = faults.stream().anyMatch(Storm::stopsWorkers) ? doomed : worker;
     if (leaving != null && founders - retired.size() > 2 && !retired.contains(leaving)) {
       sim.log("retire " + leaving);
       retired.add(leaving);
@@ -377,20 +380,20 @@ final class Storm {
     return Pick.scaled(random, 3, 300);
   }
 
-  private Node worker() {
+  private SimNode worker() {
     return Pick.from(random, cluster.workers());
   }
 
-  private Node node() {
+  private SimNode node() {
     return Pick.from(random, cluster.nodes());
   }
 
-  private boolean isReader(Node node) {
+  private boolean isReader(SimNode node) {
     return !cluster.workers().contains(node) && !cluster.coordinators().contains(node);
   }
 
-  private Node leader() {
-    Node leader = cluster.leader();
+  private SimNode leader() {
+    SimNode leader = cluster.leader();
     return leader != null ? leader : cluster.coordinators().get(0);
   }
 

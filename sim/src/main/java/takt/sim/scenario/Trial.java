@@ -11,16 +11,16 @@ import java.util.random.RandomGenerator;
 import takt.base.Roster;
 import takt.base.World;
 import takt.engine.coordinator.Admin;
-import takt.engine.coordinator.Insight;
+import takt.engine.coordinator.ClusterView;
 import takt.sim.check.Inventory;
 import takt.sim.check.Leftovers;
 import takt.sim.check.Reader;
 import takt.sim.check.Succession;
 import takt.sim.check.Violation;
-import takt.sim.cluster.Node;
 import takt.sim.cluster.SimCluster;
 import takt.sim.cluster.SimJob;
-import takt.sim.world.Simulation;
+import takt.sim.cluster.SimNode;
+import takt.simworld.Simulation;
 
 /** A cluster with all checkers attached, and the steps of a run. A broken promise is thrown. */
 public final class Trial {
@@ -55,7 +55,7 @@ public final class Trial {
     }
     if (withinMs > 0) {
       RandomGenerator random = sim.newRandom();
-      for (Node node : cluster.nodes()) {
+      for (SimNode node : cluster.nodes()) {
         node.machine().kill();
         sim.after(random.nextLong(withinMs), node::start);
       }
@@ -78,7 +78,7 @@ public final class Trial {
     return Collections.unmodifiableList(owners);
   }
 
-  public Node addWorker() {
+  public SimNode addWorker() {
     int index = cluster.workers().size();
     return cluster.addWorker(
         "h" + index / shape.workersPerHost(),
@@ -138,13 +138,13 @@ public final class Trial {
   }
 
   /** Runs until what a leader says passes a test. */
-  private void awaitInsight(Predicate<Insight> test, long limitMs, String otherwise) {
+  private void awaitInsight(Predicate<ClusterView> test, long limitMs, String otherwise) {
     boolean[] passed = {false};
     await(
         () -> {
           cluster.ask(
-              Admin::insight,
-              (insight, failure) -> passed[0] |= insight != null && test.test(insight));
+              Admin::clusterView,
+              (clusterView, failure) -> passed[0] |= clusterView != null && test.test(clusterView));
           return passed[0];
         },
         limitMs,
@@ -153,7 +153,7 @@ public final class Trial {
 
   /** Deletes every job, and checks that nothing of them stays anywhere. */
   public void cleanUp() {
-    owners.forEach(owner -> owner.wish(Owner.Wish.DELETE));
+    owners.forEach(owner -> owner.request(Owner.Wish.DELETE));
     finish(PATIENCE_MS);
     Leftovers leftovers = new Leftovers(cluster);
     runUntil(leftovers::areGone, PATIENCE_MS);
@@ -170,7 +170,7 @@ public final class Trial {
 
   private void runClient(Consumer<World> main, BooleanSupplier done, Supplier<String> otherwise) {
     String id = "a" + audits++;
-    Node node = cluster.add(id, id, main);
+    SimNode node = cluster.add(id, id, main);
     await(done, PATIENCE_MS, otherwise);
     node.machine().kill();
   }
@@ -188,13 +188,13 @@ public final class Trial {
   private String leadersView() {
     StringBuilder view = new StringBuilder();
     cluster.ask(
-        Admin::insight,
-        (insight, failure) -> {
-          if (insight != null) {
-            insight
+        Admin::clusterView,
+        (clusterView, failure) -> {
+          if (clusterView != null) {
+            clusterView
                 .jobs()
                 .forEach(job -> view.append("; the leader waits for: " + job.waitingFor()));
-            insight.heartbeats().values().forEach(heartbeat -> sim.log(heartbeat.toString()));
+            clusterView.heartbeats().values().forEach(heartbeat -> sim.log(heartbeat.toString()));
           }
         });
     sim.runFor(1);
@@ -202,17 +202,17 @@ public final class Trial {
   }
 
   /** Until the leader has noticed a death, the others count on the dead worker's copies. */
-  private boolean hasAllCopies(Insight insight) {
+  private boolean hasAllCopies(ClusterView clusterView) {
     return cluster.workers().stream()
             .allMatch(worker -> worker.machine().isRunning() || !cluster.standing(worker).answers())
-        && insight.roster().equals(cluster.roster())
-        && insight.roster().members().stream()
+        && clusterView.roster().equals(cluster.roster())
+        && clusterView.roster().members().stream()
             .filter(member -> member.standing().answers())
-            .map(member -> insight.heartbeats().get(member.id()))
+            .map(member -> clusterView.heartbeats().get(member.id()))
             .allMatch(
                 heartbeat ->
                     heartbeat != null
-                        && heartbeat.rosterVersion() == insight.roster().version()
+                        && heartbeat.rosterVersion() == clusterView.roster().version()
                         && heartbeat.disk().blocksShort() == 0);
   }
 }

@@ -11,13 +11,13 @@ import takt.engine.job.JobRecord;
 import takt.engine.job.LoadedJob;
 import takt.engine.job.SinkRoute;
 import takt.engine.meta.Countdown;
-import takt.engine.publish.Outlet;
 import takt.engine.publish.Publisher;
+import takt.engine.publish.PublisherContext;
 import takt.engine.publish.Publishing;
-import takt.engine.worker.Followers;
+import takt.engine.worker.host.LogFollowers;
 
 /** Has a simulated worker publish the jobs that have a {@link SimSink}. */
-public final class SimPublishers implements Followers {
+public final class SimPublishers implements LogFollowers {
   private final World world;
   private final Function<String, List<SimSink>> sinks;
   private final Map<LoadedJob, List<Publisher>> loadings = new HashMap<>();
@@ -47,8 +47,8 @@ public final class SimPublishers implements Followers {
 
   private Publisher start(JobRecord job, SinkRoute route, Place place) {
     SimSink sink = sinks.apply(job.spec().name()).get(route.index());
-    Outlet outlet =
-        new Outlet(
+    PublisherContext outlet =
+        new PublisherContext(
             route,
             new SimLogs(sink, world.network().address()),
             SimCursor::new,

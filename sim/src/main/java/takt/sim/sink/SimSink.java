@@ -17,10 +17,10 @@ import takt.api.connector.Logs.Tip;
 import takt.engine.job.SinkRoute;
 import takt.engine.log.Published;
 import takt.runtime.OutputSchema;
-import takt.sim.check.Ledger;
+import takt.sim.check.CommitJudge;
 import takt.sim.check.Violation;
 import takt.sim.check.Writes;
-import takt.sim.world.Simulation;
+import takt.simworld.Simulation;
 
 /**
  * The brokers of one of a job's sinks. While they are in trouble, requests and answers are lost or
@@ -45,16 +45,16 @@ public final class SimSink {
   private final RandomGenerator random;
   private final Layout layout;
   private final SinkRoute route;
-  private final Ledger ledger;
+  private final CommitJudge ledger;
   private final List<SimPartition> logs = new ArrayList<>();
   private final Set<String> cutOff = new HashSet<>();
-  private final List<Ledger.Commit> fresh = new ArrayList<>();
+  private final List<CommitJudge.Commit> fresh = new ArrayList<>();
   private final SinkCheck check;
   private long troubleUntilMs;
 
   /** Call it before the job's first commit. */
   public SimSink(
-      Simulation sim, RandomGenerator random, Layout layout, SinkRoute route, Ledger ledger) {
+      Simulation sim, RandomGenerator random, Layout layout, SinkRoute route, CommitJudge ledger) {
     this.route = route;
     this.sim = sim;
     this.random = random;

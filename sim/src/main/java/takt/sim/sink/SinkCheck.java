@@ -11,7 +11,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import takt.api.connector.Logs.Entry;
 import takt.api.connector.WholeBatch;
-import takt.sim.check.Ledger;
+import takt.sim.check.CommitJudge;
 import takt.sim.check.Violation;
 
 /** Sees each entry of a sink at the instant it is durable, and holds it against the commits. */
@@ -36,7 +36,7 @@ final class SinkCheck {
   }
 
   /** An iterative job's load counts in its iteration 0. */
-  void committed(Ledger.Commit commit, long zero) {
+  void committed(CommitJudge.Commit commit, long zero) {
     long batch = Math.max(0, commit.manifest().batch() - zero);
     commit.rows().stream()
         .filter(row -> outputs.contains(row.output()))

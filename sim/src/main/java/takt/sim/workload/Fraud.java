@@ -9,7 +9,7 @@ import java.util.random.RandomGenerator;
 import takt.api.Job;
 import takt.jobs.FraudJob;
 import takt.reference.FraudLoop;
-import takt.reference.Row.Decision;
+import takt.reference.FraudRow.Decision;
 import takt.reference.Weights;
 
 /** The fraud job, held to the reference loop. */

@@ -97,7 +97,7 @@ final class TimedLoop implements Workload.PlainLoop {
     private final long batch;
     private final long clockMs;
     private final List<Row> rows = new ArrayList<>();
-    private final List<Made> stragglers = new ArrayList<>();
+    private final List<Made> slowWorkers = new ArrayList<>();
     private final Set<Integer> touchedTotals = new TreeSet<>();
 
     Batch(long batch) {
@@ -119,7 +119,7 @@ final class TimedLoop implements Workload.PlainLoop {
           ringing.take(input);
         }
       }
-      stragglers.forEach(this::addStraggler);
+      slowWorkers.forEach(this::addStraggler);
       ringing.made.forEach(made -> fold(made, 31));
       ringing.made.clear();
       for (Item item : tumbling.close(watermark.nowMs)) {
@@ -156,7 +156,7 @@ final class TimedLoop implements Workload.PlainLoop {
         late("sliding", input);
       }
       if (item.timeMs() < watermark.closedMs) {
-        stragglers.add(input);
+        slowWorkers.add(input);
       } else {
         addToSessions(item);
       }

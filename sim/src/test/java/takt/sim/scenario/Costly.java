@@ -2,7 +2,7 @@ package takt.sim.scenario;
 
 import takt.api.Job;
 import takt.api.StateSpec;
-import takt.sim.world.Simulation;
+import takt.simworld.Simulation;
 
 /** A job with one key that is no more frequent than the others, but takes 300 ms each time. */
 record Costly(int keys) implements Mute {

@@ -7,7 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import takt.engine.job.JarBlocks;
 import takt.engine.job.Settings;
-import takt.sim.check.Ledger;
+import takt.sim.check.CommitJudge;
 import takt.sim.cluster.SimJob;
 import takt.sim.input.SimLog;
 import takt.sim.input.Traffic;
@@ -22,7 +22,7 @@ class LargeJarTest {
     SimLog log = new SimLog(trial.sim(), SimLog.Kind.PACED, Traffic.steady(4, 20, 3), 100, 7);
     int jarBytes = 2 * JarBlocks.PIECE_BYTES + 5;
     Owner owner = trial.submit(new SimJob("big", new Fraud(100), log, Settings.DEFAULT, jarBytes));
-    List<Ledger.Commit> commits = new ArrayList<>();
+    List<CommitJudge.Commit> commits = new ArrayList<>();
     owner.ledger().onCommit(commits::add);
 
     new Runs.Run(trial, owner, commits).until(5);

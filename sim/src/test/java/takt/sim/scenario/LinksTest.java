@@ -10,18 +10,18 @@ import org.junit.jupiter.api.Test;
 import takt.base.Message;
 import takt.engine.job.Settings;
 import takt.engine.job.Settings.Shuffling;
-import takt.engine.shuffle.Frame;
+import takt.engine.shuffle.ShuffleFrame;
 import takt.sim.input.SimLog;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;
-import takt.sim.world.SimMachine;
-import takt.sim.world.Simulation;
+import takt.simworld.SimMachine;
+import takt.simworld.Simulation;
 
 /** What the shuffle does about links that are dead or new, and machines that messages keep busy. */
 class LinksTest {
   private static final int PASS_ON_TAG = 1;
-  private static final int FRAME_TAG = Frame.class.getAnnotation(Message.class).tag();
+  private static final int FRAME_TAG = ShuffleFrame.class.getAnnotation(Message.class).tag();
   private static final Settings GRID = Runs.settings(AUTOMATIC, AUTOMATIC, Shuffling.GRID);
 
   @Test

@@ -12,7 +12,7 @@ import takt.base.MessageCodec;
 import takt.engine.job.JobRecord;
 import takt.engine.job.Settings;
 import takt.engine.log.Manifest;
-import takt.engine.plan.Hold;
+import takt.engine.protocol.Hold;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;

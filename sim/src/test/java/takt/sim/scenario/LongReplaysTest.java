@@ -7,12 +7,12 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import takt.api.Job;
 import takt.api.StateSpec;
-import takt.engine.coordinator.Insight;
+import takt.engine.coordinator.ClusterView;
 import takt.engine.job.Settings;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;
-import takt.sim.world.Simulation;
+import takt.simworld.Simulation;
 
 /** How a job gets its state back when all its checkpoints are lost, and keeps it afterwards. */
 class LongReplaysTest {
@@ -85,6 +85,6 @@ class LongReplaysTest {
   }
 
   private List<String> events() {
-    return Runs.insight(trial).events().stream().map(Insight.Event::text).toList();
+    return Runs.clusterView(trial).events().stream().map(ClusterView.Event::text).toList();
   }
 }

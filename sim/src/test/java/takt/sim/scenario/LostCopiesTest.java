@@ -12,17 +12,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.base.Fence;
-import takt.engine.coordinator.Insight;
+import takt.engine.coordinator.ClusterView;
 import takt.engine.job.JobState;
 import takt.engine.job.Settings;
 import takt.engine.log.Checkpoint;
 import takt.sim.check.RosterFollower;
-import takt.sim.cluster.Node;
+import takt.sim.cluster.SimNode;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;
-import takt.sim.world.SimDisk;
-import takt.sim.world.Simulation;
+import takt.simworld.SimDisk;
+import takt.simworld.Simulation;
 import takt.store.BlockRef;
 import takt.store.Blocks;
 
@@ -31,17 +31,17 @@ class LostCopiesTest {
   private static final Settings SETTINGS = Runs.settings(50, 1_000, Settings.Shuffling.DIRECT);
 
   private final Trial trial = new Trial(new Simulation(1), Shape.of(6).onHostsOf(6));
-  private final List<Node> workers = trial.cluster().workers();
+  private final List<SimNode> workers = trial.cluster().workers();
   private final Run run = Runs.paced(trial, new Fraud(500), Traffic.steady(12, 400, 3), SETTINGS);
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void threeLostDisksCostOneFullLayerAtMost(int first) {
     Checkpoint older = run.until(150).ledger().head().older();
-    List<Node> hit = workers.subList(first, first + 3);
+    List<SimNode> hit = workers.subList(first, first + 3);
     hit.forEach(worker -> worker.machine().kill());
     hit.forEach(worker -> worker.machine().disk().wipe());
-    hit.forEach(Node::start);
+    hit.forEach(SimNode::start);
     run.finish();
     assertThat(older.batch()).isPositive();
     assertThat(events()).noneMatch(text -> text.contains("key groups from batch 0"));
@@ -66,7 +66,7 @@ class LostCopiesTest {
     long committed = narrow.ledger().head().committed();
     assertThat(narrow.ledger().head().checkpoint().batch()).isPositive();
     long job = narrow.ledger().record().id();
-    for (Node idle : other.cluster().workers()) {
+    for (SimNode idle : other.cluster().workers()) {
       if (other.cluster().attemptOn(idle.machine(), job).equals(Fence.NONE)) {
         idle.machine().kill();
         idle.machine().disk().wipe();
@@ -85,7 +85,7 @@ class LostCopiesTest {
     workers.forEach(worker -> worker.machine().kill());
     // The indexes have five copies, so the attempt starts and then waits for chunks.
     workers.subList(first, first + 3).forEach(worker -> worker.machine().disk().wipe());
-    workers.forEach(Node::start);
+    workers.forEach(SimNode::start);
     trial.await(
         () -> events().stream().anyMatch(text -> text.contains("rebuilding 256")),
         20_000,
@@ -162,7 +162,7 @@ class LostCopiesTest {
     restartLosing(name -> name.contains("CHECKPOINT"));
     trial.sim().runFor(25_000);
     assertThat(run.ledger().record().state()).isEqualTo(JobState.RUNNING);
-    assertThat(insight().jobs().get(0).waitingFor())
+    assertThat(clusterView().jobs().get(0).waitingFor())
         .contains(
             "cannot be made again",
             "of the checkpoint after batch",
@@ -182,7 +182,7 @@ class LostCopiesTest {
         workers.stream().map(w -> w.machine().disk().snapshot()).toList();
     restartLosing(name -> name.contains("CHECKPOINT") || name.contains("LINEAGE"));
     trial.sim().runFor(20_000);
-    assertThat(insight().jobs().get(0).waitingFor())
+    assertThat(clusterView().jobs().get(0).waitingFor())
         .contains("cannot be made again", "the lineage of batches");
 
     restartOn(disks);
@@ -217,20 +217,20 @@ class LostCopiesTest {
   }
 
   static void restartLosing(Trial trial, Predicate<String> files) {
-    List<Node> workers = trial.cluster().workers();
-    for (Node worker : workers) {
+    List<SimNode> workers = trial.cluster().workers();
+    for (SimNode worker : workers) {
       worker.machine().kill();
       SimDisk disk = worker.machine().disk();
       disk.names().stream().filter(files).forEach(disk::lose);
     }
-    workers.forEach(Node::start);
+    workers.forEach(SimNode::start);
   }
 
   private List<String> events() {
-    return insight().events().stream().map(Insight.Event::text).toList();
+    return clusterView().events().stream().map(ClusterView.Event::text).toList();
   }
 
-  private Insight insight() {
-    return Runs.insight(trial);
+  private ClusterView clusterView() {
+    return Runs.clusterView(trial);
   }
 }

@@ -2,7 +2,7 @@ package takt.sim.scenario;
 
 import takt.api.Job;
 import takt.api.StateSpec;
-import takt.sim.world.Simulation;
+import takt.simworld.Simulation;
 
 /** A job that writes the time into its state, and so breaks the rule for user code. */
 record Moody() implements Mute {

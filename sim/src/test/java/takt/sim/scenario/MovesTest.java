@@ -9,8 +9,8 @@ import org.junit.jupiter.api.Test;
 import takt.base.Fence;
 import takt.base.Roster;
 import takt.engine.coordinator.Admin;
-import takt.engine.coordinator.Insight;
-import takt.sim.cluster.Node;
+import takt.engine.coordinator.ClusterView;
+import takt.sim.cluster.SimNode;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;
@@ -22,14 +22,14 @@ class MovesTest {
   private final Trial trial = Runs.cluster(1, WORKERS);
   private final BitSet replayed = new BitSet();
   private final List<String> calls = new ArrayList<>();
-  private final List<Insight> insights = new ArrayList<>();
+  private final List<ClusterView> insights = new ArrayList<>();
 
   @Test
   void aWorkerThatStaysSlowLosesLoadAndItsLossThenRebuildsTwoWorkersGroups() {
     Run run = submit(Traffic.steady(24, 200, 2));
     run.owner().job().log().setCost(1_500_000);
     run.until(20);
-    Node slow = trial.cluster().workers().get(2);
+    SimNode slow = trial.cluster().workers().get(2);
     slow.machine().slowDown(8);
     trial.await(() -> calls.contains("handOver"), 15_000, () -> "no key group was moved");
     run.until(run.ledger().head().committed() + 3);
@@ -44,7 +44,7 @@ class MovesTest {
   @Test
   void aRestartedWorkerRunsTheJobsCodeBeforeItTakesPart() {
     Run run = submit(Traffic.steady(16, 120, 3)).until(30);
-    Node worker = trial.cluster().workers().get(2);
+    SimNode worker = trial.cluster().workers().get(2);
     worker.machine().kill();
     run.until(60);
     long attempt = run.ledger().record().fence().attempt();
@@ -61,7 +61,7 @@ class MovesTest {
   @Test
   void aReturnedWorkerWaitsQuietlyWhileAPauseWouldMakeBatchesLate() {
     Run run = submit(Traffic.steady(12, 400, 1)).until(10);
-    Node worker = trial.cluster().workers().get(2);
+    SimNode worker = trial.cluster().workers().get(2);
     worker.machine().freeze();
     run.until(40);
     // Batches now take over 300 ms, which is on time and leaves no room.
@@ -74,7 +74,7 @@ class MovesTest {
     assertThat(trial.cluster().standing(worker)).isEqualTo(Roster.Standing.UP);
     assertThat(run.ledger().record().fence().attempt()).isEqualTo(attempt);
     assertThat(run.catchUpMs(thawedMs)).isZero();
-    trial.cluster().ask(Admin::insight, (insight, failure) -> insights.add(insight));
+    trial.cluster().ask(Admin::clusterView, (clusterView, failure) -> insights.add(clusterView));
     run.until(161);
     assertThat(insights.get(0).heartbeats().get(worker.id()).jobs().get(0).started())
         .isEqualTo(Fence.NONE);
@@ -87,7 +87,7 @@ class MovesTest {
   @Test
   void aReturnedWorkerTakesPartOnlyOnceAllItsLinksCanBeOpen() {
     Run run = submit(Traffic.steady(12, 100, 1)).until(10);
-    Node worker = trial.cluster().workers().get(2);
+    SimNode worker = trial.cluster().workers().get(2);
     worker.machine().freeze();
     run.until(40);
     long thawedMs = run.sim().unixMs();

@@ -9,20 +9,20 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.engine.job.JobState;
 import takt.engine.job.Settings;
-import takt.sim.cluster.Node;
+import takt.sim.cluster.SimNode;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.sink.SimSink;
 import takt.sim.workload.Enriched;
 import takt.sim.workload.Fraud;
-import takt.sim.world.SimDisk;
+import takt.simworld.SimDisk;
 
 /** What publishing promises beyond the checks that every seed makes. */
 class PublishingTest {
   private static final Settings SETTINGS = Runs.settings(10, 1_000, Settings.Shuffling.AUTOMATIC);
 
   private final Trial trial = Runs.cluster(1, 6);
-  private final List<Node> workers = trial.cluster().workers();
+  private final List<SimNode> workers = trial.cluster().workers();
   private Run run;
   private SimSink sink;
 
@@ -36,7 +36,7 @@ class PublishingTest {
 
     sink.setCutOff(workers.get(2).machine().address(), false);
     trial.await(
-        () -> Runs.insight(trial).jobs().get(0).workers() == 6,
+        () -> Runs.clusterView(trial).jobs().get(0).workers() == 6,
         15_000,
         () -> "the worker was not taken back");
     run.finish();
@@ -47,10 +47,10 @@ class PublishingTest {
     submit(1, 150);
     run.until(10);
     workers.forEach(worker -> sink.setCutOff(worker.machine().address(), true));
-    run.until(20).owner().wish(Owner.Wish.STOP);
+    run.until(20).owner().request(Owner.Wish.STOP);
     run.sim().runFor(3_000);
     assertThat(run.ledger().record().state()).isEqualTo(JobState.STOPPING);
-    run.owner().wish(Owner.Wish.RUN);
+    run.owner().request(Owner.Wish.RUN);
     run.until(100);
     workers.forEach(worker -> sink.setCutOff(worker.machine().address(), false));
     run.finish();
@@ -73,7 +73,7 @@ class PublishingTest {
     var log = run.owner().job().log();
     List<Runnable> mends = workers.stream().map(worker -> log.cutOff(worker.machine())).toList();
     run.sim().runFor(2000);
-    run.owner().wish(Owner.Wish.STOP);
+    run.owner().request(Owner.Wish.STOP);
     run.sim().runFor(2000);
     assertThat(run.ledger().record().state()).isEqualTo(JobState.STOPPING);
 
@@ -93,7 +93,7 @@ class PublishingTest {
     workers.forEach(worker -> sinks.get(1).setCutOff(worker.machine().address(), true));
     trial.sim().runFor(20_000);
     assertThat(sinks.get(0).nextListed()).isEqualTo(100);
-    assertThat(Runs.insight(trial).jobs().get(0).waitingFor()).contains("output 'priced'");
+    assertThat(Runs.clusterView(trial).jobs().get(0).waitingFor()).contains("output 'priced'");
     assertThat(run.ledger().record().state()).isEqualTo(JobState.RUNNING);
 
     workers.forEach(worker -> sinks.get(1).setCutOff(worker.machine().address(), false));
@@ -107,7 +107,7 @@ class PublishingTest {
     run.until(10);
     workers.forEach(worker -> sink.setCutOff(worker.machine().address(), true));
     trial.sim().runFor(20_000);
-    assertThat(Runs.insight(trial).jobs().get(0).waitingFor()).contains("the simulated sink");
+    assertThat(Runs.clusterView(trial).jobs().get(0).waitingFor()).contains("the simulated sink");
     assertThat(run.ledger().record().fence().attempt()).isEqualTo(1);
     assertThat(run.ledger().record().state())
         .as("not finished before it is published")
@@ -125,7 +125,7 @@ class PublishingTest {
     workers.forEach(worker -> sink.setCutOff(worker.machine().address(), true));
     assertThat(run.until(280).ledger().head().older().batch()).isBetween(0L, sink.nextListed() - 1);
 
-    for (Node worker : workers) {
+    for (SimNode worker : workers) {
       worker.machine().kill();
       SimDisk disk = worker.machine().disk();
       disk.names().stream().filter(name -> name.contains("OUTPUT")).forEach(disk::lose);
@@ -196,10 +196,10 @@ class PublishingTest {
   void aJobThatIsCancelledAndResumedAtOnceIsPublishedToItsEnd() {
     submit(3, 40);
     for (int batch = 5; batch < 30; batch += 5) {
-      run.until(batch).owner().wish(Owner.Wish.CANCEL);
+      run.until(batch).owner().request(Owner.Wish.CANCEL);
       trial.await(
           () -> !run.ledger().record().state().isActive(), 1_000, () -> "it was not cancelled");
-      run.owner().wish(Owner.Wish.RUN);
+      run.owner().request(Owner.Wish.RUN);
     }
     run.finish();
     assertThat(sink.nextListed()).isEqualTo(40);

@@ -19,18 +19,18 @@ import takt.base.Fence;
 import takt.base.Roster;
 import takt.engine.job.Settings;
 import takt.engine.job.Settings.Shuffling;
-import takt.engine.worker.Followers;
 import takt.engine.worker.Worker;
 import takt.engine.worker.WorkerConfig;
-import takt.sim.cluster.Node;
+import takt.engine.worker.host.LogFollowers;
 import takt.sim.cluster.SimCluster;
+import takt.sim.cluster.SimNode;
 import takt.sim.input.SimLog;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;
 import takt.sim.workload.Refit;
-import takt.sim.world.SimMachine;
-import takt.sim.world.Simulation;
+import takt.simworld.SimMachine;
+import takt.simworld.Simulation;
 
 /** Times are simulated, so they show what the protocol waits for, and not what the CPU costs. */
 class RecoveryTest {
@@ -88,7 +88,7 @@ class RecoveryTest {
     assertThat(run.ledger().head().checkpoint().layers().get(0).index().id().fence().attempt())
         .isEqualTo(2);
     trial.cluster().workers().forEach(worker -> worker.machine().kill());
-    trial.cluster().workers().forEach(Node::start);
+    trial.cluster().workers().forEach(SimNode::start);
     run.finish().trial().audit();
   }
 
@@ -253,10 +253,10 @@ class RecoveryTest {
                 TRAFFIC,
                 Runs.settings(50, 1_000, Shuffling.DIRECT))
             .until(50);
-    List<Node> lost = run.trial().cluster().workers().subList(0, 6);
+    List<SimNode> lost = run.trial().cluster().workers().subList(0, 6);
     lost.forEach(worker -> worker.machine().kill());
     run.trial().finish(20_000);
-    lost.forEach(Node::start);
+    lost.forEach(SimNode::start);
     run.finish().trial().audit();
   }
 
@@ -266,10 +266,10 @@ class RecoveryTest {
         Runs.paced(Runs.cluster(1, 3), new Fraud(500), Traffic.steady(16, 900, 3), Runs.ONE_ATTEMPT)
             .until(50);
     SimCluster cluster = run.trial().cluster();
-    List<Node> founders = List.copyOf(cluster.workers());
+    List<SimNode> founders = List.copyOf(cluster.workers());
     founders.forEach(unused -> run.trial().addWorker());
     run.until(100);
-    for (Node founder : founders) {
+    for (SimNode founder : founders) {
       cluster.ask(
           admin -> admin.retire(founder.id()), (none, failure) -> assertThat(failure).isNull());
       run.trial()
@@ -352,13 +352,14 @@ class RecoveryTest {
             config.id(),
             config.host(),
             world -> {
-              Worker worker = new Worker(world, config, trial.cluster().loader(), Followers.NONE);
+              Worker worker =
+                  new Worker(world, config, trial.cluster().loader(), LogFollowers.NONE);
               alarm.add(() -> world.loop().execute(() -> worker.shedJob(1 << 30)));
             });
     Traffic traffic = Traffic.steady(4, 400, 1);
     Run leaky = Runs.paced(trial, new Fraud(50), traffic, Runs.ONE_ATTEMPT);
     Run sound = Runs.paced(trial, new Fraud(50), traffic, Runs.ONE_ATTEMPT).until(20);
-    leaky.owner().wish(Owner.Wish.CANCEL);
+    leaky.owner().request(Owner.Wish.CANCEL);
     sound.until(50);
     alarm.get(0).run();
     sound.until(160);

@@ -4,15 +4,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import takt.engine.coordinator.Admin;
-import takt.engine.coordinator.Insight;
+import takt.engine.coordinator.ClusterView;
 import takt.engine.job.Settings;
 import takt.engine.log.Manifest;
-import takt.sim.check.Ledger;
+import takt.sim.check.CommitJudge;
 import takt.sim.cluster.SimJob;
 import takt.sim.input.SimLog;
 import takt.sim.input.Traffic;
 import takt.sim.workload.Workload;
-import takt.sim.world.Simulation;
+import takt.simworld.Simulation;
 
 /** One job on a cluster of one-core workers, with all that it commits written down. */
 final class Runs {
@@ -32,12 +32,12 @@ final class Runs {
   }
 
   /** A job that is submitted. */
-  record Run(Trial trial, Owner owner, List<Ledger.Commit> commits) {
+  record Run(Trial trial, Owner owner, List<CommitJudge.Commit> commits) {
     Simulation sim() {
       return trial.sim();
     }
 
-    Ledger ledger() {
+    CommitJudge ledger() {
       return owner.ledger();
     }
 
@@ -55,11 +55,11 @@ final class Runs {
     }
 
     List<Manifest> manifests() {
-      return commits.stream().map(Ledger.Commit::manifest).toList();
+      return commits.stream().map(CommitJudge.Commit::manifest).toList();
     }
 
     /** From the start of a paced batch's interval, when its first record is due, to its commit. */
-    static long latencyMs(Ledger.Commit commit) {
+    static long latencyMs(CommitJudge.Commit commit) {
       return commit.unixMs() - commit.manifest().closedAtMs() + 100;
     }
 
@@ -73,9 +73,9 @@ final class Runs {
     }
   }
 
-  static Insight insight(Trial trial) {
-    List<Insight> answers = new ArrayList<>();
-    trial.cluster().ask(Admin::insight, (insight, failure) -> answers.add(insight));
+  static ClusterView clusterView(Trial trial) {
+    List<ClusterView> answers = new ArrayList<>();
+    trial.cluster().ask(Admin::clusterView, (clusterView, failure) -> answers.add(clusterView));
     trial.await(() -> !answers.isEmpty(), 1000, () -> "the leader did not answer");
     return answers.get(0);
   }
@@ -104,7 +104,7 @@ final class Runs {
   static Run submit(Trial trial, Workload workload, SimLog log, Settings settings) {
     Owner owner =
         trial.submit(new SimJob("job" + trial.owners().size(), workload, log, settings, 0));
-    List<Ledger.Commit> commits = new ArrayList<>();
+    List<CommitJudge.Commit> commits = new ArrayList<>();
     owner.ledger().onCommit(commits::add);
     return new Run(trial, owner, commits);
   }

@@ -7,9 +7,9 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import takt.base.Metastore;
-import takt.engine.meta.Paths;
+import takt.engine.meta.MetastorePaths;
 import takt.sim.check.Violation;
-import takt.sim.world.Simulation;
+import takt.simworld.Simulation;
 
 /** Takes one safeguard away from outside the product, and sees the ordinary seeds notice. */
 class SabotageTest {
@@ -26,7 +26,7 @@ class SabotageTest {
                 .ignoreVersions(
                     change ->
                         change instanceof Metastore.Check check
-                            && check.path().startsWith(Paths.JOBS)));
+                            && check.path().startsWith(MetastorePaths.JOBS)));
   }
 
   @Test

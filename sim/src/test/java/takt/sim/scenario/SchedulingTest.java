@@ -12,19 +12,19 @@ import org.junit.jupiter.params.provider.CsvSource;
 import takt.engine.job.Settings;
 import takt.engine.job.Settings.Shuffling;
 import takt.engine.log.Manifest;
-import takt.sim.cluster.Node;
+import takt.sim.cluster.SimNode;
 import takt.sim.input.SimLog;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;
 import takt.sim.workload.Refit;
-import takt.sim.workload.Words;
+import takt.sim.workload.WordCount;
 import takt.sim.workload.Workload;
 
 class SchedulingTest {
   @Test
   void digestsDoNotDependOnWorkersRoutesOrGroupSize() {
-    for (Workload workload : List.of(new Fraud(500), new Words(300, 1_000), new Refit(12, 5))) {
+    for (Workload workload : List.of(new Fraud(500), new WordCount(300, 1_000), new Refit(12, 5))) {
       List<Long> expected = digests(workload, 1, Shuffling.DIRECT, 1);
       assertThat(Set.copyOf(expected)).hasSizeGreaterThan(10);
       int turn = 0;
@@ -65,7 +65,7 @@ class SchedulingTest {
     Run run =
         Runs.submit(
             Runs.cluster(1, 3),
-            new Words(30, 1_000),
+            new WordCount(30, 1_000),
             SimLog.Kind.UNPACED,
             sparse,
             Runs.ONE_ATTEMPT);
@@ -139,7 +139,7 @@ class SchedulingTest {
     Run run = Runs.paced(trial, new Fraud(500), Traffic.steady(4, 1_000_000, 1), settings);
     trial.sim().runFor(5_000);
     Set<String> coordinators =
-        trial.cluster().coordinators().stream().map(Node::id).collect(Collectors.toSet());
+        trial.cluster().coordinators().stream().map(SimNode::id).collect(Collectors.toSet());
     long[] messages = {0};
     trial
         .sim()

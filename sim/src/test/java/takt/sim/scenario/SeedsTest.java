@@ -8,7 +8,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import takt.sim.world.Simulation;
+import takt.simworld.Simulation;
 
 class SeedsTest {
   @Test

@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
-import takt.sim.world.Simulation;
+import takt.simworld.Simulation;
 
 @Isolated("it measures the whole heap")
 class SoakTest {

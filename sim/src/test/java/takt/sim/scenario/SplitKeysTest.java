@@ -9,14 +9,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.engine.job.Settings.Shuffling;
-import takt.sim.cluster.Node;
+import takt.sim.cluster.SimNode;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;
 import takt.sim.workload.Tallies;
 import takt.sim.workload.Workload;
-import takt.sim.world.SimDisk;
-import takt.sim.world.Simulation;
+import takt.simworld.SimDisk;
+import takt.simworld.Simulation;
 
 /** Every run is held to its plain loop. A fraud job with nine cards has one merchant. */
 class SplitKeysTest {
@@ -71,13 +71,13 @@ class SplitKeysTest {
   void lostBlocksAreMadeAgainWithTheRowsThatTheirHelpersMade() {
     Trial trial = eagerCluster(7);
     Run run = run(trial, new Tallies(3), Shuffling.DIRECT).finish();
-    List<Node> workers = trial.cluster().workers();
+    List<SimNode> workers = trial.cluster().workers();
     workers.forEach(worker -> worker.machine().kill());
-    for (Node worker : workers.subList(0, 5)) {
+    for (SimNode worker : workers.subList(0, 5)) {
       SimDisk disk = worker.machine().disk();
       disk.names().stream().filter(name -> name.contains("OUTPUT")).forEach(disk::lose);
     }
-    workers.forEach(Node::start);
+    workers.forEach(SimNode::start);
     trial.readAll(run.owner());
     assertThat(run.manifests()).anyMatch(manifest -> manifest.splitKeys().length > 1);
   }

@@ -11,14 +11,14 @@ import org.junit.jupiter.api.Test;
 import takt.base.Grid;
 import takt.base.Roster;
 import takt.engine.job.Settings;
-import takt.engine.plan.Heartbeat;
-import takt.engine.plan.Machine;
+import takt.engine.protocol.Heartbeat;
+import takt.engine.protocol.Machine;
 import takt.sim.input.SimLog;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;
 import takt.sim.workload.Refit;
-import takt.sim.world.Simulation;
+import takt.simworld.Simulation;
 
 /** How many workers compute a job. */
 class SpreadTest {
@@ -50,7 +50,7 @@ class SpreadTest {
     Trial trial = crowded(Long.MAX_VALUE);
     Run run = paced(trial, Settings.DEFAULT, 200).until(10);
     List<String> first = computing(run);
-    assertThat(Runs.insight(trial).heartbeats().values())
+    assertThat(Runs.clusterView(trial).heartbeats().values())
         .filteredOn(beat -> !beat.jobs().isEmpty())
         .hasSize(4);
 
@@ -71,9 +71,9 @@ class SpreadTest {
                 .onHostsOf(2)
                 .on(new Machine(BitSet.valueOf(new long[] {1}), Long.MAX_VALUE)));
     Run run = paced(trial, Runs.ONE_ATTEMPT, 80).until(20);
-    Roster before = Runs.insight(trial).roster();
+    Roster before = Runs.clusterView(trial).roster();
     assertThat(computing(run)).hasSize(30);
-    assertThat(Runs.insight(trial).heartbeats().values())
+    assertThat(Runs.clusterView(trial).heartbeats().values())
         .filteredOn(beat -> before.isSpare(before.seatOf(beat.self().id())))
         .hasSize(30)
         .allMatch(beat -> beat.disk().storedBytes() == 0 && beat.jobs().isEmpty());
@@ -83,8 +83,8 @@ class SpreadTest {
         .filter(worker -> worker.id().equals(lost.id()))
         .forEach(worker -> worker.machine().kill());
     run.until(60);
-    assertThat(hostsInGrid(Runs.insight(trial).roster())).isEqualTo(hostsInGrid(before));
-    assertThat(Runs.insight(trial).roster().isSpare(before.seatOf(lost.id()))).isTrue();
+    assertThat(hostsInGrid(Runs.clusterView(trial).roster())).isEqualTo(hostsInGrid(before));
+    assertThat(Runs.clusterView(trial).roster().isSpare(before.seatOf(lost.id()))).isTrue();
     run.finish();
   }
 
@@ -150,7 +150,7 @@ class SpreadTest {
 
   private static List<String> computing(Run run) {
     run.sim().runFor(600);
-    return Runs.insight(run.trial()).heartbeats().values().stream()
+    return Runs.clusterView(run.trial()).heartbeats().values().stream()
         .filter(
             beat -> {
               Heartbeat.Job job = beat.job(run.ledger().record().id());

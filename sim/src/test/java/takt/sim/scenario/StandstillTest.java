@@ -9,20 +9,20 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.engine.coordinator.Admin;
-import takt.engine.coordinator.Insight;
+import takt.engine.coordinator.ClusterView;
 import takt.engine.job.Settings;
-import takt.engine.plan.Machine;
-import takt.sim.cluster.Node;
+import takt.engine.protocol.Machine;
+import takt.sim.cluster.SimNode;
 import takt.sim.input.SimLog;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;
-import takt.sim.world.Simulation;
+import takt.simworld.Simulation;
 
 /** A job goes on without a worker that cannot read its source, or says why it stands still. */
 class StandstillTest {
   private final Trial trial = Runs.cluster(1, 4);
-  private final List<Node> workers = trial.cluster().workers();
+  private final List<SimNode> workers = trial.cluster().workers();
 
   @Test
   void aWorkerThatAloneCannotReadIsLeftOutUntilItCan() {
@@ -74,18 +74,18 @@ class StandstillTest {
     Trial small = new Trial(new Simulation(1), Shape.of(4).on(new Machine(new BitSet(), 100_000)));
     Settings settings = Runs.settings(10, 1_000, Settings.Shuffling.DIRECT);
     Run job = Runs.paced(small, new Fraud(5_000), Traffic.steady(4, 250, 20), settings).until(100);
-    List<Node> all = small.cluster().workers();
+    List<SimNode> all = small.cluster().workers();
     all.forEach(worker -> worker.machine().kill());
     if (newLeader) {
       small.cluster().leader().machine().kill();
     }
-    all.subList(0, 2).forEach(Node::start);
+    all.subList(0, 2).forEach(SimNode::start);
     small.sim().runFor(15_000);
     assertThat(job.ledger().head().committed()).isLessThan(105);
-    assertThat(Runs.insight(small).jobs().get(0).waitingFor())
+    assertThat(Runs.clusterView(small).jobs().get(0).waitingFor())
         .contains("more workers, since its state");
 
-    all.forEach(Node::start);
+    all.forEach(SimNode::start);
     job.finish();
   }
 
@@ -95,7 +95,7 @@ class StandstillTest {
     workers.forEach(worker -> worker.machine().kill());
     run.sim().runFor(4000);
     assertThat(job().waitingFor()).startsWith("The job waits for workers to load the job, since");
-    workers.forEach(Node::start);
+    workers.forEach(SimNode::start);
     run.finish();
   }
 
@@ -108,9 +108,9 @@ class StandstillTest {
     return run.owner().job().log();
   }
 
-  private Insight.Job job() {
-    List<Insight> answers = new ArrayList<>();
-    trial.cluster().ask(Admin::insight, (insight, failure) -> answers.add(insight));
+  private ClusterView.Job job() {
+    List<ClusterView> answers = new ArrayList<>();
+    trial.cluster().ask(Admin::clusterView, (clusterView, failure) -> answers.add(clusterView));
     trial.await(() -> !answers.isEmpty(), 1000, () -> "the leader did not answer");
     return answers.get(0).jobs().get(0);
   }

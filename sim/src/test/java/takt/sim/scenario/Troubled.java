@@ -8,15 +8,15 @@ import takt.api.Job;
 import takt.api.KeyedStream;
 import takt.api.Pipeline;
 import takt.api.Stream;
-import takt.sim.workload.Words;
+import takt.sim.workload.WordCount;
 import takt.sim.workload.Workload;
 
 /**
- * {@link Words}, with something that may throw after each call of a keyed function has changed its
- * state.
+ * {@link WordCount}, with something that may throw after each call of a keyed function has changed
+ * its state.
  */
 record Troubled(Runnable trouble) implements Workload {
-  private static final Words WORDS = new Words(300, 60_000);
+  private static final WordCount WORDS = new WordCount(300, 60_000);
   private static final Set<Class<?>> STREAMS = Set.of(Stream.class, KeyedStream.class);
 
   @Override

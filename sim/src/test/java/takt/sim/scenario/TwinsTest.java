@@ -12,19 +12,19 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.base.Fence;
 import takt.base.Metastore;
-import takt.engine.coordinator.Insight;
+import takt.engine.coordinator.ClusterView;
 import takt.engine.job.Settings;
-import takt.engine.meta.Paths;
-import takt.engine.plan.Heartbeat;
+import takt.engine.meta.MetastorePaths;
+import takt.engine.protocol.Heartbeat;
 import takt.sim.check.Violation;
-import takt.sim.cluster.Node;
+import takt.sim.cluster.SimNode;
 import takt.sim.input.SimLog;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;
-import takt.sim.world.SimDisk;
-import takt.sim.world.SimMachine;
-import takt.sim.world.Simulation;
+import takt.simworld.SimDisk;
+import takt.simworld.SimMachine;
+import takt.simworld.Simulation;
 
 /** A job that runs twice, on two halves of its workers. */
 class TwinsTest {
@@ -51,7 +51,7 @@ class TwinsTest {
   void norWhenAWorkerStutters() {
     Run run = inStep(submit(Settings.Twin.AUTO, 300));
     long sinceMs = run.sim().unixMs();
-    Node victim = workersOf(run.ledger().head().writtenBy()).get(1);
+    SimNode victim = workersOf(run.ledger().head().writtenBy()).get(1);
     for (int turn = 0; turn < 30; turn++) {
       victim.machine().freeze();
       run.sim().runFor(400);
@@ -115,7 +115,7 @@ class TwinsTest {
   void aWorkerThatStallsWhileItLoadsANewTwinStays() {
     Run run = inStep(submit(Settings.Twin.ON, 400));
     Fence lost = run.ledger().record().twin();
-    List<Node> half = workersOf(lost);
+    List<SimNode> half = workersOf(lost);
     half.get(0).machine().kill();
     trial.await(
         () -> run.ledger().record().twin() != null && !lost.equals(run.ledger().record().twin()),
@@ -164,7 +164,8 @@ class TwinsTest {
         .metastore()
         .ignoreVersions(
             change ->
-                change instanceof Metastore.Update update && update.path().startsWith(Paths.LOGS));
+                change instanceof Metastore.Update update
+                    && update.path().startsWith(MetastorePaths.LOGS));
     run.sim().metastore().setTurbulence(0.1);
     assertThatThrownBy(run::finish)
         .isInstanceOf(Violation.class)
@@ -179,8 +180,8 @@ class TwinsTest {
     SimMachine stale = committerOf(fenced).machine();
     run.sim().network().isolate(List.of(stale));
     trial.await(() -> !run.ledger().record().names(fenced), 10_000, () -> "it is not fenced");
-    String record = Paths.job(run.owner().job().name());
-    String head = Paths.head(run.ledger().record().id());
+    String record = MetastorePaths.job(run.owner().job().name());
+    String head = MetastorePaths.head(run.ledger().record().id());
     Runnable edit =
         () -> {
           Metastore.Found found = run.sim().metastore().peek(head);
@@ -208,7 +209,7 @@ class TwinsTest {
             .mapToLong(block -> 3L * (block.sizeBytes() + BLOCK_HEADER_BYTES))
             .sum();
     long keptBytes = 0;
-    for (Node worker : trial.cluster().workers()) {
+    for (SimNode worker : trial.cluster().workers()) {
       SimDisk disk = worker.machine().disk();
       keptBytes +=
           disk.names().stream()
@@ -223,7 +224,7 @@ class TwinsTest {
   @Test
   void aDifferenceStopsTheJob() {
     Run run = inStep(submit(Settings.Twin.AUTO, 300));
-    Node trailing = workersOf(run.ledger().record().twin()).get(0);
+    SimNode trailing = workersOf(run.ledger().record().twin()).get(0);
     run.owner().job().log().tamperOn(trailing.machine());
     assertThatThrownBy(run::finish)
         .hasMessageContaining("the twins read different input for batch");
@@ -261,32 +262,32 @@ class TwinsTest {
     return run;
   }
 
-  private Insight.Job job() {
-    return Runs.insight(trial).jobs().get(0);
+  private ClusterView.Job job() {
+    return Runs.clusterView(trial).jobs().get(0);
   }
 
   private static long storedBytes(Trial of) {
     of.sim().runFor(6000);
-    return Runs.insight(of).heartbeats().values().stream()
+    return Runs.clusterView(of).heartbeats().values().stream()
         .mapToLong(beat -> beat.disk().storedBytes())
         .sum();
   }
 
-  private Node committerOf(Fence attempt) {
+  private SimNode committerOf(Fence attempt) {
     return workersOf(attempt).stream()
         .filter(worker -> stateOn(worker).committer() != null)
         .findFirst()
         .orElseThrow();
   }
 
-  private List<Node> workersOf(Fence attempt) {
+  private List<SimNode> workersOf(Fence attempt) {
     return trial.cluster().workers().stream()
         .filter(worker -> stateOn(worker) != null && stateOn(worker).started().equals(attempt))
         .toList();
   }
 
-  private Heartbeat.Job stateOn(Node worker) {
-    return Runs.insight(trial).heartbeats().get(worker.id()).jobs().stream()
+  private Heartbeat.Job stateOn(SimNode worker) {
+    return Runs.clusterView(trial).heartbeats().get(worker.id()).jobs().stream()
         .findFirst()
         .orElse(null);
   }

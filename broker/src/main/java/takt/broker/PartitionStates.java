@@ -1,0 +1,109 @@
+package takt.broker;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.metadata.ConfigRecord;
+import org.apache.kafka.common.metadata.PartitionChangeRecord;
+import org.apache.kafka.common.metadata.PartitionRecord;
+import org.apache.kafka.common.metadata.RegisterBrokerRecord;
+import org.apache.kafka.common.metadata.RemoveTopicRecord;
+import org.apache.kafka.common.metadata.TopicRecord;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.metadata.MetadataRecordSerde;
+import org.apache.kafka.metadata.PartitionRegistration;
+
+/** What a copy of the metadata says of each partition. */
+final class PartitionStates {
+  /** One partition, with its leader, epoch and replicas. */
+  record Partition(String topicName, Uuid topicId, PartitionRegistration state) {
+    /** Whether Kafka takes a broker to hold every acknowledged record. */
+    boolean hasInSync(int broker) {
+      // With neither, as after a crash of 0dc1a56, Kafka falls back on the last leader.
+      int[] eligible = state.isr.length + state.elr.length == 0 ? state.lastKnownElr : state.elr;
+      return IntStream.concat(IntStream.of(state.isr), IntStream.of(eligible))
+          .anyMatch(each -> each == broker);
+    }
+
+    boolean isOn(int broker) {
+      return IntStream.of(state.replicas).anyMatch(each -> each == broker);
+    }
+  }
+
+  private final Map<Uuid, String> names = new HashMap<>();
+  private final Map<String, Partition> byLog = new TreeMap<>();
+  private final Set<String> compacted = new HashSet<>();
+  private final Map<Integer, Long> registrations = new HashMap<>();
+  private boolean compactedByDefault;
+
+  /** The text of the file in which Kafka notes a log's topic. */
+  static String idFile(Uuid topic) {
+    return "version: 0\ntopic_id: " + topic;
+  }
+
+  /** By the name of the log's folder. */
+  Map<String, Partition> byLog() {
+    return byLog;
+  }
+
+  /** The epoch under which a broker last registered; -1 if it never has. */
+  long registration(int broker) {
+    return registrations.getOrDefault(broker, -1L);
+  }
+
+  boolean mayBeThinned(Partition partition) {
+    return compactedByDefault || compacted.contains(partition.topicName);
+  }
+
+  void replay(byte[] batches) throws IOException {
+    try {
+      for (RecordBatch batch : MemoryRecords.readableRecords(ByteBuffer.wrap(batches)).batches()) {
+        if (!batch.isControlBatch()) {
+          batch.forEach(this::replay);
+        }
+      }
+    } catch (RuntimeException e) {
+      throw new IOException("cannot read the metadata: " + e.getMessage(), e);
+    }
+  }
+
+  private void replay(Record record) {
+    ByteBuffer value = record.value();
+    ApiMessage message =
+        MetadataRecordSerde.INSTANCE
+            .read(new ByteBufferAccessor(value), value.remaining())
+            .message();
+    if (message instanceof TopicRecord topic) {
+      names.put(topic.topicId(), topic.name());
+    } else if (message instanceof RegisterBrokerRecord broker) {
+      registrations.put(broker.brokerId(), broker.brokerEpoch());
+    } else if (message instanceof RemoveTopicRecord removed) {
+      byLog.values().removeIf(each -> each.topicId.equals(removed.topicId()));
+      compacted.remove(names.remove(removed.topicId()));
+    } else if (message instanceof PartitionRecord made) {
+      String name = names.getOrDefault(made.topicId(), "");
+      byLog.put(
+          name + "-" + made.partitionId(),
+          new Partition(name, made.topicId(), new PartitionRegistration(made)));
+    } else if (message instanceof PartitionChangeRecord change) {
+      byLog.computeIfPresent(
+          names.get(change.topicId()) + "-" + change.partitionId(),
+          (log, old) -> new Partition(old.topicName, old.topicId, old.state.merge(change)));
+    } else if (message instanceof ConfigRecord setting
+        && setting.name().endsWith("cleanup.policy")
+        && String.valueOf(setting.value()).contains("compact")) {
+      compacted.add(setting.resourceName());
+      compactedByDefault |= setting.name().startsWith("log.");
+    }
+  }
+}

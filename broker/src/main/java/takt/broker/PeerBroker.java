@@ -1,0 +1,149 @@
+package takt.broker;
+
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import javax.net.SocketFactory;
+
+/** Another broker's {@link CatchUpServer}. */
+final class PeerBroker implements Donor {
+  /** What a broker's process is doing. */
+  enum State {
+    SILENT,
+    STARTING,
+    SERVING
+  }
+
+  private static final int ANSWER_TIMEOUT_MS = 1_500;
+  private static final int DISK_TIMEOUT_MS = 60_000;
+
+  private final String clusterId;
+  private final int index;
+  private final Ensemble.Member member;
+  private final SocketFactory sockets;
+
+  PeerBroker(Ensemble ensemble, int index, Optional<BrokerTls> tls) throws IOException {
+    this.clusterId = ensemble.clusterId();
+    this.index = index;
+    this.member = ensemble.members().get(index);
+    this.sockets =
+        tls.isPresent() ? tls.get().context().getSocketFactory() : SocketFactory.getDefault();
+  }
+
+  /** All the other brokers. */
+  static List<PeerBroker> of(BrokerOptions options) throws IOException {
+    List<PeerBroker> peers = new ArrayList<>();
+    for (int index = 0; index < options.ensemble().members().size(); index++) {
+      if (index != options.index()) {
+        peers.add(new PeerBroker(options.ensemble(), index, options.tls()));
+      }
+    }
+    return peers;
+  }
+
+  int index() {
+    return index;
+  }
+
+  State state() {
+    try (Call call = new Call(CatchUpServer.STATE, ANSWER_TIMEOUT_MS)) {
+      return switch (call.answer().readByte()) {
+        case 0 -> State.STARTING;
+        case 1 -> State.SERVING;
+        default -> State.SILENT;
+      };
+    } catch (IOException e) {
+      return State.SILENT;
+    }
+  }
+
+  /** A broker that is silent or does not serve takes no copies, and so holds nobody back. */
+  DiskReserve room() {
+    try (Call call = new Call(CatchUpServer.ROOM, ANSWER_TIMEOUT_MS)) {
+      return DiskReserve.values()[call.answer().readByte()];
+    } catch (IOException e) {
+      return DiskReserve.ENOUGH;
+    }
+  }
+
+  Vote vote() throws IOException {
+    try (Call call = new Call(CatchUpServer.VOTE, DISK_TIMEOUT_MS)) {
+      DataInputStream in = call.answer();
+      return new Vote(in.readInt(), in.readInt());
+    }
+  }
+
+  @Override
+  public Metadata metadata() throws IOException {
+    try (Call call = new Call(CatchUpServer.METADATA, DISK_TIMEOUT_MS)) {
+      return Metadata.receive(call.answer());
+    }
+  }
+
+  @Override
+  public Copy copy(String log, boolean thinned) throws IOException {
+    try (Call call = new Call(CatchUpServer.COPY, DISK_TIMEOUT_MS)) {
+      call.out.writeUTF(log);
+      call.out.writeBoolean(thinned);
+      return Copy.read(call.answer());
+    }
+  }
+
+  @Override
+  public long read(String log, long from, long to, OutputStream into) throws IOException {
+    try (Call call = new Call(CatchUpServer.READ, DISK_TIMEOUT_MS)) {
+      call.out.writeUTF(log);
+      call.out.writeLong(from);
+      call.out.writeLong(to);
+      DataInputStream in = call.answer();
+      for (int length = in.readInt(); length > 0; length = in.readInt()) {
+        into.write(in.readNBytes(length));
+      }
+      return in.readLong();
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "broker " + index + " at " + member.clientAddress();
+  }
+
+  private final class Call implements Closeable {
+    private final Socket socket = sockets.createSocket();
+    private final DataOutputStream out;
+
+    Call(int request, int timeoutMs) throws IOException {
+      try {
+        socket.connect(
+            new InetSocketAddress(member.host(), member.catchUpPort()), ANSWER_TIMEOUT_MS);
+        socket.setSoTimeout(timeoutMs);
+        out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
+        out.writeByte(CatchUpServer.VERSION);
+        out.writeUTF(clusterId);
+        out.writeByte(request);
+      } catch (IOException e) {
+        socket.close();
+        throw e;
+      }
+    }
+
+    DataInputStream answer() throws IOException {
+      out.flush();
+      return new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+    }
+
+    @Override
+    public void close() throws IOException {
+      socket.close();
+    }
+  }
+}

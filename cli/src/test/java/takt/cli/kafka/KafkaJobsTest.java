@@ -1,0 +1,283 @@
+package takt.cli.kafka;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static takt.cli.kafka.KafkaCluster.takt;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.quota.ClientQuotaFilter;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import takt.client.ExportFolder;
+import takt.console.cluster.LocalNode;
+import takt.engine.job.JobState;
+import takt.engine.job.Settings;
+import takt.engine.job.Submission;
+import takt.server.node.Role;
+import takt.tools.bench.BenchCluster;
+import takt.tools.bench.BenchProfiles;
+import takt.tools.load.Listener;
+import takt.tools.load.Load;
+import takt.tools.load.LoadReport;
+import takt.tools.load.TopicFeed;
+
+/** Whole jobs between real processes and a real broker. */
+@Timeout(240)
+@EnabledIf(value = "takt.cli.Installed#kcat", disabledReason = "needs kcat on the PATH")
+class KafkaJobsTest {
+  private static final String JSON_LINES = "application/x-ndjson";
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  static Path dir;
+
+  private static KafkaCluster cluster;
+
+  @BeforeAll
+  static void start() throws IOException {
+    cluster = new KafkaCluster(dir.resolve("cluster"));
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @AfterEach
+  void leaveTheCoresToTheNextTest() {
+    cluster.client.catalog().jobs().stream()
+        .filter(job -> job.state().isActive())
+        .forEach(job -> cluster.client.cancel(job.spec().name()));
+  }
+
+  @Test
+  void kcatFeedsTheJobAndReadsWhatTheStoreHoldsThroughAStopAndNewPartitions() throws Exception {
+    cluster.kcat(lines(0, 50) + "not json\n", "-P", "-t", "k-in", "-p", "0");
+    cluster.submitFraud("k", cluster.address("k-in"), cluster.address("k-out?format=csv"));
+    cluster.consume("k-out", 50);
+    cluster.client.stop("k");
+    BenchCluster.await("the stop", () -> cluster.client.job("k").state() == JobState.STOPPED);
+    cluster
+        .topics
+        .admin()
+        .createPartitions(Map.of("k-in", NewPartitions.increaseTo(6)))
+        .all()
+        .get();
+    cluster.kcat(lines(50, 80), "-P", "-t", "k-in", "-p", "5");
+    cluster.client.resume("k");
+
+    assertThat(cluster.consume("k-out", 80))
+        .hasSize(80)
+        .containsExactlyInAnyOrderElementsOf(cluster.stored("k", "decisions"));
+    assertThat(cluster.consume("k-out.rejects", 1)).singleElement().asString().endsWith("not json");
+    assertThat(cluster.client.job("k").late()).as("new partitions are known at a resume").isZero();
+
+    cluster.submitFraud("k-again", cluster.address("k-in"), cluster.address("k-again?format=csv"));
+    assertThat(cluster.consume("k-again", 80))
+        .as("a backfill")
+        .containsExactlyInAnyOrderElementsOf(cluster.consume("k-out", 80));
+
+    cluster.topics.admin().deleteTopics(List.of("k-in")).all().get();
+    BenchCluster.await("the failure", () -> cluster.client.job("k").state() == JobState.FAILED);
+    assertThat(cluster.client.job("k").failure()).contains("k-in", "deleted");
+  }
+
+  @Test
+  void aJobThatStartsFromAnExportFillsTheSameTopicExactlyOnce() {
+    String source = cluster.address("m-in?partitions=2");
+    String sink = cluster.address("m-out?format=csv&shards=2");
+    cluster.submitFraud("m", source, sink);
+    String early = feedStopAndExport(0, 30);
+    cluster.client.resume("m");
+    String late = feedStopAndExport(30, 60);
+    cluster.kcat(lines(60, 90), "-P", "-t", "m-in", "-p", "1");
+    Submission heir =
+        new Submission("m2", "fraud", new byte[0], Map.of(), source, sink, Settings.DEFAULT);
+
+    assertThatThrownBy(
+            () -> cluster.client.submit(heir, ExportFolder.open(Path.of(early)), notice -> {}))
+        .hasMessageContaining("rows could be repeated or lost");
+    String folder = cluster.local.folder().toString();
+    KafkaCluster.takt(
+        "submit",
+        "--cluster",
+        folder,
+        "--name",
+        "m2",
+        "--from",
+        late,
+        "--source",
+        source,
+        "--sink",
+        sink);
+    KafkaCluster.takt(
+        "submit",
+        "--cluster",
+        folder,
+        "--name",
+        "fork",
+        "--from",
+        early,
+        "--source",
+        source,
+        "--sink",
+        cluster.address("m-fork?format=csv&shards=2"));
+
+    List<String> published = cluster.consume("m-out", 90);
+    List<String> stored = new ArrayList<>(cluster.stored("m", "decisions"));
+    stored.addAll(cluster.stored("m2", "decisions"));
+    assertThat(published).hasSize(90).containsExactlyInAnyOrderElementsOf(stored);
+    assertThat(cluster.consume("m-fork", 60))
+        .hasSize(60)
+        .containsExactlyInAnyOrderElementsOf(cluster.stored("fork", "decisions"));
+  }
+
+  private static String feedStopAndExport(int from, int to) {
+    cluster.kcat(lines(from, to), "-P", "-t", "m-in", "-p", "0");
+    cluster.consume("m-out", to);
+    String export = dir.resolve("export-" + to).toString();
+    String folder = cluster.local.folder().toString();
+    KafkaCluster.takt("stop", "--cluster", folder, "--name", "m");
+    KafkaCluster.takt("export", "--cluster", folder, "--name", "m", "--to", export);
+    return export;
+  }
+
+  @Test
+  void eachRecordIsAnsweredOnceThoughEveryPublisherIsFrozenAndTheBrokerKilled() throws Exception {
+    var traffic = new BenchProfiles(5, 3, 5_000).with("invalid_share", 0.01).phase(15, 1_000);
+    TopicFeed feed =
+        TopicFeed.prepare(cluster.address("f-in?partitions=3&format=binary"), traffic.profile());
+    cluster.submitFraud("f", cluster.address("f-in?format=binary"), cluster.address("f?shards=3"));
+    try (Listener listener = new Listener(cluster.address("f"), feed);
+        Load load = new Load(feed, listener, 0)) {
+      awaitMarkers(listener, 5);
+      for (LocalNode worker : cluster.local.nodes(Role.WORKER)) {
+        cluster.local.pause(worker.id());
+        awaitMarkers(listener, 15);
+        cluster.local.resume(worker.id());
+        BenchCluster.await(
+            "the worker",
+            () -> cluster.client.catalog().roster().seats(s -> s.answers()).length == 3);
+      }
+      cluster.local.kill("kafka-0");
+      cluster.local.start("kafka-0");
+      load.await(progress -> {});
+      LoadReport report = listener.finish(load.acknowledged(), 100);
+      assertThat(report.problems()).isEmpty();
+      assertThat(report.valuesChecked()).isTrue();
+      assertThat(report.answered()).isEqualTo(15_000);
+    }
+    BenchCluster.await("the broker", () -> cluster.local.brokerServes(0));
+  }
+
+  @Test
+  void ingestStoresWhatItAcknowledgesAndBackpressureReachesAllProducers() throws Exception {
+    cluster.submitFraud(
+        "h", cluster.address("h-in?partitions=2&backlog=100"), cluster.address("h"));
+    String csv =
+        """
+        note,card,txn_id,time_ms,merchant,amount_cents,mcc,country,channel\r
+        "a,\nb",7,1000,5,1,100,5411,276,0\r
+        bad,seven,1001,5,1,100,5411,276,0\r
+        """;
+    assertThat(cluster.ingest("h", "text/csv", csv).body()).contains("\"records\":2");
+    assertThat(cluster.ingest("h", "text/csv", "1,2\n3,4\n").body()).contains("header");
+    assertThat(cluster.ingest("h", JSON_LINES, "\n").statusCode()).isEqualTo(400);
+    assertThat(cluster.ingest("h", JSON_LINES, "x".repeat(2 << 20)).statusCode()).isEqualTo(413);
+    assertThat(cluster.ingest("h", JSON_LINES, "x\n".repeat(50_001)).statusCode()).isEqualTo(413);
+    assertThat(cluster.ingest("none", JSON_LINES, lines(0, 1)).statusCode()).isEqualTo(404);
+    assertThat(cluster.consume("h", 1).get(0)).contains("\"txn_id\":1000");
+    assertThat(cluster.consume("h.rejects", 1).get(0)).contains("seven");
+
+    List<String> workers = cluster.local.nodes(Role.WORKER).stream().map(LocalNode::id).toList();
+    workers.forEach(cluster.local::pause);
+    try {
+      var first = cluster.ingestOnce("h", "a", lines(0, 150));
+      assertThat(first.statusCode()).isEqualTo(200);
+      assertThat(cluster.ingestOnce("h", "a", lines(0, 150)).body()).isEqualTo(first.body());
+      assertThat(cluster.ingestOnce("h", "a", lines(0, 9)).statusCode()).isEqualTo(422);
+      assertThat(cluster.ingestOnce("h", "b", lines(0, 9)).statusCode()).isEqualTo(429);
+      assertThat(cluster.ingestOnce("h", "c".repeat(256), lines(0, 9)).statusCode()).isEqualTo(400);
+      var refused = cluster.ingest("h", JSON_LINES, lines(150, 160));
+      assertThat(refused.statusCode()).isEqualTo(429);
+      assertThat(refused.headers().firstValue("Retry-After")).hasValue("1");
+      BenchCluster.await("a quota", KafkaJobsTest::hasQuotas);
+      assertThat(isThrottled("plain")).isTrue();
+      assertThat(isThrottled("takt")).as("publishers must go on").isFalse();
+    } finally {
+      workers.forEach(cluster.local::resume);
+    }
+    BenchCluster.await(
+        "room", () -> cluster.ingest("h", JSON_LINES, lines(150, 160)).statusCode() == 200);
+    assertThat(cluster.consume("h", 161)).hasSize(161).doesNotHaveDuplicates();
+    BenchCluster.await("the quota's end", () -> !hasQuotas());
+  }
+
+  @Test
+  void aBoundedJobFinishesOnlyOnceAllIsPublished() throws Exception {
+    String json =
+        new BenchProfiles(2, 2, 500).with("invalid_share", 0).phase(1, 500).profile().json();
+    Path profile = Files.writeString(dir.resolve("profile.json"), json);
+    assertThat(takt("load", profile.toString(), cluster.address("loaded?format=csv")))
+        .isEqualTo("500 records acknowledged\n");
+    takt(
+        "submit",
+        "--cluster=" + cluster.local.folder(),
+        "--name=r",
+        "refit",
+        "--iterations=30",
+        "--source=synthetic:" + profile + "?paced=false",
+        "--sink=" + cluster.address("r?format=csv&shards=2"),
+        "--wait");
+    assertThat(cluster.consume("r", 0)).hasSize(30).isEqualTo(cluster.stored("r", "model"));
+    assertThat(cluster.consume("r._batches", 0).get(29)).contains("\"last_batch\":29");
+  }
+
+  private static void awaitMarkers(Listener listener, int more) {
+    long wanted = Math.max(0, listener.lastWhole()) + more;
+    BenchCluster.await("batch " + wanted + " in the sink", () -> listener.lastWhole() >= wanted);
+  }
+
+  private static boolean hasQuotas() {
+    var quotas = cluster.topics.admin().describeClientQuotas(ClientQuotaFilter.all()).entities();
+    return !quotas.toCompletionStage().toCompletableFuture().join().isEmpty();
+  }
+
+  /** Sends a burst to a topic that no job reads. */
+  private static boolean isThrottled(String clientId) throws Exception {
+    Map<String, Object> settings = Map.of("client.id", clientId, "compression.type", "none");
+    try (Producer<byte[], byte[]> producer =
+        cluster.topics.connection().producer(settings, Map.of())) {
+      producer.send(new ProducerRecord<>("other", new byte[900_000])).get();
+      return producer.metrics().entrySet().stream()
+          .filter(metric -> metric.getKey().name().equals("produce-throttle-time-max"))
+          .anyMatch(metric -> (double) metric.getValue().metricValue() > 0);
+    }
+  }
+
+  private static String lines(int from, int to) {
+    String line =
+        """
+        {"txn_id":%d,"time_ms":%d,"card":%d,"merchant":1,"amount_cents":%d,"mcc":5411,\
+        "country":276,"channel":2}
+        """;
+    return IntStream.range(from, to)
+        .mapToObj(i -> line.formatted(i, i * 100, i % 7, 1 + i * i))
+        .collect(joining());
+  }
+}

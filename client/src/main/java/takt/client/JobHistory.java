@@ -1,0 +1,230 @@
+package takt.client;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import takt.base.World;
+import takt.engine.job.Code;
+import takt.engine.job.JarBlocks;
+import takt.engine.job.JobRecord;
+import takt.engine.job.JobState;
+import takt.engine.job.StoredFile;
+import takt.engine.log.Checkpoint;
+import takt.engine.log.Head;
+import takt.engine.log.LogReader;
+import takt.engine.log.Manifest;
+import takt.engine.meta.Scope;
+import takt.store.BlockId;
+import takt.store.BlockRef;
+import takt.store.Blocks;
+import takt.store.placement.Shelves;
+
+/**
+ * What a cluster keeps of a job's past: checkpoints, lineage and code. Batches are as the log
+ * counts them. Calls block, need no coordinator and wait out failures; they throw {@link
+ * OvertakenException} if the job lets go of what they read. For one thread.
+ */
+public final class JobHistory implements AutoCloseable {
+  private static final Duration RECHECK = Duration.ofSeconds(1);
+  private static final int RECHECKS_UNTIL_NOTICE = 5;
+
+  /** Chunks on their way at once. Each has about 1 MB at most. */
+  private static final int WINDOW = 32;
+
+  /** Takes a checkpoint's chunks, in the order to restore them in. */
+  public interface ChunkSink {
+    void accept(int group, byte[] bytes) throws IOException;
+  }
+
+  private record Transfer<T>(BlockId block, CompletableFuture<T> done) {}
+
+  private final Scope scope;
+  private final Blocks blocks;
+  private final MetastoreReads catalog;
+  private final Consumer<String> notices;
+  private final JobRecord job;
+  private final Head head;
+  private final boolean settled;
+
+  JobHistory(
+      World world, Blocks blocks, MetastoreReads catalog, String name, Consumer<String> notices) {
+    this.blocks = blocks;
+    this.catalog = catalog;
+    this.notices = notices;
+    scope = new Scope(world);
+    JobRecord before = catalog.jobOrThrow(name);
+    head = catalog.head(before);
+    // Read after the head, it has every revision and parameter that a committed batch ran with.
+    job =
+        catalog
+            .job(name)
+            .filter(now -> now.id() == before.id())
+            .orElseThrow(() -> NotFoundException.deleted(name));
+    settled =
+        job.fence().equals(before.fence())
+            && job.state() == JobState.STOPPED
+            && job.upgrade() == null
+            && head.checkpoint().batch() == head.committed();
+  }
+
+  public JobRecord job() {
+    return job;
+  }
+
+  public Head head() {
+    return head;
+  }
+
+  /** Whether the job has stopped at its last checkpoint, with all its output in its sink. */
+  public boolean isSettled() {
+    return settled;
+  }
+
+  /**
+   * The layers of every checkpoint that is kept with the lineage after it, by its batch. A full
+   * layer with any number of its deltas is one.
+   */
+  public NavigableMap<Long, List<Checkpoint.Layer>> checkpoints() {
+    NavigableMap<Long, List<Checkpoint.Layer>> all = new TreeMap<>();
+    head.bases(false).forEach(base -> all.put(base.batch(), base.layers()));
+    return all;
+  }
+
+  /** One or more consecutive manifests, of which the first covers a committed batch. */
+  public List<Manifest> lineage(long batch) {
+    CompletableFuture<LogReader.Result> answer = new CompletableFuture<>();
+    scope.execute(() -> new LogReader(scope, blocks, job.id()).read(batch, answer::complete));
+    if (await(answer, "the lineage of batch " + batch, now -> true)
+        instanceof LogReader.Batches batches) {
+      return batches.manifests();
+    }
+    requireJob();
+    throw new OvertakenException(job.spec().name());
+  }
+
+  /** Empty for a built-in job. */
+  public byte[] jar(Code code) {
+    CompletableFuture<byte[]> done = new CompletableFuture<>();
+    scope.execute(() -> new JarBlocks(scope, blocks).fetch(code, done::complete));
+    return await(done, "the job's jar", now -> true);
+  }
+
+  /** The value of a file parameter. */
+  public byte[] file(String reference) {
+    CompletableFuture<byte[]> done = new CompletableFuture<>();
+    List<BlockRef> pieces = StoredFile.of(reference).blocks();
+    scope.execute(() -> new JarBlocks(scope, blocks).fetch(pieces, done::complete));
+    return await(done, "a parameter's file", now -> true);
+  }
+
+  public void readCheckpoint(List<Checkpoint.Layer> layers, ChunkSink into) throws IOException {
+    read(chunks(layers), into);
+  }
+
+  /** Reads only one key group's chunks. */
+  void readGroup(List<Checkpoint.Layer> layers, int group, ChunkSink into) throws IOException {
+    read(
+        chunks(layers).stream()
+            .filter(chunk -> Shelves.groupOf(chunk.id().shelf()) == group)
+            .toList(),
+        into);
+  }
+
+  private void read(List<BlockRef> chunks, ChunkSink into) throws IOException {
+    Deque<Transfer<byte[]>> open = new ArrayDeque<>();
+    for (int asked = 0; asked < chunks.size() || !open.isEmpty(); ) {
+      if (asked < chunks.size() && open.size() < WINDOW) {
+        open.add(get(chunks.get(asked++)));
+      } else {
+        Transfer<byte[]> oldest = open.remove();
+        into.accept(Shelves.groupOf(oldest.block().shelf()), await(oldest));
+      }
+    }
+  }
+
+  /** Gives each chunk that an importing job's checkpoint names all its copies. */
+  void storeCheckpoint(ExportFolder from) throws IOException {
+    Iterator<BlockRef> names = chunks(head.checkpoint().layers()).iterator();
+    Deque<Transfer<Boolean>> open = new ArrayDeque<>();
+    from.readState(
+        (group, bytes) -> {
+          open.add(put(names.next(), bytes));
+          if (open.size() >= WINDOW) {
+            await(open.remove());
+          }
+        });
+    open.forEach(this::await);
+  }
+
+  @Override
+  public void close() {
+    scope.close();
+  }
+
+  private List<BlockRef> chunks(List<Checkpoint.Layer> layers) {
+    return layers.stream()
+        .flatMap(
+            layer -> Checkpoint.Index.FORMAT.decode(await(get(layer.index()))).chunks().stream())
+        .toList();
+  }
+
+  private Transfer<byte[]> get(BlockRef block) {
+    CompletableFuture<byte[]> done = new CompletableFuture<>();
+    scope.execute(
+        () -> scope.fetch(blocks, block, bytes -> done.complete(ByteBufUtil.getBytes(bytes))));
+    return new Transfer<>(block.id(), done);
+  }
+
+  private Transfer<Boolean> put(BlockRef block, byte[] bytes) {
+    CompletableFuture<Boolean> done = new CompletableFuture<>();
+    Consumer<BlockRef> durable =
+        stored -> {
+          if (!stored.equals(block)) {
+            done.completeExceptionally(
+                new IllegalStateException("the checkpoint names " + block + ", not " + stored));
+          }
+        };
+    scope.execute(
+        () ->
+            blocks.put(
+                block.id(), Unpooled.wrappedBuffer(bytes), durable, () -> done.complete(true)));
+    return new Transfer<>(block.id(), done);
+  }
+
+  private <T> T await(Transfer<T> transfer) {
+    BlockId block = transfer.block();
+    return await(
+        transfer.done(),
+        "block " + block,
+        now -> block.kind() != BlockId.Kind.CHECKPOINT || block.batch() >= now.older().baseBatch());
+  }
+
+  private <T> T await(CompletableFuture<T> answer, String what, Predicate<Head> isKept) {
+    for (int rechecks = 1; Waits.atMost(RECHECK, answer).isEmpty(); rechecks++) {
+      requireJob();
+      if (!isKept.test(catalog.head(job))) {
+        throw new OvertakenException(job.spec().name());
+      }
+      if (rechecks == RECHECKS_UNTIL_NOTICE) {
+        notices.accept("waiting for " + what + "; 'takt status' shows which nodes are down");
+      }
+    }
+    return answer.join();
+  }
+
+  private void requireJob() {
+    if (catalog.job(job.spec().name()).filter(now -> now.id() == job.id()).isEmpty()) {
+      throw NotFoundException.deleted(job.spec().name());
+    }
+  }
+}

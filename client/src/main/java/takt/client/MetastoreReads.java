@@ -1,0 +1,122 @@
+package takt.client;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import takt.base.Metastore;
+import takt.base.Roster;
+import takt.base.StoredFormat;
+import takt.base.World;
+import takt.engine.job.JobRecord;
+import takt.engine.job.Submission;
+import takt.engine.log.Head;
+import takt.engine.meta.Coordinators;
+import takt.engine.meta.Leader;
+import takt.engine.meta.MetastoreCalls;
+import takt.engine.meta.MetastorePaths;
+import takt.engine.meta.Scope;
+
+/**
+ * Blocking reads of what the metastore holds, for any thread but the loop. They need no
+ * coordinator, and throw {@link UnavailableException} if the metastore stays silent.
+ *
+ * <p>{@link #latestJob} and {@link #jobs} see every write made before the call. The others are
+ * cheaper and may lag by a moment, but never behind an earlier answer.
+ */
+public final class MetastoreReads {
+  private final World world;
+  private final Duration patience;
+  private final Breakdown breakdown;
+
+  public MetastoreReads(World world, Duration patience) {
+    this(world, patience, new Breakdown());
+  }
+
+  MetastoreReads(World world, Duration patience, Breakdown breakdown) {
+    this.world = world;
+    this.patience = patience;
+    this.breakdown = breakdown;
+  }
+
+  public Optional<Leader> leader() {
+    return read(MetastorePaths.LEADER, Leader.FORMAT);
+  }
+
+  public Roster roster() {
+    return read(MetastorePaths.ROSTER, MetastorePaths.ROSTER_FORMAT).orElse(Roster.EMPTY);
+  }
+
+  public List<Coordinators.Entry> coordinators() {
+    return read(MetastorePaths.COORDINATORS, Coordinators.FORMAT)
+        .map(Coordinators::all)
+        .orElse(List.of());
+  }
+
+  /** In the order of their names. */
+  public List<JobRecord> jobs() {
+    return names().stream().flatMap(name -> job(name).stream()).toList();
+  }
+
+  public Optional<JobRecord> job(String name) {
+    return read(jobPath(name), JobRecord.FORMAT);
+  }
+
+  public Optional<JobRecord> latestJob(String name) {
+    String path = jobPath(name);
+    Optional<Metastore.Found> found =
+        await((meta, answer) -> meta.latest(path, f -> answer.accept(Optional.ofNullable(f))));
+    return found.map(f -> JobRecord.FORMAT.decode(f.data()));
+  }
+
+  /** Like {@link #latestJob}, but a missing job is a {@link NotFoundException}. */
+  public JobRecord jobOrThrow(String name) {
+    return latestJob(name).orElseThrow(() -> unknown(name));
+  }
+
+  public Head head(JobRecord job) {
+    return read(MetastorePaths.head(job.id()), Head.FORMAT).orElse(Head.EMPTY);
+  }
+
+  private List<String> names() {
+    return await((meta, answer) -> meta.list(MetastorePaths.JOBS, answer));
+  }
+
+  private NotFoundException unknown(String name) {
+    List<String> names = names();
+    String others = names.size() <= 10 ? "its jobs are " + names : "'takt status' lists its jobs";
+    return new NotFoundException(
+        "the cluster has no job '" + name + "'; " + (names.isEmpty() ? "it has none yet" : others));
+  }
+
+  private static String jobPath(String name) {
+    Submission.checkName(name);
+    return MetastorePaths.job(name);
+  }
+
+  private <M extends Record> Optional<M> read(String path, StoredFormat<M> format) {
+    Optional<Metastore.Found> found =
+        await((meta, answer) -> meta.recent(path, f -> answer.accept(Optional.ofNullable(f))));
+    return found.map(f -> format.decode(f.data()));
+  }
+
+  private <T> T await(BiConsumer<MetastoreCalls, Consumer<T>> question) {
+    Scope scope = new Scope(world);
+    CompletableFuture<T> answer = breakdown.guard(new CompletableFuture<>());
+    scope.execute(() -> question.accept(new MetastoreCalls(scope), answer::complete));
+    try {
+      return Waits.atMost(patience, answer)
+          .orElseThrow(
+              () ->
+                  new UnavailableException(
+                      "the metastore has not answered for "
+                          + patience.toSeconds()
+                          + " s; check with 'takt status' that most of its members run"));
+    } finally {
+      scope.close();
+      answer.cancel(false);
+    }
+  }
+}

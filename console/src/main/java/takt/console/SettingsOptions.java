@@ -1,0 +1,103 @@
+package takt.console;
+
+import static java.util.Objects.requireNonNullElse;
+
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+import takt.engine.job.Settings;
+
+/** How a job runs. */
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class SettingsOptions {
+  @Option(
+      names = "--batch",
+      paramLabel = "TIME",
+      converter = Milliseconds.class,
+      description = "The batch interval, 1ms to 1d. Default: 100ms.")
+  @Nullable Long intervalMs;
+
+  @Option(
+      names = "--group",
+      paramLabel = "N",
+      description =
+          "Batches that are planned at once; 1 sends no plan ahead. Default: tunes itself.")
+  @Nullable Integer group;
+
+  @Option(
+      names = "--checkpoint",
+      paramLabel = "TIME",
+      converter = Milliseconds.class,
+      description = "The longest time between checkpoints. Default: by what a replay would take.")
+  @Nullable Long checkpointMs;
+
+  @Option(
+      names = "--retain",
+      paramLabel = "TIME",
+      converter = Milliseconds.class,
+      description = "How long output is kept at least. Default: 1d.")
+  long retainMs = Settings.DEFAULT.retainMs();
+
+  @Option(
+      names = "--key-groups",
+      paramLabel = "N",
+      description =
+          "A power of two that bounds how far the job can spread. Default: by the cluster's size.")
+  @Nullable Integer keyGroups;
+
+  @Option(
+      names = "--shuffle",
+      paramLabel = "WAY",
+      description = "direct, grid or automatic (the default).")
+  Settings.Shuffling shuffling = Settings.DEFAULT.shuffling();
+
+  @Option(
+      names = "--full-recovery",
+      description =
+          "Keeps no shuffled data, so a lost worker rebuilds all state and not only its own.")
+  boolean fullRecovery;
+
+  @Option(
+      names = "--spread",
+      paramLabel = "auto|all|N",
+      description = "How many workers compute the job. Default: as many as make it quickest.")
+  String spread = "auto";
+
+  @Option(
+      names = "--twin",
+      paramLabel = "auto|on|off",
+      description =
+          "Runs the job twice, on two halves of the workers, so that a failure makes no batch late. Default: where there is room.")
+  Settings.Twin twin = Settings.DEFAULT.twin();
+
+  @Spec(Spec.Target.MIXEE)
+  CommandSpec spec;
+
+  public Settings settings() {
+    return settings(Settings.DEFAULT.intervalMs());
+  }
+
+  /** The interval applies unless {@code --batch} is given. */
+  public Settings settings(long usualIntervalMs) {
+    return new Settings(
+        requireNonNullElse(intervalMs, usualIntervalMs),
+        (int) orAutomatic("--group", group),
+        (int) orAutomatic("--key-groups", keyGroups),
+        orAutomatic("--checkpoint", checkpointMs),
+        retainMs,
+        shuffling,
+        !fullRecovery,
+        Settings.parseSpread(spread),
+        twin);
+  }
+
+  private long orAutomatic(String option, @Nullable Number given) {
+    if (given != null && given.longValue() < 1) {
+      throw new ParameterException(
+          spec.commandLine(), option + " is " + given + "; give 1 or more, or leave it out");
+    }
+    return given == null ? Settings.AUTOMATIC : given.longValue();
+  }
+}

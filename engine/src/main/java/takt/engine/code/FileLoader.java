@@ -1,0 +1,181 @@
+package takt.engine.code;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import takt.base.Message;
+import takt.base.Messenger;
+import takt.base.Strand;
+import takt.base.World;
+import takt.engine.job.JarBlocks;
+import takt.engine.job.JobLoader;
+import takt.engine.job.JobSpec;
+import takt.engine.job.LoadedJob;
+import takt.engine.job.SinkRoute;
+import takt.engine.job.StoredFile;
+import takt.engine.job.Submission;
+import takt.engine.meta.Scope;
+import takt.runtime.Program;
+import takt.store.Blocks;
+
+/**
+ * Loads jobs so that they read their file parameters from the store, and has them open a new file
+ * ahead of its first batch. Make it on the loop.
+ */
+public final class FileLoader implements JobLoader {
+  private static final Logger LOG = LoggerFactory.getLogger(FileLoader.class);
+
+  /** A lane then reports what it waits for, and tries again. The fetch goes on meanwhile. */
+  private static final long WAIT_MS = 3000;
+
+  private static final long FETCH_MS = 120_000;
+
+  /** A coordinator asks a worker to open a file, again and again until it hears {@link Opened}. */
+  @Message(tag = 126)
+  public record Open(long job, String parameter, String reference) {}
+
+  /** The worker has done what it could. */
+  @Message(tag = 127)
+  public record Opened(String reference, String address) {}
+
+  private final JobLoader loader;
+  private final World world;
+  private final Messenger messenger;
+  private final Blocks blocks;
+  private final Map<Program, Long> jobOfProgram = Collections.synchronizedMap(new WeakHashMap<>());
+  private final Map<String, CompletableFuture<byte[]>> fetches = new ConcurrentHashMap<>();
+
+  /** The requests of the last while, and whether each is done. Used on the loop. */
+  private final Map<Open, Boolean> opening = new HashMap<>();
+
+  public FileLoader(JobLoader loader, World world, Messenger messenger, Blocks blocks) {
+    this.loader = loader;
+    this.world = world;
+    this.messenger = messenger;
+    this.blocks = blocks;
+    messenger.on(Open.class, this::open);
+  }
+
+  @Override
+  public Pinned pin(long jobId, Submission submission) throws IOException {
+    return loader.pin(jobId, submission);
+  }
+
+  @Override
+  public Pinned repin(
+      JobSpec spec, byte[] jar, Map<String, String> sources, Map<String, String> sinks)
+      throws IOException {
+    return loader.repin(spec, jar, sources, sinks);
+  }
+
+  @Override
+  public String widen(JobSpec spec, byte[] jar, SinkRoute before, SinkRoute after)
+      throws IOException {
+    return loader.widen(spec, jar, before, after);
+  }
+
+  @Override
+  public LoadedJob load(JobSpec spec, byte[] jar) throws IOException {
+    LoadedJob job = loader.load(spec, jar);
+    job.program().readFilesFrom(this::read);
+    jobOfProgram.put(job.program(), spec.id());
+    return job;
+  }
+
+  private byte[] read(String reference) throws IOException {
+    StoredFile file = StoredFile.of(reference);
+    CompletableFuture<byte[]> fresh = new CompletableFuture<>();
+    CompletableFuture<byte[]> running = fetches.putIfAbsent(reference, fresh);
+    CompletableFuture<byte[]> fetch = requireNonNullElse(running, fresh);
+    if (running == null) {
+      fetch(reference, file);
+    }
+    try {
+      byte[] bytes = fetch.get(WAIT_MS, TimeUnit.MILLISECONDS);
+      // The bytes go to one reader, who may change them.
+      return fetches.remove(reference, fetch) ? bytes : read(reference);
+    } catch (TimeoutException | ExecutionException e) {
+      throw new IOException("its file has not come from the store yet");
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("its file has not come from the store yet");
+    }
+  }
+
+  private void fetch(String reference, StoredFile file) {
+    world
+        .loop()
+        .execute(
+            () -> {
+              Scope scope = new Scope(world);
+              new JarBlocks(scope, blocks)
+                  .fetch(file.blocks(), bytes -> complete(reference, bytes));
+              scope.after(
+                  FETCH_MS,
+                  () -> {
+                    scope.close();
+                    fetches.remove(reference);
+                  });
+            });
+  }
+
+  private void complete(String reference, byte[] bytes) {
+    CompletableFuture<byte[]> fetch = fetches.get(reference);
+    if (fetch != null) {
+      fetch.complete(bytes);
+    }
+  }
+
+  private void open(Messenger.Route from, Open request) {
+    Boolean done = opening.putIfAbsent(request, false);
+    if (done == null) {
+      Strand strand = world.strand("parameter");
+      strand.execute(
+          () -> {
+            openInAll(request);
+            world
+                .loop()
+                .execute(
+                    () -> {
+                      opening.put(request, true);
+                      new Scope(world).after(FETCH_MS, () -> opening.remove(request));
+                    });
+          });
+      strand.close();
+    } else if (done) {
+      messenger.send(from, new Opened(request.reference, messenger.address()));
+    }
+  }
+
+  /** A failure is left to the lanes, which meet it again and report it. */
+  private void openInAll(Open request) {
+    List<Program> programs;
+    synchronized (jobOfProgram) {
+      programs =
+          jobOfProgram.entrySet().stream()
+              .filter(entry -> entry.getValue() == request.job)
+              .map(Map.Entry::getKey)
+              .toList();
+    }
+    for (Program program : programs) {
+      try {
+        program.prepareFile(request.parameter, request.reference);
+      } catch (RuntimeException | LinkageError | VirtualMachineError e) {
+        LOG.warn("Cannot open parameter {} ahead: {}", request.parameter, e.toString());
+      }
+    }
+  }
+}

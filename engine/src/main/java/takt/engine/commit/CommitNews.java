@@ -1,0 +1,45 @@
+package takt.engine.commit;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import takt.base.Message;
+import takt.engine.protocol.CheckpointOrder;
+import takt.store.TrimMarks;
+import takt.store.Winners;
+
+/**
+ * The committer's news. Each says everything, so only the newest matters.
+ *
+ * @param done the last batch that is committed or, in a replay, confirmed; it may leap over empty
+ *     batches that nobody ran
+ * @param limit the last batch that may be started
+ * @param carry after a leap, what the next batch gets
+ * @param leaps those that are decided and not yet committed
+ * @param order a checkpoint that is to be taken
+ * @param checkpointed the batch of the checkpoint that counts, or that a replay started from
+ */
+@Message(tag = 14)
+public record CommitNews(
+    long sequence,
+    long done,
+    long limit,
+    boolean ended,
+    byte @Nullable [] carry,
+    List<Leap> leaps,
+    @Nullable CheckpointOrder order,
+    long checkpointed,
+    TrimMarks trimMarks,
+    Twin twin) {
+  /**
+   * Where an attempt stands beside its twin, if it has one.
+   *
+   * @param committed the last batch that either has committed
+   * @param storeAfterMs how long after a batch's close its rows are stored; 0 for at once
+   * @param isFirst whether this attempt's workers do the work that only one twin should
+   * @param winners of the latest batches
+   */
+  public record Twin(long committed, long storeAfterMs, boolean isFirst, List<Winners> winners) {}
+
+  /** Empty batches that need not be run. Every worker has begun the batch before them. */
+  public record Leap(long after, long through) {}
+}

@@ -1,0 +1,186 @@
+package takt.engine.commit;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import takt.base.Metastore;
+import takt.base.Metastore.Change;
+import takt.engine.job.JobRecord;
+import takt.engine.log.Head;
+import takt.engine.log.LogReader;
+import takt.engine.log.LogSegment;
+import takt.engine.log.Manifest;
+import takt.engine.log.Published;
+import takt.engine.log.Retention;
+import takt.engine.log.SegmentRef;
+import takt.engine.meta.MetastoreCalls;
+import takt.engine.meta.MetastorePaths;
+import takt.engine.meta.Scope;
+import takt.engine.policy.CommitTuning;
+import takt.engine.protocol.ClusterClock;
+import takt.store.BlockId;
+import takt.store.BlockRef;
+
+/**
+ * Keeps a job's share of the metastore small: seals the log's tail into blocks, folds old pages
+ * into blocks of pages, and lets go of what has outlived its retention. It does one of these at a
+ * time.
+ */
+final class LogSealer {
+  private final Scope scope;
+  private final ClusterClock clock;
+  private final JobRecord job;
+  private final LogWriter log;
+  private final CommitterBlocks blocks;
+  private final boolean paused;
+  private final List<Manifest> unsealed = new ArrayList<>();
+  private long unsealedBytes;
+  private boolean busy = true;
+
+  /**
+   * @param paused whether the job waits for room, so that this only frees, and stores nothing
+   */
+  LogSealer(
+      Scope scope,
+      ClusterClock clock,
+      JobRecord job,
+      LogWriter log,
+      CommitterBlocks blocks,
+      LogReader reader,
+      boolean paused) {
+    this.paused = paused;
+    this.scope = scope;
+    this.clock = clock;
+    this.job = job;
+    this.log = log;
+    this.blocks = blocks;
+    Head head = log.head();
+    reader.readAll(
+        head,
+        head.tail().length > 0 ? head.tail()[0] : head.committed() + 1,
+        head.committed(),
+        inherited -> {
+          unsealed.addAll(0, inherited);
+          rest();
+        });
+  }
+
+  void written(List<Manifest> manifests, int sizeBytes) {
+    unsealed.addAll(manifests);
+    unsealedBytes += sizeBytes;
+    maybeSeal();
+  }
+
+  private void rest() {
+    busy = false;
+    // Later, so that the manifests of the write that has just ended are in hand.
+    scope.execute(this::maybeSeal);
+  }
+
+  private void maybeSeal() {
+    long[] tail = log.head().tail();
+    if (busy
+        || paused
+        || (tail.length < CommitTuning.SEAL_ENTRIES && unsealedBytes < CommitTuning.SEAL_BYTES)) {
+      return;
+    }
+    busy = true;
+    List<Manifest> sealed = List.copyOf(unsealed);
+    unsealed.clear();
+    unsealedBytes = 0;
+    Manifest last = sealed.get(sealed.size() - 1);
+    List<Change> deletions =
+        Arrays.stream(tail)
+            .<Change>mapToObj(first -> new Metastore.Delete(MetastorePaths.tail(job.id(), first)))
+            .toList();
+    store(
+        new LogSegment(sealed, List.of()),
+        tail[0],
+        0,
+        block -> {
+          SegmentRef page =
+              new SegmentRef(tail[0], last.lastBatch(), 0, last.committedAtMs(), block);
+          UnaryOperator<Head> change =
+              head ->
+                  head.withLog(
+                      splice(head.pages(), head.pages().size(), 0, page),
+                      Arrays.copyOfRange(head.tail(), tail.length, head.tail().length));
+          log.edit(new LogWriter.Edit(change, deletions, () -> expire(true, List.of())));
+        });
+  }
+
+  /** A paused job needs room more than it needs an older checkpoint. */
+  void expireIfPaused() {
+    if (paused && !busy) {
+      busy = true;
+      expire(false, List.copyOf(unsealed));
+    }
+  }
+
+  private void expire(boolean keepsFallback, List<Manifest> tail) {
+    Published.read(
+        new MetastoreCalls(scope),
+        job.spec(),
+        published -> {
+          long beforeMs = clock.millis() - job.spec().settings().retainMs();
+          Retention retention = new Retention(beforeMs, published, keepsFallback);
+          Head now = log.head();
+          Head less = retention.apply(now, tail);
+          if (less.firstKept() == now.firstKept()) {
+            fold(0);
+            return;
+          }
+          unsealed.removeIf(manifest -> manifest.lastBatch() < less.firstKept());
+          log.edit(
+              new LogWriter.Edit(
+                  head -> Retention.keepingFrom(less.firstKept(), head),
+                  Retention.deletions(job.id(), now, less),
+                  () -> fold(0)));
+        });
+  }
+
+  private void fold(int level) {
+    List<SegmentRef> pages = log.head().pages();
+    List<SegmentRef> alike = pages.stream().filter(page -> page.level() == level).toList();
+    if (paused || alike.size() < CommitTuning.FOLD_AT) {
+      rest();
+      return;
+    }
+    List<SegmentRef> folded = alike.subList(0, CommitTuning.FOLD);
+    SegmentRef first = folded.get(0);
+    SegmentRef last = folded.get(CommitTuning.FOLD - 1);
+    store(
+        new LogSegment(List.of(), folded),
+        first.firstBatch(),
+        level + 1,
+        block -> {
+          SegmentRef page =
+              new SegmentRef(
+                  first.firstBatch(), last.lastBatch(), level + 1, last.committedAtMs(), block);
+          editPages(
+              current -> splice(current, current.indexOf(first), CommitTuning.FOLD, page),
+              () -> fold(level + 1));
+        });
+  }
+
+  private void editPages(UnaryOperator<List<SegmentRef>> change, Runnable done) {
+    log.edit(
+        new LogWriter.Edit(
+            head -> head.withLog(change.apply(head.pages()), head.tail()), List.of(), done));
+  }
+
+  private void store(LogSegment segment, long firstBatch, int level, Consumer<BlockRef> copied) {
+    blocks.put(
+        BlockId.Kind.LINEAGE, firstBatch, level, () -> LogSegment.FORMAT.encode(segment), copied);
+  }
+
+  private static List<SegmentRef> splice(
+      List<SegmentRef> pages, int at, int removed, SegmentRef added) {
+    List<SegmentRef> result = new ArrayList<>(pages);
+    result.subList(at, at + removed).clear();
+    result.add(at, added);
+    return result;
+  }
+}

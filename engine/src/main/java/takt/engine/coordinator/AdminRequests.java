@@ -1,0 +1,282 @@
+package takt.engine.coordinator;
+
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import takt.base.EventLoop;
+import takt.engine.coordinator.admission.FileParameterChange;
+import takt.engine.coordinator.admission.InactiveParameterChange;
+import takt.engine.coordinator.admission.JobAdmission;
+import takt.engine.coordinator.admission.Reconnection;
+import takt.engine.coordinator.job.JobSupervisor;
+import takt.engine.job.Code;
+import takt.engine.job.JobRecord;
+import takt.engine.job.JobState;
+import takt.engine.job.StoredFile;
+import takt.engine.job.Submission;
+import takt.runtime.ParameterFiles;
+
+/** Checks operators' requests on the loop, and hands them to the current term. */
+public final class AdminRequests implements Admin {
+  private static final int MAX_PARAMETER_BYTES = 64 << 10;
+
+  private final EventLoop loop;
+  private final Supplier<@Nullable LeaderTerm> current;
+
+  AdminRequests(EventLoop loop, Supplier<@Nullable LeaderTerm> current) {
+    this.loop = loop;
+    this.current = current;
+  }
+
+  @Override
+  public CompletableFuture<Void> submit(Submission submission) {
+    return inTerm(
+        (term, done) -> {
+          String name = submission.name();
+          boolean mayBeRepeated =
+              term.reserved().containsValue(name)
+                  || term.jobs().stream().anyMatch(job -> job.record().spec().name().equals(name));
+          if (!mayBeRepeated) {
+            term.room().checkForNewJob();
+          }
+          new JobAdmission(term).submit(submission, done);
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> imported(String job) {
+    return move(job, JobState.RUNNING, JobState.IMPORTING);
+  }
+
+  @Override
+  public CompletableFuture<Void> cancel(String job) {
+    return move(
+        job,
+        JobState.CANCELLED,
+        JobState.RUNNING,
+        JobState.STOPPING,
+        JobState.STOPPED,
+        JobState.FAILED);
+  }
+
+  @Override
+  public CompletableFuture<Void> stop(String job) {
+    return inTerm(
+        (term, done) ->
+            find(term, job)
+                .change(
+                    record -> {
+                      requireState(record, JobState.RUNNING, JobState.STOPPING, JobState.STOPPED);
+                      if (record.upgrade() != null) {
+                        throw new IllegalArgumentException(
+                            "job " + job + " is being upgraded; try again once it runs");
+                      }
+                      return record.state() == JobState.RUNNING
+                          ? record.withState(JobState.STOPPING, "")
+                          : record;
+                    },
+                    done));
+  }
+
+  @Override
+  public CompletableFuture<Void> resume(String job, boolean acceptReplay) {
+    return inTerm(
+        (term, done) -> find(term, job).change(record -> resumed(record, acceptReplay), done));
+  }
+
+  /**
+   * An upgrade that waits goes on as it does for a running job: with a checkpoint by the old code.
+   * A stop is taken back, since it may wait long for its sink.
+   */
+  private static JobRecord resumed(JobRecord record, boolean acceptReplay) {
+    boolean underWay =
+        record.state() == JobState.RUNNING
+            || (record.state() == JobState.STOPPING && record.upgrade() != null);
+    if (underWay) {
+      return record;
+    }
+    requireState(record, JobState.STOPPING, JobState.STOPPED, JobState.FAILED, JobState.CANCELLED);
+    JobRecord next = record;
+    if (acceptReplay) {
+      // The newest code gives the best state, and the old may be unable to run at all. But a replay
+      // has the stages that were recorded.
+      Code old = record.spec().code();
+      Code latest = record.latestCode();
+      next =
+          record.withCode(
+              latest.stages().size() == old.stages().size() ? latest : old,
+              latest.afterAnyReplay());
+    }
+    return next.withState(next.upgrade() == null ? JobState.RUNNING : JobState.STOPPING, "");
+  }
+
+  @Override
+  public CompletableFuture<Void> upgrade(
+      String job, String code, byte[] jar, Map<String, String> options) {
+    return inTerm(
+        (term, done) -> new JobAdmission(term).upgrade(find(term, job), code, jar, options, done));
+  }
+
+  @Override
+  public CompletableFuture<Void> retain(String job, long retainMs) {
+    return inTerm((term, done) -> find(term, job).retain(retainMs, done));
+  }
+
+  @Override
+  public CompletableFuture<Void> reconnect(
+      String job, Map<String, String> sources, Map<String, String> sinks) {
+    return inTerm(
+        (term, done) -> new Reconnection(term, find(term, job), done).apply(sources, sinks));
+  }
+
+  @Override
+  public CompletableFuture<Void> delete(String job) {
+    return inTerm((term, done) -> find(term, job).delete(done));
+  }
+
+  @Override
+  public CompletableFuture<Long> setParameter(String job, String name, String json) {
+    return inTerm(
+        (term, done) -> {
+          if (json.length() > MAX_PARAMETER_BYTES) {
+            throw new IllegalArgumentException(
+                "the value has "
+                    + json.length()
+                    + " characters; the limit is "
+                    + MAX_PARAMETER_BYTES);
+          }
+          if (StoredFile.isReference(json)) {
+            throw new IllegalArgumentException("the value is not JSON; give a file with --file");
+          }
+          set(term, job, name, json, done);
+        });
+  }
+
+  @Override
+  public CompletableFuture<Long> setFile(String job, String name, byte[] file) {
+    return inTerm(
+        (term, done) -> {
+          if (file.length > ParameterFiles.MAX_BYTES) {
+            throw new IllegalArgumentException(
+                "the file has " + file.length + " bytes; the limit is 64 MiB");
+          }
+          new FileParameterChange(term, settable(term, job), name, done)
+              .apply(file, reference -> set(term, job, name, reference, done));
+        });
+  }
+
+  private static void set(
+      LeaderTerm term, String job, String name, String value, CompletableFuture<Long> done) {
+    JobSupervisor driver = settable(term, job);
+    if (driver.record().state() == JobState.RUNNING) {
+      driver.setParameter(name, value, done);
+    } else {
+      new InactiveParameterChange(term, driver, name, value, done).apply();
+    }
+  }
+
+  private static JobSupervisor settable(LeaderTerm term, String job) {
+    JobSupervisor driver = find(term, job);
+    requireState(
+        driver.record(),
+        JobState.RUNNING,
+        JobState.STOPPED,
+        JobState.FAILED,
+        JobState.CANCELLED,
+        JobState.IMPORTING);
+    return driver;
+  }
+
+  @Override
+  public CompletableFuture<Void> retire(String worker) {
+    return inTerm((term, done) -> term.membership().retire(worker, () -> done.complete(null)));
+  }
+
+  @Override
+  public CompletableFuture<ClusterView> clusterView() {
+    return inTerm(
+        (term, done) -> {
+          CoordinatorContext context = term.context();
+          done.complete(
+              new ClusterView(
+                  term.epoch(),
+                  context.clock().millis(),
+                  term.roster(),
+                  context.heartbeatTable().all(),
+                  term.jobs().stream().map(JobSupervisor::clusterView).toList(),
+                  context.events().list(),
+                  context.messenger().sent(),
+                  context.messenger().received()));
+        });
+  }
+
+  public static void requireState(JobRecord record, JobState... allowed) {
+    if (!Arrays.asList(allowed).contains(record.state())) {
+      String states =
+          Arrays.stream(allowed).map(AdminRequests::word).collect(Collectors.joining(" or "));
+      throw new IllegalArgumentException(
+          "job "
+              + record.spec().name()
+              + " is "
+              + word(record.state())
+              + ", and this needs one that is "
+              + states);
+    }
+  }
+
+  public static String word(JobState state) {
+    return state.name().toLowerCase(Locale.ROOT);
+  }
+
+  /**
+   * A job that is in the target state already is left so, which makes a repeated request harmless.
+   */
+  private CompletableFuture<Void> move(String job, JobState to, JobState... from) {
+    return inTerm(
+        (term, done) ->
+            find(term, job)
+                .change(
+                    record -> {
+                      if (record.state() == to) {
+                        return record;
+                      }
+                      requireState(record, from);
+                      return record.withState(to, "");
+                    },
+                    done));
+  }
+
+  private static JobSupervisor find(LeaderTerm term, String name) {
+    return term.jobs().stream()
+        .filter(job -> job.record().spec().name().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "there is no job " + name + "; `takt status` lists them"));
+  }
+
+  private <T> CompletableFuture<T> inTerm(BiConsumer<LeaderTerm, CompletableFuture<T>> action) {
+    CompletableFuture<T> done = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          LeaderTerm term = current.get();
+          if (term == null || !term.isReady()) {
+            done.completeExceptionally(new NotLeaderException());
+            return;
+          }
+          term.track(done);
+          try {
+            action.accept(term, done);
+          } catch (IllegalArgumentException e) {
+            done.completeExceptionally(e);
+          }
+        });
+    return done;
+  }
+}

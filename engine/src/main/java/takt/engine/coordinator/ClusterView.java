@@ -1,0 +1,63 @@
+package takt.engine.coordinator;
+
+import java.util.List;
+import java.util.Map;
+import takt.base.Roster;
+import takt.engine.job.JobRecord;
+import takt.engine.protocol.Heartbeat;
+
+/**
+ * What the leading coordinator knows now. Commits are not in it; read those from the log.
+ *
+ * @param nowMs the cluster's clock
+ * @param heartbeats the latest of each worker, by its id
+ * @param events the latest few hundred, oldest first
+ * @param messagesSent to workers and coordinators, since this process started; likewise received
+ */
+public record ClusterView(
+    long epoch,
+    long nowMs,
+    Roster roster,
+    Map<String, Heartbeat> heartbeats,
+    List<Job> jobs,
+    List<Event> events,
+    long messagesSent,
+    long messagesReceived) {
+  /**
+   * One job.
+   *
+   * @param waitingFor why it makes no progress, if the coordinator knows a reason; else empty
+   * @param committer the id of the worker that commits; empty between attempts
+   * @param groupStart the first batch of the group that runs now
+   * @param twinWorkers those of the second twin, beside {@code workers}; 0 without one
+   * @param twinInStep whether that twin could go on alone with no batch late
+   */
+  public record Job(
+      JobRecord record,
+      String waitingFor,
+      String committer,
+      int workers,
+      long groupStart,
+      long groupSize,
+      long plannedThrough,
+      int twinWorkers,
+      boolean twinInStep) {}
+
+  /**
+   * Something that happened.
+   *
+   * @param job its name, or empty
+   */
+  public record Event(long atMs, Kind kind, String job, String text) {}
+
+  /** What an event is about. */
+  public enum Kind {
+    LEADER,
+    WORKER,
+    JOB,
+    GROUP,
+    CHECKPOINT,
+    RECOVERY,
+    MOVE
+  }
+}

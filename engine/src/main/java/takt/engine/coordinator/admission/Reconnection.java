@@ -1,0 +1,41 @@
+package takt.engine.coordinator.admission;
+
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import takt.engine.coordinator.LeaderTerm;
+import takt.engine.coordinator.job.JobSupervisor;
+import takt.engine.job.JarBlocks;
+import takt.engine.job.JobLoader;
+import takt.engine.job.JobSpec;
+
+/**
+ * Stores new logins for a job's sources and sinks. It asks nothing of the workers, since the old
+ * logins may no longer let them do anything.
+ */
+public record Reconnection(LeaderTerm term, JobSupervisor job, CompletableFuture<Void> done) {
+  public void apply(Map<String, String> sources, Map<String, String> sinks) {
+    JobSpec seen = job.record().spec();
+    new JarBlocks(term.scope(), term.context().blocks())
+        .fetch(
+            seen.code(),
+            jar ->
+                UserCodeCall.run(
+                    term,
+                    () -> term.context().loader().repin(seen, jar, sources, sinks),
+                    () -> null,
+                    pinned -> store(seen, pinned),
+                    done::completeExceptionally));
+  }
+
+  private void store(JobSpec seen, JobLoader.Pinned pinned) {
+    job.change(
+        now -> {
+          if (!now.spec().source().equals(seen.source())
+              || !now.spec().sink().equals(seen.sink())) {
+            throw new IllegalArgumentException("the job has changed meanwhile; try again");
+          }
+          return now.withSpec(now.spec().with(pinned));
+        },
+        done);
+  }
+}

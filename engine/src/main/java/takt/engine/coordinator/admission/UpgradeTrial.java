@@ -1,0 +1,163 @@
+package takt.engine.coordinator.admission;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import takt.api.connector.ReaderContext;
+import takt.api.connector.RecordSink;
+import takt.base.EventLoop;
+import takt.engine.coordinator.LeaderTerm;
+import takt.engine.job.JobRecord;
+import takt.engine.job.LoadedJob;
+import takt.engine.job.Parameter;
+import takt.engine.policy.WarmUpTuning;
+import takt.engine.protocol.ClusterClock;
+import takt.engine.shuffle.Parcels;
+import takt.runtime.Activity;
+import takt.runtime.ErrorBudget;
+import takt.runtime.Errors;
+import takt.runtime.GateBudget;
+import takt.runtime.JobFailedException;
+import takt.runtime.Lane;
+import takt.runtime.Parcel;
+import takt.runtime.Program;
+import takt.runtime.Routing;
+import takt.runtime.StageResult;
+import takt.runtime.Step;
+
+/** Runs new code on a job's recent input, from empty state, and throws all its results away. */
+final class UpgradeTrial {
+  private final JobRecord job;
+  private final RecentInput input;
+  private final EventLoop loop;
+  private final ClusterClock clock;
+  private final ByteBufAllocator allocator;
+  private final Map<String, String> parameters;
+  private volatile @Nullable Lane running;
+  private Errors errors = Errors.NONE;
+  private long records;
+
+  /** Those that state has no say in. */
+  private long firstStageRejects;
+
+  UpgradeTrial(LeaderTerm term, JobRecord job, RecentInput input) {
+    this.job = job;
+    this.input = input;
+    loop = term.scope().world().loop();
+    clock = term.context().clock();
+    allocator = term.scope().world().allocator();
+    parameters = Parameter.valuesAt(job.parameters(), Long.MAX_VALUE);
+  }
+
+  /** May be called on any thread. */
+  @Nullable Activity activity() {
+    Lane lane = running;
+    return lane == null ? null : lane.activity();
+  }
+
+  /** Blocks, and throws {@link IllegalArgumentException} if the code fails. */
+  void check(LoadedJob code) {
+    List<RecentInput.Sample> samples;
+    try {
+      samples =
+          input.read(code.source(), new ReaderContext(job.originMs(), clock::millis, () -> {}));
+    } catch (IOException e) {
+      throw new IllegalArgumentException(
+          "the new code cannot be tried, since recent input cannot be read: " + e.getMessage(), e);
+    }
+    try (Lane lane = code.program().newLane(1, code.source(), allocator)) {
+      running = lane;
+      runAll(code.program(), lane, samples);
+    } catch (IOException | JobFailedException e) {
+      throw refusal(String.valueOf(e.getMessage()));
+    } catch (UncheckedIOException e) {
+      throw refusal(String.valueOf(requireNonNull(e.getCause()).getMessage()));
+    }
+    // Even a few records show code that is broken, if it throws on all of them.
+    if (ErrorBudget.isExceeded(ErrorBudget.debtAfter(0, records, errors))
+        || (errors.records() > 1 && errors.records() >= records && input.rejectedShare() < 0.5)) {
+      throw refusal(ErrorBudget.complaint(errors));
+    }
+    if (new GateBudget().isExceededAfter(errors)) {
+      throw refusal(GateBudget.complaint(errors));
+    }
+    if (records >= WarmUpTuning.TRIAL_FEW_RECORDS
+        && firstStageRejects > (input.rejectedShare() + 0.5) * records) {
+      throw refusal(
+          "it rejects %d of %d records in its first stage, of which the old code took most"
+              .formatted(firstStageRejects, records));
+    }
+  }
+
+  /** Steps begin small, so that slow code too is done in time. */
+  private void runAll(Program program, Lane lane, List<RecentInput.Sample> samples)
+      throws IOException {
+    lane.discardRows();
+    lane.assign(BitSet.valueOf(new long[] {1}), new Routing(new int[1], 1), false);
+    long startedNanos = loop.nanos();
+    byte[] carry = program.firstCarry();
+    long batch = samples.isEmpty() ? 0 : input.manifests().get(0).batch();
+    for (int at = 0;
+        at < samples.size() && loop.nanos() - startedNanos < WarmUpTuning.TRIAL_LIMIT_NANOS;
+        batch++) {
+      int end = Math.min(samples.size(), at + Math.min(WarmUpTuning.TRIAL_STEP_RECORDS, at + 8));
+      Step step = new Step(batch, job.spec().settings().intervalMs(), carry, parameters);
+      carry =
+          program.advance(step, run(program, lane, step, samples.subList(at, end)), false).carry();
+      lane.committed(batch);
+      at = end;
+    }
+  }
+
+  /** Returns the batch's partial. */
+  private byte[] run(Program program, Lane lane, Step step, List<RecentInput.Sample> samples)
+      throws IOException {
+    var byPartition =
+        samples.stream()
+            .collect(
+                Collectors.groupingBy(
+                    RecentInput.Sample::partition, TreeMap::new, Collectors.toList()));
+    Lane.Input feed =
+        sinks ->
+            byPartition.forEach(
+                (partition, its) -> {
+                  RecordSink sink = sinks.apply(partition);
+                  its.forEach(
+                      sample ->
+                          sink.accept(sample.offset(), sample.bytes(), 0, sample.bytes().length));
+                });
+    byte[] partial = {};
+    List<Parcel> made = new ArrayList<>();
+    try {
+      List<Parcel> parcels = List.of();
+      for (int stage = 0; stage < program.stages(step.carry()).size(); stage++) {
+        StageResult result =
+            stage == 0 ? lane.runFirst(step, feed) : lane.run(step, stage, parcels);
+        result.rows().release();
+        parcels = result.parcels();
+        made.addAll(parcels);
+        partial = program.merge(step.carry(), partial, result.partial());
+        errors = errors.plus(result.errors());
+        records += result.records();
+        firstStageRejects += stage == 0 ? result.rejects() : 0;
+      }
+    } finally {
+      Parcels.release(made);
+    }
+    return partial;
+  }
+
+  private static IllegalArgumentException refusal(String why) {
+    return new IllegalArgumentException(
+        "the new code fails on the job's recent input, so the job keeps its old code: " + why);
+  }
+}

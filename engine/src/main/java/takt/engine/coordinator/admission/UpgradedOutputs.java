@@ -1,0 +1,50 @@
+package takt.engine.coordinator.admission;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import takt.engine.job.Endpoint;
+import takt.engine.job.JobLoader;
+import takt.engine.job.JobRecord;
+import takt.engine.job.JobSpec;
+import takt.engine.job.SinkRoute;
+import takt.runtime.OutputSchema;
+
+/**
+ * A job's outputs and sinks as an upgrade leaves them. An outside sink keeps its outputs and their
+ * order for life, so it can only get more columns, and a new output stays in the store.
+ */
+record UpgradedOutputs(List<OutputSchema> outputs, Endpoint sink) {
+  /** Blocks, and prepares the sinks. */
+  static UpgradedOutputs of(
+      JobRecord old, List<OutputSchema> now, JobLoader loader, JobSpec next, byte[] jar)
+      throws IOException {
+    List<OutputSchema> all =
+        new ArrayList<>(OutputSchema.afterUpgrade(old.traits().outputs(), now));
+    Endpoint sink = old.spec().sink();
+    if (!sink.isOutside()) {
+      return new UpgradedOutputs(List.copyOf(all), sink);
+    }
+    List<String> known = old.traits().outputs().stream().map(OutputSchema::name).toList();
+    // The rejects stay last.
+    all.subList(0, all.size() - 1)
+        .sort(Comparator.comparingInt(o -> Math.floorMod(known.indexOf(o.name()), known.size())));
+    List<Endpoint.Member> parts = new ArrayList<>(sink.parts());
+    Endpoint store = Endpoint.STORE;
+    all.stream()
+        .filter(output -> !known.contains(output.name()))
+        .forEach(o -> parts.add(new Endpoint.Member(o.name(), store.scheme(), store.label(), "")));
+    for (SinkRoute after : SinkRoute.of(Endpoint.of(parts), all)) {
+      SinkRoute before = SinkRoute.of(old).get(after.index());
+      if (!after.equals(before)) {
+        Endpoint.Member part = before.sink();
+        String pinned = loader.widen(next, jar, before, after);
+        parts.set(
+            parts.indexOf(part),
+            new Endpoint.Member(part.name(), part.scheme(), part.label(), pinned));
+      }
+    }
+    return new UpgradedOutputs(List.copyOf(all), Endpoint.of(parts));
+  }
+}

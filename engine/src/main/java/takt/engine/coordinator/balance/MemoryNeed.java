@@ -1,0 +1,105 @@
+package takt.engine.coordinator.balance;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import takt.engine.coordinator.LeaderTerm;
+import takt.engine.coordinator.job.WaitCause;
+import takt.engine.log.Checkpoint;
+import takt.engine.log.Head;
+import takt.engine.meta.MetastoreCalls;
+import takt.engine.meta.MetastorePaths;
+import takt.engine.policy.RecoveryTuning;
+import takt.engine.protocol.Heartbeat;
+import takt.engine.protocol.Machine;
+
+/**
+ * Knows how much memory a job's state takes. Workers come back one by one after an outage, and a
+ * job that was rebuilt on the first few would fail for lack of it.
+ */
+public final class MemoryNeed {
+  private final LeaderTerm term;
+  private final long job;
+
+  /** As last measured, or -1 if this leader has not seen the job run. */
+  private long measuredBytes = -1;
+
+  /** What {@link #roomOn} gave for the workers on which the state did fit. */
+  private double provenRoomBytes = Double.MAX_VALUE;
+
+  private long checkpointBytes;
+  private int readyBefore;
+  private long grewAtMs;
+
+  public MemoryNeed(LeaderTerm term, long job) {
+    this.term = term;
+    this.job = job;
+    new MetastoreCalls(term.scope())
+        .recent(
+            MetastorePaths.head(job),
+            found -> {
+              Head head = found == null ? Head.EMPTY : Head.FORMAT.decode(found.data());
+              checkpointBytes =
+                  head.checkpoint().layers().stream()
+                      .limit(1)
+                      .mapToLong(Checkpoint.Layer::sizeBytes)
+                      .sum();
+            });
+  }
+
+  /** Measures an attempt that has all its state. */
+  public void measure(BitSet holders) {
+    if (holders.stream().anyMatch(seat -> stateOn(seat).length == 0)) {
+      return;
+    }
+    measuredBytes = holders.stream().mapToLong(seat -> Arrays.stream(stateOn(seat)).sum()).sum();
+    provenRoomBytes = holders.stream().mapToDouble(this::roomOn).sum();
+  }
+
+  /** Hears how many workers can take part. */
+  public void readyAre(int count) {
+    grewAtMs = count > readyBefore ? term.scope().millis() : grewAtMs;
+    readyBefore = count;
+  }
+
+  /** Why the job should not start on these workers, if they are too few. */
+  public Optional<WaitCause> shortfall(Collection<Integer> seats) {
+    long neededBytes = measuredBytes >= 0 ? measuredBytes : checkpointBytes;
+    double roomBytes = seats.stream().mapToDouble(this::roomOn).sum();
+    if (Math.min((double) neededBytes, provenRoomBytes) <= roomBytes) {
+      boolean isWorthWaiting =
+          RecoveryTuning.AMPLE_MEMORY * neededBytes > roomBytes
+              && term.scope().millis() - grewAtMs < RecoveryTuning.ARRIVING_MS
+              && seats.stream().allMatch(seat -> stateOn(seat).length == 0);
+      return isWorthWaiting
+          ? Optional.of(
+              new WaitCause(
+                  "the other workers to come back, since its state is large",
+                  "It goes on by itself."))
+          : Optional.empty();
+    }
+    return Optional.of(
+        new WaitCause(
+            "more workers, since its state takes about %d MB, and the %d that are ready have room for %d MB"
+                .formatted(neededBytes >> 20, seats.size(), (long) roomBytes >> 20),
+            "Start the workers that are down, or add others."));
+  }
+
+  /** By key group. */
+  private long[] stateOn(int seat) {
+    Heartbeat heartbeat = heartbeatOf(seat);
+    Heartbeat.Job state = heartbeat == null ? null : heartbeat.job(job);
+    return state == null ? new long[0] : state.load().stateBytes();
+  }
+
+  private double roomOn(int seat) {
+    Heartbeat heartbeat = heartbeatOf(seat);
+    return heartbeat == null ? 0 : Machine.roomForState(heartbeat.machine().heapBytes());
+  }
+
+  private @Nullable Heartbeat heartbeatOf(int seat) {
+    return term.context().heartbeatTable().of(term.roster().member(seat));
+  }
+}

@@ -1,0 +1,46 @@
+package takt.engine.coordinator.balance;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Who may trade key groups with whom. A worker's kept parcels can be reused only as a whole, so
+ * until a later checkpoint counts, losing one party to a move rebuilds the other, and all that the
+ * other has traded with. Each worker therefore has one partner between checkpoints, and a loss
+ * rebuilds two workers' groups at most.
+ */
+final class MovePartners {
+  private final boolean limited;
+  private final Map<Integer, Integer> partners = new HashMap<>();
+
+  /**
+   * @param limited false for a job that keeps no parcels
+   */
+  MovePartners(boolean limited) {
+    this.limited = limited;
+  }
+
+  /** A copy to plan moves with. */
+  MovePartners copy() {
+    MovePartners copy = new MovePartners(limited);
+    copy.partners.putAll(partners);
+    return copy;
+  }
+
+  boolean allow(int seat, int other) {
+    return seat == other
+        || (partners.getOrDefault(seat, other) == other
+            && partners.getOrDefault(other, seat) == seat);
+  }
+
+  void add(int seat, int other) {
+    if (limited && seat != other) {
+      partners.put(seat, other);
+      partners.put(other, seat);
+    }
+  }
+
+  void clear() {
+    partners.clear();
+  }
+}

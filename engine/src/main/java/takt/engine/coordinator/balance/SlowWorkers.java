@@ -1,0 +1,174 @@
+package takt.engine.coordinator.balance;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import takt.base.Roster;
+import takt.engine.coordinator.ClusterView;
+import takt.engine.coordinator.LeaderTerm;
+import takt.engine.coordinator.balance.DelayEvidence.Charge;
+import takt.engine.coordinator.job.AttemptSupervisor;
+import takt.engine.coordinator.job.ReadyWorkers;
+import takt.engine.job.JobRecord;
+import takt.engine.job.JobState;
+import takt.engine.meta.Scope;
+import takt.engine.policy.BalanceTuning;
+import takt.engine.policy.StragglerTuning;
+import takt.engine.protocol.Control;
+import takt.engine.protocol.Heartbeat;
+
+/**
+ * Leaves out of a job the few workers that keep making its batches late, though they answer. To the
+ * job they are lost, so a twin that has one is replaced.
+ */
+public final class SlowWorkers {
+  private final LeaderTerm term;
+  private final Scope scope;
+  private final ReadyWorkers readyWorkers;
+  private final Supplier<JobRecord> job;
+  private final DelayEvidence evidence = new DelayEvidence();
+  private final Set<Integer> out = new TreeSet<>();
+
+  /** Whether the job has not yet been on time for a while since a worker was left out. */
+  private boolean onTrial;
+
+  private long troubledAtMs;
+
+  public SlowWorkers(
+      LeaderTerm term, Scope scope, ReadyWorkers readyWorkers, Supplier<JobRecord> job) {
+    this.term = term;
+    this.scope = scope;
+    this.readyWorkers = readyWorkers;
+    this.job = job;
+  }
+
+  public void heard(Control.HeldUp report) {
+    evidence.add(report, scope.millis());
+  }
+
+  /**
+   * Returns whether more are left out from now on. None is while no checkpoint has its state.
+   *
+   * @param cold whether the job's code is new to most workers
+   */
+  public boolean review(boolean cold, @Nullable AttemptSupervisor attempt) {
+    boolean onTime = attempt != null && attempt.isOnTime();
+    JobRecord record = job.get();
+    long nowMs = scope.millis();
+    evidence.keep(fence -> record.state() == JobState.RUNNING && record.names(fence), nowMs);
+    out.removeIf(seat -> !readyWorkers.exclusions().has(seat));
+    out.forEach(this::probe);
+    List<Charge> charges = evidence.charges(Control.HeldUp.harmfulMs(record));
+    if (!onTime || charges.stream().anyMatch(charge -> charge.seconds() > 1)) {
+      troubledAtMs = nowMs;
+    }
+    onTrial &= nowMs - troubledAtMs < StragglerTuning.WINDOW_MS;
+    List<Charge> guilty =
+        charges.stream()
+            .filter(charge -> readyWorkers.sessionOn(charge.seat()) != 0 && isProved(charge, cold))
+            .toList();
+    if (guilty.isEmpty()
+        || (attempt != null && attempt.lacksCheckpoint())
+        || out.size() + guilty.size() > mostOut()) {
+      return false;
+    }
+    onTrial = true;
+    guilty.forEach(this::leaveOut);
+    return true;
+  }
+
+  /**
+   * Slowness that comes back on another worker has moved there with the key groups, and would go on
+   * moving.
+   */
+  private boolean isProved(Charge charge, boolean cold) {
+    if (charge.pausedSeconds()
+        >= (cold || onTrial ? StragglerTuning.DOUBTFUL_SECONDS : StragglerTuning.PAUSED_SECONDS)) {
+      return true;
+    }
+    // By then a heartbeat has told the load.
+    long heardSeconds = Heartbeat.intervalMs(term.roster().members().size()) / 1000;
+    long needed =
+        cold
+            ? StragglerTuning.DOUBTFUL_SECONDS
+            : Math.min(
+                StragglerTuning.DOUBTFUL_SECONDS, StragglerTuning.SLOW_SECONDS + heardSeconds);
+    return !onTrial && charge.seconds() >= needed && !isLateByItsLoad(charge.seat());
+  }
+
+  private boolean isLateByItsLoad(int seat) {
+    long[] own = readyWorkers.loadOn(seat).microsPerSecond();
+    List<long[]> others =
+        readyWorkers.sessions().keySet().stream()
+            .filter(other -> other != seat)
+            .map(other -> readyWorkers.loadOn(other).microsPerSecond())
+            .filter(groups -> groups.length > 0)
+            .toList();
+    long usualLoad = median(others.stream().mapToLong(groups -> Arrays.stream(groups).sum()));
+    long usualGroup = median(others.stream().flatMapToLong(Arrays::stream));
+    boolean busy =
+        Arrays.stream(own).sum()
+            > Math.min(
+                BalanceTuning.BUSY_MICROS_A_SECOND,
+                StragglerTuning.TIMES_THE_USUAL_COST * usualLoad);
+    // A slow machine is slow at all its key groups, and a hot key's only at one.
+    boolean slowAtAll =
+        own.length >= StragglerTuning.FEWEST_GROUPS_TO_TELL
+            && median(Arrays.stream(own)) > StragglerTuning.TIMES_THE_USUAL_COST * usualGroup;
+    return busy && !slowAtAll;
+  }
+
+  private static long median(LongStream values) {
+    long[] sorted = values.sorted().toArray();
+    return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
+  }
+
+  /** With more, the cause is likely one that all share. */
+  private int mostOut() {
+    int workers = readyWorkers.sessions().size() + out.size();
+    return Math.min(workers / 2, 2 + workers / 25);
+  }
+
+  private void leaveOut(Charge charge) {
+    out.add(charge.seat());
+    readyWorkers.exclusions().add(charge.seat(), term.context().clock().millis());
+    boolean pauses = charge.pausedSeconds() >= StragglerTuning.PAUSED_SECONDS;
+    String text =
+        "goes on without %s, which %s in %d of the last %d seconds"
+            .formatted(
+                term.roster().member(charge.seat()).id(),
+                pauses ? "paused" : "held batches up",
+                charge.seconds(),
+                StragglerTuning.WINDOW_MS / 1000);
+    term.context().events().add(ClusterView.Kind.WORKER, job.get().spec().name(), text);
+    if (pauses) {
+      term.membership().keepsPausing(charge.seat());
+    }
+  }
+
+  /**
+   * Keeps a worker out while it is slow to answer, since taking it back would make batches late.
+   */
+  private void probe(int seat) {
+    Roster.Member member = term.roster().member(seat);
+    if (member.standing() == Roster.Standing.GONE) {
+      return;
+    }
+    long askedAtMs = scope.millis();
+    term.send(seat, new Control.Ping(term.epoch(), 0));
+    scope.after(
+        StragglerTuning.ANSWER_MS,
+        () -> {
+          if (term.context().heartbeatTable().silentMs(member.id()) > scope.millis() - askedAtMs) {
+            readyWorkers
+                .exclusions()
+                .extend(seat, term.context().clock().millis() + StragglerTuning.WINDOW_MS);
+            term.membership().stillPauses(seat, StragglerTuning.WINDOW_MS);
+          }
+        });
+  }
+}

@@ -1,0 +1,161 @@
+package takt.engine.coordinator.balance;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import takt.base.Grid;
+import takt.base.Roster;
+import takt.engine.coordinator.LeaderTerm;
+import takt.engine.job.JobRecord;
+import takt.engine.job.Settings;
+import takt.engine.policy.SpreadTuning;
+import takt.engine.policy.TwinTuning;
+
+/** Splits the workers in two for a job's twins, and decides whether the job has room for twins. */
+public final class TwinHalves {
+  private final LeaderTerm term;
+  private final Supplier<JobRecord> job;
+  private final Spread spread;
+  private long rosterVersion = -1;
+  private BitSet odd = new BitSet();
+  private boolean oneHost;
+  private boolean wasOnTime;
+  private boolean roomy;
+  private long retryAtMs = Long.MIN_VALUE;
+
+  public TwinHalves(LeaderTerm term, Supplier<JobRecord> job, Spread spread) {
+    this.term = term;
+    this.job = job;
+    this.spread = spread;
+  }
+
+  /**
+   * Whether the job should run as twins.
+   *
+   * @param holders the seats that have one attempt's key groups
+   */
+  public boolean isWanted(BitSet candidates, BitSet holders) {
+    JobRecord record = job.get();
+    Settings.Twin request = record.spec().settings().twin();
+    if (request == Settings.Twin.OFF
+        || !record.traits().allowsTwins()
+        || spread.isReplayingLong()) {
+      return false;
+    }
+    int one = half(candidates, false).cardinality();
+    int other = candidates.cardinality() - one;
+    if (Math.min(one, other) == 0
+        || Math.max(one, other) > TwinTuning.MOST_UNEVEN * Math.min(one, other)) {
+      return false;
+    }
+    return request == Settings.Twin.ON
+        || (record.spec().settings().spread() == Settings.AUTOMATIC
+            && spread.hasFewJobs()
+            && term.scope().millis() >= retryAtMs
+            && (roomy || isInOneHalf(holders))
+            && count(candidates, Roster.Member::machine) >= TwinTuning.AUTOMATIC_MACHINES);
+  }
+
+  /** The candidates that should compute the twin which these holders belong to. */
+  public BitSet own(BitSet candidates, BitSet holders) {
+    return choose(candidates, isOdd(holders), holders);
+  }
+
+  /** Those that should compute the other. */
+  public BitSet other(BitSet candidates, BitSet holders) {
+    return choose(candidates, !isOdd(holders), new BitSet());
+  }
+
+  /** Whether none of these seats shares a half with those. */
+  public boolean areApart(BitSet these, BitSet those) {
+    return half(these, isOdd(those)).isEmpty();
+  }
+
+  /**
+   * Takes the load of the job's first attempt.
+   *
+   * @param busy the mean lane's share of its time
+   * @param heap the largest share of a heap that state takes
+   */
+  void review(BitSet holders, double busy, double heap, long lateForMs) {
+    wasOnTime |= lateForMs == 0;
+    roomy =
+        !isInOneHalf(holders)
+            && busy < TwinTuning.ROOMY
+            && heap < TwinTuning.ROOMY
+            && lateForMs == 0;
+    boolean slow =
+        wasOnTime
+            ? busy > TwinTuning.BUSY_TIGHT || lateForMs > TwinTuning.LATE_MS
+            : lateForMs > TwinTuning.LATE_AT_FIRST_MS;
+    if (slow || heap > SpreadTuning.HEAP_TIGHT) {
+      retryAtMs = term.scope().millis() + TwinTuning.RETRY_MS;
+    }
+  }
+
+  private BitSet choose(BitSet candidates, boolean isOdd, BitSet holders) {
+    BitSet half = half(candidates, isOdd);
+    return spread.chooseHalf(half, holders, oneHost);
+  }
+
+  private boolean isInOneHalf(BitSet holders) {
+    return half(holders, !isOdd(holders)).isEmpty();
+  }
+
+  private boolean isOdd(BitSet holders) {
+    return 2 * half(holders, true).cardinality() > holders.cardinality();
+  }
+
+  private BitSet half(BitSet seats, boolean isOdd) {
+    split();
+    BitSet half = (BitSet) seats.clone();
+    if (isOdd) {
+      half.and(odd);
+    } else {
+      half.andNot(odd);
+    }
+    return half;
+  }
+
+  /**
+   * A host belongs to one half, unless it is the only one. In a grid the halves take rows in turn,
+   * so that each is a grid too, whose links are open. Hosts that are longer than a row, such as
+   * zones, are taken in turn themselves.
+   */
+  private void split() {
+    Roster roster = term.roster();
+    if (roster.version() == rosterVersion) {
+      return;
+    }
+    rosterVersion = roster.version();
+    Grid grid = Grid.of(roster);
+    BitSet seats = new BitSet();
+    for (int seat : roster.seats(standing -> standing != Roster.Standing.GONE)) {
+      seats.set(seat);
+    }
+    oneHost = count(seats, Roster.Member::host) == 1;
+    Map<String, Integer> sizes = new HashMap<>();
+    Arrays.stream(roster.placed())
+        .forEach(seat -> sizes.merge(roster.member(seat).host(), 1, Integer::sum));
+    boolean byRows =
+        grid.rows() > 1
+            && (oneHost || sizes.values().stream().allMatch(size -> size <= grid.columns()));
+    Map<String, Integer> turns = new HashMap<>();
+    odd = new BitSet();
+    // Spares come last, since they follow their hosts.
+    for (int seat :
+        IntStream.concat(Arrays.stream(roster.placed()), roster.spares().stream()).toArray()) {
+      String host = roster.member(seat).host();
+      int turn = byRows ? grid.row(seat) : oneHost ? seat : turns.size();
+      odd.set(seat, (oneHost ? turn : turns.computeIfAbsent(host, first -> turn)) % 2 == 1);
+    }
+  }
+
+  private long count(BitSet seats, Function<Roster.Member, String> name) {
+    return seats.stream().mapToObj(term.roster()::member).map(name).distinct().count();
+  }
+}

@@ -1,0 +1,50 @@
+package takt.engine.coordinator.job;
+
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import takt.engine.job.Code;
+import takt.engine.job.JobRecord;
+import takt.engine.job.JobState;
+import takt.engine.log.Published;
+import takt.engine.meta.MetastoreCalls;
+import takt.engine.meta.Scope;
+import takt.engine.policy.Intervals;
+import takt.engine.protocol.Heartbeat;
+
+/**
+ * Ends an attempt that has nothing left to run. The job finishes or stops once its sink has all
+ * output, or goes on with its upgrade.
+ *
+ * @param change stores a change of the job's record
+ */
+record AttemptEnding(Scope scope, JobRecord job, Consumer<UnaryOperator<JobRecord>> change) {
+  void begin(Heartbeat.Commits last) {
+    Code upgrade = job.upgrade();
+    if (upgrade != null && !last.ended()) {
+      endAs(now -> now.withCode(upgrade, null).withState(JobState.RUNNING, ""));
+    } else {
+      JobState state = last.ended() ? JobState.FINISHED : JobState.STOPPED;
+      whenPublished(
+          last.committed(),
+          () -> endAs(now -> now.withCode(now.spec().code(), null).withState(state, "")));
+    }
+  }
+
+  /** Unless something else has happened to the job meanwhile. */
+  private void endAs(UnaryOperator<JobRecord> end) {
+    change.accept(now -> now.names(job.fence()) ? end.apply(now) : now);
+  }
+
+  private void whenPublished(long batch, Runnable done) {
+    Published.readSettled(
+        new MetastoreCalls(scope),
+        job,
+        through -> {
+          if (through >= batch) {
+            done.run();
+          } else {
+            scope.after(Intervals.ENDING_SINK_MS, () -> whenPublished(batch, done));
+          }
+        });
+  }
+}

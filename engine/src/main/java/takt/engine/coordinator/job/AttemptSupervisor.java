@@ -1,0 +1,511 @@
+package takt.engine.coordinator.job;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
+import takt.base.Fence;
+import takt.base.MessageCodec;
+import takt.engine.coordinator.ClusterView;
+import takt.engine.coordinator.LeaderTerm;
+import takt.engine.coordinator.balance.Balancer;
+import takt.engine.coordinator.membership.DiskRoomWatch;
+import takt.engine.coordinator.recovery.CheckpointFallback;
+import takt.engine.coordinator.recovery.FencedJob;
+import takt.engine.coordinator.recovery.Recovery;
+import takt.engine.job.JobRecord;
+import takt.engine.job.JobState;
+import takt.engine.meta.Scope;
+import takt.engine.policy.BalanceTuning;
+import takt.engine.policy.FailureTuning;
+import takt.engine.policy.Intervals;
+import takt.engine.policy.RecoveryTuning;
+import takt.engine.policy.TwinTuning;
+import takt.engine.protocol.AttemptLayout;
+import takt.engine.protocol.Control;
+import takt.engine.protocol.Heartbeat;
+import takt.store.TrimMarks;
+
+/**
+ * The coordinator's side of one attempt: it has the {@link Recovery} run, starts the workers, keeps
+ * their plans ahead, and watches for a reason to end it.
+ */
+public final class AttemptSupervisor {
+  private final LeaderTerm term;
+  private final Scope scope;
+  private final AttemptOwner driver;
+  private final ReadyWorkers readyWorkers;
+  private final JobRecord job;
+  private final Map<Integer, Long> sessions;
+
+  private final Balancer balancer;
+  private @Nullable Recovery recovery;
+  private @Nullable CheckpointFallback fallback;
+  private List<TrimMarks.Spent> spent = List.of();
+  private Recovery.@Nullable Earlier earlier;
+  private @Nullable StartedAttempt running;
+  private Heartbeat.@Nullable Commits commits;
+  private long startedAfter;
+  private long checkpointed;
+  private long rebuiltAtMs = Long.MIN_VALUE;
+  private long plannedAtMs;
+  private long resendAtMs;
+  private final long begunAtMs;
+  private boolean second;
+
+  /** Attempts below this fence are over, and have committed no batch after that one. */
+  private Fence othersBelow;
+
+  private long othersThrough = Long.MAX_VALUE;
+  private boolean ending;
+
+  AttemptSupervisor(
+      LeaderTerm term,
+      Scope scope,
+      AttemptOwner driver,
+      ReadyWorkers readyWorkers,
+      JobRecord job,
+      @Nullable AttemptSupervisor previous) {
+    this(term, scope, driver, readyWorkers, job, readyWorkers.sessions(), previous);
+  }
+
+  private AttemptSupervisor(
+      LeaderTerm term,
+      Scope scope,
+      AttemptOwner driver,
+      ReadyWorkers readyWorkers,
+      JobRecord job,
+      Map<Integer, Long> sessions,
+      @Nullable AttemptSupervisor previous) {
+    this.term = term;
+    this.scope = scope;
+    this.driver = driver;
+    this.readyWorkers = readyWorkers;
+    this.job = job;
+    this.sessions = sessions;
+    begunAtMs = scope.millis();
+    othersBelow = job.fence();
+    earlier = previous == null ? null : previous.earlier;
+    balancer = previous == null ? new Balancer(term, readyWorkers, job) : previous.balancer;
+    balancer.reads(job.partitionSet());
+    scope.every(Intervals.REVIEW_MS, this::review);
+  }
+
+  /** For the second twin that a record names, on some of the workers. */
+  static AttemptSupervisor second(
+      LeaderTerm term,
+      Scope scope,
+      AttemptOwner driver,
+      ReadyWorkers readyWorkers,
+      JobRecord record,
+      Map<Integer, Long> sessions,
+      @Nullable AttemptSupervisor first) {
+    AttemptSupervisor made =
+        new AttemptSupervisor(term, scope, driver, readyWorkers, record.asTwin(), sessions, null);
+    made.second = true;
+    if (first != null) {
+      made.balancer.learnFrom(first.balancer);
+    }
+    return made;
+  }
+
+  /** Starts a new attempt. */
+  void recover(FencedJob fenced, RestartRequest request) {
+    checkpointed = fenced.head().checkpoint().batch();
+    fallback = fenced.fallback();
+    spent = fenced.spent();
+    balancer.begins(request, fenced.head().committed());
+    GroupPlanner planner = plannerFrom(fenced.head().committed());
+    recovery =
+        new Recovery(
+            term,
+            scope,
+            fenced,
+            request,
+            balancer.weights(),
+            second ? holders -> new BitSet() : readyWorkers::sidelined,
+            sessions,
+            earlier,
+            planner.plan(),
+            (layout, starts) -> start(new StartedAttempt(layout, starts, planner, scope.millis())));
+  }
+
+  /**
+   * Takes over the attempt that an earlier leader started, if all its workers still run it, so that
+   * a takeover does not pause the job.
+   *
+   * @param otherwise the reason for a new attempt if they don't
+   */
+  void adopt(RestartRequest otherwise) {
+    for (int seat : sessions.keySet()) {
+      if (runs(seat) && requireNonNull(readyWorkers.stateOn(seat)).committer() != null) {
+        term.send(seat, new Control.LayoutAsked(term.epoch(), job.id()));
+        scope.after(
+            RecoveryTuning.ADOPT_MS,
+            () -> {
+              if (running == null) {
+                driver.replace(this, otherwise);
+              }
+            });
+        return;
+      }
+    }
+    driver.replace(this, otherwise);
+  }
+
+  void layoutIs(Control.LayoutIs answer) {
+    if (recovery != null || running != null || !answer.fence().equals(job.fence())) {
+      return;
+    }
+    AttemptLayout layout = MessageCodec.unpack(AttemptLayout.class, answer.layout());
+    OptionalInt missing =
+        Arrays.stream(layout.seats())
+            .filter(seat -> !sessions.containsKey(seat) || !runs(seat))
+            .findFirst();
+    if (missing.isPresent()) {
+      restartWithout(missing.getAsInt());
+      return;
+    }
+    Heartbeat.Job root = requireNonNull(readyWorkers.stateOn(layout.seats()[layout.committer()]));
+    Heartbeat.Commits latest = requireNonNull(root.committer());
+    if (job.state() == JobState.RUNNING
+        && term.room().pausesJobs() != (root.plannedThrough() <= latest.committed())) {
+      driver.restart(DiskRoomWatch.request(term.room().pausesJobs()));
+      return;
+    }
+    checkpointed = latest.checkpointed();
+    StartedAttempt adopted =
+        new StartedAttempt(layout, Map.of(), plannerFrom(latest.committed()), scope.millis());
+    start(adopted);
+    adopted.sendPlan(term);
+    event(
+        ClusterView.Kind.RECOVERY,
+        "epoch " + term.epoch() + " takes over attempt " + job.fence() + " as it runs");
+  }
+
+  /** What the attempt waits for, if it does not commit and no worker says why. */
+  WaitCause cause() {
+    if (running == null || commits == null) {
+      return new WaitCause(
+          running == null && recovery != null ? recovery.waitingFor() : "the workers to start",
+          WaitCause.CHECK_WORKERS);
+    }
+    return WaitCause.of(job, commits, ending);
+  }
+
+  ClusterView.Job clusterView(String waitingFor, int twinWorkers, boolean twinInStep) {
+    if (running == null) {
+      return new ClusterView.Job(job, waitingFor, "", sessions.size(), 0, 0, -1, 0, false);
+    }
+    return running.clusterView(term, job, waitingFor, twinWorkers, twinInStep);
+  }
+
+  /** Whether this attempt or an earlier one got under way. */
+  boolean hasRun() {
+    return earlier != null;
+  }
+
+  /** Whether it is on time, and past its first batches. */
+  public boolean isOnTime() {
+    return running != null
+        && scope.millis() - running.sinceMs() >= 2 * BalanceTuning.CALM_MS
+        && commits != null
+        && commits.committed() > startedAfter
+        && commits.timing().lateForMs() == 0;
+  }
+
+  /** Whether the checkpoint is lost, and the next does not count yet. */
+  public boolean lacksCheckpoint() {
+    return commits != null && commits.checkpointLost();
+  }
+
+  public Fence fence() {
+    return job.fence();
+  }
+
+  /** Whether it has run batches of its own, and is on time or nearly so. */
+  public boolean isInStep() {
+    return hasOwnBatches() && lateForMs() < TwinTuning.IN_STEP_MS;
+  }
+
+  /** Whether it has run about as far as its twin, though something may hold both up. */
+  boolean isLevelWith(AttemptSupervisor twin) {
+    long behindMs = (twin.committed() - committed()) * job.spec().settings().intervalMs();
+    return hasOwnBatches() && behindMs < TwinTuning.IN_STEP_MS;
+  }
+
+  /** Whether it is a second twin that still loads its state, and so delays nobody. */
+  boolean isLoadingTwin() {
+    return second && !hasOwnBatches();
+  }
+
+  private boolean hasOwnBatches() {
+    return committed() > startedAfter && !ending;
+  }
+
+  private long committed() {
+    return commits == null ? startedAfter : commits.committed();
+  }
+
+  /** By its committer's last word. One that has none yet has been late since it began. */
+  long lateForMs() {
+    return commits == null ? scope.millis() - begunAtMs : commits.timing().lateForMs();
+  }
+
+  BitSet holders() {
+    return running == null ? new BitSet() : running.layout().holders();
+  }
+
+  public BitSet seats() {
+    BitSet seats = new BitSet();
+    if (running != null) {
+      Arrays.stream(running.layout().seats()).forEach(seats::set);
+    }
+    return seats;
+  }
+
+  void becomeFirst() {
+    second = false;
+    othersThrough = Long.MAX_VALUE;
+  }
+
+  /**
+   * Hears that its twin is fenced, with a new fence above that twin's, and where the log stood
+   * then.
+   */
+  void outlives(Fence above, long committed) {
+    othersBelow = above;
+    othersThrough = committed;
+  }
+
+  /** Whether it has committed since all others were fenced, so that their state is of no use. */
+  boolean hasOutlivedOthers() {
+    return !second && commits != null && commits.committed() > othersThrough;
+  }
+
+  boolean mayNeed(int seat) {
+    return running == null
+        ? !second || sessions.containsKey(seat)
+        : Arrays.binarySearch(running.layout().seats(), seat) >= 0;
+  }
+
+  void close() {
+    scope.close();
+  }
+
+  void stopped(Control.Stopped answer) {
+    if (recovery != null) {
+      recovery.stopped(answer);
+    }
+  }
+
+  void rosterChanged() {
+    sessions.keySet().stream().filter(this::isLost).findFirst().ifPresent(this::restartWithout);
+  }
+
+  void heard(int seat) {
+    if (isLost(seat)) {
+      restartWithout(seat);
+      return;
+    }
+    StartedAttempt now = running;
+    Heartbeat.Job state = readyWorkers.stateOn(seat);
+    if (state == null) {
+      return;
+    }
+    if (state.trouble() != null && state.trouble().fence().equals(job.fence())) {
+      troubled(state.trouble());
+    } else if (now != null && state.started().equals(job.fence())) {
+      boolean replanned = state.committer() != null && committerSays(now, state.committer());
+      if (!replanned
+          && scope.isOpen()
+          && state.plannedThrough() < now.planner().plan().throughBatch()) {
+        term.send(seat, now.planner().plan());
+        if (scope.millis() - plannedAtMs > FailureTuning.HEARD_WITHIN_MS) {
+          term.membership().doubt(seat);
+        }
+      }
+    } else if (!mayNeed(seat)
+        && !state.started().equals(Fence.NONE)
+        && state.started().isBelow(othersBelow)) {
+      dismiss(seat);
+    }
+  }
+
+  /**
+   * Ends the earlier attempt that a returned worker still runs, since it may wait long for its next
+   * and would go on asking its peers. Its state is of no use once this attempt has committed.
+   */
+  private void dismiss(int seat) {
+    if (commits != null && hasOutlivedOthers()) {
+      term.send(seat, new Control.Stop(job.id(), othersBelow, commits.committed(), job.fence()));
+    }
+  }
+
+  private boolean runs(int seat) {
+    Heartbeat.Job state = readyWorkers.stateOn(seat);
+    return state != null && state.started().equals(job.fence());
+  }
+
+  private GroupPlanner plannerFrom(long committed) {
+    startedAfter = committed;
+    othersThrough = committed;
+    return new GroupPlanner(
+        term.epoch(), job, committed, term.context().clock(), term.room().pausesJobs());
+  }
+
+  private boolean isLost(int seat) {
+    Long session = sessions.get(seat);
+    return session != null && mayNeed(seat) && session != readyWorkers.sessionOn(seat);
+  }
+
+  private void restartWithout(int seat) {
+    driver.replace(this, new RestartRequest(term.roster().member(seat).id() + " is lost"));
+  }
+
+  private void start(StartedAttempt started) {
+    running = started;
+    earlier = new Recovery.Earlier(job.fence(), started.layout());
+    started.starts().forEach(term::send);
+    new TrimMarkSender(term, scope, job.id(), this::mayNeed).start(spent);
+    resendAtMs = scope.millis() + Recovery.resendMs(sessions.size());
+  }
+
+  private void troubled(Heartbeat.Trouble trouble) {
+    if (second && trouble.inputLost()) {
+      driver.replace(this, new RestartRequest("the twin's input is gone: " + trouble.message()));
+    } else if (trouble.fatal()) {
+      if (fallback == null || !fallback.excuses(trouble.message())) {
+        driver.fail(trouble.message());
+      }
+    } else {
+      scope.after(
+          RecoveryTuning.RETRY_SOURCE_MS,
+          () ->
+              driver.replace(this, new RestartRequest("the source failed: " + trouble.message())));
+    }
+  }
+
+  /** Returns whether a new plan has gone out. */
+  private boolean committerSays(StartedAttempt now, Heartbeat.Commits latest) {
+    if (commits != null && commits.rebuilding() && !latest.rebuilding()) {
+      rebuiltAtMs = scope.millis();
+      event(ClusterView.Kind.RECOVERY, "rebuilt in " + (scope.millis() - now.sinceMs()) + " ms");
+    }
+    commits = latest;
+    if (fallback != null) {
+      fallback.committerSays(latest);
+    }
+    if (latest.timing().resumedAtMs() != Heartbeat.Timing.NOT_YET) {
+      long dueAtMs = job.dueAtMs(startedAfter + 1);
+      balancer.resumed(dueAtMs, latest.timing().resumedAtMs());
+    }
+    if (latest.checkpointed() > checkpointed) {
+      checkpointed = latest.checkpointed();
+      balancer.checkpointed(checkpointed);
+      if (!second) {
+        event(
+            ClusterView.Kind.CHECKPOINT, "the checkpoint after batch " + checkpointed + " counts");
+      }
+    }
+    if (latest.metastoreStalledMs() >= FailureTuning.METASTORE_STALL_MS) {
+      if (now.layout().seats().length == 1) {
+        // No other worker of the attempt could commit instead.
+        readyWorkers.exclusions().add(now.committerSeat(), term.context().clock().millis());
+      }
+      driver.replace(
+          this,
+          new RestartRequest(
+              "the committer cannot reach the metastore", Map.of(), now.committerSeat()));
+    } else if (second && latest.ended()) {
+      return false;
+    } else if (latest.ended()
+        || (job.state() == JobState.STOPPING && latest.checkpointed() == latest.committed())) {
+      end(latest);
+    } else if (now.planner().committed(latest.committed())) {
+      plannedAtMs = scope.millis();
+      now.sendPlan(term);
+      if (!second && now.planner().groupSize() > 1) {
+        event(
+            ClusterView.Kind.GROUP,
+            "a group of "
+                + now.planner().groupSize()
+                + " from batch "
+                + now.planner().groupStart());
+      }
+      return true;
+    }
+    return false;
+  }
+
+  private void end(Heartbeat.Commits last) {
+    if (ending) {
+      return;
+    }
+    ending = true;
+    new AttemptEnding(scope, job, driver::change).begin(last);
+  }
+
+  private void review() {
+    StartedAttempt now = running;
+    if (now == null) {
+      return;
+    }
+    long nowMs = scope.millis();
+    if (nowMs >= resendAtMs) {
+      boolean resent = now.resendStarts(term, this::runs);
+      resendAtMs = resent ? nowMs + Recovery.resendMs(sessions.size()) : Long.MAX_VALUE;
+    }
+    Heartbeat.Commits latest = commits;
+    long calmMs = nowMs - Math.max(now.sinceMs(), rebuiltAtMs);
+    if (latest != null && latest.rebuilding() && latest.checkpointLost()) {
+      balancer
+          .widenReplay(now.layout(), calmMs, latest.replayedPermille())
+          .ifPresent(driver::restart);
+    }
+    if (latest == null
+        || latest.rebuilding()
+        || ending
+        || job.state() != JobState.RUNNING
+        || calmMs < BalanceTuning.CALM_MS) {
+      return;
+    }
+    Heartbeat.Timing timing = latest.timing();
+    if (!second && !isStuck(latest)) {
+      balancer.measure(now.layout(), new Balancer.Moment(nowMs, calmMs, timing));
+      readyWorkers.memory().measure(now.layout().holders());
+    }
+    if (!driver.mayRearrange()) {
+      return;
+    }
+    if (driver.hasTwin()) {
+      timing = new Heartbeat.Timing(timing.resumedAtMs(), Long.MAX_VALUE, timing.lateForMs());
+    }
+    RestartRequest request =
+        isStuck(latest)
+            ? balancer.admit(now.layout())
+            : balancer.review(now.layout(), new Balancer.Moment(nowMs, calmMs, timing));
+    if (request != null) {
+      driver.replace(this, request);
+    }
+  }
+
+  /**
+   * A move would not help an attempt that commits nothing, and would restart the search for the
+   * cause. But it may be short of the very worker that waits to take part.
+   */
+  private boolean isStuck(Heartbeat.Commits latest) {
+    return latest.committed() == startedAfter
+        && (!job.mode().paced()
+            || job.closesAtMs(startedAfter + 1) + BalanceTuning.CALM_MS
+                < term.context().clock().millis());
+  }
+
+  private void event(ClusterView.Kind kind, String text) {
+    term.context().events().add(kind, job.spec().name(), text);
+  }
+}

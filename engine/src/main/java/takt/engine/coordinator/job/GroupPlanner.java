@@ -1,0 +1,90 @@
+package takt.engine.coordinator.job;
+
+import takt.engine.job.JobRecord;
+import takt.engine.job.JobState;
+import takt.engine.job.Settings;
+import takt.engine.policy.CommitTuning;
+import takt.engine.protocol.ClusterClock;
+import takt.engine.protocol.Control;
+
+/**
+ * Decides how far a running attempt may go. It plans once a group, and far enough ahead that
+ * workers never wait for a plan, even while another coordinator takes over.
+ */
+final class GroupPlanner {
+  private final JobRecord job;
+  private final ClusterClock clock;
+  private final boolean goesOn;
+  private double batchesAMs;
+  private long measuredBatch;
+  private long measuredAtMs;
+  private long groupStart;
+  private long groupSize;
+  private Control.Plan plan;
+
+  /**
+   * @param paused whether the attempt is to run no batch, as when the job stops
+   */
+  GroupPlanner(long epoch, JobRecord job, long committed, ClusterClock clock, boolean paused) {
+    goesOn = job.state() == JobState.RUNNING && !paused;
+    this.job = job;
+    this.clock = clock;
+    batchesAMs =
+        job.mode().onSchedule()
+            ? 1.0 / job.spec().settings().intervalMs()
+            : CommitTuning.FIRST_GUESS_BATCHES_A_MS;
+    measuredBatch = committed;
+    measuredAtMs = clock.millis();
+    plan = new Control.Plan(epoch, job.id(), job.fence(), committed, committed);
+    if (goesOn) {
+      extend(committed);
+    }
+  }
+
+  Control.Plan plan() {
+    return plan;
+  }
+
+  long groupStart() {
+    return groupStart;
+  }
+
+  long groupSize() {
+    return groupSize;
+  }
+
+  /** Hears how far the job has come, and returns whether there is a new plan. */
+  boolean committed(long batch) {
+    if (batch < plan.groupEnd() || !goesOn) {
+      return false;
+    }
+    if (!job.mode().onSchedule()) {
+      batchesAMs = (double) (batch - measuredBatch) / Math.max(1, clock.millis() - measuredAtMs);
+      measuredBatch = batch;
+      measuredAtMs = clock.millis();
+    }
+    extend(batch);
+    return true;
+  }
+
+  private void extend(long committed) {
+    Settings settings = job.spec().settings();
+    boolean fixed = settings.group() != Settings.AUTOMATIC;
+    groupSize =
+        fixed ? settings.group() : Math.max(2, Math.round(batchesAMs * CommitTuning.GROUP_MS));
+    groupStart =
+        fixed || job.mode().onSchedule() ? (committed + 1) / groupSize * groupSize : committed + 1;
+    long groupEnd = groupStart + groupSize - 1;
+    long through = groupEnd;
+    if (settings.group() != 1) {
+      // A job with a backlog may run flat out through all that is due.
+      long due =
+          job.mode().onSchedule() ? (clock.millis() - job.originMs()) / settings.intervalMs() : 0;
+      long groupsAhead = (long) Math.ceil(batchesAMs * CommitTuning.PLANNED_AHEAD_MS / groupSize);
+      through = Math.max(groupEnd, due) + Math.max(1, groupsAhead) * groupSize;
+    }
+    plan =
+        new Control.Plan(
+            plan.epoch(), job.id(), job.fence(), groupEnd, Math.max(plan.throughBatch(), through));
+  }
+}

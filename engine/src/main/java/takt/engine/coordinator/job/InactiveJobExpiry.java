@@ -1,0 +1,139 @@
+package takt.engine.coordinator.job;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import takt.api.connector.Semantics;
+import takt.base.Metastore;
+import takt.engine.coordinator.LeaderTerm;
+import takt.engine.job.JobRecord;
+import takt.engine.job.JobState;
+import takt.engine.log.Head;
+import takt.engine.log.LogReader;
+import takt.engine.log.Published;
+import takt.engine.log.Retention;
+import takt.engine.meta.MetastoreCalls;
+import takt.engine.meta.MetastorePaths;
+import takt.engine.meta.Scope;
+import takt.engine.policy.Intervals;
+import takt.engine.policy.SpaceTuning;
+
+/** Applies the retention of a job that does not run, and so has no committer to do it. */
+final class InactiveJobExpiry {
+  /** What this needs of its job. */
+  interface Job {
+    JobRecord record();
+
+    /** Stores a shorter log, unless the record has changed or is changing. Says whether it did. */
+    void shortenLog(
+        JobRecord seen, Head head, List<Metastore.Change> changes, Consumer<Boolean> done);
+  }
+
+  private final LeaderTerm term;
+  private final Scope scope;
+  private final Job job;
+  private @Nullable JobRecord seen;
+  private @Nullable Scope looking;
+  private long dueAtMs;
+  private boolean asked;
+
+  InactiveJobExpiry(LeaderTerm term, Scope scope, Job job) {
+    this.term = term;
+    this.scope = scope;
+    this.job = job;
+    scope.every(Intervals.UPKEEP_MS, this::review);
+  }
+
+  /** Frees what is past its time now, even of a job that would otherwise keep it. */
+  void ask() {
+    asked = true;
+    seen = null;
+  }
+
+  /**
+   * A finished job's output is its result. One of semantics V1 was stopped by a release that kept
+   * all of a stopped job's output.
+   */
+  private boolean applies(JobRecord record) {
+    return switch (record.state()) {
+      case STOPPED, FAILED, CANCELLED -> asked || record.spec().code().semantics() != Semantics.V1;
+      case FINISHED -> asked;
+      default -> false;
+    };
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Every write makes a new record.
+  private void review() {
+    JobRecord record = job.record();
+    if (record == seen && scope.millis() < dueAtMs) {
+      return;
+    }
+    if (looking != null) {
+      looking.close();
+    }
+    seen = record;
+    dueAtMs = Long.MAX_VALUE;
+    if (applies(record)) {
+      looking = scope.child();
+      look(looking, record);
+    } else {
+      asked = false;
+    }
+  }
+
+  private void look(Scope look, JobRecord record) {
+    MetastoreCalls meta = new MetastoreCalls(look);
+    Published.read(
+        meta,
+        record.spec(),
+        published ->
+            meta.latest(
+                MetastorePaths.head(record.id()),
+                found -> {
+                  if (found != null) {
+                    expire(look, record, found, published);
+                  }
+                }));
+  }
+
+  private void expire(Scope look, JobRecord record, Metastore.Found found, long published) {
+    Head head = Head.FORMAT.decode(found.data());
+    long retainMs = record.spec().settings().retainMs();
+    // A job may have failed because of its latest checkpoint.
+    boolean keepsFallback = record.state() == JobState.FAILED && !asked;
+    Retention retention =
+        new Retention(term.context().clock().millis() - retainMs, published, keepsFallback);
+    long tailStart = head.tail().length > 0 ? head.tail()[0] : head.committed() + 1;
+    new LogReader(look, term.context().blocks(), record.id())
+        .readAll(
+            head,
+            tailStart,
+            head.committed(),
+            tail -> {
+              Head less = retention.apply(head, tail);
+              Consumer<Boolean> done =
+                  stored -> {
+                    asked &= !stored;
+                    if (!stored || (applies(record) && retention.mayFreeMore(less))) {
+                      dueAtMs =
+                          scope.millis()
+                              + (stored ? retainMs / SpaceTuning.LOOKS_PER_RETENTION : 0);
+                    }
+                  };
+              if (less.firstKept() == head.firstKept()) {
+                done.accept(true);
+              } else {
+                job.shortenLog(record, less, changes(record.id(), found, head, less), done);
+              }
+            });
+  }
+
+  private static List<Metastore.Change> changes(
+      long job, Metastore.Found found, Head before, Head after) {
+    List<Metastore.Change> changes = new ArrayList<>(Retention.deletions(job, before, after));
+    changes.add(
+        new Metastore.Update(MetastorePaths.head(job), found.version(), Head.FORMAT.encode(after)));
+    return changes;
+  }
+}

@@ -1,0 +1,126 @@
+package takt.engine.coordinator.job;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.Stream;
+import takt.base.Fence;
+import takt.base.Metastore;
+import takt.engine.coordinator.LeaderTerm;
+import takt.engine.job.JobRecord;
+import takt.engine.log.Head;
+import takt.engine.meta.MetastoreCalls;
+import takt.engine.meta.MetastorePaths;
+import takt.engine.meta.Scope;
+import takt.engine.policy.RecoveryTuning;
+import takt.store.TrimMarks;
+
+/**
+ * A job's record as the metastore has it, and the fences that it has named. Its owner makes one
+ * write at a time.
+ */
+final class JobEntry {
+  private final LeaderTerm term;
+  private final Scope scope;
+  private final Deque<TrimMarks.Spent> spent = new ArrayDeque<>();
+  private JobRecord record;
+  private int version;
+
+  /** The highest count that a fence has had. */
+  private long attempts;
+
+  private long storedFromMs;
+
+  JobEntry(LeaderTerm term, Scope scope, JobRecord record, int version) {
+    this.term = term;
+    this.scope = scope;
+    this.record = record;
+    this.version = version;
+    attempts =
+        Math.max(record.fence().attempt(), record.twin() == null ? 0 : record.twin().attempt());
+  }
+
+  JobRecord record() {
+    return record;
+  }
+
+  int version() {
+    return version;
+  }
+
+  /** The latest attempts that are over, and how far each came. */
+  List<TrimMarks.Spent> spent() {
+    return List.copyOf(spent);
+  }
+
+  /** How long ago the last write began. */
+  long storingMs() {
+    return scope.millis() - storedFromMs;
+  }
+
+  Fence newFence() {
+    return new Fence(term.epoch(), ++attempts);
+  }
+
+  void store(JobRecord next, Runnable done) {
+    store(
+        next,
+        List.of(),
+        MetastorePaths.job(next.spec().name()),
+        JobRecord.FORMAT.encode(next),
+        done);
+  }
+
+  /** Changes the log of a job that does not run, on the condition that the record is the same. */
+  void storeLog(List<Metastore.Change> changes, Head head, Runnable done) {
+    store(record, changes, MetastorePaths.head(record.id()), Head.FORMAT.encode(head), done);
+  }
+
+  /**
+   * Reads the log's head, which is final for the attempts that the record named before its last
+   * write and no longer does.
+   */
+  void readHead(JobRecord before, ObjIntConsumer<Head> withVersion) {
+    new MetastoreCalls(scope)
+        .latest(
+            MetastorePaths.head(record.id()),
+            found -> {
+              // A missing head was deleted by a later leader, and this term is about to end.
+              if (found != null) {
+                Head head = Head.FORMAT.decode(found.data());
+                Stream.of(before.fence(), before.twin())
+                    .filter(fence -> fence != null && !record.names(fence))
+                    .forEach(over -> spend(over, head));
+                withVersion.accept(head, found.version());
+              }
+            });
+  }
+
+  private void store(
+      JobRecord next, List<Metastore.Change> also, String witness, byte[] shown, Runnable done) {
+    storedFromMs = scope.millis();
+    List<Metastore.Change> changes = new ArrayList<>(also);
+    changes.add(
+        new Metastore.Update(
+            MetastorePaths.job(next.spec().name()), version, JobRecord.FORMAT.encode(next)));
+    term.write(
+        changes,
+        witness,
+        shown,
+        () -> {
+          record = next;
+          version = Metastore.versionAfter(version);
+          done.run();
+        });
+  }
+
+  private void spend(Fence over, Head head) {
+    // A later attempt may finish the checkpoint of any batch that is committed.
+    spent.add(new TrimMarks.Spent(over, head.committed(), head.committed()));
+    if (spent.size() > RecoveryTuning.SPENT_KEPT) {
+      spent.remove();
+    }
+  }
+}

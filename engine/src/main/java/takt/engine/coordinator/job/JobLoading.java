@@ -1,0 +1,168 @@
+package takt.engine.coordinator.job;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import takt.engine.coordinator.LeaderTerm;
+import takt.engine.job.Descent;
+import takt.engine.job.JobRecord;
+import takt.engine.meta.Scope;
+import takt.engine.policy.FailureTuning;
+import takt.engine.protocol.Control;
+import takt.engine.protocol.Heartbeat;
+import takt.runtime.Program;
+import takt.runtime.input.PartitionSet;
+
+/**
+ * Has an active job's code loaded, here and on the workers, and puts what its source says into its
+ * record.
+ */
+final class JobLoading implements SourceWatch.Job {
+  private final LeaderTerm term;
+  private final Scope scope;
+  private final ReadyWorkers readyWorkers;
+  private final AttemptOwner owner;
+  private final Supplier<JobRecord> record;
+  private final BooleanSupplier hasEarlierAttempt;
+  private @Nullable SourceWatch source;
+  private int loginHash;
+  private long sinceMs;
+  private boolean cold;
+
+  JobLoading(
+      LeaderTerm term,
+      Scope scope,
+      ReadyWorkers readyWorkers,
+      AttemptOwner owner,
+      Supplier<JobRecord> record,
+      BooleanSupplier hasEarlierAttempt) {
+    this.term = term;
+    this.scope = scope;
+    this.readyWorkers = readyWorkers;
+    this.owner = owner;
+    this.record = record;
+    this.hasEarlierAttempt = hasEarlierAttempt;
+  }
+
+  /** Whether something is loaded here that the record no longer asks for. */
+  boolean isOutdated() {
+    return source != null
+        && (!record().state().isActive()
+            || source.revision() != record().spec().code().revision()
+            || loginHash != record().spec().loginHash());
+  }
+
+  void loadIfActive() {
+    if (record().state().isActive() && source == null) {
+      source = new SourceWatch(term, this);
+      loginHash = record().spec().loginHash();
+      sinceMs = scope.millis();
+      cold = !readyWorkers.mostTakePart();
+    }
+  }
+
+  void unload() {
+    if (source != null) {
+      source.close();
+      source = null;
+    }
+  }
+
+  /** Answers the heartbeat of a worker that does not have the job. */
+  void lacksJob(int seat, boolean hasRun) {
+    if (readyWorkers.spares().has(seat)) {
+      // One that has other jobs would hear this from each job that it lacks, and does not rehearse
+      // anyway.
+      Heartbeat latest = term.context().heartbeatTable().of(term.roster().member(seat));
+      if (latest != null && latest.jobs().isEmpty()) {
+        term.send(seat, new Control.StandBy(term.epoch()));
+      }
+      return;
+    }
+    boolean warmUp = hasRun && record().mode().onSchedule() && readyWorkers.mostTakePart();
+    term.send(seat, new Control.Load(term.epoch(), record().spec(), record().originMs(), warmUp));
+    if (scope.millis() - sinceMs > FailureTuning.HEARD_WITHIN_MS) {
+      term.membership().doubt(seat);
+    }
+  }
+
+  /**
+   * Whether the job's code is new to most workers, whose cores then go to the compiler. That ends
+   * when it is first on time.
+   */
+  boolean isCold() {
+    return cold && record().state().isActive() && scope.millis() - sinceMs < FailureTuning.COLD_MS;
+  }
+
+  void wasOnTime() {
+    cold = false;
+  }
+
+  /** Gives null if the job is unloaded first. */
+  void withProgram(Consumer<@Nullable Program> action) {
+    requireNonNull(source).withProgram(action);
+  }
+
+  boolean mayStartAttempt() {
+    return record().state().isActive()
+        && record().originMs() != JobRecord.NO_ORIGIN
+        && workersReady();
+  }
+
+  Optional<WaitCause> sourceTrouble() {
+    return Optional.ofNullable(source).flatMap(SourceWatch::cause);
+  }
+
+  /** What a job waits for that has no attempt. */
+  WaitCause cause() {
+    if (record().originMs() == JobRecord.NO_ORIGIN && workersReady()) {
+      return WaitCause.FIRST_RECORD;
+    }
+    return readyWorkers.isWarmingUp()
+        ? WaitCause.WARM_UP
+        : new WaitCause("workers to load the job", WaitCause.CHECK_WORKERS);
+  }
+
+  @Override
+  public JobRecord record() {
+    return record.get();
+  }
+
+  @Override
+  public void fail(String why) {
+    owner.fail(why);
+  }
+
+  @Override
+  public boolean workersReady() {
+    return readyWorkers.suffices(hasEarlierAttempt.getAsBoolean(), scope.millis() - sinceMs);
+  }
+
+  @Override
+  public long leadMs() {
+    return readyWorkers.leadMs();
+  }
+
+  @Override
+  public void needsLanes(int lanes) {
+    readyWorkers.spread().startWith(lanes);
+  }
+
+  @Override
+  public void inputIs(long sourceOriginMs, PartitionSet partitions) {
+    Descent descent = record().spec().descent();
+    long originMs = descent == null ? sourceOriginMs : descent.originMs();
+    PartitionSet known = record().partitionSet();
+    if (record().originMs() == JobRecord.NO_ORIGIN || !known.union(partitions).equals(known)) {
+      owner.change(
+          now ->
+              now.withInput(
+                  now.originMs() == JobRecord.NO_ORIGIN ? originMs : now.originMs(),
+                  partitions.union(now.partitionSet())));
+    }
+  }
+}

@@ -1,0 +1,507 @@
+package takt.engine.coordinator.job;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import takt.base.Fence;
+import takt.base.Metastore;
+import takt.base.Roster;
+import takt.engine.coordinator.AdminRequests;
+import takt.engine.coordinator.ClusterView;
+import takt.engine.coordinator.LeaderTerm;
+import takt.engine.coordinator.admission.LiveUpgrade;
+import takt.engine.coordinator.balance.SlowWorkers;
+import takt.engine.coordinator.membership.DiskRoomWatch;
+import takt.engine.coordinator.recovery.CheckpointFallback;
+import takt.engine.coordinator.recovery.FencedJob;
+import takt.engine.job.JobRecord;
+import takt.engine.job.JobState;
+import takt.engine.log.Head;
+import takt.engine.meta.MetastorePaths;
+import takt.engine.meta.Scope;
+import takt.engine.policy.FailureTuning;
+import takt.engine.policy.Intervals;
+import takt.engine.protocol.Control;
+import takt.engine.protocol.Heartbeat;
+import takt.runtime.JobFailedException;
+
+/**
+ * Leads one job. Whatever happens to it, a lost worker, a new leader, a move or an operator's
+ * request, the answer is the same: write its record under a higher fence, read where its log
+ * stands, and start a new attempt from there.
+ */
+public final class JobSupervisor implements AttemptOwner, InactiveJobExpiry.Job {
+  public static final int MAX_RECORD_BYTES = 600_000;
+
+  private final LeaderTerm term;
+  private final Scope scope;
+  private final ReadyWorkers readyWorkers;
+  private final Twins twins;
+  private final SlowWorkers slowWorkers;
+  private final LiveUpgrade upgrades;
+  private final InactiveJobCleaner cleaner;
+  private final CheckpointFallback fallback;
+  private final InactiveJobExpiry expiry;
+  private final StandstillWatch standstill;
+  private final JobLoading loading;
+  private final RecordEdits edits = new RecordEdits();
+  private final JobEntry entry;
+  private final ParameterChanges parameters;
+  private boolean writing;
+  private boolean checking;
+
+  /** Why a new attempt is wanted; null if none is. */
+  private @Nullable RestartRequest request;
+
+  private @Nullable AttemptSupervisor attempt;
+  private @Nullable AttemptSupervisor previous;
+
+  public JobSupervisor(LeaderTerm term, JobRecord stored, int version) {
+    this.term = term;
+    scope = term.scope().child();
+    entry = new JobEntry(term, scope, stored, version);
+    parameters = new ParameterChanges(entry);
+    readyWorkers = ReadyWorkers.of(term, this::record);
+    loading = new JobLoading(term, scope, readyWorkers, this, this::record, () -> previous != null);
+    upgrades = new LiveUpgrade(term, scope, readyWorkers, this, this::running);
+    slowWorkers = new SlowWorkers(term, scope, readyWorkers, this::record);
+    standstill = new StandstillWatch(term, scope, readyWorkers, this::record, this::cause);
+    scope.every(Intervals.REVIEW_MS, this::review);
+    fallback = new CheckpointFallback(term, scope, record().id(), this::restart);
+    twins = new Twins(term, scope, readyWorkers, this, fallback);
+    cleaner = new InactiveJobCleaner(term, scope, record().id());
+    expiry = new InactiveJobExpiry(term, scope, this);
+    fitToState();
+    scope.execute(this::takeOn);
+  }
+
+  @Override
+  public JobRecord record() {
+    return entry.record();
+  }
+
+  public String waitingFor() {
+    return standstill.sentence();
+  }
+
+  public ClusterView.Job clusterView() {
+    String waitingFor = waitingFor();
+    AttemptSupervisor second = twins.second();
+    return attempt != null
+        ? attempt.clusterView(
+            waitingFor, second == null ? 0 : second.seats().cardinality(), twins.isInStep())
+        : new ClusterView.Job(record(), waitingFor, "", 0, 0, 0, -1, 0, false);
+  }
+
+  /** Whether a worker may still have state that only it has. */
+  public boolean mayNeed(int seat) {
+    return record().state().isActive()
+        && (attempt == null
+            ? previous != null
+            : running().stream().anyMatch(one -> one.mayNeed(seat)));
+  }
+
+  public boolean isLoadingTwinOn(int seat) {
+    return twins.isLoadingOn(seat);
+  }
+
+  public boolean isCold() {
+    return loading.isCold();
+  }
+
+  /**
+   * Changes the record, once earlier changes are stored. The change may throw {@link
+   * IllegalArgumentException}.
+   */
+  public void change(UnaryOperator<JobRecord> change, CompletableFuture<Void> done) {
+    edits.add(change, done);
+    proceed();
+  }
+
+  public void setParameter(String name, String json, CompletableFuture<Long> done) {
+    AdminRequests.requireState(record(), JobState.RUNNING);
+    loading.withProgram(
+        program -> {
+          try {
+            if (program == null) {
+              throw new IllegalArgumentException("the job stopped or was upgraded meanwhile");
+            }
+            program.checkParameter(name, json);
+            parameters.add(name, json, done);
+            restart(new RestartRequest("parameter " + name + " is set"));
+          } catch (IllegalArgumentException | JobFailedException e) {
+            done.completeExceptionally(new IllegalArgumentException(e.getMessage(), e));
+          }
+        });
+  }
+
+  public LiveUpgrade upgrades() {
+    return upgrades;
+  }
+
+  public void retain(long retainMs, CompletableFuture<Void> done) {
+    var unused = done.thenRun(expiry::ask);
+    change(now -> now.withSpec(now.spec().with(now.spec().settings().withRetain(retainMs))), done);
+  }
+
+  @Override
+  public void shortenLog(
+      JobRecord seen, Head head, List<Metastore.Change> changes, Consumer<Boolean> done) {
+    if (writing || !record().equals(seen)) {
+      done.accept(false);
+      return;
+    }
+    writing = true;
+    entry.storeLog(
+        changes,
+        head,
+        () -> {
+          writing = false;
+          cleaner.trimMarksAre(head.trimMarks(record().id(), entry.spent()));
+          done.accept(true);
+          proceed();
+        });
+  }
+
+  /** A pause is an attempt that runs no batch. */
+  public void roomChanged() {
+    if (record().state() == JobState.RUNNING) {
+      restart(DiskRoomWatch.request(term.room().pausesJobs()));
+    }
+  }
+
+  public void delete(CompletableFuture<Void> done) {
+    if (!scope.isOpen()) {
+      done.complete(null);
+    } else if (writing) {
+      // In the term's scope, since another request may delete the job meanwhile.
+      term.scope().after(Intervals.QUICK_LOOK_MS, () -> delete(done));
+    } else if (record().state().isActive()) {
+      done.completeExceptionally(
+          new IllegalArgumentException(
+              "job " + record().spec().name() + " is running; cancel it first"));
+    } else {
+      writing = true;
+      cleaner.delete(
+          record(),
+          () -> {
+            term.remove(this);
+            done.complete(null);
+          });
+    }
+  }
+
+  public void heard(int seat, Heartbeat heartbeat) {
+    if (!record().state().isActive()) {
+      cleaner.heard(seat, heartbeat);
+      return;
+    }
+    fallback.heard(heartbeat);
+    Heartbeat.Job state = readyWorkers.stateOn(seat);
+    Heartbeat.Trouble trouble = state == null ? null : state.trouble();
+    if (trouble != null && trouble.fatal() && trouble.fence().equals(Fence.NONE)) {
+      fail(trouble.message());
+    } else if (state == null) {
+      loading.lacksJob(seat, previous != null || (attempt != null && attempt.hasRun()));
+    }
+    if (state != null) {
+      upgrades.heard(seat, state);
+    }
+    if (state != null && state.committer() != null) {
+      standstill.committed(state.committer().committed());
+    }
+    if (attempt != null && attempt.isOnTime()) {
+      loading.wasOnTime();
+    }
+    forEachAttempt(one -> one.heard(seat));
+  }
+
+  public void rosterChanged() {
+    forEachAttempt(AttemptSupervisor::rosterChanged);
+  }
+
+  public void heldUp(Control.HeldUp report) {
+    slowWorkers.heard(report);
+  }
+
+  public void layoutIs(Control.LayoutIs answer) {
+    forEachAttempt(one -> one.layoutIs(answer));
+  }
+
+  public void stopped(Control.Stopped answer) {
+    forEachAttempt(one -> one.stopped(answer));
+  }
+
+  public void close() {
+    scope.close();
+    loading.unload();
+    edits.refuseAll("the job has been deleted");
+  }
+
+  @Override
+  public void fail(String why) {
+    change(now -> now.state().isActive() ? now.withState(JobState.FAILED, why) : now);
+  }
+
+  @Override
+  public void change(UnaryOperator<JobRecord> change) {
+    change(change, new CompletableFuture<>());
+  }
+
+  @Override
+  public void restart(RestartRequest why) {
+    endAttempt();
+    request = why;
+    proceed();
+  }
+
+  @Override
+  public void replace(AttemptSupervisor which, RestartRequest why) {
+    if (which == twins.second()) {
+      twins.drop(why);
+    } else if (twins.mayTakeOver(which)) {
+      attempt = twins.promote(which, why);
+    } else {
+      restart(why);
+    }
+    proceed();
+  }
+
+  @Override
+  public boolean mayRearrange() {
+    return attempt != null && !writing && twins.mayRearrange(attempt);
+  }
+
+  @Override
+  public boolean hasTwin() {
+    return twins.second() != null;
+  }
+
+  /**
+   * The second twin comes first, so that it is not made the first just before its own loss shows.
+   */
+  private List<AttemptSupervisor> running() {
+    return Stream.of(twins.second(), attempt).filter(Objects::nonNull).toList();
+  }
+
+  private void forEachAttempt(Consumer<AttemptSupervisor> action) {
+    for (AttemptSupervisor one : running()) {
+      if (one == attempt || one == twins.second()) {
+        action.accept(one);
+      }
+    }
+  }
+
+  private void review() {
+    if (record().state().isActive()
+        && (readyWorkers.maybeExclude() || slowWorkers.review(isCold(), attempt))) {
+      rosterChanged();
+    }
+    if (attempt != null) {
+      twins.review(attempt);
+      proceed();
+    }
+    standstill.review(twins.second() != null);
+  }
+
+  private WaitCause cause() {
+    WaitCause own =
+        attempt != null
+            ? attempt.cause()
+            : writing && entry.storingMs() >= FailureTuning.METASTORE_SLOW_MS
+                ? WaitCause.METASTORE
+                : loading.cause();
+    return fallback.cause().or(readyWorkers::trouble).or(loading::sourceTrouble).orElse(own);
+  }
+
+  private void takeOn() {
+    RestartRequest anew = new RestartRequest("epoch " + term.epoch() + " takes the job on");
+    if (record().state().isActive() && !writing && attempt == null) {
+      attempt = new AttemptSupervisor(term, scope.child(), this, readyWorkers, record(), null);
+      twins.adopt(record());
+      attempt.adopt(anew);
+    } else if (!writing
+        && attempt == null
+        && scope.world().metastore().needsRewrite(MetastorePaths.job(record().spec().name()))) {
+      // An active job's record is written anyway, with its next attempt.
+      storeInPlace(record(), () -> {});
+    }
+  }
+
+  private void proceed() {
+    if (writing) {
+      return;
+    }
+    RecordEdits.Applied edited = edits.applyTo(record());
+    JobRecord next = edited.next();
+    if (!next.equals(record())) {
+      endAttempt();
+      request =
+          new RestartRequest(
+              !next.partitionSet().equals(record().partitionSet())
+                  ? "the source has " + next.partitionSet().size() + " partitions"
+                  : "the job is " + AdminRequests.word(next.state()));
+      raiseFence(next, edited.whenStored());
+      return;
+    }
+    edited.whenStored().run();
+    if (request != null && loading.mayStartAttempt()) {
+      raiseFence(next, () -> {});
+    } else if (attempt != null) {
+      if (!maybeAmend()) {
+        maybeRenameTwins(attempt);
+      }
+    } else if (request != null && record().state().isActive() && !checking) {
+      checking = true;
+      scope.after(
+          Intervals.QUICK_LOOK_MS / 5,
+          () -> {
+            checking = false;
+            proceed();
+          });
+    }
+  }
+
+  /** Once this is stored, no earlier attempt can commit, so the head that is read next is final. */
+  private void raiseFence(JobRecord next, Runnable stored) {
+    writing = true;
+    JobRecord before = record();
+    entry.store(
+        next.withAttempts(entry.newFence(), null),
+        () -> {
+          if (record().state() != before.state()) {
+            String why = record().failure().isEmpty() ? "" : ": " + record().failure();
+            term.context()
+                .events()
+                .add(
+                    ClusterView.Kind.JOB,
+                    record().spec().name(),
+                    AdminRequests.word(record().state()) + why);
+          }
+          fitToState();
+          stored.run();
+          readHead(before, this::fenced);
+        });
+  }
+
+  /** Stores what an upgrade changes while the attempts go on, and returns whether there is any. */
+  private boolean maybeAmend() {
+    JobRecord amended = upgrades.amended(record());
+    if (amended.equals(record())) {
+      return false;
+    }
+    storeInPlace(
+        amended,
+        () -> {
+          upgrades.stored(record());
+          fitToState();
+        });
+    return true;
+  }
+
+  /** Writes the record and fences no attempt. */
+  private void storeInPlace(JobRecord next, Runnable stored) {
+    writing = true;
+    entry.store(
+        next,
+        () -> {
+          writing = false;
+          stored.run();
+          proceed();
+        });
+  }
+
+  /**
+   * Has the record name the twins that run, or one that is to start. The other goes on meanwhile.
+   */
+  private void maybeRenameTwins(AttemptSupervisor first) {
+    AttemptSupervisor second = twins.second();
+    JobRecord before = record();
+    JobRecord named = record().withAttempts(first.fence(), second == null ? null : second.fence());
+    boolean starts = named.equals(record()) && !twins.team(record(), first).isEmpty();
+    if (named.equals(record()) && !starts) {
+      return;
+    }
+    writing = true;
+    entry.store(
+        starts ? record().withAttempts(first.fence(), entry.newFence()) : named,
+        () ->
+            readHead(
+                before,
+                (head, headVersion) -> {
+                  writing = false;
+                  if (!starts) {
+                    first.outlives(entry.newFence(), head.committed());
+                  } else if (first == attempt) {
+                    twins.start(record(), entry.version(), head, headVersion, entry.spent(), first);
+                  }
+                  proceed();
+                }));
+  }
+
+  private void readHead(JobRecord before, ObjIntConsumer<Head> withVersion) {
+    entry.readHead(
+        before,
+        (head, headVersion) -> {
+          standstill.committed(head.committed());
+          withVersion.accept(head, headVersion);
+        });
+  }
+
+  private void fenced(Head head, int headVersion) {
+    cleaner.trimMarksAre(head.trimMarks(record().id(), entry.spent()));
+    parameters.store(
+        head,
+        () -> {
+          writing = false;
+          RestartRequest why = request;
+          if (edits.isEmpty() && parameters.isEmpty() && why != null && loading.mayStartAttempt()) {
+            request = null;
+            attempt =
+                new AttemptSupervisor(term, scope.child(), this, readyWorkers, record(), previous);
+            attempt.recover(
+                new FencedJob(
+                    record(),
+                    entry.version(),
+                    head,
+                    headVersion,
+                    entry.spent(),
+                    fallback.choose(record(), head),
+                    fallback),
+                why);
+          }
+          proceed();
+        });
+  }
+
+  /** Has the job's code loaded, here and on the workers, or unloaded. */
+  private void fitToState() {
+    boolean active = record().state().isActive();
+    if (loading.isOutdated()) {
+      loading.unload();
+      fallback.rebuildIsOver();
+      previous = active && !record().spec().predecessors().isEmpty() ? previous : null;
+    }
+    loading.loadIfActive();
+    for (int seat : term.roster().seats(Roster.Standing::answers)) {
+      Heartbeat heartbeat = term.context().heartbeatTable().of(term.roster().member(seat));
+      if (heartbeat != null) {
+        heard(seat, heartbeat);
+      }
+    }
+  }
+
+  private void endAttempt() {
+    twins.drop(new RestartRequest("the job starts anew"));
+    if (attempt != null) {
+      attempt.close();
+      previous = attempt.hasRun() ? attempt : previous;
+      attempt = null;
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package takt.engine.coordinator.job;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import takt.api.connector.InputLostException;
+import takt.api.connector.Source;
+import takt.engine.code.CodeLoading;
+import takt.engine.coordinator.LeaderTerm;
+import takt.engine.coordinator.admission.JobSizing;
+import takt.engine.job.JobRecord;
+import takt.engine.job.JobSpec;
+import takt.engine.job.LoadedJob;
+import takt.engine.meta.Scope;
+import takt.engine.policy.Intervals;
+import takt.engine.protocol.ClusterClock;
+import takt.runtime.Program;
+import takt.runtime.input.CombinedSource;
+import takt.runtime.input.PartitionSet;
+
+/**
+ * The coordinator's own copy of an active job's code. It asks the source where it begins, and
+ * whether it has new partitions.
+ */
+final class SourceWatch {
+  /** What the watch needs of its job. */
+  interface Job {
+    JobRecord record();
+
+    /** Whether the workers could start now. A paced source's time must not run before that. */
+    boolean workersReady();
+
+    /** How long it takes from now to get a first attempt going. */
+    long leadMs();
+
+    void inputIs(long originMs, PartitionSet partitions);
+
+    /** Hears that the job should start on about this many lanes. */
+    void needsLanes(int lanes);
+
+    void fail(String why);
+  }
+
+  private final Scope scope;
+  private final ClusterClock clock;
+  private final Job job;
+  private final CodeLoading code;
+  private final int revision;
+  private final List<Runnable> awaitingCode = new ArrayList<>();
+  private @Nullable LoadedJob loaded;
+  private String trouble = "";
+
+  SourceWatch(LeaderTerm term, Job job) {
+    this.job = job;
+    scope = term.scope().child();
+    clock = term.context().clock();
+    JobSpec spec = job.record().spec();
+    revision = spec.code().revision();
+    code =
+        new CodeLoading(
+            scope,
+            term.context().blocks(),
+            term.context().loader(),
+            spec,
+            this::loaded,
+            why -> trouble = "the coordinator, which " + why);
+  }
+
+  int revision() {
+    return revision;
+  }
+
+  /** Why the source gives this coordinator no answer, if it does not. */
+  Optional<WaitCause> cause() {
+    return trouble.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            new WaitCause(
+                trouble, "Check that the source runs, and that the coordinators can reach it."));
+  }
+
+  /** Calls back once the code is loaded, or with null once it no longer will be. */
+  void withProgram(Consumer<@Nullable Program> action) {
+    if (loaded != null || !scope.isOpen()) {
+      action.accept(loaded == null ? null : loaded.program());
+    } else {
+      awaitingCode.add(() -> withProgram(action));
+    }
+  }
+
+  void close() {
+    scope.close();
+    answerWaiting();
+    code.close();
+  }
+
+  private void answerWaiting() {
+    awaitingCode.forEach(Runnable::run);
+    awaitingCode.clear();
+  }
+
+  private void loaded(LoadedJob its) {
+    loaded = its;
+    answerWaiting();
+    JobSizing.lanes(its).ifPresent(job::needsLanes);
+    ask(its.source());
+  }
+
+  private void ask(Source source) {
+    long knownMs = job.record().originMs();
+    long pauseMs =
+        knownMs == JobRecord.NO_ORIGIN ? Intervals.QUICK_LOOK_MS : Intervals.PARTITIONS_MS;
+    if (knownMs == JobRecord.NO_ORIGIN && !job.workersReady()) {
+      scope.after(10, () -> ask(source));
+      return;
+    }
+    long leadMs = knownMs == JobRecord.NO_ORIGIN ? job.leadMs() : 0;
+    code.strand()
+        .execute(
+            () -> {
+              Runnable outcome;
+              try {
+                PartitionSet partitions = CombinedSource.partitionsOf(source);
+                OptionalLong origin =
+                    knownMs == JobRecord.NO_ORIGIN
+                        ? source.origin(clock.millis() + leadMs)
+                        : OptionalLong.of(knownMs);
+                outcome =
+                    () -> {
+                      trouble = "";
+                      origin.ifPresent(originMs -> job.inputIs(originMs, partitions));
+                    };
+              } catch (InputLostException e) {
+                outcome = () -> job.fail(String.valueOf(e.getMessage()));
+              } catch (IOException | RuntimeException | LinkageError | VirtualMachineError e) {
+                outcome = () -> trouble = "the source, which failed with: " + e.getMessage();
+              }
+              scope.execute(outcome);
+              scope.execute(() -> scope.after(pauseMs, () -> ask(source)));
+            });
+  }
+}

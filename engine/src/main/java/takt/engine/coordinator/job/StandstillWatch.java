@@ -1,0 +1,180 @@
+package takt.engine.coordinator.job;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import takt.engine.coordinator.ClusterView;
+import takt.engine.coordinator.LeaderTerm;
+import takt.engine.job.JobRecord;
+import takt.engine.job.JobState;
+import takt.engine.log.Published;
+import takt.engine.meta.MetastoreCalls;
+import takt.engine.meta.Scope;
+import takt.engine.policy.Intervals;
+import takt.engine.policy.PublishTuning;
+import takt.engine.protocol.Heartbeat;
+import takt.engine.protocol.WaitReason;
+import takt.engine.protocol.WaitReasons;
+
+/**
+ * Notices that a job or its sink does not move, and says why in a sentence. A reason that a node
+ * gives comes first. Progress is also watched from here, so a part that stops in silence shows too.
+ */
+final class StandstillWatch {
+  static final WaitCause SINK =
+      new WaitCause(
+          "its sink to take committed batches",
+          "Check that the sink runs, and that the workers can reach it.");
+
+  private record Finding(String subject, String what, long sinceMs, String remedy) {}
+
+  private final LeaderTerm term;
+  private final Scope scope;
+  private final ReadyWorkers readyWorkers;
+  private final Supplier<JobRecord> job;
+  private final Supplier<WaitCause> cause;
+  private long committed = Long.MIN_VALUE;
+  private long movedAtMs;
+  private long published = Long.MIN_VALUE;
+
+  /** When the sink last moved, or had nothing to take. */
+  private long sinkMovedAtMs;
+
+  private long askSinkAtMs;
+  private @Nullable Finding finding;
+
+  /**
+   * @param cause what the coordinator would blame if the job stood still now
+   */
+  StandstillWatch(
+      LeaderTerm term,
+      Scope scope,
+      ReadyWorkers readyWorkers,
+      Supplier<JobRecord> job,
+      Supplier<WaitCause> cause) {
+    this.term = term;
+    this.scope = scope;
+    this.readyWorkers = readyWorkers;
+    this.job = job;
+    this.cause = cause;
+    movedAtMs = nowMs();
+    sinkMovedAtMs = movedAtMs;
+  }
+
+  /** Empty while the job and its sink move. */
+  String sentence() {
+    if (finding == null || !job.get().state().isActive()) {
+      return "";
+    }
+    Instant since = Instant.ofEpochMilli(finding.sinceMs()).truncatedTo(ChronoUnit.SECONDS);
+    return "%s for %s, since %s. %s"
+        .formatted(finding.subject(), finding.what(), since, finding.remedy());
+  }
+
+  /** Says how far the log is. The first word only tells where the job stands. */
+  void committed(long batch) {
+    if (batch > committed) {
+      movedAtMs = committed == Long.MIN_VALUE ? movedAtMs : nowMs();
+      committed = batch;
+    }
+  }
+
+  /**
+   * Looks again, and logs what has changed.
+   *
+   * @param hasTwin whether the job may move although some of its workers wait
+   */
+  void review(boolean hasTwin) {
+    JobRecord record = job.get();
+    Finding before = finding;
+    if (!record.state().isActive()) {
+      movedAtMs = nowMs();
+      sinkMovedAtMs = movedAtMs;
+      finding = null;
+      return;
+    }
+    maybeAskSink(record);
+    finding = find(record, hasTwin);
+    if (finding != null && (before == null || !before.what().equals(finding.what()))) {
+      term.context().events().add(ClusterView.Kind.JOB, record.spec().name(), sentence());
+    } else if (finding == null && before != null) {
+      term.context().events().add(ClusterView.Kind.JOB, record.spec().name(), "no longer waits");
+    }
+  }
+
+  private @Nullable Finding find(JobRecord record, boolean hasTwin) {
+    Finding given = given();
+    Finding seen = watch(record);
+    return given != null && (seen != null || !hasTwin) ? given : seen;
+  }
+
+  private @Nullable Finding watch(JobRecord record) {
+    long stillSinceMs = Math.max(movedAtMs, dueAtMs(record));
+    // The committer's word may be as old as its last heartbeat.
+    if (nowMs() - stillSinceMs
+        >= WaitReasons.LASTING_MS + Heartbeat.intervalMs(term.roster().members().size())) {
+      return seen(cause.get(), stillSinceMs);
+    }
+    return nowMs() - sinkMovedAtMs >= PublishTuning.SINK_STILL_MS
+        ? seen(SINK, sinkMovedAtMs)
+        : null;
+  }
+
+  private static Finding seen(WaitCause cause, long sinceMs) {
+    return new Finding("The job waits", cause.what(), sinceMs, cause.remedy());
+  }
+
+  /** The oldest reason is the likeliest to have caused the others. */
+  private @Nullable Finding given() {
+    Map<String, List<WaitReason>> all = readyWorkers.reasons();
+    Map.Entry<String, WaitReason> oldest =
+        all.entrySet().stream()
+            .flatMap(node -> node.getValue().stream().map(one -> Map.entry(node.getKey(), one)))
+            .min(Comparator.comparingLong(given -> given.getValue().sinceMs()))
+            .orElse(null);
+    if (oldest == null) {
+      return null;
+    }
+    WaitReason reason = oldest.getValue();
+    long alike =
+        all.values().stream()
+            .filter(its -> its.stream().anyMatch(one -> one.remedy().equals(reason.remedy())))
+            .count();
+    String subject =
+        oldest.getKey() + (alike == 1 ? " waits" : " and " + (alike - 1) + " more wait");
+    return new Finding(subject, reason.what(), reason.sinceMs(), reason.remedy());
+  }
+
+  /** A job that runs by the clock does not wait before its next batch has closed. */
+  private long dueAtMs(JobRecord record) {
+    boolean scheduled =
+        record.hasSchedule() && record.state() == JobState.RUNNING && committed != Long.MIN_VALUE;
+    return scheduled ? record.closesAtMs(committed + 1) : Long.MIN_VALUE;
+  }
+
+  private void maybeAskSink(JobRecord record) {
+    if (!record.spec().sink().isOutside() || published >= committed) {
+      sinkMovedAtMs = nowMs();
+    } else if (nowMs() >= askSinkAtMs) {
+      askSinkAtMs = Long.MAX_VALUE;
+      Published.readSettled(
+          new MetastoreCalls(scope),
+          record,
+          through -> {
+            askSinkAtMs = nowMs() + Intervals.UPKEEP_MS;
+            if (through > published) {
+              published = through;
+              sinkMovedAtMs = nowMs();
+            }
+          });
+    }
+  }
+
+  private long nowMs() {
+    return term.context().clock().millis();
+  }
+}

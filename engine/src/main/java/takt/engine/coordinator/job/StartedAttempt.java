@@ -1,0 +1,52 @@
+package takt.engine.coordinator.job;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import takt.engine.coordinator.ClusterView;
+import takt.engine.coordinator.LeaderTerm;
+import takt.engine.job.JobRecord;
+import takt.engine.protocol.AttemptLayout;
+import takt.engine.protocol.AttemptStart;
+
+/**
+ * An attempt that is under way, and the orders that its workers get.
+ *
+ * @param starts those that this coordinator sent, by seat
+ */
+record StartedAttempt(
+    AttemptLayout layout, Map<Integer, AttemptStart> starts, GroupPlanner planner, long sinceMs) {
+  int committerSeat() {
+    return layout.seats()[layout.committer()];
+  }
+
+  void sendPlan(LeaderTerm term) {
+    Arrays.stream(layout.seats()).forEach(seat -> term.send(seat, planner.plan()));
+  }
+
+  /** Returns whether any worker had not started yet. */
+  boolean resendStarts(LeaderTerm term, IntPredicate hasStarted) {
+    List<Integer> missing = starts.keySet().stream().filter(s -> !hasStarted.test(s)).toList();
+    for (int seat : missing) {
+      term.send(seat, Objects.requireNonNull(starts.get(seat)));
+      term.membership().inquire(seat);
+    }
+    return !missing.isEmpty();
+  }
+
+  ClusterView.Job clusterView(
+      LeaderTerm term, JobRecord job, String waitingFor, int twinWorkers, boolean twinInStep) {
+    return new ClusterView.Job(
+        job,
+        waitingFor,
+        term.roster().member(committerSeat()).id(),
+        layout.seats().length,
+        planner.groupStart(),
+        planner.groupSize(),
+        planner.plan().throughBatch(),
+        twinWorkers,
+        twinInStep);
+  }
+}

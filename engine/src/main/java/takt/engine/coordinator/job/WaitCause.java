@@ -1,0 +1,51 @@
+package takt.engine.coordinator.job;
+
+import takt.engine.job.JobRecord;
+import takt.engine.job.JobState;
+import takt.engine.policy.FailureTuning;
+import takt.engine.protocol.Heartbeat;
+
+/**
+ * What the coordinator sees a job wait for.
+ *
+ * @param what a noun phrase
+ * @param remedy a whole sentence
+ */
+public record WaitCause(String what, String remedy) {
+  static final String CHECK_WORKERS = "Check that the workers run, and read their logs.";
+
+  static final WaitCause METASTORE =
+      new WaitCause(
+          "the metastore", "Check that most of its members run, and have room on their disks.");
+
+  static final WaitCause WARM_UP =
+      new WaitCause(
+          "workers to get its code compiled", "It starts by itself within half a minute.");
+
+  static final WaitCause FIRST_RECORD =
+      new WaitCause("the source's first record", "It starts by itself when one comes.");
+
+  /**
+   * What a running attempt waits for, by its committer's word.
+   *
+   * @param ending whether it has nothing left to run
+   */
+  static WaitCause of(JobRecord job, Heartbeat.Commits commits, boolean ending) {
+    if (commits.metastoreStalledMs() >= FailureTuning.METASTORE_SLOW_MS) {
+      return METASTORE;
+    }
+    if (ending) {
+      return job.spec().sink().isOutside() ? StandstillWatch.SINK : METASTORE;
+    }
+    if (commits.rebuilding()) {
+      return new WaitCause(
+          "key groups to be rebuilt from batch " + (commits.checkpointed() + 1),
+          "That ends by itself, and sooner with a shorter --checkpoint.");
+    }
+    return job.state() == JobState.STOPPING
+        ? new WaitCause("its last checkpoint to be stored", "Check the workers' disks.")
+        : new WaitCause(
+            "the workers to finish and store its next batch",
+            "If batches are not meant to take so long, check the workers' load, disks and logs.");
+  }
+}

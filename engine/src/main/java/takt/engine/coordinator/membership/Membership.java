@@ -1,0 +1,379 @@
+package takt.engine.coordinator.membership;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import takt.base.Grid;
+import takt.base.MessageCodec;
+import takt.base.Metastore;
+import takt.base.Roster;
+import takt.base.Roster.Member;
+import takt.base.Roster.Standing;
+import takt.engine.coordinator.ClusterView;
+import takt.engine.coordinator.LeaderTerm;
+import takt.engine.meta.LeaseRecord;
+import takt.engine.meta.MetastorePaths;
+import takt.engine.meta.Scope;
+import takt.engine.policy.FailureTuning;
+import takt.engine.policy.Intervals;
+import takt.engine.protocol.Control;
+import takt.engine.protocol.Heartbeat;
+
+/**
+ * Keeps the roster: admits workers, marks them down, and sees them out. A change counts once it is
+ * stored.
+ */
+public final class Membership {
+  private final LeaderTerm term;
+  private final Scope scope;
+  private final HeartbeatTable heartbeatTable;
+  private final Runnable onChange;
+  private final FailureDetector failureDetector;
+  private final List<Member> wanted;
+  private final Map<String, Integer> seats = new HashMap<>();
+  private final Map<Integer, Long> arrivalsMs = new HashMap<>();
+  private final BitSet unannounced = new BitSet();
+  private Roster roster;
+  private Control.RosterIs announcement;
+  private int storedVersion;
+  private long changedAtMs;
+  private long arrivedAtMs;
+  private boolean writing;
+
+  public Membership(LeaderTerm term, Metastore.@Nullable Found stored, Runnable onChange) {
+    this.term = term;
+    this.onChange = onChange;
+    scope = term.scope();
+    heartbeatTable = term.context().heartbeatTable();
+    failureDetector = new FailureDetector(term, this::markDown);
+    roster =
+        stored == null
+            ? new Roster(0, term.context().config().copies(), List.of())
+            : MetastorePaths.ROSTER_FORMAT.decode(stored.data());
+    storedVersion = stored == null ? Metastore.NO_VERSION : stored.version();
+    announcement = announcement();
+    wanted = new ArrayList<>(roster.members());
+    IntStream.range(0, wanted.size()).forEach(seat -> seats.put(wanted.get(seat).id(), seat));
+    changedAtMs = scope.millis();
+    arrivedAtMs = changedAtMs;
+  }
+
+  public void begin() {
+    IntStream.of(roster.seats(s -> s == Standing.DOWN)).forEach(failureDetector::awaitEcho);
+    term.context().blocks().use(roster);
+    prepareAnnouncement();
+    announce();
+    heartbeatTable
+        .all()
+        .forEach(
+            (id, heartbeat) -> {
+              if (heartbeatTable.silentMs(id) <= Heartbeat.intervalMs(wanted.size())) {
+                term.heard(heartbeat);
+              }
+            });
+    scope.every(Intervals.REVIEW_MS, this::watch);
+  }
+
+  public Roster roster() {
+    return roster;
+  }
+
+  /** See {@link LeaseRecord#reach}. */
+  public int reach() {
+    int inReach = failureDetector.inReach();
+    return 2 * inReach >= roster.seats(s -> s != Standing.GONE).length ? LeaseRecord.MOST : inReach;
+  }
+
+  /**
+   * How many workers that are down may be about to start: none unless another has come up, or the
+   * term has begun, within this time. One that has just come and gone is not among them.
+   */
+  public int mayArrive(long withinMs) {
+    long sinceMs = scope.millis() - withinMs;
+    return arrivedAtMs <= sinceMs
+        ? 0
+        : (int)
+            IntStream.of(roster.seats(s -> s == Standing.DOWN))
+                .filter(seat -> arrivalsMs.getOrDefault(seat, Long.MIN_VALUE) < sinceMs)
+                .count();
+  }
+
+  /** How long the roster has stood as it is. */
+  private long quietMs() {
+    return writing ? 0 : scope.millis() - changedAtMs;
+  }
+
+  /**
+   * Takes a heartbeat, and gives the worker's seat if the stored roster has this very process as
+   * answering; else -1.
+   */
+  public int heard(Heartbeat heartbeat) {
+    Member self = heartbeat.self();
+    Integer seat = seats.get(self.id());
+    if (seat == null) {
+      admit(self);
+      return -1;
+    }
+    Member known = wanted.get(seat);
+    failureDetector.heard(seat, heartbeat);
+    if (known.incarnation() != self.incarnation()) {
+      failureDetector.close(seat);
+      set(
+          seat,
+          self.with(known.standing() == Standing.LEAVING ? Standing.LEAVING : Standing.UP),
+          "has started");
+    } else if (known.standing() == Standing.DOWN
+        && heartbeat.disk().stalledMs() < FailureTuning.DISK_WELL_MS
+        && isSettled(seat)
+        && failureDetector.mayReturn(seat)) {
+      set(seat, self, "is back");
+    } else if (known.standing() == Standing.UP
+        && heartbeat.disk().stalledMs() > FailureTuning.DISK_STALL_MS
+        && isAloneInStalling()) {
+      failureDetector.quarantine(seat, "its disk takes no writes");
+    } else if (known.standing() == Standing.LEAVING && hasHandedOver(seat, heartbeat)) {
+      set(seat, known.with(Standing.GONE), "has left");
+    }
+    if (heartbeat.epoch() < term.epoch() || heartbeat.rosterVersion() < roster.version()) {
+      term.context().messenger().send(self.address(), announcement);
+      if (quietMs() > FailureTuning.HEARD_WITHIN_MS) {
+        doubt(seat);
+      }
+    }
+    if (!heartbeat.missingBlocks().isEmpty() && isSettled(seat) && known.standing().answers()) {
+      // It may be the worker that is out of reach, and not the blocks.
+      failureDetector.doubtPeers(seat);
+    }
+    Member stored = seat < roster.members().size() ? roster.member(seat) : null;
+    if (stored != null && stored.standing() == Standing.GONE) {
+      heartbeat
+          .jobs()
+          .forEach(
+              job ->
+                  term.context()
+                      .messenger()
+                      .send(self.address(), new Control.Unload(term.epoch(), job.id())));
+    }
+    return stored != null
+            && stored.incarnation() == self.incarnation()
+            && stored.standing().answers()
+        ? seat
+        : -1;
+  }
+
+  public void reported(Control.Suspect report) {
+    inquire(report.seat());
+    // Reports go on until a loss is stored, and must not be tried as a new case.
+    if (report.silent() && answers(report.seat()) && answers(report.reporterSeat())) {
+      failureDetector.accused(report.seat(), report.reporterSeat());
+    }
+  }
+
+  public void inquire(int seat) {
+    if (answers(seat)) {
+      failureDetector.open(seat);
+    }
+  }
+
+  /** The worker sends heartbeats, but has not acted on what it was told a while ago. */
+  public void doubt(int seat) {
+    if (answers(seat)) {
+      failureDetector.doubt(seat);
+    }
+  }
+
+  /** The worker stands still so often that it is no good as a holder of blocks either. */
+  public void keepsPausing(int seat) {
+    if (answers(seat)) {
+      failureDetector.quarantine(seat, "it keeps pausing");
+    }
+  }
+
+  public void stillPauses(int seat, long downForMs) {
+    failureDetector.prolongQuarantine(seat, downForMs);
+  }
+
+  public void linkBroke(String address, boolean refused) {
+    for (int seat = 0; seat < wanted.size(); seat++) {
+      if (wanted.get(seat).address().equals(address)) {
+        if (refused) {
+          markDown(seat, "its port is closed");
+        } else {
+          inquire(seat);
+        }
+      }
+    }
+  }
+
+  public void retire(String worker, Runnable stored) {
+    Integer seat = seats.get(worker);
+    if (seat == null) {
+      throw new IllegalArgumentException(
+          "there is no worker " + worker + "; `takt status` lists them");
+    }
+    Member member = wanted.get(seat);
+    if (member.standing() == Standing.UP) {
+      long others = wanted.stream().filter(m -> m.standing() == Standing.UP).count() - 1;
+      if (others < roster.copies()) {
+        throw new IllegalArgumentException(
+            "without "
+                + worker
+                + ", "
+                + others
+                + " workers would be up to hold "
+                + roster.copies()
+                + " copies; add a worker first");
+      }
+      set(seat, member.with(Standing.LEAVING), "is leaving");
+    } else if (member.standing() == Standing.DOWN) {
+      set(seat, member.with(Standing.GONE), "is written off");
+    }
+    whenSettled(seat, stored);
+  }
+
+  private void whenSettled(int seat, Runnable done) {
+    if (isSettled(seat)) {
+      done.run();
+    } else {
+      scope.after(20, () -> whenSettled(seat, done));
+    }
+  }
+
+  private boolean answers(int seat) {
+    return isSettled(seat) && wanted.get(seat).standing().answers();
+  }
+
+  private boolean isSettled(int seat) {
+    return seat < roster.members().size() && roster.member(seat).equals(wanted.get(seat));
+  }
+
+  private void admit(Member member) {
+    int seat =
+        IntStream.range(0, wanted.size())
+            .filter(
+                s ->
+                    wanted.get(s).standing() == Standing.GONE
+                        && heartbeatTable.silentMs(wanted.get(s).id())
+                            > 3 * Heartbeat.intervalMs(wanted.size()))
+            .findFirst()
+            .orElse(wanted.size());
+    if (seat == wanted.size()) {
+      wanted.add(member);
+    }
+    seats.remove(wanted.get(seat).id());
+    seats.put(member.id(), seat);
+    set(seat, member, "joins");
+  }
+
+  private void markDown(int seat, String why) {
+    if (wanted.get(seat).standing().answers()) {
+      set(seat, wanted.get(seat).with(Standing.DOWN), "is down: " + why);
+    }
+  }
+
+  /** When many disks stall they share a cause, and doing without one would not help. */
+  private boolean isAloneInStalling() {
+    List<Member> up = wanted.stream().filter(member -> member.standing() == Standing.UP).toList();
+    long stalling =
+        up.stream()
+            .map(heartbeatTable::of)
+            .filter(h -> h != null && h.disk().stalledMs() >= FailureTuning.DISK_WELL_MS)
+            .count();
+    return 3 * stalling <= up.size();
+  }
+
+  private boolean hasHandedOver(int seat, Heartbeat heartbeat) {
+    return isSettled(seat)
+        && heartbeat.rosterVersion() == roster.version()
+        && heartbeat.disk().blocksShort() == 0
+        && quietMs() > 2 * Heartbeat.intervalMs(wanted.size())
+        && term.jobs().stream().noneMatch(job -> job.mayNeed(seat));
+  }
+
+  private void watch() {
+    long patienceMs = 2 * Heartbeat.intervalMs(wanted.size()) + 500;
+    for (int seat = 0; seat < wanted.size(); seat++) {
+      if (heartbeatTable.silentMs(wanted.get(seat).id()) > patienceMs) {
+        inquire(seat);
+      }
+    }
+  }
+
+  private void set(int seat, Member member, String what) {
+    wanted.set(seat, member);
+    if (member.standing() == Standing.UP) {
+      arrivedAtMs = scope.millis();
+      arrivalsMs.put(seat, arrivedAtMs);
+    }
+    term.context().events().add(ClusterView.Kind.WORKER, "", member.id() + " " + what);
+    if (!writing) {
+      writing = true;
+      // Each change goes to every worker, so arrivals wait for company. A loss cannot.
+      scope.after(member.standing() == Standing.UP ? Math.min(wanted.size(), 500) : 0, this::store);
+    }
+  }
+
+  private void store() {
+    boolean jobsRun = term.jobs().stream().anyMatch(job -> job.record().state().isActive());
+    BitSet spares =
+        new SpareChoice(roster, wanted, member -> heartbeatTable.machineOf(member).cores(), jobsRun)
+            .spares();
+    Roster next = new Roster(roster.version() + 1, roster.copies(), List.copyOf(wanted), spares);
+    byte[] bytes = MetastorePaths.ROSTER_FORMAT.encode(next);
+    Metastore.Change change =
+        storedVersion == Metastore.NO_VERSION
+            ? new Metastore.Create(MetastorePaths.ROSTER, bytes)
+            : new Metastore.Update(MetastorePaths.ROSTER, storedVersion, bytes);
+    term.write(
+        List.of(change),
+        MetastorePaths.ROSTER,
+        bytes,
+        () -> {
+          storedVersion = Metastore.versionAfter(storedVersion);
+          roster = next;
+          changedAtMs = scope.millis();
+          if (!wanted.equals(next.members())) {
+            // Workers that fail together are found a moment apart, and one recovery serves them
+            // all.
+            scope.execute(this::store);
+          } else {
+            writing = false;
+          }
+          prepareAnnouncement();
+          term.context().blocks().use(roster);
+          onChange.run();
+          if (wanted.size() <= Grid.DIRECT_LIMIT) {
+            announce();
+          } else {
+            // A round of messages to so many takes long, so it waits to share a recovery's packets.
+            scope.after(FailureTuning.ANNOUNCE_WITHIN_MS, this::announce);
+          }
+        });
+  }
+
+  private Control.RosterIs announcement() {
+    return new Control.RosterIs(term.epoch(), roster.version(), MessageCodec.pack(roster));
+  }
+
+  /** Sends a worker the latest roster, unless it has been sent already. */
+  public void announceTo(int seat) {
+    if (unannounced.get(seat)) {
+      unannounced.clear(seat);
+      term.context().messenger().send(roster.member(seat).address(), announcement);
+    }
+  }
+
+  private void announce() {
+    unannounced.stream().boxed().toList().forEach(this::announceTo);
+  }
+
+  private void prepareAnnouncement() {
+    announcement = announcement();
+    unannounced.clear();
+    IntStream.of(roster.seats(Standing::answers)).forEach(unannounced::set);
+  }
+}

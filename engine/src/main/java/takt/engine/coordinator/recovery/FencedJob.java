@@ -1,0 +1,21 @@
+package takt.engine.coordinator.recovery;
+
+import java.util.List;
+import takt.engine.job.JobRecord;
+import takt.engine.log.Checkpoint;
+import takt.engine.log.Head;
+import takt.store.TrimMarks;
+
+/**
+ * What an attempt starts from: the record with its fence, and the head as earlier attempts left it.
+ *
+ * @param base the state that lost key groups are rebuilt from
+ */
+public record FencedJob(
+    JobRecord job,
+    int recordVersion,
+    Head head,
+    int headVersion,
+    List<TrimMarks.Spent> spent,
+    Checkpoint base,
+    CheckpointFallback fallback) {}

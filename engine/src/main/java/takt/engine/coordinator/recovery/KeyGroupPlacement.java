@@ -1,0 +1,237 @@
+package takt.engine.coordinator.recovery;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import takt.base.Grid;
+import takt.base.Roster;
+import takt.engine.coordinator.LeaderTerm;
+import takt.engine.coordinator.job.RestartRequest;
+import takt.engine.job.JobRecord;
+import takt.engine.policy.BalanceTuning;
+import takt.engine.protocol.AttemptLayout;
+import takt.engine.protocol.AttemptStart;
+import takt.engine.protocol.Control;
+import takt.engine.protocol.RoutePlaces;
+import takt.runtime.input.PartitionSet;
+import takt.store.Blocks;
+import takt.store.placement.Shelves;
+
+/**
+ * Lays an attempt out. A key group stays where it is unless it is to be moved. Groups that nobody
+ * holds are spread over all lanes by their load, where possible on workers that have a copy of
+ * their checkpoint, or a link to one.
+ */
+final class KeyGroupPlacement {
+  private final Roster roster;
+  private final Grid links;
+  private final int laneStride;
+  private final int[] laneOfGroup;
+  private final List<AttemptStart.Move> moves = new ArrayList<>();
+  private final AttemptLayout layout;
+
+  /**
+   * @param sidelined the seats that should take no groups
+   * @param side of the shelves that the checkpoint lies on
+   * @param weights what each group lately cost, and at least 1
+   */
+  KeyGroupPlacement(
+      LeaderTerm term,
+      JobRecord job,
+      RebuildPlanner survivors,
+      BitSet sidelined,
+      int side,
+      long[] weights,
+      RestartRequest request,
+      @Nullable AttemptLayout earlier) {
+    roster = term.roster();
+    links = Grid.of(roster);
+    laneStride = roster.members().stream().mapToInt(Roster.Member::lanes).max().orElseThrow();
+    laneOfGroup = new int[job.spec().settings().keyGroups()];
+    int[] answering = survivors.answers().stream().mapToInt(Control.Stopped::seat).toArray();
+    int[] takers =
+        orElse(
+            Arrays.stream(answering).filter(seat -> isUp(seat) && !sidelined.get(seat)).toArray(),
+            answering);
+    List<Integer> homeless = new ArrayList<>();
+    for (int group = 0; group < laneOfGroup.length; group++) {
+      RebuildPlanner.Holder holder = survivors.holderOf(group);
+      if (holder == null) {
+        homeless.add(group);
+      } else {
+        laneOfGroup[group] = holder.seat() * laneStride + holder.lane();
+      }
+    }
+    Blocks blocks = term.context().blocks();
+    spread(
+        homeless,
+        weights,
+        takers,
+        group -> blocks.holders(Shelves.ofGroup(group, side)),
+        job.partitionSet());
+    if (survivors.rebuilt().isEmpty() && earlier != null && earlier.laneStride() == laneStride) {
+      request.moves().forEach((group, lane) -> move(group, lane, takers));
+    }
+    int[] seats =
+        survivors.answers().stream()
+            .filter(
+                answer ->
+                    Arrays.binarySearch(takers, answer.seat()) >= 0
+                        || answer.groups().length > 0
+                        || survivors.keptRunsOf(answer.seat()).length > 0)
+            .mapToInt(Control.Stopped::seat)
+            .toArray();
+    RoutePlaces places = RoutePlaces.of(roster, seats, job.spec().settings().shuffling());
+    int committer =
+        Arrays.binarySearch(seats, committerSeat(takers, job.id(), request.avoidSeat(), earlier));
+    layout =
+        new AttemptLayout(
+            seats,
+            places.places(),
+            places.columns(),
+            committer,
+            laneStride,
+            laneOfGroup,
+            survivors.rebuilt());
+  }
+
+  AttemptLayout layout() {
+    return layout;
+  }
+
+  List<AttemptStart.Move> moves() {
+    return moves;
+  }
+
+  /**
+   * Groups with source partitions are the heavier ones, so they are evened out first, by
+   * themselves.
+   */
+  private void spread(
+      List<Integer> groups,
+      long[] weights,
+      int[] takers,
+      IntFunction<int[]> holdersOf,
+      PartitionSet partitions) {
+    int[] everyLane = Arrays.stream(takers).flatMap(this::lanesOf).toArray();
+    long[] taken = new long[roster.members().size() * laneStride];
+    long hot =
+        Math.max(1, BalanceTuning.HOT_GROUP * Arrays.stream(weights).sum() / everyLane.length);
+    BitSet reading = partitions.groups(laneOfGroup.length);
+    for (boolean reads : new boolean[] {true, false}) {
+      List<Integer> some = new ArrayList<>(groups);
+      some.removeIf(group -> reading.get(group) != reads);
+      long total = Arrays.stream(taken).sum() + some.stream().mapToLong(g -> weights[g]).sum();
+      long share = (total + everyLane.length - 1) / everyLane.length;
+      some.sort(Comparator.comparingLong(group -> -weights[group]));
+      for (int group : some) {
+        IntPredicate hasRoom =
+            lane ->
+                (taken[lane] == 0 || taken[lane] + weights[group] <= share)
+                    && (!reads || isBelowShare(lane / laneStride, taken, total, everyLane.length));
+        int[] lanes =
+            weights[group] > hot
+                ? fastestFirst(everyLane, groups, weights)
+                : nearest(holdersOf.apply(group), takers, hasRoom);
+        if (lanes.length == 0) {
+          lanes = reads ? orElse(lanesOf(takers, hasRoom), everyLane) : everyLane;
+        }
+        int lane = emptiest(lanes, taken);
+        taken[lane] += weights[group];
+        laneOfGroup[group] = lane;
+      }
+    }
+  }
+
+  /** With fewer partitions than lanes, even lanes would still let one worker read them all. */
+  private boolean isBelowShare(int seat, long[] taken, long total, int allLanes) {
+    long own = Arrays.stream(taken, seat * laneStride, (seat + 1) * laneStride).sum();
+    return own * allLanes < total * roster.member(seat).lanes();
+  }
+
+  /** The holders' lanes that have room, or else those that have a link to the first holder. */
+  private int[] nearest(int[] holders, int[] takers, IntPredicate hasRoom) {
+    int[] near = among(holders, takers);
+    int[] own = lanesOf(near, hasRoom);
+    return own.length > 0 || near.length == 0
+        ? own
+        : lanesOf(among(links.neighbours(near[0]), takers), hasRoom);
+  }
+
+  private int[] lanesOf(int[] seats, IntPredicate test) {
+    return Arrays.stream(seats).flatMap(this::lanesOf).filter(test).toArray();
+  }
+
+  private static int[] among(int[] seats, int[] takers) {
+    return Arrays.stream(seats).filter(seat -> Arrays.binarySearch(takers, seat) >= 0).toArray();
+  }
+
+  /** A hot group's replay is one lane's work, and the best guide is what its own groups cost it. */
+  private int[] fastestFirst(int[] lanes, List<Integer> homeless, long[] weights) {
+    Set<Integer> unplaced = Set.copyOf(homeless);
+    Map<Integer, Double> meanWeights =
+        IntStream.range(0, laneOfGroup.length)
+            .boxed()
+            .filter(group -> !unplaced.contains(group))
+            .collect(
+                Collectors.groupingBy(
+                    g -> laneOfGroup[g], Collectors.averagingLong(g -> weights[g])));
+    return Arrays.stream(lanes)
+        .boxed()
+        .sorted(Comparator.comparing(lane -> meanWeights.getOrDefault(lane, Double.MAX_VALUE)))
+        .mapToInt(lane -> lane)
+        .toArray();
+  }
+
+  private static int emptiest(int[] lanes, long[] taken) {
+    int best = lanes[0];
+    for (int lane : lanes) {
+      best = taken[lane] < taken[best] ? lane : best;
+    }
+    return best;
+  }
+
+  private void move(int group, int lane, int[] takers) {
+    int seat = lane / laneStride;
+    if (laneOfGroup[group] != lane
+        && Arrays.binarySearch(takers, seat) >= 0
+        && lane % laneStride < roster.member(seat).lanes()) {
+      moves.add(new AttemptStart.Move(group, laneOfGroup[group] / laneStride, seat));
+      laneOfGroup[group] = lane;
+    }
+  }
+
+  /** The committer stays where it was if it can, since its code is warm there. */
+  private static int committerSeat(
+      int[] takers, long job, int avoidSeat, @Nullable AttemptLayout earlier) {
+    int[] fit = orElse(Arrays.stream(takers).filter(seat -> seat != avoidSeat).toArray(), takers);
+    int before = earlier == null ? -1 : earlier.seats()[earlier.committer()];
+    if (Arrays.binarySearch(fit, before) >= 0) {
+      return before;
+    }
+    return before < 0
+        ? fit[Math.floorMod(job, fit.length)]
+        : Arrays.stream(fit).filter(seat -> seat > before).findFirst().orElse(fit[0]);
+  }
+
+  private IntStream lanesOf(int seat) {
+    return IntStream.range(0, roster.member(seat).lanes()).map(lane -> seat * laneStride + lane);
+  }
+
+  private boolean isUp(int seat) {
+    return roster.member(seat).standing() == Roster.Standing.UP;
+  }
+
+  private static int[] orElse(int[] first, int[] second) {
+    return first.length > 0 ? first : second;
+  }
+}

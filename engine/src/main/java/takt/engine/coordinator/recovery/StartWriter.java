@@ -1,0 +1,193 @@
+package takt.engine.coordinator.recovery;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import takt.api.connector.Position;
+import takt.base.Fence;
+import takt.base.MessageCodec;
+import takt.engine.log.Checkpoint;
+import takt.engine.log.Digests;
+import takt.engine.log.Manifest;
+import takt.engine.policy.ModeTuning;
+import takt.engine.policy.RecoveryTuning;
+import takt.engine.protocol.AttemptLayout;
+import takt.engine.protocol.AttemptStart;
+import takt.engine.protocol.CheckpointOrder;
+import takt.engine.protocol.Control;
+import takt.runtime.Routing;
+import takt.store.BlockRef;
+import takt.store.placement.Shelves;
+
+/** Writes each worker's {@link AttemptStart}, with only that worker's share of the lineage. */
+final class StartWriter {
+
+  /** A manifest's lineage, with its cuts sorted by the seat that reads them. */
+  private record Lineage(
+      long batch, byte @Nullable [] carry, Map<Integer, List<Position>> cuts, Digests digests) {
+    AttemptStart.Point point(int seat, boolean withCarry) {
+      return new AttemptStart.Point(
+          batch, withCarry ? carry : null, cuts.getOrDefault(seat, List.of()));
+    }
+  }
+
+  private record Rebuilding(
+      Lineage checkpoint,
+      List<List<Lineage>> stretches,
+      Map<Integer, List<BlockRef>> chunks,
+      RebuildPlanner survivors) {}
+
+  private final FencedJob fenced;
+  private final long rosterVersion;
+  private final AttemptLayout layout;
+  private final List<AttemptStart.Move> moves;
+  private final Control.Plan plan;
+  private final Recovery.@Nullable Earlier earlier;
+  private final Lineage committed;
+  private final Map<Fence, byte[]> packedLayouts = new HashMap<>();
+  private final BitSet rebuildingSeats = new BitSet();
+  private @Nullable Rebuilding rebuilding;
+
+  StartWriter(
+      FencedJob fenced,
+      long rosterVersion,
+      AttemptLayout layout,
+      List<AttemptStart.Move> moves,
+      Control.Plan plan,
+      Recovery.@Nullable Earlier earlier,
+      @Nullable Manifest last) {
+    this.fenced = fenced;
+    this.rosterVersion = rosterVersion;
+    this.layout = layout;
+    this.moves = moves;
+    this.plan = plan;
+    this.earlier = earlier;
+    committed = lineage(fenced.head().committed(), last, group -> true);
+    layout.rebuilt().stream().forEach(group -> rebuildingSeats.set(layout.seatOfGroup(group)));
+  }
+
+  /**
+   * Adds the way from the checkpoint.
+   *
+   * @param manifests from the one that covers the checkpoint's batch, if there is a checkpoint
+   */
+  void rebuildFrom(
+      List<Checkpoint.Index> layers, List<Manifest> manifests, RebuildPlanner survivors) {
+    long from = fenced.base().batch();
+    IntPredicate rebuilt = layout.rebuilt()::get;
+    Map<Integer, List<BlockRef>> chunks =
+        layers.stream()
+            .flatMap(index -> index.chunks().stream())
+            .filter(chunk -> rebuilt.test(Shelves.groupOf(chunk.id().shelf())))
+            .collect(
+                Collectors.groupingBy(
+                    chunk -> layout.seatOfGroup(Shelves.groupOf(chunk.id().shelf()))));
+    long lanes = layout.rebuilt().stream().map(g -> layout.laneOfGroup()[g]).distinct().count();
+    double lanesShare =
+        (double) layout.rebuilt().cardinality() / layout.laneOfGroup().length / lanes;
+    int mostBatches = ModeTuning.of(fenced.job().mode()).stretchBatches();
+    List<List<Lineage>> stretches = new ArrayList<>();
+    List<Lineage> open = new ArrayList<>();
+    double records = 0;
+    for (Manifest m : manifests.stream().filter(m -> m.batch() > from && !m.isRun()).toList()) {
+      if (stretches.isEmpty()
+          || open.size() == mostBatches
+          || records >= RecoveryTuning.STRETCH_RECORDS_A_LANE) {
+        open = new ArrayList<>();
+        stretches.add(open);
+        records = 0;
+      }
+      open.add(lineage(m.batch(), m, rebuilt));
+      records += lanesShare * m.totals().records();
+    }
+    rebuilding =
+        new Rebuilding(
+            lineage(from, from < 0 ? null : manifests.get(0), rebuilt),
+            stretches,
+            chunks,
+            survivors);
+  }
+
+  AttemptStart startOf(Control.Stopped worker, @Nullable CheckpointOrder unfinished) {
+    int seat = worker.seat();
+    boolean root = seat == layout.seats()[layout.committer()];
+    Fence relativeTo =
+        earlier != null && earlier.fence().equals(worker.layoutOf()) ? earlier.fence() : Fence.NONE;
+    byte[] packed =
+        packedLayouts.computeIfAbsent(
+            relativeTo,
+            fence ->
+                MessageCodec.pack(
+                    fence.equals(Fence.NONE)
+                        ? layout
+                        : layout.differenceFrom(requireNonNull(earlier).layout())));
+    List<Digests> expected =
+        root && rebuilding != null
+            ? rebuilding.stretches().stream().flatMap(List::stream).map(Lineage::digests).toList()
+            : List.of();
+    // Any worker may help with a hot key, and the steps that it then runs may read the watermark.
+    boolean needsLineage = root || rebuildingSeats.get(seat) || hasWatermark();
+    return new AttemptStart(
+        fenced.job(),
+        worker.session(),
+        rosterVersion,
+        relativeTo,
+        packed,
+        committed.point(seat, true),
+        fenced.head().ended(),
+        plan,
+        moves.stream().filter(move -> move.fromSeat() == seat || move.toSeat() == seat).toList(),
+        rebuilding == null ? null : rebuildOf(rebuilding, seat, needsLineage),
+        unfinished,
+        root ? fenced.spent() : List.of(),
+        root
+            ? new AttemptStart.Root(
+                fenced.head(),
+                fenced.headVersion(),
+                fenced.recordVersion(),
+                expected,
+                fenced.fallback().isDamaged(fenced.head().checkpoint()))
+            : null);
+  }
+
+  private boolean hasWatermark() {
+    byte[] carry = committed.carry();
+    return carry != null && carry.length > 0 && !fenced.job().mode().iterates();
+  }
+
+  private static AttemptStart.Rebuild rebuildOf(Rebuilding all, int seat, boolean withLineage) {
+    List<AttemptStart.Stretch> stretches = new ArrayList<>();
+    for (List<Lineage> batches : all.stretches()) {
+      stretches.add(
+          new AttemptStart.Stretch(
+              batches.get(0).batch(),
+              batches.get(batches.size() - 1).batch(),
+              batches.get(0).digests().work().length,
+              withLineage ? batches.stream().map(b -> b.point(seat, true)).toList() : List.of()));
+    }
+    return new AttemptStart.Rebuild(
+        all.checkpoint().point(seat, withLineage),
+        all.chunks().getOrDefault(seat, List.of()),
+        stretches,
+        all.survivors().keptRunsOf(seat));
+  }
+
+  private Lineage lineage(long batch, @Nullable Manifest manifest, IntPredicate groups) {
+    if (manifest == null) {
+      return new Lineage(batch, null, Map.of(), Digests.NONE);
+    }
+    int keyGroups = layout.laneOfGroup().length;
+    Map<Integer, List<Position>> cuts =
+        manifest.cuts().stream()
+            .filter(cut -> groups.test(Routing.groupOfPartition(cut.partition(), keyGroups)))
+            .collect(Collectors.groupingBy(cut -> layout.seatOfPartition(cut.partition())));
+    return new Lineage(batch, manifest.carry(), cuts, manifest.replay());
+  }
+}

@@ -1,0 +1,96 @@
+package takt.engine.protocol;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import takt.api.connector.Position;
+import takt.base.Fence;
+import takt.base.Message;
+import takt.engine.job.JobRecord;
+import takt.engine.log.Digests;
+import takt.engine.log.Head;
+import takt.store.BlockRef;
+import takt.store.TrimMarks;
+
+/**
+ * One worker's part in a new attempt: the first group plan, and all that it needs to get there.
+ *
+ * @param session as the worker gave it in {@link Control.Stopped}
+ * @param layout a packed {@link AttemptLayout}, as its difference from that of {@code relativeTo}
+ *     unless that is none
+ * @param committed where the attempt goes on from
+ * @param ended whether there is nothing left to run, and only followers still work
+ * @param moves those that this worker gives or takes
+ * @param checkpoint one that an earlier attempt began, and this one finishes
+ * @param root present for the committer
+ */
+@Message(tag = 121)
+public record AttemptStart(
+    JobRecord job,
+    long session,
+    long rosterVersion,
+    Fence relativeTo,
+    byte[] layout,
+    Point committed,
+    boolean ended,
+    Control.Plan plan,
+    List<Move> moves,
+    @Nullable Rebuild rebuild,
+    @Nullable CheckpointOrder checkpoint,
+    List<TrimMarks.Spent> spent,
+    @Nullable Root root) {
+  /**
+   * The lineage after a batch, as far as this worker needs it.
+   *
+   * @param carry absent before batch 0, and where the worker has no use for it
+   * @param cuts of its own partitions; one that is not listed stands at its start
+   */
+  public record Point(long batch, byte @Nullable [] carry, List<Position> cuts) {}
+
+  /** A key group whose live state goes to another lane. */
+  public record Move(int group, int fromSeat, int toSeat) {}
+
+  /**
+   * The way from the checkpoint to the committed batch.
+   *
+   * @param chunks of the groups that this worker rebuilds, oldest first
+   * @param keptRuns the ids of the runs that it sends again; it drops its others
+   */
+  public record Rebuild(
+      Point checkpoint, List<BlockRef> chunks, List<Stretch> stretches, long[] keptRuns) {}
+
+  /**
+   * Batches that are run again together, with one shuffle for each stage.
+   *
+   * @param batches the lineage after each that is not empty; none for a worker that neither
+   *     rebuilds nor commits
+   */
+  public record Stretch(long firstBatch, long lastBatch, int stages, List<Point> batches) {}
+
+  /**
+   * What the committer goes on from.
+   *
+   * @param recordVersion of the {@link JobRecord}, which each commit checks
+   * @param expected the digests of the replayed batches, in their order
+   * @param checkpointDamaged whether a part of the head's checkpoint is lost
+   */
+  public record Root(
+      Head head,
+      int headVersion,
+      int recordVersion,
+      List<Digests> expected,
+      boolean checkpointDamaged) {}
+
+  public Fence fence() {
+    return job.fence();
+  }
+
+  /** The last batch that need not be run. */
+  public long firstDone() {
+    return rebuild == null ? committed.batch() : rebuild.checkpoint().batch();
+  }
+
+  /** Whether the attempt is only to take a checkpoint, because the job stops or pauses. */
+  public boolean runsNoBatch() {
+    return plan.throughBatch() <= committed.batch();
+  }
+}

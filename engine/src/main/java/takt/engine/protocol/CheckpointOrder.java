@@ -1,0 +1,12 @@
+package takt.engine.protocol;
+
+/**
+ * Orders the checkpoint after a batch. No worker can have started a later batch before it hears
+ * this. Once that batch is committed, the order may outlast its attempt.
+ *
+ * @param sinceBatch the checkpoint to build on, or -1
+ * @param atMs when it was given, by the cluster's clock
+ * @param spreadMs the time to spread its writes over; 0 for no pauses
+ * @param side of the key groups' shelves
+ */
+public record CheckpointOrder(long batch, long sinceBatch, long atMs, long spreadMs, int side) {}

@@ -1,0 +1,146 @@
+package takt.engine.protocol;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import takt.base.Fence;
+import takt.base.Message;
+import takt.engine.job.JobRecord;
+import takt.engine.job.JobSpec;
+import takt.store.TrimMarks;
+
+/**
+ * The messages between a coordinator and a worker, beside the {@link Heartbeat}. Any may be lost or
+ * repeated. A worker ignores those of an epoch below the highest it has seen.
+ */
+public final class Control {
+  private Control() {}
+
+  /** A packed {@link Roster}, from the coordinator that leads this epoch. */
+  @Message(tag = 100)
+  public record RosterIs(long epoch, long version, byte[] roster) {}
+
+  /**
+   * Get ready to take part in a job.
+   *
+   * @param warmUp whether the job runs by the clock without this worker, and can wait until its
+   *     code is compiled there
+   */
+  @Message(tag = 101)
+  public record Load(long epoch, JobSpec spec, long originMs, boolean warmUp) {}
+
+  /** A job needs the cores of your machine, and not you. */
+  @Message(tag = 102)
+  public record StandBy(long epoch) {}
+
+  /** Forget a job. */
+  @Message(tag = 103)
+  public record Unload(long epoch, long job) {}
+
+  /** Trim the blocks of a job that does not run. */
+  @Message(tag = 104)
+  public record Trim(long epoch, TrimMarks trimMarks) {}
+
+  /**
+   * End your attempt, undo what is not committed, and say what you hold.
+   *
+   * @param writtenBy the attempt that last wrote the commit log
+   * @param stopping whether the next attempt only takes a checkpoint
+   */
+  @Message(tag = 105)
+  public record Stop(long job, Fence fence, long committed, Fence writtenBy, boolean stopping) {
+    public Stop(long job, Fence fence, long committed, Fence writtenBy) {
+      this(job, fence, committed, writtenBy, false);
+    }
+  }
+
+  /**
+   * The answer to {@link Stop}.
+   *
+   * @param layoutOf the attempt whose layout the worker still has
+   * @param groups the key groups whose state it holds at the committed batch
+   * @param lanes its lane for each of them
+   */
+  @Message(tag = 106)
+  public record Stopped(
+      long job,
+      Fence fence,
+      int seat,
+      long session,
+      Fence layoutOf,
+      int[] groups,
+      int[] lanes,
+      List<KeptRun> kept,
+      @Nullable Saving saving) {}
+
+  /**
+   * A worker's part in a checkpoint whose batch is committed.
+   *
+   * @param groups those whose chunks it has stored, or still can
+   */
+  public record Saving(CheckpointOrder order, int[] groups) {}
+
+  /**
+   * A worker's record of all that some key groups shuffled in a range of batches. It cannot be
+   * split by group.
+   *
+   * @param id unique on its worker
+   */
+  public record KeptRun(long id, long firstBatch, long lastBatch, int[] groups) {}
+
+  /**
+   * A group plan. Workers expand it into tasks from the attempt's layout and the job's schedule.
+   *
+   * @param groupEnd the batch after whose commit the coordinator wants to plan again
+   * @param throughBatch the last batch that may run, which is groups ahead of that
+   */
+  @Message(tag = 107)
+  public record Plan(long epoch, long job, Fence fence, long groupEnd, long throughBatch) {}
+
+  /**
+   * A new leader asks a committer for the layout of its attempt, to lead that without stopping it.
+   */
+  @Message(tag = 108)
+  public record LayoutAsked(long epoch, long job) {}
+
+  /** A packed {@link AttemptLayout}. */
+  @Message(tag = 109)
+  public record LayoutIs(long job, Fence fence, byte[] layout) {}
+
+  /** Send a heartbeat now, with this number in it. Numbers rise within an epoch. */
+  @Message(tag = 112)
+  public record Ping(long epoch, long number) {}
+
+  /**
+   * A worker reports a peer.
+   *
+   * @param silent whether it has not answered on any path; if not, a link to it broke, or its
+   *     answer is overdue
+   */
+  @Message(tag = 113)
+  public record Suspect(long job, Fence fence, int reporterSeat, int seat, boolean silent) {}
+
+  /**
+   * The longest delays that batches met at a worker within a second.
+   *
+   * @param workers how many the attempt has
+   * @param pausedMs how long the worker stood still
+   * @param slowMs how long it delayed a batch by computing, or the time of frames from several
+   *     senders
+   * @param senderSeat the one sender whose frames came late, or -1
+   */
+  @Message(tag = 114)
+  public record HeldUp(
+      long job,
+      Fence fence,
+      int workers,
+      int seat,
+      long pausedMs,
+      long slowMs,
+      int senderSeat,
+      long senderMs) {
+    /** A delay of two intervals, or of 200 ms, about makes a batch late. */
+    public static long harmfulMs(JobRecord job) {
+      return 2L * Math.max(100, job.spec().settings().intervalMs());
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package takt.engine.protocol;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import takt.base.Fence;
+import takt.base.Message;
+import takt.base.Roster;
+import takt.store.BlockId;
+
+/**
+ * All that a worker tells the coordinators unasked. It comes on a timer, and at once when something
+ * in it matters. Since each one tells everything, a lost one costs only time.
+ *
+ * @param self the worker, as it would stand in the roster
+ * @param sequence rises within an incarnation
+ * @param epoch the highest that the worker has seen
+ * @param ping the highest number of that epoch's pings that it has got
+ * @param stolenPercent see {@link takt.base.World#stolenPercent}
+ * @param storedJobs the jobs that it holds blocks of; listed only now and then
+ * @param missingBlocks blocks that it waits for and no worker in reach has
+ * @param reasons what its parts have long been waiting for
+ */
+@Message(tag = 120)
+public record Heartbeat(
+    Roster.Member self,
+    Machine machine,
+    long sequence,
+    long epoch,
+    long ping,
+    long rosterVersion,
+    DiskState disk,
+    int stolenPercent,
+    List<Job> jobs,
+    long[] storedJobs,
+    List<BlockId> missingBlocks,
+    List<WaitReason> reasons) {
+  /**
+   * The time between a worker's heartbeats, which keeps a coordinator's load the same for any large
+   * cluster.
+   */
+  public static long intervalMs(int workers) {
+    return Math.max(500, workers * 8L);
+  }
+
+  /**
+   * A worker's share of the block store.
+   *
+   * @param stalledMs the age of its oldest write that is not synced
+   * @param blocksShort blocks that it has not seen on all their holders
+   */
+  public record DiskState(
+      long storedBytes, long freeBytes, long totalBytes, long stalledMs, int blocksShort) {}
+
+  /**
+   * A job on a worker.
+   *
+   * @param loginHash see {@link takt.engine.job.JobSpec#loginHash}
+   * @param session new each time the worker loads the job, and so forgets its state; 0 while it
+   *     loads
+   * @param warmsUp whether the job is too heavy for cold code, so that loading includes a warm-up
+   * @param preloaded the revision of a {@link Preload} that it is done with, or 0
+   * @param hold one that it keeps
+   * @param started the fence of the attempt that it runs
+   * @param plannedThrough the last batch that it has a plan for
+   * @param committer present on the attempt's committer
+   */
+  public record Job(
+      long id,
+      int revision,
+      int loginHash,
+      long session,
+      boolean warmsUp,
+      int preloaded,
+      @Nullable Hold hold,
+      Fence started,
+      long plannedThrough,
+      @Nullable Commits committer,
+      @Nullable Trouble trouble,
+      Load load) {
+    /** Whether the worker can take part in an attempt at once. */
+    public boolean loaded() {
+      return session != 0;
+    }
+  }
+
+  /**
+   * The committer's view.
+   *
+   * @param rebuilding whether the attempt still replays
+   * @param replayedPermille how much of that replay is done
+   * @param checkpointed the batch of the checkpoint that counts
+   * @param checkpointLost whether that is known to be damaged, so that only memory has the state
+   * @param metastoreStalledMs how long its current write has gone unanswered
+   */
+  public record Commits(
+      long committed,
+      boolean rebuilding,
+      int replayedPermille,
+      boolean ended,
+      long checkpointed,
+      boolean checkpointLost,
+      Timing timing,
+      long metastoreStalledMs) {}
+
+  /**
+   * How an attempt keeps its time. A job that has no schedule is never late.
+   *
+   * @param resumedAtMs when it first committed, by the cluster's clock
+   * @param slackMs how much longer its recent batches could have taken without being late
+   * @param lateForMs 0 if it is on time, and else how long it has not been
+   */
+  public record Timing(long resumedAtMs, long slackMs, long lateForMs) {
+    public static final long NOT_YET = Long.MAX_VALUE;
+  }
+
+  /**
+   * Why a job does not go on.
+   *
+   * @param fence the attempt that met it, or none if it holds for any: a failure to load, or a lack
+   *     of memory
+   * @param fatal whether the job must stop, rather than try again
+   * @param inputLost whether that is only because input is no longer there
+   */
+  public record Trouble(Fence fence, String message, boolean fatal, boolean inputLost) {
+    public Trouble(Fence fence, String message, boolean fatal) {
+      this(fence, message, fatal, false);
+    }
+  }
+
+  /**
+   * The recent cost of a worker's key groups, in arrays of equal length.
+   *
+   * @param microsPerSecond a lane's time spent on each
+   * @param keptBytes the parcels kept for a recovery
+   */
+  public record Load(int[] groups, long[] microsPerSecond, long[] stateBytes, long keptBytes) {
+    public static final Load NONE = new Load(new int[0], new long[0], new long[0], 0);
+  }
+
+  public @Nullable Job job(long id) {
+    return jobs.stream().filter(job -> job.id() == id).findFirst().orElse(null);
+  }
+}

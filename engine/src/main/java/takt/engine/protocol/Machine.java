@@ -1,0 +1,18 @@
+package takt.engine.protocol;
+
+import java.util.BitSet;
+
+/**
+ * What a worker has of its machine.
+ *
+ * @param cores those that it may run on, which other workers of its host may share; empty if
+ *     unknown
+ */
+public record Machine(BitSet cores, long heapBytes) {
+  public static final Machine UNKNOWN = new Machine(new BitSet(), Long.MAX_VALUE);
+
+  /** About the most state that a heap holds, beside what its worker needs for itself. */
+  public static double roomForState(long heapBytes) {
+    return Math.max(heapBytes / 2.0, 0.85 * heapBytes - (100 << 20));
+  }
+}

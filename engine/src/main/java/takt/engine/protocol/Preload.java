@@ -1,0 +1,12 @@
+package takt.engine.protocol;
+
+import java.util.Map;
+import takt.base.Message;
+import takt.engine.job.JobSpec;
+
+/**
+ * Tells a worker that a running job is about to be upgraded to this code. Its heartbeat says when
+ * it is ready for that.
+ */
+@Message(tag = 123)
+public record Preload(long epoch, JobSpec spec, long originMs, Map<String, String> parameters) {}

@@ -1,0 +1,20 @@
+package takt.engine.protocol;
+
+/**
+ * Why a part of one node holds a job up. Users read "NODE waits for WHAT, since TIME. REMEDY".
+ *
+ * @param job its id, or {@link #EVERY_JOB}
+ * @param what a noun phrase, such as "the sink's brokers, which do not answer"
+ * @param remedy a whole sentence that says what an operator can do
+ * @param sinceMs by the cluster's clock
+ * @param othersMayServe whether another worker might do this work, because the cause may lie
+ *     between this worker and an outside system
+ */
+public record WaitReason(
+    long job, String what, String remedy, long sinceMs, boolean othersMayServe) {
+  public static final long EVERY_JOB = -1;
+
+  public boolean concerns(long id) {
+    return job == id || job == EVERY_JOB;
+  }
+}

@@ -1,0 +1,63 @@
+package takt.engine.protocol;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import takt.engine.meta.StandstillMessages;
+
+/**
+ * What the parts of one node wait for. A part sets its reason under a topic of its own, as often as
+ * it likes, and clears it once it moves. Users hear only of those that last. Thread-safe.
+ */
+public final class WaitReasons {
+  /** A shorter wait is part of normal work. */
+  public static final long LASTING_MS = StandstillMessages.LASTING_MS;
+
+  /** An exception's message may be of any length, and these texts travel in every heartbeat. */
+  private static final int MAX_CHARS = 600;
+
+  private record Key(long job, String topic) {}
+
+  private final LongSupplier clockMs;
+  private final Map<Key, WaitReason> open =
+      new TreeMap<>(Comparator.comparingLong(Key::job).thenComparing(Key::topic));
+
+  public WaitReasons(LongSupplier clockMs) {
+    this.clockMs = clockMs;
+  }
+
+  /** Says why a job waits. Its time runs from the topic's first reason since it was cleared. */
+  public void waitsFor(long job, String topic, String what, String remedy) {
+    set(new Key(job, topic), what, remedy, false);
+  }
+
+  /**
+   * Says that this worker cannot use an outside system. If most others can, the job goes on without
+   * this worker, at least until the topic is cleared.
+   */
+  public void cannotReach(long job, String topic, String what, String remedy) {
+    set(new Key(job, topic), what, remedy, true);
+  }
+
+  public synchronized void clear(long job, String topic) {
+    open.remove(new Key(job, topic));
+  }
+
+  public synchronized void clearAll(long job) {
+    open.keySet().removeIf(key -> key.job() == job);
+  }
+
+  public synchronized List<WaitReason> lasting() {
+    long latestMs = clockMs.getAsLong() - LASTING_MS;
+    return open.values().stream().filter(reason -> reason.sinceMs() <= latestMs).toList();
+  }
+
+  private synchronized void set(Key key, String what, String remedy, boolean othersMayServe) {
+    WaitReason earlier = open.get(key);
+    long sinceMs = earlier == null ? clockMs.getAsLong() : earlier.sinceMs();
+    String brief = what.length() <= MAX_CHARS ? what : what.substring(0, MAX_CHARS) + "...";
+    open.put(key, new WaitReason(key.job(), brief, remedy, sinceMs, othersMayServe));
+  }
+}

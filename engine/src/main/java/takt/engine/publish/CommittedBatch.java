@@ -1,0 +1,43 @@
+package takt.engine.publish;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import takt.api.connector.WholeBatch;
+import takt.engine.log.Manifest;
+import takt.store.BlockRef;
+
+/** A committed batch as users count them, or a run of empty ones, and where its rows are. */
+record CommittedBatch(WholeBatch whole, List<Piece> pieces) {
+  /**
+   * Rows of any outputs: those of a block, or without one, these bytes.
+   *
+   * @param index see {@link takt.api.connector.Logs#spreadOf}
+   */
+  record Piece(int index, @Nullable BlockRef block, byte[] rows) {
+    long sizeBytes() {
+      return block == null ? rows.length : block.sizeBytes();
+    }
+  }
+
+  /** Several manifests make one output only as an iterative job's load and its iteration 0. */
+  static CommittedBatch of(long first, long last, List<Manifest> manifests) {
+    List<Piece> pieces = new ArrayList<>();
+    long digest = 0;
+    for (Manifest manifest : manifests) {
+      digest += manifest.digest();
+      for (int i = 0; i < manifest.blocks().size(); i++) {
+        pieces.add(new Piece(i, manifest.blocks().get(i), new byte[0]));
+      }
+      if (manifest.rows().length > 0) {
+        pieces.add(new Piece(0, null, manifest.rows()));
+      }
+    }
+    long records = manifests.get(manifests.size() - 1).totals().records();
+    return new CommittedBatch(new WholeBatch(first, last, records, digest), pieces);
+  }
+
+  long sizeBytes() {
+    return pieces.stream().mapToLong(Piece::sizeBytes).sum();
+  }
+}

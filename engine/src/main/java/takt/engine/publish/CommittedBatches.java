@@ -1,0 +1,114 @@
+package takt.engine.publish;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import takt.engine.job.JobRecord;
+import takt.engine.log.Head;
+import takt.engine.log.HeadWatch;
+import takt.engine.log.LogReader;
+import takt.engine.meta.MetastoreCalls;
+import takt.engine.meta.MetastorePaths;
+import takt.engine.meta.Scope;
+import takt.store.Blocks;
+
+/** Reads a job's commit log as {@link CommittedBatch}s, one read at a time. */
+final class CommittedBatches {
+  private final MetastoreCalls meta;
+  private final LogReader log;
+  private final JobRecord job;
+  private final long firstBatch;
+  private final HeadWatch watch;
+  private @Nullable Runnable onChange;
+  private long changes;
+  private boolean hadAll;
+
+  /** No output starts before {@code firstBatch}, even if a run of empty batches does. */
+  CommittedBatches(Scope scope, Blocks blocks, JobRecord job, long firstBatch) {
+    this.job = job;
+    this.firstBatch = firstBatch;
+    meta = new MetastoreCalls(scope);
+    log = new LogReader(scope, blocks, job.id());
+    watch = new HeadWatch(scope, blocks, job.id(), this::changed);
+  }
+
+  /**
+   * Waits until a batch is committed, and answers with its output and perhaps later ones. The list
+   * is empty if the batch is no longer kept.
+   */
+  void read(long batch, Consumer<List<CommittedBatch>> answer) {
+    long changesBefore = changes;
+    watch.reads();
+    Runnable later =
+        () -> {
+          watch.expectRows();
+          if (changes == changesBefore) {
+            onChange = () -> read(batch, answer);
+          } else {
+            read(batch, answer);
+          }
+        };
+    if (!job.mode().iterates()) {
+      read(batch, 0, answer, later);
+      return;
+    }
+    meta.recent(
+        MetastorePaths.head(job.id()),
+        found -> {
+          Head head = found == null ? Head.EMPTY : Head.FORMAT.decode(found.data());
+          if (head.shownCommitted(job.mode()) < batch) {
+            later.run();
+          } else if (batch > 0) {
+            read(batch, head.firstIteration(), answer, later);
+          } else if (head.firstKept() > 0) {
+            answer.accept(List.of());
+          } else {
+            log.readAll(
+                head,
+                0,
+                head.firstIteration(),
+                all -> answer.accept(List.of(CommittedBatch.of(0, 0, all))));
+          }
+        });
+  }
+
+  void close() {
+    watch.close();
+  }
+
+  private void read(long batch, long zero, Consumer<List<CommittedBatch>> answer, Runnable later) {
+    Consumer<LogReader.Result> take =
+        result -> {
+          hadAll = result instanceof LogReader.NotYet;
+          if (result instanceof LogReader.Batches batches) {
+            answer.accept(
+                batches.manifests().stream()
+                    .map(
+                        m ->
+                            CommittedBatch.of(
+                                Math.max(firstBatch, m.batch() - zero),
+                                m.lastBatch() - zero,
+                                List.of(m)))
+                    .toList());
+          } else if (result instanceof LogReader.Trimmed) {
+            answer.accept(List.of());
+          } else {
+            later.run();
+          }
+        };
+    if (hadAll) {
+      log.readNext(zero + batch, take);
+    } else {
+      log.read(zero + batch, take);
+    }
+  }
+
+  private void changed() {
+    changes++;
+    Runnable waiting = onChange;
+    onChange = null;
+    if (waiting != null) {
+      waiting.run();
+    }
+  }
+}

@@ -1,0 +1,243 @@
+package takt.engine.publish;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
+import takt.api.connector.Logs;
+import takt.api.connector.Logs.Chunk;
+import takt.api.connector.Logs.Tip;
+import takt.engine.meta.Scope;
+import takt.engine.policy.PublishTuning;
+import takt.engine.protocol.ClusterClock;
+
+/**
+ * Gets entries to the ends of a publisher's logs. A log has one request at a time, and after any
+ * failure its end is looked up again. Entries that it turns out to have are dropped.
+ */
+final class LogAppender {
+  /** Hears how the logs fare. */
+  interface Trouble {
+    void failed(Throwable cause);
+
+    /** No log is in trouble any more. */
+    void recovered();
+  }
+
+  record End(int log, Tip tip) {}
+
+  private static final class Tail {
+    final int log;
+    final Deque<Chunk> pending = new ArrayDeque<>();
+    Tip tip;
+
+    /** The index of the first pending chunk's first entry; all before it are durable. */
+    long first;
+
+    /** The index after the last pending entry. */
+    long end;
+
+    /** The cluster's time at which the request was made that confirmed the tip. */
+    long confirmedAtMs;
+
+    boolean confirmed;
+    boolean busy;
+    boolean refused;
+    long pauseMs;
+
+    Tail(int log, long first, Tip tip) {
+      this.log = log;
+      this.first = first;
+      end = first;
+      this.tip = tip;
+    }
+
+    void dropDurable() {
+      while (!pending.isEmpty() && first + pending.getFirst().count() <= tip.entries()) {
+        first += pending.removeFirst().count();
+      }
+    }
+  }
+
+  private final Scope scope;
+  private final ClusterClock clock;
+  private final OpenLogs shop;
+  private final Trouble trouble;
+  private final Runnable moved;
+  private final IntConsumer shrank;
+  private final Map<Integer, Tail> tails = new TreeMap<>();
+  private boolean scheduled;
+  private int troubled;
+
+  /** {@code shrank} hears of a log that ends before the entries at hand, and must end the scope. */
+  LogAppender(
+      Scope scope,
+      ClusterClock clock,
+      OpenLogs shop,
+      AppendProgress from,
+      IntPredicate isOwn,
+      Trouble trouble,
+      Runnable moved,
+      IntConsumer shrank) {
+    this.scope = scope;
+    this.clock = clock;
+    this.shop = shop;
+    this.trouble = trouble;
+    this.moved = moved;
+    this.shrank = shrank;
+    for (int log = 0; log < from.tips().size(); log++) {
+      if (isOwn.test(log)) {
+        tails.put(log, new Tail(log, from.mark().entries()[log], from.tips().get(log)));
+      }
+    }
+    scope.every(PublishTuning.LOOK_EVERY_MS / 4, this::schedule);
+    schedule();
+  }
+
+  /** Lets a log's next entries be written, and returns the index after them. */
+  long release(int log, List<Chunk> chunks) {
+    Tail tail = tail(log);
+    tail.pending.addAll(chunks);
+    tail.end += chunks.stream().mapToLong(Chunk::count).sum();
+    tail.dropDurable();
+    schedule();
+    return tail.end;
+  }
+
+  /** Whether the released entries before this index are durable. */
+  boolean has(int log, long end) {
+    return tail(log).first >= end;
+  }
+
+  List<End> tips() {
+    return tails.values().stream().map(tail -> new End(tail.log, tail.tip)).toList();
+  }
+
+  private Tail tail(int log) {
+    return Objects.requireNonNull(tails.get(log));
+  }
+
+  /** Waits for the loop's next turn, so that a broker gets all its logs in one request. */
+  private void schedule() {
+    if (!scheduled) {
+      scheduled = true;
+      scope.execute(this::send);
+    }
+  }
+
+  private void send() {
+    scheduled = false;
+    long nowMs = clock.millis();
+    List<Logs.Append> appends = new ArrayList<>();
+    for (Tail tail : tails.values()) {
+      if (tail.busy) {
+        continue;
+      }
+      // Writes may be up to twice as old, so that a look seldom stands in their way.
+      long limitMs =
+          tail.pending.isEmpty() ? PublishTuning.LOOK_EVERY_MS : 2 * PublishTuning.LOOK_EVERY_MS;
+      if (!tail.confirmed || Math.abs(nowMs - tail.confirmedAtMs) > limitMs) {
+        tail.busy = true;
+        Tip known = tail.tip;
+        shop.sender.run(
+            scope,
+            () -> shop.logs.find(tail.log, known),
+            found -> await(tail, found, nowMs, false),
+            cause -> failed(tail, cause, false));
+      } else if (!tail.pending.isEmpty()) {
+        tail.busy = true;
+        int skip = (int) (tail.tip.entries() - tail.first);
+        appends.add(new Logs.Append(tail.log, tail.tip, List.copyOf(tail.pending), skip));
+      }
+    }
+    if (!appends.isEmpty()) {
+      shop.sender.run(
+          scope,
+          () -> appendUnlessStale(appends, nowMs),
+          answers -> {
+            for (int i = 0; i < answers.size(); i++) {
+              await(tail(appends.get(i).log()), answers.get(i), nowMs, true);
+            }
+          },
+          cause -> appends.forEach(append -> failed(tail(append.log()), cause, true)));
+    }
+  }
+
+  /** The process may have been frozen since the loop asked. */
+  private List<CompletableFuture<Tip>> appendUnlessStale(List<Logs.Append> appends, long askedAtMs)
+      throws IOException {
+    if (clock.millis() - askedAtMs > PublishTuning.LOOK_EVERY_MS) {
+      throw new IOException("a write has waited too long to be sent");
+    }
+    return shop.logs.append(appends, askedAtMs);
+  }
+
+  private void await(Tail tail, CompletableFuture<Tip> answer, long askedAtMs, boolean wrote) {
+    var unused =
+        answer.whenComplete(
+            (tip, failure) ->
+                scope.execute(
+                    () -> {
+                      if (failure == null) {
+                        confirmed(tail, tip, askedAtMs, wrote);
+                      } else {
+                        failed(tail, unwrap(failure), wrote);
+                      }
+                    }));
+  }
+
+  private void confirmed(Tail tail, Tip tip, long askedAtMs, boolean wrote) {
+    if (tip.entries() < tail.first) {
+      tail.tip = tip;
+      shrank.accept(tail.log);
+      return;
+    }
+    // A log that refuses writes still answers looks.
+    boolean sound = wrote || !tail.refused || tip.entries() > tail.tip.entries();
+    tail.tip = tip;
+    tail.confirmedAtMs = askedAtMs;
+    tail.confirmed = true;
+    tail.busy = false;
+    tail.dropDurable();
+    if (sound) {
+      troubled -= tail.pauseMs > 0 ? 1 : 0;
+      tail.pauseMs = 0;
+      tail.refused = false;
+      if (troubled == 0) {
+        trouble.recovered();
+      }
+    }
+    schedule();
+    moved.run();
+  }
+
+  private void failed(Tail tail, Throwable cause, boolean wrote) {
+    troubled += tail.pauseMs == 0 ? 1 : 0;
+    tail.confirmed = false;
+    tail.refused |= wrote;
+    tail.pauseMs =
+        Math.min(
+            PublishTuning.LONGEST_PAUSE_MS,
+            Math.max(PublishTuning.FIRST_PAUSE_MS, 2 * tail.pauseMs));
+    scope.after(
+        tail.pauseMs,
+        () -> {
+          tail.busy = false;
+          schedule();
+        });
+    trouble.failed(cause);
+  }
+
+  private static Throwable unwrap(Throwable failure) {
+    Throwable cause = failure.getCause();
+    return failure instanceof CompletionException && cause != null ? cause : failure;
+  }
+}

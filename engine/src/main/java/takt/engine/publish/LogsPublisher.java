@@ -1,0 +1,261 @@
+package takt.engine.publish;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import takt.api.connector.Logs.Loose;
+import takt.api.connector.Logs.Tip;
+import takt.base.Messenger.Route;
+import takt.engine.job.JobRecord;
+import takt.engine.meta.Scope;
+import takt.engine.policy.Intervals;
+import takt.engine.policy.PublishTuning;
+import takt.engine.publish.AppendProgress.Mark;
+import takt.engine.worker.host.LogFollowers.Host;
+import takt.store.BlockRef;
+
+/**
+ * Publishes some of a job's logs, from a mark on.
+ *
+ * <p>A batch's rows are written once all rows of earlier batches are durable, in every log. Each
+ * publisher counts the rows of all logs, so it knows whom to wait for. Batches share a write only
+ * while all their rows go to one log, whose own order then keeps theirs.
+ */
+final class LogsPublisher {
+  /** What a share needs of the {@link Publisher} that runs it. */
+  interface Owner extends LogAppender.Trouble {
+    List<String> workers();
+
+    void wholeBefore(long batch);
+
+    /** A batch has become whole. */
+    void progressed();
+
+    /** Ends this share, as it cannot get a block. */
+    void lacks(BlockRef block);
+
+    /** Ends this share, as a log has lost entries that lie before its mark. */
+    void shrank(AppendProgress now, int log);
+  }
+
+  /**
+   * A step whose entries may be written.
+   *
+   * @param logs those in which its batch has rows
+   * @param ends the index after its entries in each own log
+   */
+  private record Released(PreparedAppend step, BitSet logs, Map<Integer, Long> ends) {}
+
+  private final Scope scope;
+  private final Owner owner;
+  private final PublisherSlot seat;
+  private final OpenLogs shop;
+  private final ProgressStore store;
+  private final PreparedAppends steps;
+  private final LogAppender tails;
+  private final PublisherPeers partners;
+  private final AppendProgress from;
+  private final List<Tip> tips;
+  private final Deque<Released> released = new ArrayDeque<>();
+
+  /** The marks after the whole batches whose entries in the last log are not yet durable. */
+  private final Deque<Mark> unlisted = new ArrayDeque<>();
+
+  /** Before the first batch that is not known to be whole. */
+  private Mark mark;
+
+  private Mark listed;
+  private long storedBatch = -1;
+  private long movedAtMs;
+
+  LogsPublisher(
+      Host host,
+      BatchPass.Site context,
+      JobRecord job,
+      CommittedBatches log,
+      PublisherSlot seat,
+      AppendProgress from,
+      Owner owner) {
+    this.owner = owner;
+    this.seat = seat;
+    this.from = from;
+    scope = context.scope();
+    shop = context.shop();
+    store = new ProgressStore(scope, job, shop.route);
+    mark = from.mark();
+    listed = mark;
+    tips = new ArrayList<>(from.tips());
+    tails =
+        new LogAppender(
+            scope, host.clock(), shop, from, seat::owns, owner, this::advance, this::shrank);
+    partners =
+        new PublisherPeers(
+            scope, host.messenger(), shop.route.idOf(job.id()), seat, owner::workers, tails::tips);
+    partners.reached(mark.nextBatch());
+    steps = new PreparedAppends(context, log, mark.nextBatch(), seat::owns, this::advance);
+    movedAtMs = scope.millis();
+    scope.every(Intervals.QUICK_LOOK_MS, this::lookForHoldups);
+    scope.every(PublishTuning.TELL_EVERY_MS, partners::tellAll);
+    if (seat.share() == 0) {
+      owner.wholeBefore(mark.nextBatch());
+      storeProgress();
+    }
+  }
+
+  void heard(Route route, PublisherPeers.News news) {
+    if (partners.heard(route, news)) {
+      news.tips().forEach(end -> tips.set(end.log(), end.tip()));
+      advance();
+    }
+  }
+
+  /** The shares that this one has waited for a while; itself, if it lacks a block. */
+  Set<Integer> holdups() {
+    Set<Integer> shares = new TreeSet<>();
+    Arrays.stream(awaitedFor(PublishTuning.HELD_UP_MS)).forEach(shares::add);
+    if (steps.missingFor(PublishTuning.HELD_UP_MS) != null) {
+      shares.add(seat.share());
+    }
+    return shares;
+  }
+
+  private void advance() {
+    do {
+      release();
+      tellDurable();
+      noteListed();
+    } while (finishFirst());
+  }
+
+  private void release() {
+    BitSet open = new BitSet();
+    released.forEach(each -> open.or(each.logs()));
+    for (PreparedAppend step = steps.get(released.size());
+        step != null;
+        step = steps.get(released.size())) {
+      BitSet logs = new BitSet();
+      for (int log = 0; log < seat.logs(); log++) {
+        logs.set(log, step.counts()[log] > 0);
+      }
+      open.or(logs);
+      if (!released.isEmpty() && open.cardinality() > 1) {
+        return;
+      }
+      Map<Integer, Long> ends = new TreeMap<>();
+      step.chunks().forEach((log, chunks) -> ends.put(log, tails.release(log, chunks)));
+      released.add(new Released(step, logs, ends));
+    }
+  }
+
+  private void tellDurable() {
+    boolean awaited = false;
+    for (Released each : released) {
+      if (!isDurableHere(each)) {
+        break;
+      }
+      if (each.step().endsBatch() && each.step().nextBatch() > partners.nextBatch(seat.share())) {
+        partners.reached(each.step().nextBatch());
+        awaited |= each.logs().stream().anyMatch(seat::owns);
+      }
+    }
+    if (awaited) {
+      partners.tellAll();
+    }
+  }
+
+  private boolean finishFirst() {
+    Released first = released.peekFirst();
+    if (first == null
+        || !isDurableHere(first)
+        || awaitedShares(first).length > 0
+        || unlisted.size() >= PublishTuning.MOST_UNLISTED) {
+      return false;
+    }
+    released.removeFirst();
+    steps.removeFirst();
+    movedAtMs = scope.millis();
+    owner.progressed();
+    PreparedAppend step = first.step();
+    if (step.endsBatch()) {
+      mark = mark.after(step);
+      if (seat.share() == 0) {
+        tails.release(
+            seat.listLog(), List.of(new Loose(List.of(shop.logs.encode(step.output().whole())))));
+        unlisted.add(mark);
+      }
+    }
+    return true;
+  }
+
+  private void noteListed() {
+    while (!unlisted.isEmpty()
+        && tails.has(seat.listLog(), unlisted.getFirst().entries()[seat.listLog()])) {
+      listed = unlisted.removeFirst();
+      owner.wholeBefore(listed.nextBatch());
+    }
+  }
+
+  private boolean isDurableHere(Released step) {
+    return step.ends().entrySet().stream().allMatch(end -> tails.has(end.getKey(), end.getValue()));
+  }
+
+  /** The other publishers that have rows in a batch, and have not said that those are durable. */
+  private int[] awaitedShares(Released batch) {
+    return batch.logs().stream()
+        .map(seat::shareOf)
+        .distinct()
+        .filter(
+            share ->
+                batch.step().endsBatch()
+                    && share != seat.share()
+                    && partners.nextBatch(share) < batch.step().nextBatch())
+        .toArray();
+  }
+
+  private int[] awaitedFor(long limitMs) {
+    Released first = released.peekFirst();
+    return first != null && isDurableHere(first) && scope.millis() - movedAtMs >= limitMs
+        ? awaitedShares(first)
+        : new int[0];
+  }
+
+  private void lookForHoldups() {
+    for (int share : awaitedFor(Intervals.QUICK_LOOK_MS)) {
+      partners.ask(share);
+    }
+    BlockRef missing = steps.missingFor(PublishTuning.BLOCK_PATIENCE_MS);
+    if (missing != null) {
+      owner.lacks(missing);
+    }
+  }
+
+  private void storeProgress() {
+    long nextBatch = listed.nextBatch();
+    if (nextBatch <= storedBatch) {
+      scope.after(PublishTuning.STORE_EVERY_MS, this::storeProgress);
+      return;
+    }
+    store.raise(
+        from.with(listed, allTips()),
+        stored -> {
+          storedBatch = stored ? nextBatch : storedBatch;
+          scope.after(PublishTuning.STORE_EVERY_MS, this::storeProgress);
+        });
+  }
+
+  private void shrank(int log) {
+    owner.shrank(from.with(seat.share() == 0 ? listed : mark, allTips()), log);
+  }
+
+  private List<Tip> allTips() {
+    tails.tips().forEach(end -> tips.set(end.log(), end.tip()));
+    return List.copyOf(tips);
+  }
+}

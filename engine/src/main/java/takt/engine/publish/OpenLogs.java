@@ -1,0 +1,145 @@
+package takt.engine.publish;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import takt.api.connector.Logs;
+import takt.api.connector.SinkContext;
+import takt.base.Strand;
+import takt.base.World;
+import takt.engine.job.JobRecord;
+import takt.engine.job.SinkRoute;
+import takt.engine.meta.Scope;
+import takt.engine.policy.PublishTuning;
+import takt.runtime.OutputSchema;
+
+/** A job's open logs on one worker, and the threads that encode and compress for them. */
+final class OpenLogs {
+  /** A thread with its own cursors. */
+  final class Bench {
+    private final Strand strand;
+    private final List<RowCursor> cursors;
+
+    private Bench(Strand strand) {
+      this.strand = strand;
+      cursors = outlet.route().outputs().stream().map(outlet.cursors()).toList();
+    }
+
+    /** Runs a task here. What a sink's code throws must not stop the worker. */
+    <T> void run(Scope scope, Callable<T> task, Consumer<T> done, Consumer<Throwable> failed) {
+      OpenLogs.run(strand, scope, task, done, failed);
+    }
+
+    /** Counts all rows of a piece, and piles up those of some logs. Only for this bench's tasks. */
+    LowestRows sift(
+        CommittedBatch batch, int index, byte[] piece, IntPredicate isOwn, LowestRows pile) {
+      Logs.Spread spread = logs.spreadOf(batch.whole().batch(), index, spread(batch));
+      for (int output = 0; spread != null && output < cursors.size(); output++) {
+        SinkContext.Output shape = shapes.get(output);
+        boolean hasOrigin = shape.hasOrigin();
+        RowCursor row = cursors.get(output).open(piece);
+        while (row.next()) {
+          long partition = hasOrigin ? row.getLong(1) : 0;
+          long offset = hasOrigin ? row.getLong(2) : 0;
+          byte[] columns = hasOrigin ? RowOrder.NO_COLUMNS : RowOrder.spell(shape.columns(), row);
+          int log = logs.logOf(output, row, spread, RowOrder.hash(partition, offset, columns));
+          pile.counts[log]++;
+          if (isOwn.test(log)) {
+            RowOrder rank = new RowOrder(log, partition, offset, columns);
+            if (pile.takes(rank)) {
+              pile.add(rank, logs.encode(batch.whole().batch(), output, row));
+            }
+          }
+        }
+      }
+      return pile;
+    }
+  }
+
+  final SinkRoute route;
+  final Logs logs;
+  final int logCount;
+  final long memoryBytes;
+
+  /** Compresses and sends, so that a write never waits behind the encoding of later batches. */
+  final Bench sender;
+
+  private final JobRecord job;
+  private final PublisherContext outlet;
+  private final List<SinkContext.Output> shapes;
+  private final List<Bench> benches = new ArrayList<>();
+  private int turn;
+
+  OpenLogs(World world, JobRecord job, PublisherContext outlet, Logs logs, int logCount) {
+    this.job = job;
+    this.outlet = outlet;
+    route = outlet.route();
+    this.logs = logs;
+    shapes = outlet.route().outputs().stream().map(OutputSchema::forSink).toList();
+    this.logCount = logCount;
+    memoryBytes = outlet.memoryBytes();
+    sender = new Bench(world.strand("send-" + job.spec().name()));
+    for (int i = 0; i < outlet.threads(); i++) {
+      benches.add(new Bench(world.strand("encode-" + job.spec().name() + "-" + i)));
+    }
+  }
+
+  /** Runs a task of a sink's on a strand, and passes its result or failure to the loop. */
+  static <T> void run(
+      Strand strand, Scope scope, Callable<T> task, Consumer<T> done, Consumer<Throwable> failed) {
+    strand.execute(
+        () -> {
+          try {
+            if (scope.isOpen()) {
+              T result = task.call();
+              scope.execute(() -> done.accept(result));
+            }
+          } catch (Exception | LinkageError e) {
+            scope.execute(() -> failed.accept(e));
+          }
+        });
+  }
+
+  /** Up to this many different benches, taken in turn. */
+  List<Bench> benches(long wanted) {
+    List<Bench> taken = new ArrayList<>();
+    while (taken.size() < Math.min(wanted, benches.size())) {
+      turn = (turn + 1) % benches.size();
+      taken.add(benches.get(turn));
+    }
+    return taken;
+  }
+
+  /**
+   * Calls back, on any thread, once all threads have done their last task and the logs are closed.
+   */
+  void close(Runnable done) {
+    List<Bench> all = new ArrayList<>(benches);
+    all.add(sender);
+    AtomicInteger left = new AtomicInteger(all.size());
+    for (Bench bench : all) {
+      bench.strand.execute(
+          () -> {
+            if (left.decrementAndGet() == 0) {
+              logs.close();
+              done.run();
+            }
+          });
+      bench.strand.close();
+    }
+  }
+
+  /** Iterations come fast and have few rows, so they all stay in one log. */
+  private Logs.Spread spread(CommittedBatch batch) {
+    if (job.mode().iterates()) {
+      return new Logs.Spread(0, 1);
+    }
+    long batchesATurn = Math.max(1, PublishTuning.TURN_MS / job.spec().settings().intervalMs());
+    return new Logs.Spread(
+        batch.whole().batch() / batchesATurn,
+        batch.whole().records() / PublishTuning.RECORDS_A_LOG + 1);
+  }
+}

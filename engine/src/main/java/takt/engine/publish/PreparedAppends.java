@@ -1,0 +1,117 @@
+package takt.engine.publish;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import takt.engine.policy.PublishTuning;
+import takt.store.BlockRef;
+
+/**
+ * The steps that a publisher is to take next, made ready ahead of their turn. Passes stop while the
+ * steps before them fill the workshop's memory.
+ */
+final class PreparedAppends {
+  private static final class Slot {
+    final CommittedBatch output;
+    final @Nullable RowOrder after;
+    final long guessedBytes;
+    @Nullable BatchPass pass;
+    @Nullable PreparedAppend step;
+
+    Slot(CommittedBatch output, @Nullable RowOrder after) {
+      this.output = output;
+      this.after = after;
+      guessedBytes = output.sizeBytes() * PublishTuning.GROWTH;
+    }
+  }
+
+  private final BatchPass.Site context;
+  private final CommittedBatches log;
+  private final IntPredicate isOwn;
+  private final Runnable changed;
+  private final List<Slot> slots = new ArrayList<>();
+  private long nextBatch;
+  private boolean reading;
+
+  PreparedAppends(
+      BatchPass.Site context,
+      CommittedBatches log,
+      long fromBatch,
+      IntPredicate isOwn,
+      Runnable changed) {
+    this.context = context;
+    this.log = log;
+    this.isOwn = isOwn;
+    this.changed = changed;
+    nextBatch = fromBatch;
+    advance();
+  }
+
+  /** The step at this distance from the first, if it is ready. */
+  @Nullable PreparedAppend get(int index) {
+    return index < Math.min(PublishTuning.MOST_STEPS, slots.size()) ? slots.get(index).step : null;
+  }
+
+  void removeFirst() {
+    slots.remove(0);
+    advance();
+  }
+
+  /** A block that holds up the first step. */
+  @Nullable BlockRef missingFor(long limitMs) {
+    BatchPass first = slots.isEmpty() ? null : slots.get(0).pass;
+    return first == null ? null : first.missingFor(limitMs);
+  }
+
+  private void advance() {
+    long bytes = 0;
+    int passes = 0;
+    long openBytes = 0;
+    for (int i = 0;
+        i < Math.min(PublishTuning.MOST_STEPS, slots.size())
+            && bytes < context.shop().memoryBytes
+            && passes < PublishTuning.MOST_PASSES
+            && openBytes < PublishTuning.OPEN_BYTES;
+        i++) {
+      Slot slot = slots.get(i);
+      PreparedAppend step = slot.step;
+      if (step == null && slot.pass == null) {
+        slot.pass =
+            new BatchPass(context, slot.output, isOwn, slot.after, made -> ready(slot, made));
+      }
+      bytes += step == null ? slot.guessedBytes : step.sizeBytes();
+      openBytes += step == null ? slot.guessedBytes : 0;
+      passes += step == null ? 1 : 0;
+    }
+    if (!reading && slots.size() < PublishTuning.MOST_STEPS) {
+      reading = true;
+      log.read(nextBatch, this::add);
+    }
+  }
+
+  private void add(List<CommittedBatch> outputs) {
+    if (outputs.isEmpty()) {
+      context
+          .failed()
+          .accept(new IllegalStateException("batch " + nextBatch + " is no longer kept"));
+      return;
+    }
+    reading = false;
+    for (CommittedBatch output : outputs) {
+      slots.add(new Slot(output, null));
+      nextBatch = output.whole().lastBatch() + 1;
+    }
+    advance();
+  }
+
+  private void ready(Slot slot, PreparedAppend step) {
+    slot.pass = null;
+    slot.step = step;
+    if (!step.endsBatch()) {
+      slots.add(slots.indexOf(slot) + 1, new Slot(slot.output, step.through()));
+    }
+    advance();
+    changed.run();
+  }
+}

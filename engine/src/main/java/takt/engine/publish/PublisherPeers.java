@@ -1,0 +1,107 @@
+package takt.engine.publish;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import takt.base.Detour;
+import takt.base.Message;
+import takt.base.Messenger;
+import takt.base.Messenger.Route;
+import takt.engine.meta.Scope;
+import takt.engine.policy.PublishTuning;
+
+/**
+ * Tells a sink's other publishers how far this one is, and hears how far they are. News that is
+ * late is asked for, directly and through another worker.
+ */
+final class PublisherPeers {
+  /**
+   * The rows that one of {@code shares} publishers has in the batches before {@code nextBatch} are
+   * durable.
+   *
+   * @param tips of its logs; only publisher 0 is told, since it stores them
+   * @param asks whether the sender wants news in return
+   */
+  @Message(tag = 200)
+  record News(
+      long sink, int shares, int share, long nextBatch, List<LogAppender.End> tips, boolean asks) {}
+
+  private final Scope scope;
+  private final Messenger messenger;
+  private final long sink;
+  private final int self;
+  private final long[] nextBatches;
+  private final Supplier<List<String>> workers;
+  private final Supplier<List<LogAppender.End>> ownTips;
+  private final Map<Integer, Detour> detours = new TreeMap<>();
+  private final Relays relays;
+
+  PublisherPeers(
+      Scope scope,
+      Messenger messenger,
+      long sink,
+      PublisherSlot seat,
+      Supplier<List<String>> workers,
+      Supplier<List<LogAppender.End>> ownTips) {
+    this.scope = scope;
+    this.messenger = messenger;
+    this.sink = sink;
+    this.workers = workers;
+    this.ownTips = ownTips;
+    relays = new Relays(scope, messenger);
+    self = seat.share();
+    nextBatches = new long[seat.shares()];
+  }
+
+  long nextBatch(int share) {
+    return nextBatches[share];
+  }
+
+  /** Notes this publisher's progress, without a word to the others. */
+  void reached(long nextBatch) {
+    nextBatches[self] = nextBatch;
+  }
+
+  void tellAll() {
+    for (int share = 0; share < nextBatches.length; share++) {
+      if (share != self) {
+        News news = news(share, false);
+        messenger.send(workers.get().get(share), news);
+        Route detour = detours.getOrDefault(share, Detour.NONE).at(scope.millis());
+        if (detour != null) {
+          messenger.send(detour, news);
+        }
+      }
+    }
+  }
+
+  void ask(int share) {
+    relays.sendBothWays(workers.get().get(share), news(share, true));
+  }
+
+  /** False if the sender splits the logs otherwise, so that its news says nothing here. */
+  boolean heard(Route from, News news) {
+    if (news.shares() != nextBatches.length || news.share() == self) {
+      return false;
+    }
+    nextBatches[news.share()] = Math.max(nextBatches[news.share()], news.nextBatch());
+    if (news.asks()) {
+      messenger.send(from, news(news.share(), false));
+      if (from.via() != null) {
+        detours.put(news.share(), new Detour(from, scope.millis() + PublishTuning.DETOUR_MS));
+      }
+    }
+    return true;
+  }
+
+  private News news(int to, boolean asks) {
+    return new News(
+        sink,
+        nextBatches.length,
+        self,
+        nextBatches[self],
+        to == 0 ? ownTips.get() : List.of(),
+        asks);
+  }
+}

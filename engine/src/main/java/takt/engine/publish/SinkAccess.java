@@ -1,0 +1,210 @@
+package takt.engine.publish;
+
+import java.util.List;
+import java.util.function.Consumer;
+import takt.api.connector.LogException;
+import takt.base.Message;
+import takt.base.Messenger.Route;
+import takt.base.Strand;
+import takt.engine.job.JobRecord;
+import takt.engine.job.SinkRoute;
+import takt.engine.meta.MetastoreCalls;
+import takt.engine.meta.Scope;
+import takt.engine.policy.PublishTuning;
+import takt.engine.worker.host.LogFollowers.Host;
+
+/**
+ * Says why the sink stands still, and finds out whether this worker alone is to blame. It is only
+ * if another worker has reached the sink meanwhile. The coordinator then goes on without this one,
+ * until it reaches the sink again.
+ */
+final class SinkAccess {
+  /**
+   * Asks a worker whether it reaches a job's sink. The answer is the same, with {@code reached}.
+   */
+  @Message(tag = 201)
+  record Question(long sink, long outage, boolean reached, int shard) {}
+
+  private final Scope scope;
+  private final Host host;
+  private final JobRecord job;
+  private final SinkRoute route;
+  private final ShardReach.Probe sink;
+  private final String topic;
+  private final String metastoreTopic;
+  private final Strand strand;
+
+  /** Counts the outages, so that a late answer is not taken for the current one. */
+  private long outage;
+
+  /** The one that stands still, if the sink has shards. */
+  private int shard;
+
+  private boolean unreachable;
+  private boolean alone;
+  private boolean probing;
+  private boolean awaitsMetastore;
+  private String what = "";
+  private String remedy = "";
+
+  /** Calls the sink on the strand. */
+  SinkAccess(
+      Scope scope,
+      Host host,
+      JobRecord job,
+      SinkRoute route,
+      ShardReach.Probe sink,
+      Strand strand) {
+    this.scope = scope;
+    this.host = host;
+    this.job = job;
+    this.route = route;
+    this.sink = sink;
+    topic = route.about("sink");
+    metastoreTopic = route.about("metastore for publishing");
+    this.strand = strand;
+  }
+
+  /** Has a worker of the attempt asked now and then, for as long as the sink is out of reach. */
+  void askAmong(Scope attempt, List<String> workers) {
+    List<String> others =
+        workers.stream().filter(each -> !each.equals(host.messenger().address())).toList();
+    attempt.every(
+        PublishTuning.REACH_ASK_MS,
+        () -> {
+          if (unreachable && !alone && !others.isEmpty()) {
+            String witness = others.get(scope.world().random().nextInt(others.size()));
+            host.messenger()
+                .send(witness, new Question(route.idOf(job.id()), outage, false, shard));
+          }
+        });
+  }
+
+  /** A publisher that hears of no commits holds up the others, so it too has to make way. */
+  void checkMetastore() {
+    if (awaitsMetastore) {
+      return;
+    }
+    awaitsMetastore = true;
+    host.reasons()
+        .cannotReach(
+            job.id(),
+            metastoreTopic,
+            "the metastore, to learn what to publish",
+            "Check that this worker reaches it.");
+    new MetastoreCalls(scope)
+        .recent(
+            route.publishedPath(job.id()),
+            found -> {
+              awaitsMetastore = false;
+              host.reasons().clear(job.id(), metastoreTopic);
+            });
+  }
+
+  void failed(Throwable cause) {
+    if (cause instanceof LogException known) {
+      waitsFor(
+          String.valueOf(known.getMessage()),
+          known.remedy(),
+          known.kind() == LogException.Kind.UNREACHABLE);
+    } else {
+      waitsFor(
+          "the sink, which fails with " + cause,
+          "Publishing goes on by itself once that is mended.",
+          false);
+    }
+  }
+
+  void waitsFor(String nextWhat, String nextRemedy, boolean outOfReach) {
+    what = route.about(nextWhat);
+    remedy = nextRemedy;
+    unreachable |= outOfReach;
+    report();
+  }
+
+  void concerns(int stalledShard) {
+    shard = stalledShard;
+  }
+
+  void recovered() {
+    if (!what.isEmpty()) {
+      what = "";
+      outage++;
+      unreachable = false;
+      alone = false;
+      host.reasons().clear(job.id(), topic);
+    }
+  }
+
+  void heard(Route from, Question question) {
+    if (!question.reached()) {
+      probe(
+          question.shard(),
+          reached -> {
+            if (reached) {
+              host.messenger()
+                  .send(
+                      from,
+                      new Question(
+                          route.idOf(job.id()), question.outage(), true, question.shard()));
+            }
+          });
+    } else if (unreachable && question.outage() == outage) {
+      alone = true;
+      report();
+    }
+  }
+
+  /**
+   * This worker no longer publishes. If it alone was cut off, it goes on saying so until it reaches
+   * the sink or the job ends.
+   */
+  void leave(Runnable done) {
+    if (awaitsMetastore) {
+      scope.after(PublishTuning.REACH_ASK_MS, () -> leave(done));
+      return;
+    }
+    if (!alone) {
+      recovered();
+      done.run();
+      return;
+    }
+    probe(shard, reached -> alone &= !reached);
+    new ProgressStore(scope, job, route)
+        .readIfActive(
+            record -> {
+              alone &= record != null;
+              scope.after(PublishTuning.REACH_PROBE_MS, () -> leave(done));
+            });
+  }
+
+  /** Does nothing while an earlier probe lasts. */
+  private void probe(int which, Consumer<Boolean> answer) {
+    if (probing) {
+      return;
+    }
+    probing = true;
+    Consumer<Boolean> ended =
+        reached -> {
+          probing = false;
+          answer.accept(reached);
+        };
+    OpenLogs.run(
+        strand,
+        scope,
+        () -> {
+          sink.reach(which);
+          return true;
+        },
+        ended,
+        cause -> ended.accept(false));
+  }
+
+  private void report() {
+    if (alone) {
+      host.reasons().cannotReach(job.id(), topic, what, remedy);
+    } else {
+      host.reasons().waitsFor(job.id(), topic, what, remedy);
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package takt.engine.remake;
+
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import takt.base.Messenger;
+import takt.base.Roster;
+import takt.base.World;
+import takt.engine.job.JobLoader;
+import takt.engine.protocol.ClusterClock;
+import takt.engine.protocol.WaitReasons;
+import takt.store.Blocks;
+
+/**
+ * What a worker lends to the making of lost blocks.
+ *
+ * @param liveStateBytes the memory that the worker's running jobs take
+ */
+public record RemakeContext(
+    World world,
+    String workerId,
+    Messenger messenger,
+    ClusterClock clock,
+    Supplier<Roster> roster,
+    Blocks blocks,
+    JobLoader loader,
+    WaitReasons reasons,
+    LongSupplier liveStateBytes) {
+  /** This worker's seat, or -1 before it has one. */
+  int seat() {
+    return roster.get().seatOf(workerId);
+  }
+}

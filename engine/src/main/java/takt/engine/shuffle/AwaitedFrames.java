@@ -1,0 +1,90 @@
+package takt.engine.shuffle;
+
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import takt.engine.log.Holdup;
+import takt.engine.policy.ShuffleTuning;
+
+/** The frames that have come for one key, and when to ask for the rest. */
+final class AwaitedFrames {
+  final long key;
+  final Map<Integer, ShuffleFrame> frames = new TreeMap<>();
+  Holdup slowest = Holdup.NONE;
+  int[] senders = new int[0];
+  @Nullable Consumer<FrameTransport.Arrived> done;
+  private long sinceMs;
+  private long firstFrameMs = Long.MAX_VALUE;
+  private long slowTurnMs;
+
+  AwaitedFrames(long key) {
+    this.key = key;
+  }
+
+  void open(int[] from, long nowMs, Consumer<FrameTransport.Arrived> whenDone) {
+    senders = from;
+    done = whenDone;
+    sinceMs = nowMs;
+    slowTurnMs = nowMs + slowPauseMs();
+  }
+
+  /** Returns false for a copy of a frame that is here. */
+  boolean add(ShuffleFrame frame, long nowMs) {
+    firstFrameMs = Math.min(firstFrameMs, nowMs);
+    return frames.putIfAbsent(frame.sender(), frame) == null;
+  }
+
+  boolean cameDirectlyFrom(int sender) {
+    ShuffleFrame frame = frames.get(sender);
+    return frame != null && !frame.detoured();
+  }
+
+  boolean lacks(int sender) {
+    return done != null
+        && !frames.containsKey(sender)
+        && Arrays.stream(senders).anyMatch(each -> each == sender);
+  }
+
+  long waitedMs(long nowMs) {
+    return nowMs - sinceMs;
+  }
+
+  /** How far a frame that came now would be behind this worker, or behind the other frames. */
+  long lagMs(long nowMs) {
+    return done == null || !isOfBatch()
+        ? 0
+        : nowMs - Math.max(sinceMs - ShuffleTuning.QUICK_ASK_MS, Math.min(sinceMs, firstFrameMs));
+  }
+
+  /**
+   * Whether a stalled link may be to blame, which a quick detour helps. When many frames are
+   * missing, or for long, they are likely not made yet, and asking would take time from whoever is
+   * late.
+   */
+  boolean isUrgent(long nowMs) {
+    return isOfBatch()
+        && waitedMs(nowMs) < ShuffleTuning.SLOW_ASK_MS
+        && senders.length - frames.size() <= Math.max(4, senders.length / 2);
+  }
+
+  /** After the first, these fall on shared ticks, so that one message asks for many waits. */
+  boolean takeSlowTurn(long nowMs) {
+    if (nowMs < slowTurnMs) {
+      return false;
+    }
+    slowTurnMs = (Math.floorDiv(nowMs, slowPauseMs()) + 1) * slowPauseMs();
+    return true;
+  }
+
+  private long slowPauseMs() {
+    return key >= FrameKeys.FIRST_CHECKPOINT
+        ? ShuffleTuning.CHECKPOINT_ASK_MS
+        : ShuffleTuning.SLOW_ASK_MS;
+  }
+
+  private boolean isOfBatch() {
+    return key != FrameKeys.NEWS && key < FrameKeys.FIRST_CHECKPOINT;
+  }
+}

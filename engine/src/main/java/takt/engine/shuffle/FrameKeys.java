@@ -1,0 +1,45 @@
+package takt.engine.shuffle;
+
+/**
+ * Names the points at which frames are exchanged. Keys sort by batch, then in the order of a
+ * batch's life.
+ */
+public final class FrameKeys {
+  /** The committer's latest news, of which only the newest matters. */
+  static final long NEWS = -1;
+
+  /** Checkpoints outlast their batch's commit, so their keys lie above all batches'. */
+  static final long FIRST_CHECKPOINT = 1L << 62;
+
+  private static final int POINTS = 1 << 14;
+
+  private FrameKeys() {}
+
+  /** Moved key groups, before the first batch that runs. */
+  public static long handover(long batch) {
+    return batch * POINTS;
+  }
+
+  /** The carry that this batch waits for. */
+  public static long carry(long batch) {
+    return batch * POINTS + 1;
+  }
+
+  /** The first hop of the shuffle into a stage, or into its second round. */
+  static long shuffle(long batch, int stage, boolean secondRound) {
+    return batch * POINTS + ShuffleGrid.MAX_HOPS * (2L * stage + (secondRound ? 1 : 0));
+  }
+
+  public static long partial(long batch) {
+    return receipt(batch) - 1;
+  }
+
+  /** A batch's last key. */
+  public static long receipt(long batch) {
+    return batch * POINTS + POINTS - 1;
+  }
+
+  public static long checkpoint(long batch) {
+    return FIRST_CHECKPOINT + batch;
+  }
+}

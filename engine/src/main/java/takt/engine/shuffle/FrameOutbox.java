@@ -1,0 +1,133 @@
+package takt.engine.shuffle;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import takt.base.EventLoop;
+import takt.base.Messenger;
+import takt.engine.meta.Scope;
+import takt.engine.policy.ShuffleTuning;
+
+/**
+ * The frames that a worker has made: those that wait for company, and those that may be asked for.
+ */
+final class FrameOutbox {
+  private record Held(int rank, ShuffleFrame frame) {}
+
+  private static final class Sent {
+    final ShuffleFrame frame;
+    long patienceMs;
+    long atMs;
+    boolean detoured;
+
+    Sent(ShuffleFrame frame, long nowMs) {
+      this.frame = frame;
+      patienceMs = ShuffleTuning.WAY_MS + frame.sizeBytes() / ShuffleTuning.SLOW_LINK_BYTES_A_MS;
+      atMs = nowMs;
+    }
+
+    /** An ask that was itself slow may have crossed the frame. The two clocks may also differ. */
+    boolean isMissedBy(ShuffleFrame.Ask ask, long nowMs) {
+      return nowMs - atMs >= patienceMs
+          && (ask.atMs() - frame.sentAtMs() >= ShuffleTuning.WAY_MS
+              || nowMs - atMs >= ShuffleTuning.STALL_MS);
+    }
+  }
+
+  private final Scope scope;
+  private final Messenger messenger;
+  private final PeerPaths[] peers;
+  private final NavigableMap<Long, Map<Integer, Sent>> sent = new TreeMap<>();
+  private final List<Held> held = new ArrayList<>();
+  private boolean holding;
+  private EventLoop.Timer holdLimit = EventLoop.Timer.NONE;
+
+  FrameOutbox(Scope scope, Messenger messenger, PeerPaths[] peers) {
+    this.scope = scope;
+    this.messenger = messenger;
+    this.peers = peers;
+  }
+
+  void send(int rank, ShuffleFrame frame) {
+    if (!holding || frame.key() == FrameKeys.NEWS || frame.sizeBytes() > ShuffleTuning.HELD_BYTES) {
+      dispatch(rank, frame);
+      return;
+    }
+    if (held.isEmpty()) {
+      holdLimit = scope.after(ShuffleTuning.LONGEST_HOLD_MS, this::sendHeld);
+    }
+    held.add(new Held(rank, frame));
+  }
+
+  void hold(boolean on) {
+    holding = on;
+    if (!on) {
+      sendHeld();
+    }
+  }
+
+  /**
+   * Sends again what was asked for and has had time to arrive, the way the ask came.
+   *
+   * @return whether that was anything but news
+   */
+  boolean resend(Messenger.Route way, ShuffleFrame.Ask ask) {
+    long nowMs = scope.millis();
+    long firstMissed = Long.MAX_VALUE;
+    for (long key : ask.keys()) {
+      Sent old = sent.getOrDefault(key, Map.of()).get(ask.asker());
+      if (old != null && old.isMissedBy(ask, nowMs)) {
+        sendAgain(old, way, nowMs);
+        peers[ask.asker()].missed(key, way, nowMs);
+        firstMissed = key == FrameKeys.NEWS ? firstMissed : Math.min(firstMissed, key);
+      }
+    }
+    if (way.via() != null && firstMissed < FrameKeys.FIRST_CHECKPOINT) {
+      // What followed on the same link is stuck too, and would be asked for after another wait.
+      for (Map<Integer, Sent> later :
+          sent.subMap(firstMissed, FrameKeys.FIRST_CHECKPOINT).values()) {
+        Sent old = later.get(ask.asker());
+        if (old != null
+            && !old.detoured
+            && old.frame.sizeBytes() <= ShuffleTuning.BOTH_WAYS_BYTES) {
+          sendAgain(old, way, nowMs);
+        }
+      }
+    }
+    return firstMissed < Long.MAX_VALUE;
+  }
+
+  private void sendAgain(Sent old, Messenger.Route way, long nowMs) {
+    old.atMs = nowMs;
+    old.detoured |= way.via() != null;
+    if (old.frame.sizeBytes() > ShuffleTuning.BOTH_WAYS_BYTES) {
+      old.patienceMs = Math.min(2 * old.patienceMs, Math.max(old.patienceMs, 2000));
+    }
+    messenger.send(way, way.via() == null ? old.frame : old.frame.forDetour());
+  }
+
+  void forget(long firstKey, long lastKey) {
+    sent.subMap(firstKey, true, lastKey, true).clear();
+    held.removeIf(each -> firstKey <= each.frame().key() && each.frame().key() <= lastKey);
+  }
+
+  private void sendHeld() {
+    holdLimit.cancel();
+    held.forEach(each -> dispatch(each.rank(), each.frame()));
+    held.clear();
+  }
+
+  private void dispatch(int rank, ShuffleFrame frame) {
+    long nowMs = scope.millis();
+    Sent first = new Sent(frame, nowMs);
+    sent.computeIfAbsent(frame.key(), key -> new HashMap<>()).put(rank, first);
+    messenger.send(peers[rank].address, frame);
+    Messenger.Route detour = peers[rank].detour(frame.key(), nowMs);
+    if (detour != null && frame.sizeBytes() <= ShuffleTuning.BOTH_WAYS_BYTES) {
+      sendAgain(first, detour, nowMs);
+    }
+  }
+}

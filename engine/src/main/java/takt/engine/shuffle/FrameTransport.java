@@ -1,0 +1,325 @@
+package takt.engine.shuffle;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import takt.base.Fence;
+import takt.base.Messenger;
+import takt.base.Network;
+import takt.base.Roster;
+import takt.engine.job.JobRecord;
+import takt.engine.log.Holdup;
+import takt.engine.meta.Scope;
+import takt.engine.policy.FailureTuning;
+import takt.engine.policy.ShuffleTuning;
+import takt.engine.protocol.ClusterClock;
+import takt.runtime.JobFailedException;
+import takt.runtime.Parcel;
+
+/**
+ * Gets an attempt's frames through, though links stall, break or never open.
+ *
+ * <p>Nothing is acknowledged. A sender keeps each frame until its batch is committed, and a
+ * receiver that has waited too long asks for it through a third worker. A peer that answers on no
+ * path is reported. Parcels that are sent are only lent, and those that arrive stay valid, until
+ * their key is {@linkplain #forgetThrough forgotten}.
+ */
+public final class FrameTransport {
+  static final byte[] NO_BODY = new byte[0];
+
+  /** Hears of peers that do not answer. */
+  public interface Doubts {
+    /**
+     * @param silent whether that is so on every path; if not, it is too early to say
+     */
+    void report(int seat, boolean silent);
+  }
+
+  /** Hears how long each frame of a batch was on its way. */
+  public interface Transits {
+    void took(int fromSeat, long ms);
+  }
+
+  /**
+   * The frames of one key, by their senders' rank.
+   *
+   * @param slowest the one that was longest on its way
+   */
+  public record Arrived(Collection<ShuffleFrame> frames, Holdup slowest) {}
+
+  private final Scope scope;
+  private final Messenger messenger;
+  private final ClusterClock clock;
+  private final long job;
+  private final Fence fence;
+  private final ShuffleRoutes routes;
+  private final PeerPaths[] peers;
+  private final FrameOutbox outbox;
+  private final Detours detours;
+  private final Doubts doubts;
+  private final NavigableMap<Long, AwaitedFrames> waits = new TreeMap<>();
+  private Consumer<byte[]> onNews = body -> {};
+  private Transits transits = (fromSeat, ms) -> {};
+  private long forgottenBatches = FrameKeys.NEWS;
+  private long forgottenCheckpoints = FrameKeys.FIRST_CHECKPOINT - 1;
+  private boolean ticking;
+
+  public FrameTransport(
+      Scope scope,
+      Messenger messenger,
+      ClusterClock clock,
+      JobRecord job,
+      Supplier<Roster> roster,
+      ShuffleRoutes routes,
+      Doubts doubts) {
+    this.scope = scope;
+    this.messenger = messenger;
+    this.clock = clock;
+    this.job = job.id();
+    this.fence = job.fence();
+    this.routes = routes;
+    this.doubts = doubts;
+    detours = new Detours(routes, roster, scope.world().random());
+    peers = new PeerPaths[routes.size()];
+    Arrays.setAll(peers, rank -> new PeerPaths(roster.get().member(routes.seat(rank)).address()));
+    outbox = new FrameOutbox(scope, messenger, peers);
+    for (int rank : routes.peers()) {
+      scope.world().network().connect(peers[rank].address);
+    }
+  }
+
+  public ShuffleRoutes routes() {
+    return routes;
+  }
+
+  public void onTransit(Transits listener) {
+    transits = listener;
+  }
+
+  /** Sends a frame, to this worker itself if need be. */
+  public void send(int rank, long key, List<Parcel> parcels, byte[] body) {
+    ShuffleFrame frame =
+        new ShuffleFrame(job, fence, key, routes.self(), clock.millis(), false, parcels, body);
+    if (rank == routes.self()) {
+      receive(frame);
+      return;
+    }
+    long sizeBytes = frame.sizeBytes();
+    if (sizeBytes > Network.MAX_MESSAGE_BYTES - (1 << 20)) {
+      throw new JobFailedException(
+          "one batch sends "
+              + (sizeBytes >> 20)
+              + " MiB from one worker to another, and the limit is 1023 MiB; use a shorter batch interval or more workers");
+    }
+    if (!isForgotten(key)) {
+      outbox.send(rank, frame);
+    }
+  }
+
+  /**
+   * While this is on, small frames stay here for a while. They then leave in one turn of the loop,
+   * so that all for one peer share a packet.
+   */
+  public void hold(boolean on) {
+    outbox.hold(on);
+  }
+
+  /** Calls back, perhaps at once, when each of the senders' frames for the key has come. */
+  public void expect(long key, int[] senders, Consumer<Arrived> done) {
+    AwaitedFrames wait = waits.computeIfAbsent(key, AwaitedFrames::new);
+    wait.open(senders, scope.millis(), done);
+    if (!finishIfComplete(wait) && !ticking) {
+      ticking = true;
+      scope.after(ShuffleTuning.TICK_MS, this::tick);
+    }
+  }
+
+  public void receive(ShuffleFrame frame) {
+    peers[frame.sender()].heard();
+    if (!frame.detoured()) {
+      peers[frame.sender()].heardDirectly();
+    }
+    if (frame.key() == FrameKeys.NEWS) {
+      onNews.accept(frame.body());
+      return;
+    }
+    if (isForgotten(frame.key())) {
+      return;
+    }
+    AwaitedFrames wait = waits.computeIfAbsent(frame.key(), AwaitedFrames::new);
+    if (wait.add(frame, scope.millis())) {
+      Parcels.retain(frame.parcels());
+      long tookMs = clock.millis() - frame.sentAtMs();
+      if (frame.key() < FrameKeys.FIRST_CHECKPOINT) {
+        transits.took(routes.seat(frame.sender()), tookMs);
+      }
+      boolean linkWasLate = frame.detoured() || tookMs >= ShuffleTuning.STALL_MS;
+      peers[frame.sender()].lagged(wait.lagMs(scope.millis()) - (linkWasLate ? tookMs : 0));
+      wait.slowest =
+          wait.slowest.max(
+              new Holdup(
+                  Holdup.Kind.LINK,
+                  tookMs,
+                  routes.seat(routes.self()),
+                  routes.seat(frame.sender()),
+                  0));
+      finishIfComplete(wait);
+    }
+  }
+
+  public void receive(Messenger.Route from, ShuffleFrame.Ask ask) {
+    if (outbox.resend(from, ask) && from.via() != null) {
+      askBack(from, ask.asker());
+    }
+  }
+
+  /** A link mostly stalls both ways, and the peer has just found a way around it. */
+  private void askBack(Messenger.Route way, int rank) {
+    long[] keys = keys(waits.values().stream().filter(wait -> wait.lacks(rank)));
+    if (keys.length > 0) {
+      messenger.send(way, newAsk(keys, false));
+    }
+  }
+
+  public void receive(ShuffleFrame.NotYet answer) {
+    peers[routes.rankOfSeat(answer.seat())].heard();
+  }
+
+  /** Drops the frames of this key and of all earlier ones of its kind: batches, or checkpoints. */
+  public void forgetThrough(long key) {
+    long first;
+    if (key < FrameKeys.FIRST_CHECKPOINT) {
+      first = 0;
+      forgottenBatches = Math.max(forgottenBatches, key);
+    } else {
+      first = FrameKeys.FIRST_CHECKPOINT;
+      forgottenCheckpoints = Math.max(forgottenCheckpoints, key);
+    }
+    if (key >= first) {
+      outbox.forget(first, key);
+      drop(waits.subMap(first, true, key, true));
+    }
+  }
+
+  public void close() {
+    outbox.forget(FrameKeys.NEWS, Long.MAX_VALUE);
+    drop(waits);
+  }
+
+  void onNews(Consumer<byte[]> handler) {
+    onNews = handler;
+  }
+
+  /** Starts to wait for news from a worker, unless it does so already. */
+  void expectNews(int sender) {
+    if (!waits.containsKey(FrameKeys.NEWS)) {
+      expect(FrameKeys.NEWS, new int[] {sender}, arrived -> {});
+    }
+  }
+
+  void stopExpectingNews() {
+    waits.remove(FrameKeys.NEWS);
+  }
+
+  private boolean isForgotten(long key) {
+    return key != FrameKeys.NEWS
+        && key <= (key < FrameKeys.FIRST_CHECKPOINT ? forgottenBatches : forgottenCheckpoints);
+  }
+
+  private static void drop(Map<Long, AwaitedFrames> some) {
+    some.values()
+        .forEach(wait -> wait.frames.values().forEach(frame -> Parcels.release(frame.parcels())));
+    some.clear();
+  }
+
+  private static boolean finishIfComplete(AwaitedFrames wait) {
+    Consumer<Arrived> done = wait.done;
+    if (done == null || wait.frames.size() < wait.senders.length) {
+      return false;
+    }
+    wait.done = null;
+    done.accept(new Arrived(wait.frames.values(), wait.slowest));
+    return true;
+  }
+
+  private void tick() {
+    long nowMs = scope.millis();
+    Map<Integer, List<AwaitedFrames>> lacking = new TreeMap<>();
+    Set<Integer> due = new TreeSet<>();
+    for (AwaitedFrames wait : waits.values()) {
+      if (wait.done == null) {
+        continue;
+      }
+      boolean slowTurn = wait.takeSlowTurn(nowMs);
+      for (int sender : wait.senders) {
+        if (sender != routes.self() && !wait.frames.containsKey(sender)) {
+          List<AwaitedFrames> its = lacking.computeIfAbsent(sender, rank -> new ArrayList<>());
+          boolean isOldest = its.stream().allMatch(earlier -> earlier.key == FrameKeys.NEWS);
+          if (slowTurn
+              || (isOldest
+                  && wait.isUrgent(nowMs)
+                  && peers[sender].isWorthAsking(wait.lagMs(nowMs), nowMs))) {
+            due.add(sender);
+          }
+          if (slowTurn || wait.key != FrameKeys.NEWS) {
+            its.add(wait);
+          }
+        }
+      }
+    }
+    ticking = waits.values().stream().anyMatch(wait -> wait.done != null);
+    boolean anySilent = false;
+    for (int rank : due) {
+      List<AwaitedFrames> its = requireNonNull(lacking.get(rank));
+      boolean needsAnswer =
+          its.stream().anyMatch(wait -> wait.waitedMs(nowMs) >= FailureTuning.NEEDS_ANSWER_MS);
+      String via = detours.via(rank, peers[rank].asked(nowMs), its.get(0)::cameDirectlyFrom);
+      anySilent |= ask(rank, via, keys(its.stream()), needsAnswer);
+    }
+    if (anySilent) {
+      // Two workers that accuse only each other leave it open which of them is cut off.
+      Arrays.stream(routes.peers())
+          .filter(rank -> !due.contains(rank))
+          .limit(FailureTuning.WITNESSES)
+          .forEach(rank -> ask(rank, detours.anyVia(rank), new long[0], true));
+    }
+    if (ticking) {
+      scope.after(ShuffleTuning.TICK_MS, this::tick);
+    }
+  }
+
+  /** Returns whether the peer is silent, and has been reported. */
+  private boolean ask(int rank, @Nullable String via, long[] keys, boolean needsAnswer) {
+    // Now and then directly, in case it is the third workers that are out of reach.
+    boolean direct = needsAnswer && peers[rank].isDirectTurn();
+    messenger.send(
+        new Messenger.Route(peers[rank].address, direct ? null : via), newAsk(keys, needsAnswer));
+    boolean silent = needsAnswer && peers[rank].askedAndIsSilent(scope.millis());
+    // The coordinator's pings run beside the further asks.
+    if (silent || (needsAnswer && peers[rank].hasMissedAnAsk())) {
+      doubts.report(routes.seat(rank), silent);
+    }
+    return silent;
+  }
+
+  private ShuffleFrame.Ask newAsk(long[] keys, boolean needsAnswer) {
+    return new ShuffleFrame.Ask(
+        job, fence, routes.self(), routes.seat(routes.self()), keys, clock.millis(), needsAnswer);
+  }
+
+  private static long[] keys(Stream<AwaitedFrames> some) {
+    return some.limit(ShuffleTuning.KEYS_AN_ASK).mapToLong(wait -> wait.key).toArray();
+  }
+}

@@ -1,0 +1,111 @@
+package takt.engine.shuffle;
+
+import org.jspecify.annotations.Nullable;
+import takt.base.Detour;
+import takt.base.Messenger;
+import takt.engine.policy.FailureTuning;
+import takt.engine.policy.ShuffleTuning;
+
+/** What a worker knows of its paths to another. */
+final class PeerPaths {
+  final String address;
+  private Detour forFrames = Detour.NONE;
+  private Detour forNews = forFrames;
+
+  /** Whether nothing has come directly since the peer missed a frame. */
+  private boolean seemsCut;
+
+  private double usualLagMs;
+  private long askedAtMs = Long.MIN_VALUE;
+  private int tries;
+  private int unanswered;
+  private long firstAskMs;
+  private long lastAskMs;
+
+  PeerPaths(String address) {
+    this.address = address;
+  }
+
+  void heard() {
+    unanswered = 0;
+  }
+
+  void heardDirectly() {
+    seemsCut = false;
+  }
+
+  /**
+   * Notes how long a frame kept this worker waiting. The usual lag moves half way toward it, so
+   * that one delay of the whole cluster does not slow the next detour.
+   */
+  void lagged(long lagMs) {
+    usualLagMs =
+        Math.max(
+            ShuffleTuning.LAG_DECAY * usualLagMs,
+            (usualLagMs + Math.min(lagMs, ShuffleTuning.MOST_USUAL_LAG_MS)) / 2);
+  }
+
+  /**
+   * Whether to ask for a frame that lags this much. A peer that is merely slow, or waits for one
+   * that is, lags about as much each time. The pauses double after the second.
+   */
+  boolean isWorthAsking(long lagMs, long nowMs) {
+    long overdueMs = lagMs - ShuffleTuning.QUICK_ASK_MS - (long) (1.25 * usualLagMs);
+    return overdueMs >= 0
+        && askedAtMs <= nowMs - Math.max(ShuffleTuning.QUICK_ASK_MS, overdueMs / 2);
+  }
+
+  /** Counts an ask, and returns how many there have been. */
+  int asked(long nowMs) {
+    askedAtMs = nowMs;
+    return ++tries;
+  }
+
+  /**
+   * Counts an ask that needs an answer. Asks are counted, not only time, so that this worker's own
+   * pause blames nobody.
+   */
+  boolean askedAndIsSilent(long nowMs) {
+    if (unanswered == 0) {
+      firstAskMs = nowMs;
+    }
+    if (unanswered == 0
+        || nowMs - lastAskMs
+            >= FailureTuning.PEER_SILENT_MS / (2 * FailureTuning.PEER_SILENT_ASKS)) {
+      unanswered++;
+      lastAskMs = nowMs;
+    }
+    return unanswered >= FailureTuning.PEER_SILENT_ASKS
+        && nowMs - firstAskMs >= FailureTuning.PEER_SILENT_MS;
+  }
+
+  boolean hasMissedAnAsk() {
+    return unanswered > 1;
+  }
+
+  /** Whether the next ask should go directly. One has, by the time the peer counts as silent. */
+  boolean isDirectTurn() {
+    return unanswered % 3 == 1;
+  }
+
+  /**
+   * The peer has missed a frame, so the next ones go this way too, for a second and until the link
+   * shows life. An ask for news may only mean that there is none, so it doubles nothing but news.
+   */
+  void missed(long key, Messenger.Route way, long nowMs) {
+    if (way.via() == null) {
+      return;
+    }
+    if (key == FrameKeys.NEWS) {
+      forNews = new Detour(way, nowMs + ShuffleTuning.NEWS_BOTH_WAYS_MS);
+    } else {
+      forFrames = new Detour(way, nowMs + ShuffleTuning.BOTH_WAYS_MS);
+      seemsCut = true;
+    }
+  }
+
+  Messenger.@Nullable Route detour(long key, long nowMs) {
+    Messenger.Route way = seemsCut ? forFrames.route() : forFrames.at(nowMs);
+    return way == null && key == FrameKeys.NEWS ? forNews.at(nowMs) : way;
+  }
+}

@@ -1,0 +1,131 @@
+package takt.engine.shuffle;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import takt.engine.protocol.AttemptLayout;
+
+/**
+ * Who sends to whom, by rank, as one worker sees it. Parcels cross the {@link ShuffleGrid}, and the
+ * tree follows the same links toward the committer.
+ */
+public final class ShuffleRoutes {
+  private final AttemptLayout layout;
+  private final ShuffleGrid lattice;
+  private final int self;
+  private final int[] rankOfSeat;
+  private final int[][] targets;
+  private final int[][] sources;
+  private final int[] peers;
+  private final int[] children;
+
+  public ShuffleRoutes(AttemptLayout layout, int seat) {
+    this.layout = layout;
+    lattice = new ShuffleGrid(layout.places(), layout.columns());
+    rankOfSeat = ShuffleGrid.indexesOf(layout.seats());
+    self = rankOfSeat[seat];
+    targets = new int[lattice.hops()][];
+    sources = new int[lattice.hops()][];
+    Arrays.setAll(
+        targets,
+        hop ->
+            inStep(hop)
+                .map(to -> lattice.next(hop, self, to))
+                .filter(to -> to != self)
+                .distinct()
+                .toArray());
+    Arrays.setAll(
+        sources,
+        hop -> inStep(hop).filter(from -> lattice.next(hop, from, self) == self).toArray());
+    peers =
+        Stream.concat(Arrays.stream(targets), Arrays.stream(sources))
+            .flatMapToInt(Arrays::stream)
+            .distinct()
+            .toArray();
+    children = others().filter(rank -> parentOf(rank) == self).toArray();
+  }
+
+  public int self() {
+    return self;
+  }
+
+  public int size() {
+    return layout.seats().length;
+  }
+
+  public int seat(int rank) {
+    return layout.seats()[rank];
+  }
+
+  public int rankOfSeat(int seat) {
+    return rankOfSeat[seat];
+  }
+
+  public boolean isRoot() {
+    return self == layout.committer();
+  }
+
+  public boolean isRouted() {
+    return hops() > 1;
+  }
+
+  /** Every worker that this one exchanges frames with in each batch. */
+  public int[] peers() {
+    return peers;
+  }
+
+  /** How many frames this worker sends in one shuffle. */
+  public int framesAShuffle() {
+    return Arrays.stream(targets).mapToInt(some -> some.length).sum();
+  }
+
+  int hops() {
+    return lattice.hops();
+  }
+
+  int[] targets(int hop) {
+    return targets[hop];
+  }
+
+  int[] sources(int hop) {
+    return sources[hop];
+  }
+
+  /** Where a parcel for a lane goes from here, which may be this worker. */
+  int nextToLane(int hop, int lane) {
+    return lattice.next(hop, self, rankOfSeat[layout.seatOfLane(lane)]);
+  }
+
+  int[] children() {
+    return children;
+  }
+
+  int parent() {
+    return parentOf(self);
+  }
+
+  /** The third workers whose links to both this one and a peer belong to the grid. */
+  int[] between(int peer) {
+    return others()
+        .filter(
+            rank -> rank != peer && lattice.areLinked(rank, self) && lattice.areLinked(rank, peer))
+        .toArray();
+  }
+
+  private int parentOf(int rank) {
+    int parent = rank;
+    for (int hop = 0; hop < lattice.hops() && parent == rank; hop++) {
+      parent = lattice.next(hop, rank, layout.committer());
+    }
+    return parent;
+  }
+
+  /** The others that, before a hop, hold parcels for the same workers as this one. */
+  private IntStream inStep(int hop) {
+    return others().filter(rank -> lattice.agreeBefore(hop, rank, self));
+  }
+
+  private IntStream others() {
+    return IntStream.range(0, size()).filter(rank -> rank != self);
+  }
+}

@@ -1,0 +1,26 @@
+package takt.engine.worker;
+
+import takt.base.Messenger;
+import takt.base.World;
+import takt.engine.job.JobLoader;
+import takt.engine.protocol.ClusterClock;
+import takt.engine.protocol.WaitReasons;
+import takt.engine.worker.host.LogFollowers;
+import takt.store.BlockServer;
+import takt.store.Blocks;
+
+/** The parts of a worker that all its jobs share. */
+public record WorkerContext(
+    World world,
+    WorkerConfig config,
+    Messenger messenger,
+    ClusterClock clock,
+    Blocks blocks,
+    BlockServer store,
+    JobLoader loader,
+    LogFollowers followers,
+    CoordinatorLink coordinators) {
+  public WaitReasons reasons() {
+    return coordinators.reasons();
+  }
+}

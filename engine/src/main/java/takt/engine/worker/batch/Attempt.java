@@ -1,0 +1,387 @@
+package takt.engine.worker.batch;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import takt.api.connector.ReaderContext;
+import takt.engine.commit.CommitNews;
+import takt.engine.commit.Committer;
+import takt.engine.commit.PendingPuts;
+import takt.engine.meta.Countdown;
+import takt.engine.meta.Scope;
+import takt.engine.policy.CheckpointTuning;
+import takt.engine.policy.CommitTuning;
+import takt.engine.policy.Intervals;
+import takt.engine.protocol.AttemptLayout;
+import takt.engine.protocol.AttemptStart;
+import takt.engine.protocol.CheckpointOrder;
+import takt.engine.protocol.Control;
+import takt.engine.protocol.Heartbeat;
+import takt.engine.shuffle.FrameKeys;
+import takt.engine.shuffle.FrameTransport;
+import takt.engine.shuffle.ShuffleFrame;
+import takt.engine.shuffle.ShuffleRoutes;
+import takt.engine.worker.WorkerContext;
+import takt.engine.worker.checkpoint.CheckpointTaker;
+import takt.engine.worker.host.LocalJobState;
+import takt.engine.worker.host.LogFollowers;
+import takt.engine.worker.replay.Replay;
+import takt.engine.worker.replay.StatePreparation;
+import takt.store.TrimMarks;
+
+/**
+ * A job's run under one fence and one layout, on one worker. It wires the parts together and acts
+ * on the committer's news.
+ */
+public final class Attempt implements Committer.Host {
+  private static final Logger LOG = LoggerFactory.getLogger(Attempt.class);
+
+  private final AttemptContext context;
+  private final StatePreparation preparation;
+  private final @Nullable Committer committer;
+  private final BatchSchedule schedule;
+  private final Map<String, Integer> seatOfPeer = new HashMap<>();
+  private final Consumer<Exception> onFailure;
+  private final long startedMs;
+  private final ReadWatch reads;
+  private long groupEnd;
+  private long newsSequence;
+  private long done;
+  private long checkpointed = Long.MIN_VALUE;
+  private @Nullable TrimMarks trimMarks;
+  private @Nullable Replay replay;
+  private @Nullable CheckpointTaker checkpoint;
+  private @Nullable CommitNews newsBeforeReady;
+  private boolean writesCheckpoint;
+  private boolean followsAsFirst;
+  private boolean ready;
+
+  public Attempt(
+      WorkerContext node,
+      Scope scope,
+      LocalJobState localState,
+      PendingPuts puts,
+      AttemptStart start,
+      AttemptLayout layout,
+      Consumer<Exception> onFailure) {
+    this.onFailure = onFailure;
+    Scope failing = scope.catching(onFailure::accept);
+    context = new AttemptContext(node, failing, localState, puts, start, layout, this::suspect);
+    ShuffleRoutes routes = context.transport.routes();
+    preparation = new StatePreparation(context);
+    committer =
+        routes.isRoot()
+            ? new Committer(
+                failing, node.clock(), puts, start, layout, routes, context.program, this)
+            : null;
+    schedule = new BatchSchedule(context, committer);
+    groupEnd = start.plan().groupEnd();
+    done = start.firstDone();
+    startedMs = scope.millis();
+    reads = new ReadWatch(context, schedule);
+    for (int rank : routes.peers()) {
+      seatOfPeer.put(
+          node.coordinators().roster().member(routes.seat(rank)).address(), routes.seat(rank));
+    }
+    // A holder may have no part in the attempt, and so be missed by nobody else.
+    failing.every(
+        Intervals.HOLDERS_MS,
+        () -> Arrays.stream(node.blocks().silentHolders()).forEach(seat -> suspect(seat, true)));
+    context.tree.onNews(CommitNews.class, this::announce);
+    follow(context.job.twin() == null);
+    if (start.checkpoint() == null) {
+      localState.abandonCheckpoint();
+    } else {
+      checkpoint = localState.checkpoint(start.checkpoint());
+    }
+    if (!start.ended()) {
+      prepare();
+    }
+  }
+
+  public FrameTransport transport() {
+    return context.transport;
+  }
+
+  /** The last batch that is known to be committed. */
+  public long done() {
+    return Math.max(done, context.start.committed().batch());
+  }
+
+  public Heartbeat.@Nullable Commits commits() {
+    return committer == null ? null : committer.state();
+  }
+
+  public ReadWatch reads() {
+    return reads;
+  }
+
+  public void receive(ShuffleFrame frame) {
+    context.scope.run(() -> context.transport.receive(frame));
+  }
+
+  public void plan(Control.Plan plan) {
+    groupEnd = Math.max(groupEnd, plan.groupEnd());
+    context.scope.run(() -> schedule.plan(plan.throughBatch()));
+  }
+
+  /**
+   * Starts no batch after this one, unless it has already, and returns whether it keeps to that.
+   */
+  public boolean holdAfter(long batch) {
+    return schedule.holdAfter(batch);
+  }
+
+  public void liftHold() {
+    context.scope.run(schedule::liftHold);
+  }
+
+  public void linkBroke(String address) {
+    Integer seat = seatOfPeer.get(address);
+    if (seat != null) {
+      suspect(seat, false);
+    }
+  }
+
+  /** Does no more work, but still answers its peers, so that they don't take it for dead. */
+  public void halt() {
+    context.scope.close();
+  }
+
+  public void close() {
+    halt();
+    if (committer != null) {
+      committer.close();
+    }
+    schedule.close();
+    if (replay != null) {
+      replay.close();
+    }
+    context.transport.close();
+    preparation.release();
+    for (int index = 0; index < context.feeds.length; index++) {
+      LaneInput feed = context.feeds[index];
+      context.lanes.change(index, lane -> feed.close());
+    }
+  }
+
+  @Override
+  public long plannedThrough() {
+    return schedule.plannedThrough();
+  }
+
+  @Override
+  public int revisionAt(long batch) {
+    return context.localState.revisions().at(batch).number();
+  }
+
+  @Override
+  public int firstRevision() {
+    return context.localState.revisions().firstNumber();
+  }
+
+  @Override
+  public long copiesDoubtedBeforeMs() {
+    return context.node.coordinators().copiesDoubtedBeforeMs();
+  }
+
+  @Override
+  public long groupEnd() {
+    return groupEnd;
+  }
+
+  @Override
+  public void report() {
+    context.node.coordinators().report();
+  }
+
+  @Override
+  public void announce(CommitNews news) {
+    if (news.sequence() > newsSequence) {
+      newsSequence = news.sequence();
+      context.tree.spreadNews(news);
+      if (ready) {
+        // In a turn of its own, since at the root it comes from inside the batch that it ends.
+        context.scope.execute(() -> actOn(news));
+      } else {
+        newsBeforeReady = news;
+      }
+    }
+  }
+
+  private void follow(boolean first) {
+    followsAsFirst = first;
+    ShuffleRoutes routes = context.transport.routes();
+    List<String> workers =
+        IntStream.range(0, routes.size())
+            .mapToObj(
+                rank -> context.node.coordinators().roster().member(routes.seat(rank)).address())
+            .toList();
+    context
+        .node
+        .followers()
+        .follow(
+            context.job,
+            context.localState.code(),
+            new LogFollowers.Place(
+                routes.self(),
+                workers,
+                first,
+                onFailure,
+                rank -> suspect(routes.seat(rank), true)));
+  }
+
+  private void prepare() {
+    ReaderContext readerContext =
+        new ReaderContext(
+            context.job.originMs(),
+            context.node.clock()::millis,
+            () -> context.scope.execute(schedule::advanced));
+    Runnable one =
+        Countdown.of(
+            context.feeds.length + 1,
+            () -> {
+              ready = true;
+              begin();
+              if (newsBeforeReady != null) {
+                actOn(newsBeforeReady);
+              } else {
+                context.tree.expectNews();
+              }
+            });
+    preparation.run(checkpoint, one);
+    for (int index = 0; index < context.feeds.length; index++) {
+      LaneInput feed = context.feeds[index];
+      context.lanes.run(
+          index,
+          context.scope,
+          List.of(),
+          lane -> feed.open(readerContext),
+          opened -> one.run(),
+          opened -> {});
+    }
+  }
+
+  private void begin() {
+    AttemptStart.Rebuild rebuild = context.start.rebuild();
+    if (rebuild == null) {
+      if (!context.start.moves().isEmpty()) {
+        LOG.info(
+            "Job {} moved key groups in {} ms",
+            context.job.spec().name(),
+            context.scope.millis() - startedMs);
+      }
+      schedule.begin();
+    } else {
+      long loadedMs = context.scope.millis();
+      replay =
+          new Replay(
+              context,
+              rebuild,
+              whole -> requireNonNull(committer).replayed(whole),
+              () -> {
+                LOG.info(
+                    "Job {} loaded its checkpoint in {} ms, and replayed in {} ms",
+                    context.job.spec().name(),
+                    loadedMs - startedMs,
+                    context.scope.millis() - loadedMs);
+                schedule.begin();
+              });
+      if (checkpoint != null) {
+        checkpoint.begin(replay.groups);
+      }
+      replay.proceed();
+    }
+  }
+
+  private void actOn(CommitNews news) {
+    long base = context.start.committed().batch();
+    context.gate.heard(news.twin());
+    news.twin().winners().forEach(winners -> context.node.store().heard(context.job.id(), winners));
+    if (news.twin().isFirst() && !followsAsFirst) {
+      follow(true);
+    }
+    if (news.done() > done) {
+      done = news.done();
+      context.transport.forgetThrough(FrameKeys.receipt(done));
+      if (replay != null) {
+        replay.confirmed(done);
+      }
+      if (done > base) {
+        preparation.release();
+        long committed = done;
+        context.lanes.changeAll(lane -> lane.committed(committed));
+      }
+    }
+    checkpointCounted(news.checkpointed());
+    if (done >= base) {
+      context.localState.confirm();
+    }
+    // Before the schedule hears the new limit, so that no lane runs past the checkpoint unawares.
+    // A replay writes one as soon as it has passed its batch, or repeated losses would starve it.
+    maybeTakeCheckpoint(news);
+    schedule.progress(news);
+    if (isBehind(CommitTuning.REPAIR_BEHIND_MS)) {
+      context.node.store().giveWay();
+    }
+    if (!news.trimMarks().equals(trimMarks)) {
+      trimMarks = news.trimMarks();
+      context.node.store().trim(news.trimMarks());
+    }
+    if (schedule.awaitsNews()
+        || (replay != null && replay.awaitsNews())
+        || context.start.runsNoBatch()) {
+      context.tree.expectNews();
+    }
+  }
+
+  private void checkpointCounted(long counted) {
+    if (counted > checkpointed) {
+      checkpointed = counted;
+      context.localState.kept().checkpointCounted(counted);
+      if (counted >= 0) {
+        context.localState.revisions().checkpointCounted(counted, context.lanes);
+        context.transport.forgetThrough(FrameKeys.checkpoint(counted));
+      }
+    }
+  }
+
+  private void maybeTakeCheckpoint(CommitNews news) {
+    CheckpointOrder order = news.order();
+    if (order == null) {
+      return;
+    }
+    if (checkpoint == null || !checkpoint.order().equals(order)) {
+      checkpoint = context.localState.checkpoint(order);
+      checkpoint.begin(context.groups);
+      writesCheckpoint = false;
+    }
+    if (done >= order.batch() && !writesCheckpoint) {
+      writesCheckpoint = true;
+      checkpoint.write(
+          context,
+          () -> isBehind(CheckpointTuning.GIVE_WAY_BEHIND_MS),
+          index -> requireNonNull(committer).checkpointStored(index));
+    }
+  }
+
+  private boolean isBehind(long byMs) {
+    return context.job.isBehind(done, context.node.clock().millis() - byMs);
+  }
+
+  private void suspect(int seat, boolean silent) {
+    context
+        .node
+        .coordinators()
+        .tellLeader(
+            new Control.Suspect(context.job.id(), context.job.fence(), context.seat, seat, silent));
+  }
+}

@@ -1,0 +1,205 @@
+package takt.engine.worker.batch;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Map;
+import takt.engine.commit.PendingPuts;
+import takt.engine.job.JobRecord;
+import takt.engine.job.Parameter;
+import takt.engine.log.Holdup;
+import takt.engine.meta.Scope;
+import takt.engine.policy.CommitTuning;
+import takt.engine.protocol.AttemptLayout;
+import takt.engine.protocol.AttemptStart;
+import takt.engine.shuffle.FrameTransport;
+import takt.engine.shuffle.MergeTree;
+import takt.engine.shuffle.ShuffleRoutes;
+import takt.engine.worker.WorkerContext;
+import takt.engine.worker.host.Lanes;
+import takt.engine.worker.host.LocalJobState;
+import takt.engine.worker.replay.ShuffleBackup;
+import takt.runtime.Program;
+import takt.runtime.Routing;
+import takt.runtime.Splitting;
+import takt.runtime.Step;
+import takt.store.BlockId;
+import takt.store.Blocks;
+
+/** All that the parts of one attempt on one worker share. */
+public final class AttemptContext {
+  public final WorkerContext node;
+  public final Scope scope;
+  public final LocalJobState localState;
+  public final Lanes lanes;
+
+  /** What the engine asks of it is the same for all of the attempt's revisions. */
+  public final Program program;
+
+  public final PendingPuts puts;
+  public final AttemptStart start;
+  public final JobRecord job;
+  public final AttemptLayout layout;
+  public final Routing routing;
+  public final int seat;
+  public final FrameTransport transport;
+  public final MergeTree tree;
+  final OutputGate gate;
+  final DelayReporter delays;
+
+  /** This worker's key groups, by lane. */
+  public final BitSet[] groups;
+
+  public final LaneInput[] feeds;
+  private Map<String, String> parameters = Map.of();
+
+  AttemptContext(
+      WorkerContext node,
+      Scope scope,
+      LocalJobState localState,
+      PendingPuts puts,
+      AttemptStart start,
+      AttemptLayout layout,
+      FrameTransport.Doubts doubts) {
+    this.node = node;
+    this.scope = scope;
+    this.localState = localState;
+    this.puts = puts;
+    this.start = start;
+    this.layout = layout;
+    lanes = localState.lanes();
+    program = localState.revisions().latest().job().program();
+    job = start.job();
+    routing = layout.routing();
+    seat = node.coordinators().seat();
+    transport =
+        new FrameTransport(
+            scope,
+            node.messenger(),
+            node.clock(),
+            job,
+            node.coordinators()::roster,
+            new ShuffleRoutes(layout, seat),
+            doubts);
+    delays =
+        new DelayReporter(scope, job, seat, layout.seats().length, node.coordinators()::tellLeader);
+    transport.onTransit(delays::received);
+    tree = new MergeTree(transport);
+    gate = new OutputGate(scope, node.clock(), job);
+    int keyGroups = layout.laneOfGroup().length;
+    groups = new BitSet[lanes.count()];
+    Arrays.setAll(groups, lane -> new BitSet());
+    for (int group = 0; group < keyGroups; group++) {
+      if (layout.seatOfGroup(group) == seat) {
+        groups[laneOfGroup(group)].set(group);
+      }
+    }
+    feeds = new LaneInput[lanes.count()];
+    Arrays.setAll(
+        feeds,
+        lane ->
+            new LaneInput(
+                localState.code().source(),
+                job.partitionSet()
+                    .numbers()
+                    .filter(p -> groups[lane].get(Routing.groupOfPartition(p, keyGroups)))
+                    .toArray(),
+                start));
+  }
+
+  /** The index on this worker of a lane that is numbered across the cluster. */
+  public int local(int lane) {
+    return lane % layout.laneStride();
+  }
+
+  public int laneOfGroup(int group) {
+    return local(layout.laneOfGroup()[group]);
+  }
+
+  /** By lane, those of this worker's groups that are rebuilt. */
+  public BitSet[] rebuiltGroups() {
+    BitSet[] rebuilt = new BitSet[groups.length];
+    for (int lane = 0; lane < groups.length; lane++) {
+      rebuilt[lane] = (BitSet) groups[lane].clone();
+      rebuilt[lane].and(layout.rebuilt());
+    }
+    return rebuilt;
+  }
+
+  public static int[] numbers(BitSet[] groupsByLane) {
+    return Arrays.stream(groupsByLane).flatMapToInt(BitSet::stream).toArray();
+  }
+
+  /** See {@link takt.runtime.Lane#assign}. */
+  public void assign(BitSet[] groupsByLane, Routing by, boolean replaying) {
+    Splitting splitting =
+        Splitting.over(routing, job.partitionSet(), node.config().hotRecordsPerMs());
+    for (int index = 0; index < groupsByLane.length; index++) {
+      BitSet its = groupsByLane[index];
+      lanes.change(
+          index,
+          lane -> {
+            lane.assign(its, by, replaying);
+            lane.allow(splitting);
+          });
+    }
+  }
+
+  /** Steps share their parameters while those are equal, so that lanes do not parse them again. */
+  public Step step(long batch, byte[] carry) {
+    if (!job.parameters().isEmpty()) {
+      Map<String, String> values = Parameter.valuesAt(job.parameters(), batch);
+      parameters = values.equals(parameters) ? parameters : values;
+    }
+    return new Step(batch, job.spec().settings().intervalMs(), carry, parameters, job.originMs());
+  }
+
+  /** Whether the job is one of many, or so light, that one of the cluster's workers is enough. */
+  boolean computesAlone() {
+    return layout.seats().length == 1 && node.coordinators().roster().members().size() > 1;
+  }
+
+  public boolean isTooMuch(long openBytes) {
+    return openBytes > CommitTuning.OPEN_BYTES_A_LANE * lanes.count();
+  }
+
+  /** A job that runs flat out has no deadline to recover by, and would keep gigabytes a second. */
+  public void keep(ShuffleBackup.Run run, Step step, BatchParcels made) {
+    if (job.mode().paced()
+        && program.readsSource(step.carry())
+        && program.replaysInPart()
+        && made.canBeKept()) {
+      localState.kept().add(run, step.batch(), made.toKeep());
+    } else {
+      localState.kept().skip(run, step.batch());
+    }
+  }
+
+  public byte[] carryAfter(AttemptStart.Point point) {
+    return point.carry() != null ? point.carry() : program.firstCarry();
+  }
+
+  Holdup holdup(Holdup.Kind kind, long ms, int stage) {
+    return new Holdup(kind, ms, seat, -1, stage);
+  }
+
+  /**
+   * The shelf for a batch's rows. One of the other copies goes to a worker of this attempt if it
+   * can, since the rest may all be busy, as when a twin is being rebuilt.
+   */
+  int outputShelf(long batch) {
+    Blocks blocks = node.blocks();
+    for (int ahead = 0; ahead < CommitTuning.SHELVES_TRIED; ahead++) {
+      int shelf = blocks.shelfOf(seat, batch + ahead);
+      for (int holder : blocks.holders(shelf)) {
+        if (holder != seat && Arrays.binarySearch(layout.seats(), holder) >= 0) {
+          return shelf;
+        }
+      }
+    }
+    return blocks.shelfOf(seat, batch);
+  }
+
+  public BlockId blockId(BlockId.Kind kind, long batch, int shelf, int index) {
+    return new BlockId(job.id(), job.fence(), kind, batch, shelf, index);
+  }
+}

@@ -1,0 +1,301 @@
+package takt.engine.worker.batch;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import takt.engine.commit.CommitNews;
+import takt.engine.commit.Committer;
+import takt.engine.commit.Receipt;
+import takt.engine.policy.CommitTuning;
+
+/**
+ * Expands group plans into batches, and starts each one when it may, as it closes. This is all the
+ * scheduling that a batch gets.
+ */
+final class BatchSchedule implements BatchRun.Listener {
+  private final AttemptContext context;
+  private final @Nullable Committer committer;
+  private final CarryExchange feedback;
+  private final NavigableMap<Long, BatchRun> uncommitted = new TreeMap<>();
+  private final List<BatchRun> computing = new ArrayList<>();
+  private @Nullable LiveBatches phase;
+  private long next;
+  private byte @Nullable [] carry;
+  private long limit;
+  private long window;
+  private long plannedThrough;
+  private long heldAfter = Long.MAX_VALUE;
+  private boolean ended;
+  private long timerFor = -1;
+
+  /** A lane's partitions that were not ready for the next batch when it was last due to start. */
+  private @Nullable LaneInput unready;
+
+  /** What the lanes made of the last batch that they finished, or -1 before the first. */
+  private long lastSizeBytes = -1;
+
+  private boolean proceeding;
+  private boolean again;
+
+  BatchSchedule(AttemptContext context, @Nullable Committer committer) {
+    this.context = context;
+    this.committer = committer;
+    feedback = new CarryExchange(context, committer);
+    if (context.start.rebuild() != null && context.start.committed().batch() >= 0) {
+      context.delays.rebuildBegins();
+    }
+    next = context.start.committed().batch() + 1;
+    limit = context.start.committed().batch() + CommitTuning.MIN_WINDOW;
+    plannedThrough = context.start.plan().throughBatch();
+  }
+
+  /** Starts the first batch, now that the lanes have their state. */
+  void begin() {
+    context.delays.rebuildEnds();
+    phase = LiveBatches.live(context);
+    carry = context.carryAfter(context.start.committed());
+    advanced();
+  }
+
+  long plannedThrough() {
+    return plannedThrough;
+  }
+
+  long nextBatch() {
+    return next;
+  }
+
+  @Nullable LaneInput unreadyFeed() {
+    return unready;
+  }
+
+  void plan(long throughBatch) {
+    plannedThrough = Math.max(plannedThrough, throughBatch);
+    advanced();
+  }
+
+  boolean holdAfter(long batch) {
+    if (next - 1 <= batch) {
+      heldAfter = batch;
+    }
+    return heldAfter == batch;
+  }
+
+  void liftHold() {
+    heldAfter = Long.MAX_VALUE;
+    advanced();
+  }
+
+  void progress(CommitNews news) {
+    limit = news.limit();
+    window = limit - news.done();
+    ended |= news.ended();
+    drop(uncommitted.headMap(news.done(), true));
+    for (CommitNews.Leap leap : news.leaps()) {
+      drop(uncommitted.subMap(leap.after(), false, leap.through(), true));
+      next = Math.max(next, leap.through() + 1);
+    }
+    if (news.carry() != null && news.done() >= next) {
+      next = news.done() + 1;
+      carry = news.carry();
+    }
+    advanced();
+  }
+
+  private void drop(Map<Long, BatchRun> batches) {
+    computing.removeIf(batch -> batches.containsKey(batch.step().batch()));
+    batches.values().forEach(BatchRun::release);
+    batches.clear();
+  }
+
+  /** Whether this worker has anything that waits on the committer. */
+  boolean awaitsNews() {
+    return !ended && (next > limit || uncommitted.size() > computing.size());
+  }
+
+  void close() {
+    uncommitted.values().forEach(BatchRun::release);
+    uncommitted.clear();
+    computing.clear();
+  }
+
+  @Override
+  public void advanced() {
+    again = true;
+    if (proceeding) {
+      return;
+    }
+    proceeding = true;
+    while (again && context.scope.isOpen()) {
+      again = false;
+      computing.removeIf(BatchRun::isComputed);
+      maybeStartBatch();
+      BatchRun before = null;
+      for (BatchRun batch : computing) {
+        batch.maybeStartStage(before);
+        before = batch;
+      }
+    }
+    proceeding = false;
+    context.transport.hold(travelsInConvoy() && computing.stream().anyMatch(BatchRun::isOnLanes));
+  }
+
+  /**
+   * Whether frames should wait for those of the next batches, so that they share packets. That pays
+   * in a grid with a backlog, where the cost of messages decides how soon it is gone.
+   */
+  private boolean travelsInConvoy() {
+    return context.transport.routes().isRouted()
+        && context.job.mode().paced()
+        && !context.program.feedsBack()
+        && !computing.isEmpty()
+        && context.job.closesAtMs(computing.get(0).step().batch() + 2)
+            <= context.node.clock().millis();
+  }
+
+  @Override
+  public void read(BatchRun batch, long nextInput) {
+    feedback.read(batch.step(), nextInput);
+  }
+
+  @Override
+  public void pausesAfter(BatchRun batch, long nextInput) {
+    if (committer != null) {
+      committer.pausesAfter(batch.step().batch(), nextInput);
+    }
+  }
+
+  @Override
+  public void computed(BatchRun batch, List<CarryExchange.Partial> partials) {
+    lastSizeBytes = batch.sizeBytes();
+    if (context.program.feedsBack()) {
+      feedback.exchange(
+          batch.step(),
+          partials,
+          following -> {
+            // News of a committed leap may have overtaken the carry.
+            if (next == batch.step().batch() + 1) {
+              next = following.batch();
+              carry = following.last() ? null : following.value();
+            }
+            advanced();
+          });
+    }
+  }
+
+  @Override
+  public void finished(BatchRun batch, Receipt receipt) {
+    requireNonNull(committer).finished(batch.step().batch(), batch.step().carry(), receipt);
+  }
+
+  private void maybeStartBatch() {
+    unready = null;
+    LiveBatches live = phase;
+    byte[] its = carry != null ? carry : feedback.foreseenCarry(next);
+    boolean lastHasRead =
+        computing.isEmpty() || computing.get(computing.size() - 1).hasReadSource();
+    if (live == null
+        || ended
+        || its == null
+        || next > Math.min(limit, plannedThrough)
+        || next > heldAfter
+        || computing.size() >= overlap()
+        || !(lastHasRead || mayReadAhead())
+        || isFull()) {
+      return;
+    }
+    long lateMicros = 0;
+    if (context.program.readsSource(its)) {
+      lateMicros =
+          context.job.mode().paced()
+              ? context.node.clock().micros() - 1000 * context.job.closesAtMs(next)
+              : 0;
+      if (lateMicros < 0) {
+        wakeIn(-lateMicros);
+        return;
+      }
+      unready =
+          lastHasRead
+              ? Arrays.stream(context.feeds)
+                  .filter(feed -> !feed.ready(next))
+                  .findFirst()
+                  .orElse(null)
+              : null;
+      if (unready != null) {
+        return;
+      }
+    }
+    BatchRun batch =
+        new BatchRun(
+            context,
+            live,
+            context.step(next, its),
+            context.program.stages(its).size(),
+            lateMicros / 1000,
+            this);
+    uncommitted.put(next++, batch);
+    computing.add(batch);
+    again = true;
+    if (context.program.feedsBack()) {
+      carry = null;
+    }
+  }
+
+  /** In a deep backlog, the committer widens the window as far as batches are light. */
+  private long overlap() {
+    int usual = travelsInConvoy() ? CommitTuning.CONVOY_OVERLAP : CommitTuning.LIVE_OVERLAP;
+    return context.job.isBehind(
+            limit - window + 3 * CommitTuning.MIN_WINDOW, context.node.clock().millis())
+        ? Math.max(usual, window - CommitTuning.MIN_WINDOW)
+        : usual;
+  }
+
+  /**
+   * With later batches queued, a lane has work while it waits for a slower one. A paced job would
+   * rather finish its oldest batch first.
+   */
+  private boolean mayReadAhead() {
+    return !context.job.mode().paced()
+        && lastSizeBytes >= 0
+        && Arrays.stream(context.feeds).allMatch(LaneInput::isAlwaysReady);
+  }
+
+  /**
+   * The oldest batch may always run, or nothing would ever be committed. One that is not read yet
+   * counts like the last.
+   */
+  private boolean isFull() {
+    long sizeBytes = 0;
+    for (BatchRun batch : uncommitted.values()) {
+      sizeBytes += batch.hasReadSource() ? batch.sizeBytes() : lastSizeBytes;
+    }
+    return context.isTooMuch(sizeBytes);
+  }
+
+  /** Looks again at least every second, since the cluster's clock may be corrected meanwhile. */
+  private void wakeIn(long micros) {
+    if (timerFor != next) {
+      timerFor = next;
+      long waitMicros = Math.min(micros, 1_000_000);
+      long dueMs = context.scope.millis() + waitMicros / 1000;
+      context
+          .scope
+          .world()
+          .loop()
+          .scheduleNanos(
+              1000 * waitMicros,
+              context.scope.guard(
+                  () -> {
+                    timerFor = -1;
+                    context.delays.paused(context.scope.millis() - dueMs);
+                    advanced();
+                  }));
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package takt.engine.worker.batch;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import takt.engine.job.JobRecord;
+import takt.engine.meta.Scope;
+import takt.engine.policy.StragglerTuning;
+import takt.engine.protocol.Control;
+
+/**
+ * Tells the coordinator, at most once a second, of long delays that batches met at this worker. A
+ * wait for another worker is no such delay. A sound worker has none, and sends nothing.
+ */
+final class DelayReporter {
+  private final Scope scope;
+  private final JobRecord job;
+  private final int seat;
+  private final int workers;
+  private final Consumer<Control.HeldUp> send;
+  private final long leastMs;
+  private final Map<Integer, Long> lateSenders = new TreeMap<>();
+  private long pausedMs;
+  private long slowMs;
+  private boolean gathering;
+  private boolean pulsing;
+  private long pulseUntilMs;
+  private long quietUntilMs = Long.MIN_VALUE;
+
+  DelayReporter(Scope scope, JobRecord job, int seat, int workers, Consumer<Control.HeldUp> send) {
+    this.scope = scope;
+    this.job = job;
+    this.seat = seat;
+    this.workers = workers;
+    this.send = send;
+    // Shorter ones than those that count show whether the others are nearly as badly off.
+    leastMs = Control.HeldUp.harmfulMs(job) / 2;
+  }
+
+  /** Loading state and catching up make a sound worker collect garbage and lag. */
+  void rebuildBegins() {
+    quietUntilMs = Long.MAX_VALUE;
+  }
+
+  void rebuildEnds() {
+    quietUntilMs = Math.min(quietUntilMs, scope.millis() + StragglerTuning.SETTLING_MS);
+  }
+
+  /** A timer has fired this late. */
+  void paused(long ms) {
+    if (gathers(ms)) {
+      pausedMs = Math.max(pausedMs, ms);
+    }
+  }
+
+  /**
+   * A batch's stages have taken this long so far, with their waits for the lanes.
+   *
+   * @param lateMs how late it began, which is this worker's fault if it cannot keep up
+   */
+  void computed(long stagesMs, long lateMs) {
+    long ms = stagesMs + (stagesMs > job.spec().settings().intervalMs() ? lateMs : 0);
+    if (gathers(ms)) {
+      slowMs = Math.max(slowMs, ms);
+    }
+  }
+
+  /** A frame has been this long on its way. */
+  void received(int fromSeat, long ms) {
+    if (gathers(ms)) {
+      lateSenders.merge(fromSeat, ms, Math::max);
+    }
+  }
+
+  private boolean gathers(long ms) {
+    if (ms < leastMs || scope.millis() < quietUntilMs) {
+      return false;
+    }
+    pulseUntilMs = scope.millis() + StragglerTuning.PULSE_FOR_MS;
+    if (!pulsing) {
+      pulse();
+    }
+    if (!gathering) {
+      gathering = true;
+      scope.after(StragglerTuning.GATHER_MS, this::report);
+    }
+    return true;
+  }
+
+  private void pulse() {
+    long dueMs = scope.millis() + StragglerTuning.PULSE_MS;
+    pulsing = dueMs < pulseUntilMs;
+    if (pulsing) {
+      scope.after(
+          StragglerTuning.PULSE_MS,
+          () -> {
+            paused(scope.millis() - dueMs);
+            pulse();
+          });
+    }
+  }
+
+  /** Late frames from several senders are this worker's fault, and those from one the sender's. */
+  private void report() {
+    long linkMs = lateSenders.values().stream().mapToLong(ms -> ms).max().orElse(0);
+    int sender = lateSenders.size() == 1 ? lateSenders.keySet().iterator().next() : -1;
+    send.accept(
+        new Control.HeldUp(
+            job.id(),
+            job.fence(),
+            workers,
+            seat,
+            pausedMs,
+            Math.max(slowMs, sender < 0 ? linkMs : 0),
+            sender,
+            sender < 0 ? 0 : linkMs));
+    lateSenders.clear();
+    pausedMs = 0;
+    slowMs = 0;
+    gathering = false;
+  }
+}

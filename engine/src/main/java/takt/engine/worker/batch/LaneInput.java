@@ -1,0 +1,207 @@
+package takt.engine.worker.batch;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import takt.api.connector.Cut;
+import takt.api.connector.Position;
+import takt.api.connector.ReaderContext;
+import takt.api.connector.RecordSink;
+import takt.api.connector.Source;
+import takt.api.connector.SourceReader;
+import takt.engine.job.JobRecord;
+import takt.engine.protocol.AttemptStart;
+import takt.runtime.Lane;
+import takt.runtime.Remainder;
+import takt.runtime.input.CombinedSource;
+
+/**
+ * One lane's partitions of the source, for one attempt. It runs on the lane's thread, unless a
+ * method says otherwise.
+ */
+public final class LaneInput {
+  private static final Logger LOG = LoggerFactory.getLogger(LaneInput.class);
+
+  /**
+   * Where a batch was cut.
+   *
+   * @param nextBatch the first later batch that may have input, or {@link Cut#ENDED}
+   * @param pending the {@link Cut#confirmed confirmations} that had not come when it was read
+   */
+  record Cuts(
+      List<Position> ends, long nextBatch, long late, List<CompletableFuture<Void>> pending) {
+    static final Cuts NONE = new Cuts(List.of(), Cut.ENDED, 0, List.of());
+  }
+
+  /** One live batch's input. */
+  final class Reading implements Lane.Input {
+    private final long batch;
+    private final long[] nextBatches = new long[live.size()];
+
+    /** Known once the lane has read it. */
+    Cuts cuts = Cuts.NONE;
+
+    Reading(long batch) {
+      this.batch = batch;
+    }
+
+    @Override
+    public void read(IntFunction<RecordSink> sinks) throws IOException {
+      long nextBatch = Cut.ENDED;
+      long late = 0;
+      int index = 0;
+      List<CompletableFuture<Void>> pending = new ArrayList<>();
+      for (Map.Entry<Integer, Position> partition : live.entrySet()) {
+        Cut cut =
+            requireNonNull(reader)
+                .read(batch, partition.getValue(), sinks.apply(partition.getKey()));
+        partition.setValue(cut.end());
+        nextBatches[index++] = cut.nextBatch();
+        nextBatch = Math.min(nextBatch, cut.nextBatch());
+        late += cut.late();
+        if (!cut.confirmed().isDone() || cut.confirmed().isCompletedExceptionally()) {
+          pending.add(cut.confirmed());
+        }
+      }
+      cuts = new Cuts(List.copyOf(live.values()), nextBatch, late, pending);
+      last = cuts;
+      lastBatch = batch;
+    }
+
+    @Override
+    public Map<Integer, Remainder> remainders() {
+      Map<Integer, Remainder> remainders = new HashMap<>();
+      live.keySet().forEach(p -> remainders.put(p, remainder(p, nextBatches[remainders.size()])));
+      return remainders;
+    }
+  }
+
+  private final JobRecord job;
+  private final Source source;
+  private final int[] partitions;
+  private final NavigableMap<Integer, Position> live = new TreeMap<>();
+  private final Map<Integer, Position> replayed = new HashMap<>();
+  private volatile @Nullable SourceReader reader;
+
+  /** Where the last whole batch ended. Any thread may read it. */
+  private volatile Cuts last;
+
+  private volatile long lastBatch;
+
+  LaneInput(Source source, int[] partitions, AttemptStart start) {
+    this.source = source;
+    job = start.job();
+    this.partitions = partitions;
+    Set<Integer> own = Arrays.stream(partitions).boxed().collect(Collectors.toSet());
+    start.committed().cuts().stream()
+        .filter(cut -> own.contains(cut.partition()))
+        .forEach(cut -> live.put(cut.partition(), cut));
+    last = new Cuts(List.copyOf(live.values()), 0, 0, List.of());
+    lastBatch = start.committed().batch();
+    if (start.rebuild() != null) {
+      start.rebuild().checkpoint().cuts().forEach(cut -> replayed.put(cut.partition(), cut));
+    }
+  }
+
+  LaneInput open(ReaderContext context) throws IOException {
+    for (int partition : partitions) {
+      live.computeIfAbsent(partition, source::start);
+    }
+    last = new Cuts(List.copyOf(live.values()), 0, 0, List.of());
+    if (!live.isEmpty()) {
+      reader =
+          CombinedSource.openForJob(
+              source, List.copyOf(live.values()), context, job.partitionSet());
+    }
+    return this;
+  }
+
+  /** Called on the loop. */
+  boolean ready(long batch) {
+    SourceReader open = reader;
+    return open == null || open.ready(batch);
+  }
+
+  /** Called on the loop. */
+  boolean isAlwaysReady() {
+    SourceReader open = reader;
+    return open == null || open.isAlwaysReady();
+  }
+
+  /**
+   * Input that came later is no backlog even if it is there already. Otherwise a delay or a
+   * backfill would change the watermark, and so the output.
+   */
+  private Remainder remainder(int partition, long nextBatch) {
+    if (nextBatch == Cut.ENDED) {
+      return Remainder.NONE;
+    }
+    Source own = CombinedSource.memberOf(source, partition);
+    long endBatch = job.batchesClosedBy(own.backlogEndMs());
+    boolean backlog = own.paced() ? nextBatch < endBatch : own.bounded();
+    return backlog ? Remainder.BACKLOG : Remainder.LIVE;
+  }
+
+  /** Called on the loop, like the next four. */
+  String waitingFor() {
+    SourceReader open = reader;
+    return open == null ? "" : open.waitingFor();
+  }
+
+  boolean hasPartitions() {
+    return partitions.length > 0;
+  }
+
+  boolean isOpening() {
+    return reader == null && hasPartitions();
+  }
+
+  List<Position> positions() {
+    return last.ends();
+  }
+
+  long lastBatch() {
+    return lastBatch;
+  }
+
+  /** Reads a committed batch again, in those of the given partitions that are this lane's. */
+  public void reread(List<Position> cuts, IntFunction<RecordSink> sinks) throws IOException {
+    for (Position to :
+        cuts.stream().sorted(Comparator.comparingInt(Position::partition)).toList()) {
+      if (live.containsKey(to.partition())) {
+        Position from = replayed.getOrDefault(to.partition(), source.start(to.partition()));
+        RecordSink sink = sinks.apply(to.partition());
+        if (to.offset() > from.offset()) {
+          requireNonNull(reader).reread(from, to, sink);
+        }
+        replayed.put(to.partition(), to);
+      }
+    }
+  }
+
+  void close() {
+    SourceReader open = reader;
+    try {
+      if (open != null) {
+        open.close();
+      }
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("A reader of the source did not close cleanly", e);
+    }
+  }
+}

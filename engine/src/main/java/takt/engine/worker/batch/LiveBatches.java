@@ -1,0 +1,27 @@
+package takt.engine.worker.batch;
+
+import java.util.stream.IntStream;
+import takt.engine.worker.replay.ShuffleBackup;
+
+/**
+ * An attempt's live batches on one worker.
+ *
+ * @param lanes the lanes that have any key groups
+ * @param kept where their parcels are kept
+ */
+record LiveBatches(int[] lanes, ShuffleBackup.Run kept) {
+  static LiveBatches live(AttemptContext context) {
+    context.assign(context.groups, context.routing, false);
+    return new LiveBatches(
+        IntStream.range(0, context.groups.length)
+            .filter(lane -> !context.groups[lane].isEmpty())
+            .toArray(),
+        context
+            .localState
+            .kept()
+            .openLive(
+                AttemptContext.numbers(context.groups),
+                context.routing,
+                context.start.committed().batch() + 1));
+  }
+}

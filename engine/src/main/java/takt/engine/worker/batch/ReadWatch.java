@@ -1,0 +1,84 @@
+package takt.engine.worker.batch;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import takt.engine.worker.host.SourceAccess;
+
+/** Looks at one attempt's reading of the source, and tells the worker's {@link SourceAccess}. */
+public final class ReadWatch {
+  private static final String OPENING = "the source to open";
+
+  private final AttemptContext context;
+  private final BatchSchedule schedule;
+
+  /** The feeds that have partitions. */
+  private final List<LaneInput> feeds;
+
+  private long readThrough;
+
+  ReadWatch(AttemptContext context, BatchSchedule schedule) {
+    this.context = context;
+    this.schedule = schedule;
+    feeds = Arrays.stream(context.feeds).filter(LaneInput::hasPartitions).toList();
+    readThrough = context.start.committed().batch();
+  }
+
+  /** Whether the attempt has partitions here, and still runs. */
+  public boolean isActive() {
+    return !feeds.isEmpty() && context.scope.isOpen() && !context.start.ended();
+  }
+
+  /** Call only while {@link #isActive}. */
+  public void review(SourceAccess access) {
+    noteProgress(access);
+    LaneInput unready = schedule.unreadyFeed();
+    if (unready == null) {
+      feeds.stream()
+          .filter(LaneInput::isOpening)
+          .findFirst()
+          .ifPresentOrElse(feed -> access.isStuck(nextRead(feed), OPENING), () -> allOpen(access));
+      return;
+    }
+    long batch = schedule.nextBatch();
+    String why = unready.waitingFor();
+    String what = why.isEmpty() ? "the source to give batch " + batch : why;
+    if (context.job.mode().paced() || !why.isEmpty()) {
+      access.isStuck(
+          new SourceAccess.Read(context.job.originMs(), batch, unready.positions()), what);
+    } else {
+      access.isIdle(what);
+    }
+  }
+
+  /** Tells of a failure that ends the attempt, and may pass. */
+  public void failed(SourceAccess access, String message) {
+    if (isActive()) {
+      noteProgress(access);
+      access.isStuck(nextRead(slowest()), "the source, which failed with: " + message);
+    }
+  }
+
+  /** An attempt that runs no batch makes no read that could end an earlier attempt's wait. */
+  private void allOpen(SourceAccess access) {
+    access.passed(OPENING);
+    if (context.start.runsNoBatch()) {
+      access.isUnused();
+    }
+  }
+
+  private void noteProgress(SourceAccess access) {
+    if (slowest().lastBatch() > readThrough) {
+      readThrough = slowest().lastBatch();
+      access.works();
+    }
+  }
+
+  private LaneInput slowest() {
+    return feeds.stream().min(Comparator.comparingLong(LaneInput::lastBatch)).orElseThrow();
+  }
+
+  private SourceAccess.Read nextRead(LaneInput feed) {
+    return new SourceAccess.Read(context.job.originMs(), feed.lastBatch() + 1, feed.positions());
+  }
+}

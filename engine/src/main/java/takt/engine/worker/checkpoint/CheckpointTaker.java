@@ -1,0 +1,312 @@
+package takt.engine.worker.checkpoint;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import takt.base.EventLoop;
+import takt.engine.commit.IndexParts;
+import takt.engine.meta.Scope;
+import takt.engine.policy.CheckpointTuning;
+import takt.engine.protocol.CheckpointOrder;
+import takt.engine.protocol.Control;
+import takt.engine.shuffle.FrameKeys;
+import takt.engine.shuffle.Parcels;
+import takt.engine.worker.batch.AttemptContext;
+import takt.engine.worker.host.Lanes;
+import takt.runtime.Lane;
+import takt.runtime.Parcel;
+import takt.store.BlockId;
+import takt.store.BlockRef;
+import takt.store.Blocks;
+import takt.store.placement.Shelves;
+
+/**
+ * Takes this worker's part of one checkpoint beside the work: a slice on a lane at a time, paced so
+ * that its writes leave the disks free for output. It outlasts attempts, and rests between them.
+ */
+public final class CheckpointTaker {
+  private record Slice(List<Parcel> chunks, boolean last) {}
+
+  private record Put(Blocks.Request request, int sizeBytes) {}
+
+  /** The attempt in which it writes. */
+  private record Turn(
+      AttemptContext context, BooleanSupplier behind, Consumer<IndexParts> atRoot) {}
+
+  private final Scope scope;
+  private final Lanes lanes;
+  private final CheckpointOrder order;
+  private final long lastDeltaBytes;
+
+  /** Those whose chunks are this worker's to store. */
+  private final BitSet groups = new BitSet();
+
+  private final Deque<Integer> idleLanes = new ArrayDeque<>();
+  private final Map<BlockId, Put> open = new LinkedHashMap<>();
+  private final NavigableMap<Integer, BlockRef> stored = new TreeMap<>();
+  private @Nullable Turn turn;
+  private int lanesLeft;
+  private int chunks;
+
+  /** How often it has begun. Each replay begins the rebuilt groups anew. */
+  private int beginnings;
+
+  private long writtenBytes;
+
+  /** When the pace allows the next slice. */
+  private double dueMs;
+
+  /** The same for as long as the job is behind. */
+  private long givingWayDueMs;
+
+  /** When the grace ends, and the time that was left of it when this turn began. */
+  private long overdueAtMs;
+
+  private long slowestSpreadMs;
+
+  private EventLoop.Timer rest = EventLoop.Timer.NONE;
+
+  /**
+   * @param before this worker's last, whose size tells that of a delta
+   */
+  public CheckpointTaker(
+      Scope scope, Lanes lanes, CheckpointOrder order, @Nullable CheckpointTaker before) {
+    lastDeltaBytes =
+        before == null ? 0 : before.isDelta() ? before.writtenBytes : before.lastDeltaBytes;
+    this.scope = scope;
+    this.lanes = lanes;
+    this.order = order;
+  }
+
+  public CheckpointOrder order() {
+    return order;
+  }
+
+  public Control.Saving describe() {
+    return new Control.Saving(order, groups.stream().toArray());
+  }
+
+  /** Takes on the groups that the lanes are assigned, before they run a later batch. */
+  public void begin(BitSet[] groupsByLane) {
+    beginnings++;
+    Arrays.stream(groupsByLane).forEach(groups::or);
+    lanes.changeAll(lane -> lane.beginCheckpoint(order.batch(), order.sinceBatch()));
+  }
+
+  /** Gives up on groups that are dropped, or rebuilt. */
+  public void forget(BitSet some) {
+    groups.andNot(some);
+    stored.values().removeIf(block -> some.get(Shelves.groupOf(block.id().shelf())));
+    for (BlockId id :
+        open.keySet().stream().filter(id -> some.get(Shelves.groupOf(id.shelf()))).toList()) {
+      requireNonNull(open.remove(id)).request().cancel();
+    }
+  }
+
+  /** Stores the rest of a group at once, since it is about to leave its lane. */
+  public void finish(AttemptContext context, int index, int group) {
+    lanes.run(
+        index,
+        scope,
+        List.of(),
+        lane -> {
+          List<Parcel> made = new ArrayList<>();
+          lane.finishCheckpoint(group, (its, chunk) -> made.add(new Parcel(its, chunk)));
+          return made;
+        },
+        made -> made.forEach(chunk -> put(context, chunk)),
+        Parcels::release);
+  }
+
+  public void abandon() {
+    scope.close();
+    turn = null;
+    open.values().forEach(put -> put.request().cancel());
+    lanes.changeAll(Lane::abandonCheckpoint);
+  }
+
+  /**
+   * Writes for as long as an attempt lasts. All of its groups must have run the batch, and that
+   * must be committed.
+   */
+  public void write(AttemptContext context, BooleanSupplier behind, Consumer<IndexParts> atRoot) {
+    turn = new Turn(context, behind, atRoot);
+    dueMs = scope.millis();
+    long closesAtMs = context.job.dueAtMs(order.batch());
+    long leftMs =
+        Math.max(order.atMs(), closesAtMs)
+            + order.spreadMs()
+            + CheckpointTuning.GRACE_MS
+            - context.node.clock().millis();
+    slowestSpreadMs = Math.max(1, leftMs);
+    overdueAtMs = scope.millis() + leftMs;
+    lanesLeft = lanes.count();
+    idleLanes.clear();
+    IntStream.range(0, lanesLeft).forEach(idleLanes::add);
+    proceed();
+  }
+
+  private boolean isDelta() {
+    return order.sinceBatch() >= 0;
+  }
+
+  private void proceed() {
+    Turn now = turn;
+    if (now == null || !now.context().scope.isOpen()) {
+      return;
+    }
+    if (lanesLeft == 0 && open.isEmpty()) {
+      report(now);
+    } else if (!idleLanes.isEmpty()
+        && open.values().stream().mapToLong(Put::sizeBytes).sum()
+            < CheckpointTuning.OPEN_BYTES_A_LANE * lanes.count()) {
+      sliceIfDue(now);
+    }
+  }
+
+  private void sliceIfDue(Turn now) {
+    // Losses that come faster than a paced checkpoint is written would never let it end.
+    if (order.spreadMs() == 0 || scope.millis() >= overdueAtMs || beginnings > 2) {
+      sliceIdleLanes(now, CheckpointTuning.MAX_STEPS, true);
+      return;
+    }
+    long aheadMs = (long) Math.ceil(dueMs - scope.millis());
+    if (aheadMs > 0) {
+      restFor(aheadMs);
+      return;
+    }
+    if (now.behind().getAsBoolean()) {
+      dueMs = scope.millis();
+      aheadMs = 0;
+      if (scope.millis() < givingWayDueMs) {
+        restFor(CheckpointTuning.POLL_MS);
+        return;
+      }
+    }
+    givingWayDueMs = scope.millis();
+    // A slice queues behind a busy lane's batches, so a checkpoint that lags takes larger ones.
+    sliceIdleLanes(
+        now,
+        Math.min(CheckpointTuning.MAX_STEPS, 1 - aheadMs / CheckpointTuning.LAG_MS_A_STEP),
+        false);
+  }
+
+  /**
+   * @param flatOut whether a slice also takes as long as it has waited for its lane, so that the
+   *     checkpoint gets half of an overloaded one
+   */
+  private void sliceIdleLanes(Turn now, long steps, boolean flatOut) {
+    EventLoop loop = scope.world().loop();
+    long askedNanos = loop.nanos();
+    while (!idleLanes.isEmpty()) {
+      int index = idleLanes.remove();
+      lanes.run(
+          index,
+          scope,
+          List.of(),
+          lane -> slice(lane, steps + (flatOut ? (loop.nanos() - askedNanos) / 1_000_000 : 0)),
+          slice -> store(now.context(), index, slice),
+          slice -> Parcels.release(slice.chunks()));
+    }
+  }
+
+  private void restFor(long ms) {
+    rest.cancel();
+    rest = scope.after(ms, this::proceed);
+  }
+
+  private static Slice slice(Lane lane, long steps) {
+    List<Parcel> chunks = new ArrayList<>();
+    boolean last = false;
+    for (int step = 0;
+        step < steps && !last && Parcels.sizeBytes(chunks) < CheckpointTuning.MAX_SLICE_BYTES;
+        step++) {
+      last = lane.continueCheckpoint((group, chunk) -> chunks.add(new Parcel(group, chunk)));
+    }
+    return new Slice(chunks, last);
+  }
+
+  private void store(AttemptContext context, int lane, Slice slice) {
+    pace(context, Parcels.sizeBytes(slice.chunks()));
+    slice.chunks().forEach(chunk -> put(context, chunk));
+    if (slice.last()) {
+      lanesLeft--;
+    } else {
+      idleLanes.add(lane);
+    }
+    proceed();
+  }
+
+  private void pace(AttemptContext context, long sizeBytes) {
+    if (order.spreadMs() > 0 && sizeBytes > 0) {
+      long expectedBytes = expectedBytes(context);
+      dueMs +=
+          (double) sizeBytes / bytesAMs(expectedBytes, Math.min(order.spreadMs(), slowestSpreadMs));
+      givingWayDueMs += sizeBytes / bytesAMs(expectedBytes, slowestSpreadMs);
+    }
+  }
+
+  /** Asked again for each slice, since groups that were just rebuilt are not measured yet. */
+  private long expectedBytes(AttemptContext context) {
+    // Stored state takes about a third of the room of its tables.
+    long wholeBytes = Arrays.stream(context.localState.load().stateBytes()).sum() / 3;
+    return isDelta() && lastDeltaBytes > 0 ? Math.min(wholeBytes, 2 * lastDeltaBytes) : wholeBytes;
+  }
+
+  private static long bytesAMs(long expectedBytes, long spreadMs) {
+    return Math.max(CheckpointTuning.MIN_BYTES_A_MS, expectedBytes / spreadMs);
+  }
+
+  private void put(AttemptContext context, Parcel chunk) {
+    int group = chunk.lane();
+    if (!groups.get(group)) {
+      chunk.bytes().release();
+      return;
+    }
+    int sizeBytes = chunk.bytes().readableBytes();
+    writtenBytes += sizeBytes;
+    BlockId id =
+        context.blockId(
+            BlockId.Kind.CHECKPOINT, order.batch(), Shelves.ofGroup(group, order.side()), chunks++);
+    Runnable copied =
+        () -> {
+          open.remove(id);
+          proceed();
+        };
+    Blocks.Request request =
+        context
+            .node
+            .blocks()
+            .put(id, chunk.bytes(), block -> stored.put(id.index(), block), copied);
+    open.put(id, new Put(request, sizeBytes));
+  }
+
+  private void report(Turn now) {
+    if (!now.context().puts.outputCopiedThrough(order.batch())) {
+      restFor(CheckpointTuning.POLL_MS);
+      return;
+    }
+    turn = null;
+    now.context()
+        .tree
+        .gather(
+            FrameKeys.checkpoint(order.batch()),
+            IndexParts.class,
+            IndexParts.of(List.copyOf(stored.values())),
+            (parts, link) -> IndexParts.merge(parts),
+            now.atRoot());
+  }
+}

@@ -1,0 +1,5 @@
+/** Writes a worker's part of a checkpoint. */
+@NullMarked
+package takt.engine.worker.checkpoint;
+
+import org.jspecify.annotations.NullMarked;

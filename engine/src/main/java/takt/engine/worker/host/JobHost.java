@@ -1,0 +1,436 @@
+package takt.engine.worker.host;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import takt.api.connector.InputLostException;
+import takt.base.Fence;
+import takt.base.MessageCodec;
+import takt.base.Messenger;
+import takt.engine.commit.PendingPuts;
+import takt.engine.job.JobSpec;
+import takt.engine.job.LoadedJob;
+import takt.engine.meta.Scope;
+import takt.engine.policy.Intervals;
+import takt.engine.policy.RecoveryTuning;
+import takt.engine.policy.WarmUpTuning;
+import takt.engine.protocol.AttemptLayout;
+import takt.engine.protocol.AttemptStart;
+import takt.engine.protocol.Control;
+import takt.engine.protocol.Heartbeat;
+import takt.engine.protocol.Hold;
+import takt.engine.protocol.Preload;
+import takt.engine.shuffle.Parcels;
+import takt.engine.shuffle.ShuffleFrame;
+import takt.engine.worker.WorkerContext;
+import takt.engine.worker.batch.Attempt;
+import takt.runtime.JobFailedException;
+import takt.runtime.UserIoException;
+
+/**
+ * A job on a worker, through all its attempts. It loads the code, keeps the highest fence that it
+ * has seen, and refuses all that comes with another.
+ */
+public final class JobHost {
+  private static final Logger LOG = LoggerFactory.getLogger(JobHost.class);
+
+  private final WorkerContext node;
+  private final Control.Load load;
+  private JobSpec spec;
+  private final Scope scope;
+  private final Revisions revisions;
+  private final PendingPuts puts;
+
+  /** Frames of the coming attempt, from workers that got their start sooner. */
+  private final List<ShuffleFrame> early = new ArrayList<>();
+
+  private @Nullable LocalJobState localState;
+  private @Nullable LaneWatch watch;
+  private @Nullable WarmUp warmUp;
+  private @Nullable NextCode next;
+  private @Nullable Hold hold;
+  private @Nullable SourceAccess access;
+  private long session;
+  private long closedAtMs = Long.MIN_VALUE;
+  private Fence fence = Fence.NONE;
+  private Control.@Nullable Stopped stopped;
+  private @Nullable Attempt attempt;
+  private Fence layoutOf = Fence.NONE;
+  private @Nullable AttemptLayout layout;
+  private Heartbeat.@Nullable Trouble trouble;
+
+  /**
+   * @param ready the job's code, if it was loaded ahead
+   */
+  public JobHost(WorkerContext node, Control.Load load, NextCode.@Nullable Ready ready) {
+    this.node = node;
+    this.load = load;
+    spec = load.spec();
+    scope = new Scope(node.world());
+    puts = new PendingPuts(node.blocks());
+    revisions = new Revisions(node, scope, spec, ready, this::loaded, this::notLoaded);
+  }
+
+  public JobSpec spec() {
+    return spec;
+  }
+
+  public Heartbeat.Job state() {
+    Attempt running = attempt;
+    return new Heartbeat.Job(
+        spec.id(),
+        spec.code().revision(),
+        spec.loginHash(),
+        session,
+        warmUp != null && warmUp.isNeeded(),
+        next != null && next.isSettled() ? next.spec().code().revision() : 0,
+        hold,
+        running == null ? Fence.NONE : fence,
+        running == null ? -1 : running.plannedThrough(),
+        running == null ? null : running.commits(),
+        trouble,
+        localState == null ? Heartbeat.Load.NONE : localState.load());
+  }
+
+  public void preload(Preload order) {
+    boolean known = next != null && next.spec().equals(order.spec());
+    if (scope.isOpen() && !known && order.spec().code().revision() > spec.code().revision()) {
+      dropNext();
+      NextCode made = new NextCode(node, order);
+      next = made;
+      scope.after(
+          WarmUpTuning.PRELOAD_KEPT_MS,
+          () -> {
+            if (made.equals(next)) {
+              dropNext();
+            }
+          });
+    }
+    node.coordinators().report();
+  }
+
+  public void hold(Hold asked) {
+    boolean isReady =
+        next != null && next.isReady() && next.spec().code().revision() == asked.revision();
+    if (isReady
+        && hold == null
+        && attempt != null
+        && asked.fence().equals(fence)
+        && attempt.holdAfter(asked.lastBatch())) {
+      hold = asked;
+    }
+    node.coordinators().report();
+  }
+
+  /** Goes on to the code that was loaded ahead without a pause, and returns whether it could. */
+  public boolean switchTo(JobSpec upgraded) {
+    List<JobSpec.Predecessor> before = upgraded.predecessors();
+    LocalJobState held = localState;
+    if (held == null
+        || before.isEmpty()
+        || before.get(before.size() - 1).code().revision() != spec.code().revision()) {
+      return false;
+    }
+    NextCode.Ready ready = takeNext(upgraded);
+    if (ready == null) {
+      return false;
+    }
+    if (attempt == null) {
+      // A worker that takes no part hears of checkpoints only by what the record no longer lists.
+      revisions.all().stream()
+          .filter(one -> one.number() == before.get(0).code().revision())
+          .forEach(oldest -> revisions.checkpointCounted(oldest.afterBatch(), held.lanes()));
+    }
+    spec = upgraded;
+    long lastBatch = before.get(before.size() - 1).lastBatch();
+    held.lanes().switchTo(revisions.add(spec.code().revision(), lastBatch, ready));
+    hold = null;
+    if (attempt != null) {
+      attempt.liftHold();
+    }
+    return true;
+  }
+
+  /** Gives away the code that was loaded ahead, if it is this one. */
+  public NextCode.@Nullable Ready takeNext(JobSpec upgraded) {
+    NextCode taken = next;
+    next = null;
+    return taken == null ? null : taken.takeFor(upgraded);
+  }
+
+  public void stop(Control.Stop stop) {
+    LocalJobState held = localState;
+    if (held == null || stop.fence().isBelow(fence)) {
+      return;
+    }
+    if (stop.fence().equals(fence)) {
+      answerStop();
+      return;
+    }
+    fence = stop.fence();
+    stopped = null;
+    trouble = null;
+    endAttempt();
+    requireNonNull(watch).nextAttemptStops(stop.stopping());
+    puts.cancelAfter(stop.committed());
+    scope.after(
+        RecoveryTuning.LEFT_OUT_MS,
+        () -> {
+          if (attempt == null && fence.equals(stop.fence())) {
+            node.followers().unfollow(held.code(), () -> {});
+          }
+        });
+    held.returnTo(
+        stop,
+        scope.guard(
+            () -> {
+              if (fence.equals(stop.fence())) {
+                stopped =
+                    held.describe(spec.id(), fence, node.coordinators().seat(), session, layoutOf);
+                answerStop();
+              }
+            }));
+  }
+
+  public void start(AttemptStart start) {
+    boolean expected =
+        start.fence().equals(fence)
+            && start.session() == session
+            && start.job().spec().code().revision() == spec.code().revision()
+            && stopped != null
+            && attempt == null;
+    if (expected
+        && localState != null
+        && node.coordinators().roster().version() >= start.rosterVersion()) {
+      AttemptLayout sent = MessageCodec.unpack(AttemptLayout.class, start.layout());
+      layout =
+          start.relativeTo().equals(Fence.NONE)
+              ? sent
+              : sent.differenceFrom(requireNonNull(layout));
+      layoutOf = fence;
+      Attempt started =
+          new Attempt(node, scope.child(), localState, puts, start, layout, this::fail);
+      attempt = started;
+      early.forEach(started::receive);
+      dropEarly();
+    }
+    node.coordinators().report();
+  }
+
+  public void tellLayout() {
+    if (layout != null) {
+      node.coordinators()
+          .tellLeader(new Control.LayoutIs(spec.id(), layoutOf, MessageCodec.pack(layout)));
+    }
+  }
+
+  public void plan(Control.Plan plan) {
+    if (attempt != null && plan.fence().equals(fence)) {
+      attempt.plan(plan);
+    }
+  }
+
+  public void receive(ShuffleFrame frame) {
+    if (localState == null || !frame.fence().equals(fence)) {
+      return;
+    }
+    if (attempt != null) {
+      attempt.receive(frame);
+    } else {
+      Parcels.retain(frame.parcels());
+      early.add(frame);
+    }
+  }
+
+  public void receive(Messenger.Route from, ShuffleFrame.Ask ask) {
+    if (!ask.fence().equals(fence)) {
+      return;
+    }
+    if (attempt != null) {
+      attempt.transport().receive(from, ask);
+    }
+    if (ask.needsAnswer()) {
+      node.messenger()
+          .send(from, new ShuffleFrame.NotYet(spec.id(), fence, node.coordinators().seat()));
+    }
+  }
+
+  public void receive(ShuffleFrame.NotYet answer) {
+    if (attempt != null && answer.fence().equals(fence)) {
+      attempt.transport().receive(answer);
+    }
+  }
+
+  public void linkBroke(String address) {
+    if (attempt != null) {
+      attempt.linkBroke(address);
+    }
+  }
+
+  /** The memory that the job's state took here a moment ago. */
+  public long stateBytes() {
+    return localState == null ? 0 : Arrays.stream(localState.load().stateBytes()).sum();
+  }
+
+  /** The least long while the job is open. */
+  public long closedAtMs() {
+    return closedAtMs;
+  }
+
+  public boolean holdsMemory() {
+    return localState != null;
+  }
+
+  /** Gives the job up if one of its lanes has run out of memory, and returns whether one has. */
+  public boolean maybeGiveUp() {
+    Throwable thrown = localState == null ? null : localState.lanes().outOfMemory();
+    if (thrown != null) {
+      giveUp(thrown instanceof JobFailedException ? thrown.getMessage() + "." : thrown + ".");
+    }
+    return thrown != null;
+  }
+
+  /**
+   * Frees all that the job has here, and has it stopped whatever attempt it has come to: it would
+   * only fill the next worker.
+   */
+  public void giveUp(String why) {
+    String message =
+        "%s ran out of memory. %s Its state took %d MB there. Give the cluster more memory or have the job keep less, and resume it."
+            .formatted(node.config().id(), why, stateBytes() >> 20);
+    LOG.warn("Job {} cannot go on: {}", spec.name(), message);
+    close();
+    localState = null;
+    warmUp = null;
+    session = 0;
+    trouble = new Heartbeat.Trouble(Fence.NONE, message, true);
+    node.coordinators().report();
+  }
+
+  public void close() {
+    if (!scope.isOpen()) {
+      return;
+    }
+    closedAtMs = scope.millis();
+    long committed =
+        attempt != null ? attempt.done() : localState != null ? localState.batch() : -1;
+    endAttempt();
+    if (warmUp != null) {
+      warmUp.close();
+    }
+    dropNext();
+    if (access != null) {
+      access.close();
+    }
+    scope.close();
+    puts.cancelAfter(committed);
+    if (localState == null) {
+      revisions.close();
+    } else {
+      LoadedJob loaded = localState.code();
+      localState.close(() -> node.followers().unfollow(loaded, revisions::close));
+    }
+  }
+
+  private void dropNext() {
+    if (next != null) {
+      next.close();
+      next = null;
+    }
+  }
+
+  private void loaded() {
+    LocalJobState held = new LocalJobState(node, scope, spec, revisions, this::fail);
+    localState = held;
+    watch = new LaneWatch(scope, node.reasons(), spec.id(), held.lanes(), this::fail);
+    trouble = null;
+    scope.every(
+        Intervals.UPKEEP_MS,
+        () -> {
+          if (!maybeGiveUp()) {
+            held.measure();
+          }
+        });
+    SourceAccess its = new SourceAccess(node, scope, spec.id(), held.code().source());
+    access = its;
+    scope.every(Intervals.SLOW_LOOK_MS, () -> reviewReads(its));
+    node.clock().whenSet(scope.guard(() -> getReady(held)));
+  }
+
+  private void reviewReads(SourceAccess its) {
+    if (attempt != null && attempt.reads().isActive()) {
+      attempt.reads().review(its);
+    } else {
+      its.isUnused();
+    }
+  }
+
+  private void getReady(LocalJobState held) {
+    LoadedJob latest = revisions.latest().job();
+    if (WarmUp.suits(load, latest)) {
+      warmUp =
+          new WarmUp(
+              node, scope.child(), load, Map.of(), latest, held.lanes(), this::offerToTakePart);
+    } else {
+      offerToTakePart();
+    }
+  }
+
+  private void offerToTakePart() {
+    session = node.world().random().nextLong() | 1;
+    node.coordinators().report();
+  }
+
+  private void notLoaded(String why) {
+    trouble = new Heartbeat.Trouble(Fence.NONE, why, false);
+    node.coordinators().report();
+  }
+
+  /** Only an I/O failure may pass, since all else would happen again in the same way. */
+  private void fail(Exception cause) {
+    if (trouble != null) {
+      return;
+    }
+    boolean fatal = !(cause instanceof IOException) || cause instanceof InputLostException;
+    boolean foreseen = cause instanceof IOException || cause instanceof JobFailedException;
+    String message = foreseen ? String.valueOf(cause.getMessage()) : cause.toString();
+    LOG.warn("Job {} cannot go on: {}", spec.name(), message, foreseen ? cause.getCause() : cause);
+    trouble = new Heartbeat.Trouble(fence, message, fatal, cause instanceof InputLostException);
+    if (attempt != null) {
+      if (cause instanceof UserIoException) {
+        requireNonNull(watch).metOutage(message);
+      } else if (!fatal) {
+        attempt.reads().failed(requireNonNull(access), message);
+      }
+      attempt.halt();
+    }
+    node.coordinators().report();
+  }
+
+  private void answerStop() {
+    if (stopped != null) {
+      node.coordinators().tellLeader(stopped);
+    }
+  }
+
+  private void endAttempt() {
+    hold = null;
+    if (attempt != null) {
+      attempt.close();
+      attempt = null;
+    }
+    dropEarly();
+  }
+
+  private void dropEarly() {
+    early.forEach(frame -> Parcels.release(frame.parcels()));
+    early.clear();
+  }
+}

@@ -1,0 +1,98 @@
+package takt.engine.worker.host;
+
+import java.util.function.Consumer;
+import takt.engine.code.StuckCodeWatchdog;
+import takt.engine.meta.Scope;
+import takt.engine.policy.FailureTuning;
+import takt.engine.protocol.WaitReasons;
+import takt.runtime.JobFailedException;
+
+/**
+ * Says where a job's code fails at I/O, or does not return, on its lanes. The job waits for it as
+ * long as its attempt runs, since it may only be slow. Once the attempt has ended, the lane is
+ * taken back.
+ */
+final class LaneWatch {
+  private static final String TOPIC = "a call of the job's code";
+
+  private static final String OUTAGE_TOPIC = "the I/O of the job's code";
+
+  private final WaitReasons reasons;
+  private final long job;
+  private final Lanes lanes;
+  private final Consumer<Exception> onFailure;
+  private boolean stopping;
+  private int heldUpLooks;
+  private int outageLooksLeft;
+
+  LaneWatch(
+      Scope scope, WaitReasons reasons, long job, Lanes lanes, Consumer<Exception> onFailure) {
+    this.reasons = reasons;
+    this.job = job;
+    this.lanes = lanes;
+    this.onFailure = onFailure;
+    scope.every(StuckCodeWatchdog.LOOK_MS, this::look);
+  }
+
+  /**
+   * Hears whether the next attempt only takes a checkpoint. Any other would meet the same record
+   * again, and so restart one worker after another.
+   */
+  void nextAttemptStops(boolean stops) {
+    stopping = stops;
+  }
+
+  /** Hears that a batch is to be tried again, after the job's code has met an I/O failure. */
+  void metOutage(String message) {
+    outageLooksLeft = FailureTuning.OUTAGE_LOOKS;
+    reasons.cannotReach(
+        job,
+        OUTAGE_TOPIC,
+        "I/O in the job's code to work: " + message,
+        "The batch is tried again every second. If the record itself is at fault, `takt upgrade` the job to code that throws RejectedException for it.");
+  }
+
+  private void look() {
+    if (outageLooksLeft > 0 && --outageLooksLeft == 0) {
+      reasons.clear(job, OUTAGE_TOPIC);
+    }
+    String stuck = "";
+    String heldUp = "";
+    for (int index = 0; index < lanes.count(); index++) {
+      StuckCodeWatchdog watchdog = lanes.watchdog(index);
+      if (watchdog.look() == 0) {
+        continue;
+      }
+      stuck = watchdog.stuckIn();
+      boolean abandoned = lanes.runsAbandonedTask(index);
+      if (abandoned || stopping) {
+        heldUp = stuck;
+      }
+      if (abandoned) {
+        if (stopping) {
+          watchdog.force();
+        } else {
+          watchdog.interrupt();
+        }
+      }
+    }
+    if (stuck.isEmpty()) {
+      reasons.clear(job, TOPIC);
+    } else {
+      reasons.waitsFor(
+          job,
+          TOPIC,
+          stuck + ", which does not return",
+          "If it never will, `takt upgrade` the job to code that does, or `takt stop` it.");
+    }
+    heldUpLooks = heldUp.isEmpty() ? 0 : heldUpLooks + 1;
+    if (heldUpLooks >= FailureTuning.HELD_UP_LOOKS) {
+      onFailure.accept(
+          new JobFailedException(
+              heldUp
+                  + ", has not returned, and has held up a recovery or a stop for "
+                  + FailureTuning.HELD_UP_LOOKS
+                  + " s; upgrade the job to code that returns, and resume it"));
+    }
+  }
+}

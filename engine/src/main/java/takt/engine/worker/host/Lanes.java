@@ -1,0 +1,203 @@
+package takt.engine.worker.host;
+
+import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import takt.base.EventLoop;
+import takt.base.Strand;
+import takt.base.World;
+import takt.engine.code.StuckCodeWatchdog;
+import takt.engine.job.Endpoint;
+import takt.engine.job.JobSpec;
+import takt.engine.job.LoadedJob;
+import takt.engine.meta.Countdown;
+import takt.engine.meta.Scope;
+import takt.engine.shuffle.Parcels;
+import takt.runtime.JobFailedException;
+import takt.runtime.Lane;
+import takt.runtime.Parcel;
+import takt.runtime.UserIoException;
+
+/**
+ * A job's lanes on this worker, each with the thread that owns it. A lane runs its tasks in the
+ * order they were given.
+ */
+public final class Lanes {
+  /** Runs on a lane's thread. */
+  public interface Task<T> {
+    T run(Lane lane) throws IOException;
+  }
+
+  private interface Work {
+    void run() throws IOException;
+  }
+
+  private final World world;
+  private final EventLoop loop;
+  private final Strand[] strands;
+  private final Lane[] lanes;
+  private final StuckCodeWatchdog[] watchdogs;
+
+  /** By lane, the scope of the task that it runs, if that has one. */
+  private final AtomicReferenceArray<@Nullable Scope> taskScopes;
+
+  private final Consumer<Exception> onFailure;
+
+  /** Once set, no task runs, since any lane's state may be half changed. */
+  private volatile @Nullable Throwable outOfMemory;
+
+  Lanes(World world, JobSpec spec, LoadedJob code, int count, Consumer<Exception> onFailure) {
+    this.world = world;
+    this.onFailure = onFailure;
+    loop = world.loop();
+    strands = new Strand[count];
+    lanes = new Lane[count];
+    watchdogs = new StuckCodeWatchdog[count];
+    taskScopes = new AtomicReferenceArray<>(count);
+    for (int i = 0; i < count; i++) {
+      int index = i;
+      strands[i] = world.strand(spec.name() + "-lane-" + i);
+      watchdogs[i] =
+          new StuckCodeWatchdog(
+              strands[i], () -> lanes[index] == null ? null : lanes[index].activity());
+      strands[i].execute(
+          () -> attempt(() -> lanes[index] = newLane(spec, code, world.allocator()), loop));
+    }
+  }
+
+  static Lane newLane(JobSpec spec, LoadedJob code, ByteBufAllocator allocator) {
+    Lane lane = code.program().newLane(spec.settings().keyGroups(), code.source(), allocator);
+    if (spec.sink().equals(Endpoint.DISCARD)) {
+      lane.discardRows();
+    }
+    return lane;
+  }
+
+  /** Has the batches after the revision before run this one, on the same state. */
+  void switchTo(Revisions.Revision next) {
+    LoadedJob code = next.job();
+    for (int i = 0; i < lanes.length; i++) {
+      int index = i;
+      change(
+          index,
+          lane ->
+              lanes[index] = code.program().newLaneAfter(lane, next.afterBatch(), code.source()));
+    }
+  }
+
+  public int count() {
+    return lanes.length;
+  }
+
+  /**
+   * What a lane threw for lack of memory, if any did. It has to be asked for, because such a lane
+   * may be unable to send a message.
+   */
+  @Nullable Throwable outOfMemory() {
+    return outOfMemory;
+  }
+
+  StuckCodeWatchdog watchdog(int index) {
+    return watchdogs[index];
+  }
+
+  /** Whether a lane works for an attempt that has ended. */
+  boolean runsAbandonedTask(int index) {
+    Scope scope = taskScopes.get(index);
+    return scope != null && !scope.isOpen();
+  }
+
+  /** Changes a lane, whatever becomes of the attempt meanwhile. */
+  public void change(int index, Consumer<Lane> change) {
+    strands[index].execute(() -> attempt(() -> change.accept(lanes[index]), loop));
+  }
+
+  public void changeAll(Consumer<Lane> change) {
+    for (int index = 0; index < lanes.length; index++) {
+      change(index, change);
+    }
+  }
+
+  /** Calls back on the loop when every lane has done all that it was given so far. */
+  public void afterAll(Runnable done) {
+    Runnable one = Countdown.of(lanes.length, done);
+    for (Strand strand : strands) {
+      strand.execute(() -> loop.execute(one));
+    }
+  }
+
+  /**
+   * Runs a task unless its scope ends first.
+   *
+   * @param lent parcels that stay valid until the task has run or been skipped
+   * @param done gets the result on the loop, if the scope is still open
+   * @param discard gets it otherwise
+   */
+  public <T> void run(
+      int index,
+      Scope scope,
+      List<Parcel> lent,
+      Task<T> task,
+      Consumer<T> done,
+      Consumer<T> discard) {
+    Work work =
+        () -> {
+          if (scope.isOpen()) {
+            T result = task.run(lanes[index]);
+            loop.execute(() -> (scope.isOpen() ? scope.guarded(done) : discard).accept(result));
+          }
+        };
+    Parcels.retain(lent);
+    strands[index].execute(
+        () -> {
+          taskScopes.lazySet(index, scope);
+          attempt(work, scope::execute);
+          taskScopes.lazySet(index, null);
+          Parcels.release(lent);
+        });
+  }
+
+  private void attempt(Work work, Executor reporter) {
+    try {
+      if (outOfMemory == null) {
+        work.run();
+      }
+    } catch (OutOfMemoryError e) {
+      ranOut(e);
+    } catch (LinkageError | StackOverflowError e) {
+      reporter.execute(() -> onFailure.accept(new JobFailedException("A lane failed: " + e, e)));
+    } catch (IOException | RuntimeException e) {
+      if (e.getCause() instanceof OutOfMemoryError) {
+        ranOut(e);
+      } else {
+        Exception cause =
+            e instanceof UncheckedIOException && e.getCause() instanceof UserIoException io
+                ? io
+                : e;
+        reporter.execute(() -> onFailure.accept(cause));
+      }
+    }
+  }
+
+  private void ranOut(Throwable thrown) {
+    outOfMemory = thrown;
+    world.releaseReserve();
+  }
+
+  void close(Runnable done) {
+    for (int i = 0; i < lanes.length; i++) {
+      int index = i;
+      strands[i].execute(() -> Optional.ofNullable(lanes[index]).ifPresent(Lane::close));
+    }
+    afterAll(done);
+    Arrays.stream(strands).forEach(Strand::close);
+    Arrays.stream(watchdogs).forEach(watchdog -> watchdog.reclaim(world));
+  }
+}

@@ -1,0 +1,82 @@
+package takt.engine.worker.host;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import takt.engine.meta.Scope;
+import takt.engine.protocol.Heartbeat;
+import takt.runtime.Lane;
+
+/** Smooths what each key group has lately cost its lane, for the coordinator's balancing. */
+final class LoadMeter {
+  private final Scope scope;
+  private final Lanes lanes;
+
+  /** By lane, and used on that lane's thread alone. */
+  private final long[][] nanosByGroup;
+
+  private final Heartbeat.Load[] latest;
+  private final long[] measuredAtMs;
+  private final boolean[] measuring;
+
+  LoadMeter(Scope scope, Lanes lanes, int keyGroups) {
+    this.scope = scope;
+    this.lanes = lanes;
+    nanosByGroup = new long[lanes.count()][keyGroups];
+    latest = new Heartbeat.Load[lanes.count()];
+    measuredAtMs = new long[lanes.count()];
+    measuring = new boolean[lanes.count()];
+    Arrays.fill(latest, Heartbeat.Load.NONE);
+    Arrays.fill(measuredAtMs, scope.millis());
+  }
+
+  void measure(BitSet[] groupsByLane) {
+    for (int i = 0; i < latest.length; i++) {
+      int index = i;
+      if (!measuring[index]) {
+        measuring[index] = true;
+        int[] groups = groupsByLane[index].stream().toArray();
+        lanes.run(
+            index,
+            scope,
+            List.of(),
+            lane -> take(lane, nanosByGroup[index], groups),
+            taken -> smooth(index, taken),
+            taken -> {});
+      }
+    }
+  }
+
+  Heartbeat.Load load(long keptBytes) {
+    return new Heartbeat.Load(
+        Arrays.stream(latest).flatMapToInt(load -> Arrays.stream(load.groups())).toArray(),
+        Arrays.stream(latest)
+            .flatMapToLong(load -> Arrays.stream(load.microsPerSecond()))
+            .toArray(),
+        Arrays.stream(latest).flatMapToLong(load -> Arrays.stream(load.stateBytes())).toArray(),
+        keptBytes);
+  }
+
+  private record Taken(int[] groups, long[] nanos, long[] stateBytes) {}
+
+  private static Taken take(Lane lane, long[] nanosByGroup, int[] groups) {
+    lane.takeLoad(nanosByGroup);
+    long[] nanos = Arrays.stream(groups).mapToLong(group -> nanosByGroup[group]).toArray();
+    Arrays.fill(nanosByGroup, 0);
+    return new Taken(groups, nanos, Arrays.stream(groups).mapToLong(lane::stateBytes).toArray());
+  }
+
+  private void smooth(int index, Taken taken) {
+    long elapsedMs = Math.max(1, scope.millis() - measuredAtMs[index]);
+    Heartbeat.Load before = latest[index];
+    long[] rates = new long[taken.groups().length];
+    for (int i = 0; i < rates.length; i++) {
+      long rate = taken.nanos()[i] / elapsedMs;
+      int old = Arrays.binarySearch(before.groups(), taken.groups()[i]);
+      rates[i] = old < 0 ? rate : (rate + before.microsPerSecond()[old]) / 2;
+    }
+    latest[index] = new Heartbeat.Load(taken.groups(), rates, taken.stateBytes(), 0);
+    measuredAtMs[index] = scope.millis();
+    measuring[index] = false;
+  }
+}

@@ -1,0 +1,209 @@
+package takt.engine.worker.host;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import takt.base.Fence;
+import takt.engine.job.JobSpec;
+import takt.engine.job.LoadedJob;
+import takt.engine.meta.Scope;
+import takt.engine.protocol.CheckpointOrder;
+import takt.engine.protocol.Control;
+import takt.engine.protocol.Heartbeat;
+import takt.engine.worker.WorkerContext;
+import takt.engine.worker.checkpoint.CheckpointTaker;
+import takt.engine.worker.replay.ShuffleBackup;
+
+/**
+ * What a worker has of a job between attempts: its lanes, which key groups' state in them is right,
+ * its kept parcels, and its part in a checkpoint under way.
+ */
+public final class LocalJobState {
+  private final Scope scope;
+  private final Revisions revisions;
+  private final Lanes lanes;
+  private final ShuffleBackup kept;
+  private final LoadMeter meter;
+
+  /** By lane, the groups that it has anything of. */
+  private final BitSet[] present;
+
+  /** Those groups whose state may be incomplete, or not yet confirmed by a replay. */
+  private final BitSet doubtful = new BitSet();
+
+  private @Nullable CheckpointTaker checkpoint;
+  private long batch = -1;
+  private Fence ranIn = Fence.NONE;
+
+  LocalJobState(
+      WorkerContext node,
+      Scope scope,
+      JobSpec spec,
+      Revisions revisions,
+      Consumer<Exception> onFailure) {
+    this.scope = scope;
+    this.revisions = revisions;
+    lanes = new Lanes(node.world(), spec, code(), node.config().lanes(), onFailure);
+    revisions.all().stream().skip(1).forEach(lanes::switchTo);
+    kept =
+        new ShuffleBackup(
+            spec.settings().partialRecovery() ? node.config().keptBytes() : -1,
+            node.world().allocator());
+    meter = new LoadMeter(scope, lanes, spec.settings().keyGroups());
+    present = new BitSet[lanes.count()];
+    Arrays.setAll(present, lane -> new BitSet());
+  }
+
+  /** Called about once a second. */
+  void measure() {
+    meter.measure(present);
+  }
+
+  public LoadedJob code() {
+    return revisions.connected();
+  }
+
+  public Revisions revisions() {
+    return revisions;
+  }
+
+  public Lanes lanes() {
+    return lanes;
+  }
+
+  public ShuffleBackup kept() {
+    return kept;
+  }
+
+  /** The batch that the last attempt started from, or that its stop returned to. */
+  long batch() {
+    return batch;
+  }
+
+  public Heartbeat.Load load() {
+    return meter.load(kept.sizeBytes());
+  }
+
+  /** Goes on with this checkpoint if it is the one under way, and else starts it in its place. */
+  public CheckpointTaker checkpoint(CheckpointOrder order) {
+    CheckpointTaker taker = checkpoint;
+    if (taker == null || !taker.order().equals(order)) {
+      abandonCheckpoint();
+      taker = new CheckpointTaker(scope.child(), lanes, order, taker);
+      checkpoint = taker;
+      kept.checkpointOrdered(order.batch());
+    }
+    return taker;
+  }
+
+  public void abandonCheckpoint() {
+    if (checkpoint != null) {
+      checkpoint.abandon();
+      checkpoint = null;
+    }
+  }
+
+  /** The lane that holds a group. */
+  public int laneOf(int group) {
+    return IntStream.range(0, present.length)
+        .filter(lane -> present[lane].get(group))
+        .findFirst()
+        .orElseThrow(() -> new IllegalStateException("key group " + group + " is not here"));
+  }
+
+  /**
+   * Takes on an attempt's groups. Groups that are given away must have been queued for their
+   * handover.
+   *
+   * @param groups by lane
+   * @param arriving those of them whose state is still to come
+   */
+  public void begin(Fence fence, BitSet[] groups, BitSet arriving) {
+    ranIn = fence;
+    for (int lane = 0; lane < present.length; lane++) {
+      BitSet staying = (BitSet) groups[lane].clone();
+      staying.andNot(arriving);
+      BitSet unwanted = (BitSet) present[lane].clone();
+      unwanted.andNot(staying);
+      staying.andNot(present[lane]);
+      if (!staying.isEmpty()) {
+        throw new IllegalStateException(
+            "the plan counts on key groups " + staying + ", which are not here");
+      }
+      drop(lane, unwanted);
+      present[lane] = (BitSet) groups[lane].clone();
+    }
+    doubtful.or(arriving);
+  }
+
+  /** Says that every arriving group's state is right. */
+  public void confirm() {
+    doubtful.clear();
+    kept.confirm();
+  }
+
+  /**
+   * Undoes all after the committed batch. What this worker ran is the committed history only if its
+   * own attempt did the committing; a worker that others went on without keeps nothing.
+   */
+  void returnTo(Control.Stop stop, Runnable done) {
+    long committed = stop.committed();
+    boolean wentOnHere = committed > batch && stop.writtenBy().equals(ranIn);
+    if (wentOnHere) {
+      confirm();
+    }
+    boolean right = wentOnHere || committed == batch;
+    if (checkpoint != null && right && checkpoint.order().batch() <= committed) {
+      checkpoint.forget(doubtful);
+    } else {
+      abandonCheckpoint();
+    }
+    lanes.changeAll(
+        lane -> {
+          lane.undoAfter(committed);
+          lane.committed(committed);
+        });
+    for (int lane = 0; lane < present.length; lane++) {
+      BitSet wrong = (BitSet) present[lane].clone();
+      if (right) {
+        wrong.and(doubtful);
+      }
+      drop(lane, wrong);
+    }
+    doubtful.clear();
+    kept.returnTo(committed, right);
+    batch = committed;
+    lanes.afterAll(scope.guard(done));
+  }
+
+  Control.Stopped describe(long job, Fence fence, int seat, long session, Fence layoutOf) {
+    int[] groups = Arrays.stream(present).flatMapToInt(BitSet::stream).toArray();
+    int[] laneOfEach =
+        IntStream.range(0, present.length)
+            .flatMap(lane -> present[lane].stream().map(group -> lane))
+            .toArray();
+    return new Control.Stopped(
+        job,
+        fence,
+        seat,
+        session,
+        layoutOf,
+        groups,
+        laneOfEach,
+        kept.describe(),
+        checkpoint == null ? null : checkpoint.describe());
+  }
+
+  void close(Runnable done) {
+    abandonCheckpoint();
+    kept.returnTo(-1, false);
+    lanes.close(done);
+  }
+
+  private void drop(int index, BitSet groups) {
+    present[index].andNot(groups);
+    lanes.change(index, lane -> groups.stream().forEach(lane::drop));
+  }
+}

@@ -1,0 +1,65 @@
+package takt.engine.worker.host;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import takt.base.Messenger;
+import takt.engine.job.JobRecord;
+import takt.engine.job.LoadedJob;
+import takt.engine.protocol.ClusterClock;
+import takt.engine.protocol.WaitReasons;
+import takt.store.Blocks;
+
+/**
+ * Work that follows a job's commit log from the side, such as publishing. Called on the loop, so it
+ * must not block.
+ */
+public interface LogFollowers {
+  LogFollowers NONE =
+      new LogFollowers() {
+        @Override
+        public void join(Host host) {}
+
+        @Override
+        public void follow(JobRecord job, LoadedJob code, Place place) {}
+
+        @Override
+        public void unfollow(LoadedJob code, Runnable done) {
+          done.run();
+        }
+      };
+
+  /** The parts of a worker that followers use. */
+  record Host(Messenger messenger, ClusterClock clock, Blocks blocks, WaitReasons reasons) {}
+
+  /**
+   * A worker's place in an attempt.
+   *
+   * @param workers their addresses, by rank
+   * @param first false in a second twin, which does only what is safe to do twice at once
+   * @param failJob stops the job with the exception's message
+   * @param accuse tells the coordinator that the worker of a rank is silent on every path
+   */
+  record Place(
+      int rank,
+      List<String> workers,
+      boolean first,
+      Consumer<Exception> failJob,
+      IntConsumer accuse) {}
+
+  /** Called once, as the worker starts. */
+  void join(Host host);
+
+  /**
+   * Tells this worker's place in an attempt, at the start of each. A worker that has been cut off
+   * may go on with an old place, so followers must be safe beside each other.
+   */
+  void follow(JobRecord job, LoadedJob code, Place place);
+
+  /**
+   * One loading of a job has left this worker. A later one may be followed already.
+   *
+   * @param done to be called, on any thread, once the code is no longer in use
+   */
+  void unfollow(LoadedJob code, Runnable done);
+}

@@ -1,0 +1,148 @@
+package takt.engine.worker.host;
+
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import takt.api.connector.InputLostException;
+import takt.api.connector.Position;
+import takt.api.connector.ReaderContext;
+import takt.api.connector.Source;
+import takt.api.connector.SourceReader;
+import takt.base.Strand;
+import takt.engine.meta.Scope;
+import takt.engine.worker.WorkerContext;
+
+/**
+ * Whether this worker can read a job's source. While it cannot, it says so, and the job may go on
+ * without it. It then keeps trying the read that it was stuck on, so that it takes part again only
+ * once that works.
+ */
+public final class SourceAccess {
+  private static final Logger LOG = LoggerFactory.getLogger(SourceAccess.class);
+  private static final String TOPIC = "source";
+  private static final String REMEDY =
+      "Check that the source runs, and that this worker can reach it.";
+
+  /** A read that did not go through. */
+  public record Read(long originMs, long batch, List<Position> from) {}
+
+  private final WorkerContext node;
+  private final Scope scope;
+  private final long job;
+  private final Source source;
+  private @Nullable Read stuck;
+  private @Nullable String onlyFor;
+  private @Nullable Strand strand;
+  private boolean trying;
+
+  // These belong to the strand.
+  private @Nullable SourceReader reader;
+  private @Nullable Read readerFor;
+
+  SourceAccess(WorkerContext node, Scope scope, long job, Source source) {
+    this.node = node;
+    this.scope = scope;
+    this.job = job;
+    this.source = source;
+  }
+
+  /** Called now and then while no attempt here reads, and so shows by itself what works. */
+  public void isUnused() {
+    if (stuck == null) {
+      works();
+    } else if (!trying) {
+      tryAgain(stuck);
+    }
+  }
+
+  public void isStuck(Read read, String what) {
+    onlyFor = stuck == null || what.equals(onlyFor) ? what : null;
+    stuck = read;
+    node.reasons().cannotReach(job, TOPIC, what, REMEDY);
+  }
+
+  /** A source without a schedule may simply have nothing new. */
+  public void isIdle(String what) {
+    node.reasons().waitsFor(job, TOPIC, what, REMEDY);
+  }
+
+  /** Ends the wait if it has been for this alone. After a failure, only a read can end it. */
+  public void passed(String what) {
+    if (stuck != null && what.equals(onlyFor)) {
+      works();
+    }
+  }
+
+  public void works() {
+    node.reasons().clear(job, TOPIC);
+    stuck = null;
+    endTries();
+  }
+
+  void close() {
+    endTries();
+  }
+
+  private void endTries() {
+    if (strand != null) {
+      strand.execute(this::closeReader);
+      strand.close();
+      strand = null;
+    }
+  }
+
+  private void tryAgain(Read read) {
+    if (strand == null) {
+      strand = scope.world().strand("source-check-" + job);
+    }
+    trying = true;
+    strand.execute(
+        () -> {
+          boolean worked = tryRead(read);
+          scope.execute(
+              () -> {
+                trying = false;
+                if (worked && read.equals(stuck)) {
+                  works();
+                }
+              });
+        });
+  }
+
+  private synchronized boolean tryRead(Read read) {
+    try {
+      if (reader == null || !read.equals(readerFor)) {
+        closeReader();
+        readerFor = read;
+        reader =
+            source.open(
+                read.from(), new ReaderContext(read.originMs(), node.clock()::millis, () -> {}));
+      }
+      if (!reader.ready(read.batch())) {
+        return false;
+      }
+      for (Position from : read.from()) {
+        reader.read(read.batch(), from, (offset, bytes, start, length) -> {});
+      }
+      closeReader();
+      return true;
+    } catch (IOException | RuntimeException | LinkageError e) {
+      closeReader();
+      // A source that says the input has expired meanwhile has answered.
+      return e instanceof InputLostException;
+    }
+  }
+
+  private synchronized void closeReader() {
+    try {
+      if (reader != null) {
+        reader.close();
+      }
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("A reader of the source did not close cleanly", e);
+    }
+    reader = null;
+  }
+}

@@ -1,0 +1,333 @@
+package takt.engine.worker.host;
+
+import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import takt.api.connector.Position;
+import takt.api.connector.ReaderContext;
+import takt.api.connector.SourceReader;
+import takt.base.Roster;
+import takt.engine.job.JobRecord;
+import takt.engine.job.JobSpec;
+import takt.engine.job.LoadedJob;
+import takt.engine.log.LogReader;
+import takt.engine.meta.Scope;
+import takt.engine.policy.Intervals;
+import takt.engine.policy.WarmUpTuning;
+import takt.engine.protocol.Control;
+import takt.engine.shuffle.Parcels;
+import takt.engine.worker.WorkerContext;
+import takt.runtime.Lane;
+import takt.runtime.Parcel;
+import takt.runtime.Routing;
+import takt.runtime.Splitting;
+import takt.runtime.StageResult;
+import takt.runtime.Step;
+import takt.runtime.input.PartitionSet;
+
+/**
+ * Gets a job's code compiled on a worker, before every batch has to wait for that worker. It runs
+ * some {@link WarmUpSamples} through a lane of its own, with checkpoints and moves, and throws all
+ * of it away. Any failure only ends it early.
+ *
+ * <p>It takes place only where it delays no record: while others run the job, or before a new job's
+ * clock is started.
+ */
+final class WarmUp {
+  private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
+
+  private final WorkerContext node;
+  private final Scope scope;
+  private final JobSpec spec;
+  private final Map<String, String> parameters;
+  private final LoadedJob code;
+  private final Lanes lanes;
+  private final ReaderContext context;
+  private final Runnable done;
+  private final ByteBufAllocator allocator;
+  private final int routedLanes;
+  private final int cores;
+  private final long manyRecordsABatch;
+  private boolean needed;
+  private boolean awaitsRehearsal;
+
+  // These belong to the first lane's thread.
+  private @Nullable Lane lane;
+  private @Nullable SourceReader reader;
+  private long records;
+
+  WarmUp(
+      WorkerContext node,
+      Scope scope,
+      Control.Load load,
+      Map<String, String> parameters,
+      LoadedJob code,
+      Lanes lanes,
+      Runnable done) {
+    this.parameters = parameters;
+    this.node = node;
+    this.scope = scope;
+    this.done = done;
+    spec = load.spec();
+    this.code = code;
+    this.lanes = lanes;
+    allocator = scope.world().allocator();
+    long originMs = isNew(load) ? node.clock().millis() : load.originMs();
+    context = new ReaderContext(originMs, node.clock()::millis, () -> {});
+    int allLanes = members().mapToInt(Roster.Member::lanes).sum();
+    routedLanes =
+        Math.min(spec.settings().keyGroups(), Math.max(WarmUpTuning.LEAST_LANES, allLanes));
+    cores = Math.max(node.config().lanes(), node.config().machine().cores().cardinality());
+    manyRecordsABatch =
+        WarmUpTuning.COLD_RATE * (1 + cores) / 2 * spec.settings().intervalMs() / 1000;
+    if (load.warmUp()) {
+      sampleCommitted();
+    } else {
+      sampleAhead();
+    }
+  }
+
+  /** Whether a job that is loaded so may wait for one. */
+  static boolean suits(Control.Load load, LoadedJob code) {
+    return load.warmUp() || (isNew(load) && code.source().paced() && code.source().bounded());
+  }
+
+  private static boolean isNew(Control.Load load) {
+    return load.originMs() == JobRecord.NO_ORIGIN && load.spec().descent() == null;
+  }
+
+  /** Whether the job has turned out to be too heavy for cold code. */
+  boolean isNeeded() {
+    return needed;
+  }
+
+  void close() {
+    if (scope.isOpen()) {
+      scope.close();
+      lanes.change(0, unused -> release());
+    }
+  }
+
+  private void finish() {
+    if (awaitsRehearsal && scope.world().isRehearsing()) {
+      scope.after(Intervals.QUICK_LOOK_MS, this::finish);
+      return;
+    }
+    close();
+    done.run();
+  }
+
+  private void sampleCommitted() {
+    Scope sampling = limited(WarmUpTuning.LATE_LIMIT_MS);
+    LogReader log = new LogReader(sampling, node.blocks(), spec.id());
+    log.read(
+        Long.MAX_VALUE,
+        result -> {
+          if (result instanceof LogReader.NotYet end) {
+            long last = end.head().committed();
+            long first = Math.max(end.head().firstKept(), last - WarmUpTuning.SAMPLE_BATCHES);
+            log.readAll(
+                end.head(),
+                first,
+                last,
+                manifests -> {
+                  sampling.close();
+                  begin(
+                      WarmUpSamples.committed(manifests),
+                      isDispensable(),
+                      WarmUpTuning.LATE_LIMIT_MS);
+                });
+          }
+        });
+  }
+
+  private void sampleAhead() {
+    Scope sampling = limited(WarmUpTuning.FIRST_LIMIT_MS);
+    lanes.run(
+        0,
+        sampling,
+        List.of(),
+        unused -> tryToReadAhead(),
+        samples -> {
+          sampling.close();
+          begin(samples, true, WarmUpTuning.FIRST_LIMIT_MS);
+        },
+        samples -> {});
+  }
+
+  private WarmUpSamples tryToReadAhead() {
+    try {
+      byte[] carry = code.program().firstCarry();
+      return WarmUpSamples.ahead(code.source(), context, carry, manyRecordsABatch);
+    } catch (IOException | RuntimeException e) {
+      LOG.info("Job {} starts here without warming up: {}", spec.name(), e.toString());
+      return WarmUpSamples.NONE;
+    }
+  }
+
+  /** A scope that ends the warm-up unless it is closed in time. */
+  private Scope limited(long limitMs) {
+    Scope part = scope.child();
+    part.after(limitMs, this::finish);
+    return part;
+  }
+
+  /** A rehearsal would also take cores from other workers of this machine. */
+  private boolean isDispensable() {
+    String own = node.coordinators().self().machine();
+    return members().count() >= WarmUpTuning.MANY_WORKERS
+        && members().filter(member -> member.machine().equals(own)).count() == 1;
+  }
+
+  private Stream<Roster.Member> members() {
+    Roster roster = node.coordinators().roster();
+    return IntStream.of(roster.placed())
+        .mapToObj(roster::member)
+        .filter(member -> member.standing().answers());
+  }
+
+  private void begin(WarmUpSamples samples, boolean afterRehearsal, long limitMs) {
+    if (samples.batches().isEmpty()) {
+      finish();
+      return;
+    }
+    if (!needed && samples.recordsABatch() >= manyRecordsABatch) {
+      needed = true;
+      if (afterRehearsal) {
+        scope.world().wantRehearsal();
+      }
+      node.coordinators().report();
+    }
+    awaitsRehearsal = needed && afterRehearsal;
+    if (awaitsRehearsal && cores == 1 && scope.world().isRehearsing()) {
+      scope.after(Intervals.QUICK_LOOK_MS, () -> begin(samples, true, limitMs));
+    } else {
+      scope.after(limitMs, this::finish);
+      run(samples, needed, 0);
+    }
+  }
+
+  /** Rests as long as it works, so that the compiler gets its share of a single core. */
+  private void run(WarmUpSamples samples, boolean thorough, int turn) {
+    long startedMs = scope.millis();
+    lanes.run(
+        0,
+        scope,
+        List.of(),
+        unused -> tryTurn(samples.batches(), thorough, turn),
+        more -> {
+          if (more) {
+            long workedMs = scope.millis() - startedMs;
+            scope.after(workedMs, () -> run(samples, thorough, turn + 1));
+          } else {
+            finish();
+          }
+        },
+        more -> {});
+  }
+
+  /** Returns whether to go on. A warm-up that is not thorough runs each batch once. */
+  private boolean tryTurn(List<WarmUpSamples.Batch> batches, boolean thorough, int turn) {
+    try {
+      runBatch(batches.get(turn % batches.size()), turn);
+    } catch (IOException | RuntimeException e) {
+      LOG.info("Job {} starts here without warming up: {}", spec.name(), e.toString());
+      return false;
+    }
+    return (turn + 1) % batches.size() != 0
+        || (thorough && (records < WarmUpTuning.ENOUGH_RECORDS || scope.world().isCompiling()));
+  }
+
+  /** Every other batch is of one partition alone, since most lanes get few records. */
+  private void runBatch(WarmUpSamples.Batch sample, long batch) throws IOException {
+    Map<Integer, Position> from =
+        sample.from().stream().collect(Collectors.toMap(Position::partition, start -> start));
+    List<Position> to = batch % 2 == 0 ? sample.to() : sample.to().stream().limit(1).toList();
+    if (reader == null) {
+      reader = code.source().open(sample.to(), context);
+    }
+    if (lane == null) {
+      lane = newLane();
+    }
+    SourceReader input = reader;
+    Step step = new Step(batch, spec.settings().intervalMs(), sample.carry(), parameters);
+    StageResult result =
+        lane.runFirst(
+            step,
+            sinks -> {
+              for (Position end : to) {
+                Position start = from.get(end.partition());
+                if (start != null && end.offset() > start.offset()) {
+                  input.reread(start, end, sinks.apply(end.partition()));
+                }
+              }
+            });
+    records += result.records();
+    result.rows().release();
+    for (int stage = 1; stage < code.program().stages(step.carry()).size(); stage++) {
+      List<Parcel> parcels = result.parcels();
+      try {
+        result = lane.run(step, stage, parcels);
+        result.rows().release();
+      } finally {
+        Parcels.release(parcels);
+      }
+    }
+    lane.committed(batch);
+    saveOrMove(lane, batch);
+  }
+
+  /** In each cycle, batches run beside a checkpoint, and then some groups leave and come back. */
+  private void saveOrMove(Lane on, long batch) {
+    long place = batch % 8;
+    if (place == 0) {
+      on.beginCheckpoint(batch, -1);
+    } else if (place < 4) {
+      on.continueCheckpoint((group, chunk) -> chunk.release());
+    } else {
+      on.abandonCheckpoint();
+      for (int group = (int) batch & 63; group < spec.settings().keyGroups(); group += 64) {
+        List<Parcel> chunks = new ArrayList<>();
+        on.handOver(group, (its, chunk) -> chunks.add(new Parcel(its, chunk)));
+        chunks.forEach(chunk -> on.restore(chunk.lane(), chunk.bytes()));
+        Parcels.release(chunks);
+      }
+    }
+  }
+
+  private Lane newLane() {
+    int keyGroups = spec.settings().keyGroups();
+    BitSet all = new BitSet();
+    all.set(0, keyGroups);
+    Lane made = Lanes.newLane(spec, code, allocator);
+    int[] laneOfGroup = IntStream.range(0, keyGroups).map(group -> group % routedLanes).toArray();
+    Routing routing = new Routing(laneOfGroup, routedLanes);
+    made.assign(all, routing, false);
+    // It looks for hot keys as a real lane does, and finds none.
+    made.allow(Splitting.over(routing, PartitionSet.of(1), Integer.MAX_VALUE));
+    return made;
+  }
+
+  private void release() {
+    if (lane != null) {
+      lane.close();
+      lane = null;
+    }
+    try {
+      if (reader != null) {
+        reader.close();
+      }
+    } catch (IOException e) {
+      LOG.warn("A reader of the source did not close cleanly", e);
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package takt.engine.worker.host;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import takt.api.connector.Cut;
+import takt.api.connector.Position;
+import takt.api.connector.ReaderContext;
+import takt.api.connector.Source;
+import takt.api.connector.SourceReader;
+import takt.engine.log.Manifest;
+import takt.engine.policy.WarmUpTuning;
+import takt.runtime.input.CombinedSource;
+import takt.runtime.input.PartitionSet;
+
+/**
+ * Some batches of a few partitions, to warm a job's code up on.
+ *
+ * @param recordsABatch in all partitions of the source; an estimate
+ */
+record WarmUpSamples(List<Batch> batches, long recordsABatch) {
+  static final WarmUpSamples NONE = new WarmUpSamples(List.of(), 0);
+
+  record Batch(List<Position> from, List<Position> to, byte[] carry) {}
+
+  /** Takes consecutive manifests. */
+  static WarmUpSamples committed(List<Manifest> manifests) {
+    if (manifests.size() < 2) {
+      return NONE;
+    }
+    long records =
+        manifests.stream().mapToLong(manifest -> manifest.totals().records()).sum()
+            / manifests.size();
+    int partitions = partitionsToTake(manifests.get(0).cuts().size(), records);
+    List<Batch> batches = new ArrayList<>();
+    for (int i = 1; i < manifests.size(); i++) {
+      Manifest before = manifests.get(i - 1);
+      batches.add(
+          new Batch(
+              firstOf(before.cuts(), partitions),
+              firstOf(manifests.get(i).cuts(), partitions),
+              before.carry()));
+    }
+    return new WarmUpSamples(batches, records);
+  }
+
+  /**
+   * The first batches of a paced log that is all there already. Blocks.
+   *
+   * @param leastRecords with fewer than these in its first batch, it is not worth reading
+   */
+  static WarmUpSamples ahead(Source source, ReaderContext context, byte[] carry, long leastRecords)
+      throws IOException {
+    if (!source.paced() || !source.bounded()) {
+      return NONE;
+    }
+    int all = source.partitions();
+    int probed = Math.min(all, WarmUpTuning.PROBED_PARTITIONS);
+    long[] seen = {0};
+    cut(source, context, probed, 1, carry, seen);
+    long records = seen[0] * all / Math.max(1, probed);
+    return records < leastRecords
+        ? NONE
+        : new WarmUpSamples(
+            cut(
+                source,
+                context,
+                partitionsToTake(all, records),
+                WarmUpTuning.SAMPLE_BATCHES,
+                carry,
+                seen),
+            records);
+  }
+
+  private static List<Batch> cut(
+      Source source, ReaderContext context, int partitions, int most, byte[] carry, long[] seen)
+      throws IOException {
+    List<Batch> batches = new ArrayList<>();
+    List<Position> from =
+        firstOf(
+            CombinedSource.partitionsOf(source).numbers().mapToObj(source::start).toList(),
+            partitions);
+    try (SourceReader reader = source.open(from, context)) {
+      boolean more = reader.isAlwaysReady();
+      for (int batch = 0; batch < most && more; batch++) {
+        List<Position> to = new ArrayList<>();
+        for (Position start : from) {
+          Cut cut = reader.read(batch, start, (offset, bytes, at, length) -> seen[0]++);
+          more &= cut.nextBatch() != Cut.ENDED;
+          to.add(cut.end());
+        }
+        batches.add(new Batch(from, to, carry));
+        from = to;
+      }
+    }
+    return batches;
+  }
+
+  private static int partitionsToTake(int all, long recordsABatch) {
+    long enough = 1 + WarmUpTuning.SAMPLE_RECORDS * all / Math.max(1, recordsABatch);
+    return (int) Math.min(enough, Math.min(all, WarmUpTuning.SAMPLE_PARTITIONS));
+  }
+
+  /** Takes the first partitions of each source in turn. */
+  private static List<Position> firstOf(List<Position> all, int partitions) {
+    Comparator<Position> byNumber = Comparator.comparingInt(Position::partition);
+    return all.stream()
+        .sorted(
+            Comparator.<Position>comparingInt(at -> at.partition() % PartitionSet.STRIDE)
+                .thenComparing(byNumber))
+        .limit(partitions)
+        .sorted(byNumber)
+        .toList();
+  }
+}

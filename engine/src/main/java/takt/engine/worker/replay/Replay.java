@@ -1,0 +1,124 @@
+package takt.engine.worker.replay;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import takt.engine.commit.ReplayDigests;
+import takt.engine.policy.RecoveryTuning;
+import takt.engine.protocol.AttemptStart;
+import takt.engine.worker.batch.AttemptContext;
+import takt.runtime.Routing;
+import takt.runtime.Step;
+
+/**
+ * Takes the rebuilt key groups from the checkpoint to the committed batch, in stretches of many
+ * batches. Every worker takes part, since all have kept parcels for those groups.
+ */
+public final class Replay {
+  final AttemptContext context;
+  final ParcelResend resend;
+
+  /**
+   * Gives the rebuilt groups lanes of their own; see {@link takt.engine.protocol.AttemptLayout}.
+   */
+  final Routing routing;
+
+  /** The same, but drops all other groups' records. */
+  final Routing sifting;
+
+  /** By lane, the groups that this worker rebuilds. */
+  public final BitSet[] groups;
+
+  final ShuffleBackup.Run kept;
+  final Consumer<ReplayDigests> atRoot;
+
+  private final Runnable done;
+  private final Deque<AttemptStart.Stretch> waiting;
+  private final Deque<StretchRun> unconfirmed = new ArrayDeque<>();
+  private AttemptStart.Point last;
+  private boolean computed;
+
+  /**
+   * @param atRoot gets the whole cluster's digests of each stretch, on the committer
+   * @param done called when the lanes have run every batch
+   */
+  public Replay(
+      AttemptContext context,
+      AttemptStart.Rebuild rebuild,
+      Consumer<ReplayDigests> atRoot,
+      Runnable done) {
+    this.context = context;
+    this.atRoot = atRoot;
+    this.done = done;
+    last = rebuild.checkpoint();
+    waiting = new ArrayDeque<>(rebuild.stretches());
+    routing = context.layout.replayRouting(true);
+    sifting = context.layout.replayRouting(false);
+    groups = context.rebuiltGroups();
+    ShuffleBackup all = context.localState.kept();
+    resend =
+        new ParcelResend(all.keepOnly(rebuild.keptRuns()), context.layout.rebuilt(), last.batch());
+    kept =
+        all.openReplay(
+            AttemptContext.numbers(groups),
+            routing,
+            last.batch() + 1,
+            context.start.committed().batch());
+    context.assign(groups, routing, true);
+  }
+
+  /** Starts whatever may start. */
+  public void proceed() {
+    StretchRun before = null;
+    long sizeBytes = 0;
+    for (StretchRun stretch : unconfirmed) {
+      stretch.maybeStartStage(before);
+      sizeBytes += stretch.sizeBytes();
+      before = stretch;
+    }
+    if (!waiting.isEmpty()) {
+      if (before == null
+          || (before.hasReadSource()
+              && unconfirmed.size() < RecoveryTuning.STRETCHES_OPEN
+              && !context.isTooMuch(sizeBytes))) {
+        StretchRun next = start(waiting.remove());
+        unconfirmed.add(next);
+        next.maybeStartStage(before);
+      }
+    } else if (!computed && unconfirmed.stream().allMatch(StretchRun::isComputed)) {
+      computed = true;
+      done.run();
+    }
+  }
+
+  /** Hears that the committer has found all right up to this batch. */
+  public void confirmed(long batch) {
+    while (!unconfirmed.isEmpty() && unconfirmed.element().lastBatch() <= batch) {
+      unconfirmed.remove().release();
+    }
+    resend.releaseThrough(batch);
+    proceed();
+  }
+
+  public boolean awaitsNews() {
+    return !unconfirmed.isEmpty() && unconfirmed.element().isComputed();
+  }
+
+  public void close() {
+    unconfirmed.forEach(StretchRun::release);
+    unconfirmed.clear();
+    resend.releaseThrough(Long.MAX_VALUE);
+  }
+
+  private StretchRun start(AttemptStart.Stretch stretch) {
+    List<Step> steps = new ArrayList<>();
+    for (AttemptStart.Point after : stretch.batches()) {
+      steps.add(context.step(after.batch(), context.carryAfter(last)));
+      last = after;
+    }
+    return new StretchRun(this, stretch, steps);
+  }
+}

@@ -1,0 +1,191 @@
+package takt.engine.worker.replay;
+
+import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import takt.engine.log.Digests;
+import takt.engine.protocol.Control;
+import takt.runtime.Parcel;
+import takt.runtime.Routing;
+
+/**
+ * The parcels that this worker's lanes have made since the checkpoint. With them, a lost worker's
+ * key groups can be rebuilt while the survivors replay nothing.
+ *
+ * <p>A part of the time since the checkpoint is of no use, so at the cap all goes up to the
+ * checkpoint under way. If that is not enough, everything goes until the next is ordered.
+ */
+public final class ShuffleBackup {
+  /**
+   * What some key groups did in one batch.
+   *
+   * @param parcels by the stage that made them
+   * @param setAside likewise
+   */
+  public record Batch(List<List<Parcel>> parcels, List<List<Parcel>> setAside, Digests digests) {}
+
+  /** A {@link Batch} as it is kept. If nothing was set aside, that list is empty. */
+  record Held(List<KeptParcels> parcels, List<KeptParcels> setAside, Digests digests) {
+    Stream<KeptParcels> all() {
+      return Stream.concat(parcels.stream(), setAside.stream());
+    }
+
+    long sizeBytes() {
+      return all().mapToLong(KeptParcels::sizeBytes).sum();
+    }
+  }
+
+  /**
+   * The batches that one set of groups ran under one routing. Batches that are not listed were
+   * leapt over.
+   */
+  public static final class Run {
+    final long id;
+    final int[] groups;
+    final Routing routing;
+    final NavigableMap<Long, Held> batches = new TreeMap<>();
+    long firstBatch;
+    long lastBatch;
+    boolean confirmed;
+
+    private Run(long id, int[] groups, Routing routing, long firstBatch, long lastBatch) {
+      this.id = id;
+      this.groups = groups;
+      this.routing = routing;
+      this.firstBatch = firstBatch;
+      this.lastBatch = lastBatch;
+    }
+  }
+
+  private final long capBytes;
+  private final ByteBufAllocator allocator;
+  private final List<Run> runs = new ArrayList<>();
+  private long nextId;
+  private long sizeBytes;
+  private long keepAfter;
+  private long ordered = -1;
+
+  /** A negative cap keeps nothing. */
+  public ShuffleBackup(long capBytes, ByteBufAllocator allocator) {
+    this.allocator = allocator;
+    this.capBytes = capBytes;
+    keepAfter = capBytes < 0 ? Long.MAX_VALUE : -1;
+  }
+
+  public long sizeBytes() {
+    return sizeBytes;
+  }
+
+  public boolean isHalfFull() {
+    return capBytes > 0 && (sizeBytes > capBytes / 2 || keepAfter == Long.MAX_VALUE);
+  }
+
+  /** Starts a run for a replay, which counts only once it is confirmed. */
+  Run openReplay(int[] groups, Routing routing, long firstBatch, long lastBatch) {
+    Run run = new Run(nextId++, groups, routing, firstBatch, lastBatch);
+    runs.add(run);
+    return run;
+  }
+
+  public Run openLive(int[] groups, Routing routing, long firstBatch) {
+    Run run = openReplay(groups, routing, firstBatch, Long.MAX_VALUE);
+    run.confirmed = true;
+    return run;
+  }
+
+  /** Notes that a batch is not kept. */
+  public void skip(Run run, long number) {
+    dropThrough(run, number);
+  }
+
+  /** Keeps a batch's parcels, if there is room. */
+  public void add(Run run, long number, Batch batch) {
+    if (number <= keepAfter || number < run.firstBatch) {
+      skip(run, number);
+      return;
+    }
+    boolean splits = batch.setAside().stream().anyMatch(some -> !some.isEmpty());
+    Held held =
+        new Held(
+            hold(batch.parcels()), splits ? hold(batch.setAside()) : List.of(), batch.digests());
+    run.batches.put(number, held);
+    sizeBytes += held.sizeBytes();
+    if (sizeBytes > capBytes) {
+      runs.forEach(each -> dropThrough(each, ordered));
+    }
+    if (sizeBytes > capBytes) {
+      keepAfter = Long.MAX_VALUE;
+      runs.forEach(each -> dropThrough(each, each.batches.isEmpty() ? -1 : each.batches.lastKey()));
+    }
+  }
+
+  private List<KeptParcels> hold(List<List<Parcel>> byStage) {
+    return byStage.stream().map(some -> new KeptParcels(some, allocator)).toList();
+  }
+
+  /**
+   * Gives the runs with these ids, for a replay, and drops the others. The caller must retain what
+   * it uses later.
+   */
+  List<Run> keepOnly(long[] ids) {
+    removeIf(run -> Arrays.stream(ids).noneMatch(id -> id == run.id));
+    return List.copyOf(runs);
+  }
+
+  public void confirm() {
+    runs.forEach(run -> run.confirmed = true);
+  }
+
+  public void checkpointOrdered(long batch) {
+    ordered = batch;
+    if (keepAfter == Long.MAX_VALUE && capBytes >= 0) {
+      keepAfter = batch;
+    }
+  }
+
+  public void checkpointCounted(long batch) {
+    runs.forEach(run -> dropThrough(run, batch));
+    removeIf(run -> run.lastBatch <= batch);
+  }
+
+  /** Ends every run at the committed batch, or drops it if it may not be the committed history. */
+  public void returnTo(long committed, boolean right) {
+    for (Run run : runs) {
+      run.lastBatch = Math.min(run.lastBatch, committed);
+      drop(run.batches.tailMap(committed, false));
+    }
+    removeIf(
+        run ->
+            !right || !run.confirmed || run.firstBatch > run.lastBatch || run.groups.length == 0);
+  }
+
+  public List<Control.KeptRun> describe() {
+    return runs.stream()
+        .map(run -> new Control.KeptRun(run.id, run.firstBatch, run.lastBatch, run.groups))
+        .toList();
+  }
+
+  private void dropThrough(Run run, long batch) {
+    run.firstBatch = Math.max(run.firstBatch, batch + 1);
+    drop(run.batches.headMap(batch, true));
+  }
+
+  private void removeIf(Predicate<Run> test) {
+    runs.stream().filter(test).forEach(run -> drop(run.batches));
+    runs.removeIf(test);
+  }
+
+  private void drop(Map<Long, Held> batches) {
+    for (Held batch : batches.values()) {
+      sizeBytes -= batch.sizeBytes();
+      batch.all().forEach(KeptParcels::release);
+    }
+    batches.clear();
+  }
+}

@@ -1,0 +1,193 @@
+package takt.engine.worker.replay;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import takt.engine.meta.Countdown;
+import takt.engine.policy.RecoveryTuning;
+import takt.engine.protocol.AttemptStart;
+import takt.engine.shuffle.FrameKeys;
+import takt.engine.shuffle.Parcels;
+import takt.engine.worker.batch.AttemptContext;
+import takt.engine.worker.checkpoint.CheckpointTaker;
+import takt.runtime.Lane;
+import takt.runtime.Parcel;
+import takt.store.BlockRef;
+import takt.store.placement.Shelves;
+
+/**
+ * Brings a worker's lanes to the state that an attempt starts from: hands groups over, takes others
+ * in, and loads checkpoints.
+ */
+public final class StatePreparation {
+  private final AttemptContext context;
+
+  /** Handed-over state, which a taker may ask for again until the first batch is committed. */
+  private final List<Parcel> given = new ArrayList<>();
+
+  private final Deque<Deque<BlockRef>> toLoad = new ArrayDeque<>();
+
+  public StatePreparation(AttemptContext context) {
+    this.context = context;
+  }
+
+  /**
+   * Calls back once every lane has all its state.
+   *
+   * @param checkpoint one that an earlier attempt began
+   */
+  public void run(@Nullable CheckpointTaker checkpoint, Runnable done) {
+    Runnable part = Countdown.of(3, () -> context.lanes.afterAll(context.scope.guard(done)));
+    BitSet arriving = (BitSet) context.layout.rebuilt().clone();
+    context.start.moves().stream()
+        .filter(move -> move.toSeat() == context.seat)
+        .forEach(move -> arriving.set(move.group()));
+    if (checkpoint != null) {
+      checkpoint.forget(context.layout.rebuilt());
+      context.start.moves().stream()
+          .filter(move -> move.fromSeat() == context.seat)
+          .forEach(
+              move ->
+                  checkpoint.finish(
+                      context, context.localState.laneOf(move.group()), move.group()));
+    }
+    give();
+    context.localState.begin(context.job.fence(), context.groups, arriving);
+    take(part);
+    load(part);
+    part.run();
+  }
+
+  public void release() {
+    Parcels.release(given);
+    given.clear();
+  }
+
+  /** A handover travels as one frame, whose parcels are chunks under their group's number. */
+  private void give() {
+    Map<Integer, List<AttemptStart.Move>> byTaker =
+        context.start.moves().stream()
+            .filter(move -> move.fromSeat() == context.seat)
+            .collect(
+                Collectors.groupingBy(
+                    AttemptStart.Move::toSeat, TreeMap::new, Collectors.toList()));
+    byTaker.forEach(
+        (taker, moves) -> {
+          List<Parcel> chunks = new ArrayList<>();
+          Runnable one =
+              Countdown.of(
+                  moves.size(),
+                  () ->
+                      context.transport.send(
+                          context.transport.routes().rankOfSeat(taker),
+                          handoverKey(),
+                          chunks,
+                          new byte[0]));
+          for (AttemptStart.Move move : moves) {
+            context.lanes.run(
+                context.localState.laneOf(move.group()),
+                context.scope,
+                List.of(),
+                lane -> handOver(lane, move.group()),
+                made -> {
+                  given.addAll(made);
+                  chunks.addAll(made);
+                  one.run();
+                },
+                Parcels::release);
+          }
+        });
+  }
+
+  private static List<Parcel> handOver(Lane lane, int group) {
+    List<Parcel> chunks = new ArrayList<>();
+    lane.handOver(group, (its, chunk) -> chunks.add(new Parcel(its, chunk)));
+    return chunks;
+  }
+
+  private void take(Runnable done) {
+    int[] givers =
+        context.start.moves().stream()
+            .filter(move -> move.toSeat() == context.seat)
+            .mapToInt(move -> context.transport.routes().rankOfSeat(move.fromSeat()))
+            .distinct()
+            .toArray();
+    context.transport.expect(
+        handoverKey(),
+        givers,
+        arrived -> {
+          arrived
+              .frames()
+              .forEach(frame -> frame.parcels().forEach(chunk -> restore(chunk, () -> {})));
+          done.run();
+        });
+  }
+
+  private void load(Runnable done) {
+    Map<Integer, Deque<BlockRef>> byGroup = new TreeMap<>();
+    if (context.start.rebuild() != null) {
+      context
+          .start
+          .rebuild()
+          .chunks()
+          .forEach(
+              chunk ->
+                  byGroup
+                      .computeIfAbsent(
+                          Shelves.groupOf(chunk.id().shelf()), group -> new ArrayDeque<>())
+                      .add(chunk));
+    }
+    toLoad.addAll(byGroup.values());
+    int fetchers = Math.min(toLoad.size(), RecoveryTuning.FETCHES_A_LANE * context.lanes.count());
+    Runnable one = Countdown.of(fetchers, done);
+    for (int i = 0; i < fetchers; i++) {
+      loadNext(toLoad.remove(), one);
+    }
+  }
+
+  /** Loads a group's chunks in order, and then takes on another group. */
+  private void loadNext(Deque<BlockRef> chunks, Runnable done) {
+    Deque<BlockRef> rest = chunks.isEmpty() ? toLoad.poll() : chunks;
+    if (rest == null) {
+      done.run();
+      return;
+    }
+    BlockRef chunk = rest.remove();
+    context.scope.fetch(
+        context.node.blocks(),
+        chunk,
+        bytes ->
+            restore(
+                new Parcel(Shelves.groupOf(chunk.id().shelf()), bytes),
+                () -> loadNext(rest, done)));
+  }
+
+  private void restore(Parcel chunk, Runnable done) {
+    int group = chunk.lane();
+    context.lanes.run(
+        context.laneOfGroup(group),
+        context.scope,
+        List.of(chunk),
+        lane -> {
+          if (context.start.rebuild() != null) {
+            lane.restoresAfter(
+                context.start.rebuild().checkpoint().batch(),
+                context.start.job().spec().settings().intervalMs());
+          }
+          lane.restore(group, chunk.bytes().duplicate());
+          return true;
+        },
+        restored -> done.run(),
+        restored -> {});
+  }
+
+  private long handoverKey() {
+    return FrameKeys.handover(context.start.committed().batch() + 1);
+  }
+}

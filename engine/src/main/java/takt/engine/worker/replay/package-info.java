@@ -1,0 +1,5 @@
+/** Rebuilds lost key groups from a checkpoint and from kept parcels. */
+@NullMarked
+package takt.engine.worker.replay;
+
+import org.jspecify.annotations.NullMarked;

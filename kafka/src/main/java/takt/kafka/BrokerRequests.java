@@ -1,0 +1,383 @@
+package takt.kafka;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.clients.ClientUtils;
+import org.apache.kafka.clients.Metadata;
+import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.common.Cluster;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.PartitionInfo;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.internals.ClusterResourceListeners;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends requests of Kafka's protocol to the brokers of one topic, one at a time to each. It has no
+ * thread: all happens in {@link #poll}. For one thread, but for {@link #wakeup}.
+ */
+public final class BrokerRequests implements Closeable {
+  /** A broker that is this late with an answer may have lost its partitions to another. */
+  private static final long OVERDUE_MS = 250;
+
+  /** Longer than Takt's brokers take to replace a dead leader. */
+  private static final long OUT_OF_REACH_MS = 2_500;
+
+  private static final long MAX_REFRESH_GAP_MS = 500;
+  private static final long ASK_POLL_MS = 20;
+  private static final Time TIME = Time.SYSTEM;
+
+  /**
+   * When any wire of this process last found a broker out of reach. A recovery's new wires then
+   * need not wait for it again.
+   */
+  private static final Map<Node, Long> MISSED_AT_MS = new ConcurrentHashMap<>();
+
+  private final KafkaConnection connection;
+  private final String topic;
+  private final int timeoutMs;
+  private final Metrics metrics = new Metrics();
+  private final Metadata metadata;
+  private final NetworkClient client;
+
+  /** When each broker that owes an answer becomes overdue. */
+  private final Map<Node, Long> overdueAtMs = new HashMap<>();
+
+  /** Since when each broker has been wanted, and has neither been ready nor answered. */
+  private final Map<Node, Long> silentSinceMs = new HashMap<>();
+
+  private final LeadMover leadMover = new LeadMover(this);
+  private boolean wantsMetadata;
+  private @Nullable KafkaException refusal;
+
+  /** Connects to nothing yet. */
+  public BrokerRequests(KafkaConnection connection, String topic) throws IOException {
+    this.connection = connection;
+    this.topic = topic;
+    try {
+      ConsumerConfig config = connection.wireConfig();
+      LogContext log = new LogContext("[" + topic + "] ");
+      List<String> bootstrap = config.getList("bootstrap.servers");
+      timeoutMs = config.getInt("request.timeout.ms");
+      metadata = new TopicMetadata(config, log, topic);
+      ClientUtils.maybeBootstrapMetadataSynchronously(config, bootstrap, metadata);
+      client =
+          ClientUtils.createNetworkClient(
+              config,
+              bootstrap,
+              metrics,
+              "wire",
+              log,
+              new ApiVersions(),
+              TIME,
+              1,
+              metadata,
+              null,
+              null);
+    } catch (KafkaException e) {
+      metrics.close();
+      throw connection.failure("set up a client", e);
+    }
+  }
+
+  public String topic() {
+    return topic;
+  }
+
+  /** How long a broker may take over a request. */
+  public int timeoutMs() {
+    return timeoutMs;
+  }
+
+  /** Whether the brokers have listed the topic, when last asked. */
+  public boolean knowsTopic() {
+    return partitions() > 0;
+  }
+
+  /** How many the topic had when the brokers were last asked; 0 if it is not known. */
+  public int partitions() {
+    return metadata.fetch().partitionsForTopic(topic).size();
+  }
+
+  /** Whether the brokers have answered, and know no such topic. */
+  public boolean missesTopic() {
+    // A client that has lost all brokers starts over, and then knows only the addresses it was
+    // given.
+    return metadata.lastSuccessfulUpdate() > 0
+        && !metadata.fetch().isBootstrapConfigured()
+        && !knowsTopic()
+        && refusal == null;
+  }
+
+  /** Zero if the topic is not known, or the brokers give their topics no ids. */
+  public Uuid topicId() {
+    return metadata.topicIds().getOrDefault(topic, Uuid.ZERO_UUID);
+  }
+
+  /** Null while none is known. The brokers are then asked again. */
+  public @Nullable Node leader(int partition) {
+    Node leader = metadata.currentLeader(new TopicPartition(topic, partition)).leader.orElse(null);
+    if (leader == null) {
+      refresh();
+    }
+    return leader;
+  }
+
+  public Optional<Integer> leaderEpoch(int partition) {
+    return metadata.currentLeader(new TopicPartition(topic, partition)).epoch;
+  }
+
+  /** The brokers with a copy of a partition. One that is down {@link Node#isEmpty is empty}. */
+  public List<Node> copies(int partition) {
+    PartitionInfo info = metadata.fetch().partition(new TopicPartition(topic, partition));
+    return info == null ? List.of() : List.of(info.replicas());
+  }
+
+  /**
+   * A broker with a copy in sync that may be in reach, if the partition's leader has been out of
+   * reach for seconds; otherwise null. A broker may serve the other brokers and no client, and then
+   * stays the leader.
+   */
+  public @Nullable Node standIn(int partition) {
+    Node leader = leader(partition);
+    if (leader == null || !isOutOfReach(leader)) {
+      return null;
+    }
+    PartitionInfo info = metadata.fetch().partition(new TopicPartition(topic, partition));
+    return Stream.ofNullable(info)
+        .flatMap(its -> Stream.of(its.inSyncReplicas()))
+        .filter(copy -> copy.id() != leader.id() && !copy.isEmpty() && !isOutOfReach(copy))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * Asks the cluster to make the partition's {@link #standIn} its leader, if it has one, since only
+   * a leader takes writes. For topics that Takt writes. Does not wait, and may be called often.
+   */
+  public void passLeadOn(int partition) {
+    Node heir = standIn(partition);
+    if (heir != null) {
+      leadMover.move(partition, heir);
+    }
+  }
+
+  private boolean isOutOfReach(Node broker) {
+    long nowMs = TIME.milliseconds();
+    if (isReady(broker)) {
+      return false;
+    }
+    if (nowMs - silentSinceMs.getOrDefault(broker, nowMs) > OUT_OF_REACH_MS) {
+      MISSED_AT_MS.put(broker, nowMs);
+    }
+    return nowMs - MISSED_AT_MS.getOrDefault(broker, 0L) < OUT_OF_REACH_MS;
+  }
+
+  /**
+   * Has the brokers asked again who leads the partitions. Repeated calls are spaced out, the more
+   * so for a topic with many partitions: its answer is large, and hundreds of readers may be
+   * asking.
+   */
+  public void refresh() {
+    wantsMetadata = true;
+  }
+
+  /** Whether a request can be sent now. Begins to connect if need be. */
+  public boolean isReady(Node broker) {
+    boolean ready = !broker.isEmpty() && client.ready(broker, TIME.milliseconds());
+    if (broker.isEmpty() || (!ready && client.connectionFailed(broker))) {
+      refresh();
+    }
+    if (ready) {
+      silentSinceMs.remove(broker);
+    } else {
+      silentSinceMs.putIfAbsent(broker, TIME.milliseconds());
+    }
+    return ready;
+  }
+
+  /** Whether the last connection to a broker has ended. A poll never both ends and renews one. */
+  public boolean isDisconnected(Node broker) {
+    return client.connectionFailed(broker);
+  }
+
+  /**
+   * Sends a request to a broker that {@link #isReady}.
+   *
+   * @param waitMs how long the request lets the broker hold it
+   * @param answered called in a later poll, with null if the answer did not come
+   */
+  public <T extends AbstractResponse> void send(
+      Node broker,
+      AbstractRequest.Builder<?> request,
+      int waitMs,
+      Class<T> answerType,
+      Consumer<@Nullable T> answered) {
+    long nowMs = TIME.milliseconds();
+    overdueAtMs.put(broker, nowMs + waitMs + OVERDUE_MS);
+    client.send(
+        client.newClientRequest(
+            broker.idString(),
+            request,
+            nowMs,
+            true,
+            waitMs + timeoutMs,
+            answer -> {
+              overdueAtMs.remove(broker);
+              if (answer.hasResponse()) {
+                MISSED_AT_MS.remove(broker);
+                silentSinceMs.remove(broker);
+              }
+              answered.accept(answerType.cast(bodyOf(answer)));
+            }),
+        nowMs);
+  }
+
+  /** Sends and receives, for at most this long. */
+  public void poll(long limitMs) {
+    long nowMs = TIME.milliseconds();
+    if (overdueAtMs.values().stream().anyMatch(atMs -> atMs < nowMs)) {
+      refresh();
+    }
+    long updatedMs = metadata.lastSuccessfulUpdate();
+    long gapMs = Math.min(MAX_REFRESH_GAP_MS, partitions());
+    if (wantsMetadata && Math.abs(nowMs - updatedMs) >= gapMs) {
+      wantsMetadata = false;
+      metadata.requestUpdate(false);
+    }
+    Cluster known = metadata.fetch();
+    client.poll(wantsMetadata ? Math.min(limitMs, gapMs) : limitMs, nowMs);
+    if (known.isBootstrapConfigured() && !metadata.fetch().isBootstrapConfigured()) {
+      // The brokers have named themselves, and the client never uses these connections again.
+      known.nodes().forEach(address -> client.close(address.idString()));
+    }
+    try {
+      metadata.maybeThrowAnyException();
+      if (metadata.lastSuccessfulUpdate() != updatedMs) {
+        refusal = null;
+      }
+    } catch (KafkaException e) {
+      refusal = e;
+    }
+  }
+
+  /** Ends a poll, or the next one. From any thread. */
+  public void wakeup() {
+    client.wakeup();
+  }
+
+  /**
+   * Sends one request to a partition's leader, and waits for the answer.
+   *
+   * @param request made once the leader and the topic's id are known
+   * @param patience how long to wait for a leader to be ready
+   * @return null if the request was sent, and no answer came
+   * @throws IOException if nothing was sent
+   */
+  public <T extends AbstractResponse> @Nullable T ask(
+      int partition,
+      Supplier<AbstractRequest.Builder<?>> request,
+      Class<T> answerType,
+      Duration patience)
+      throws IOException {
+    long startNanos = System.nanoTime();
+    Node leader;
+    while ((leader = leader(partition)) == null || !isReady(leader)) {
+      if (Thread.currentThread().isInterrupted()) {
+        throw new InterruptedIOException("interrupted while waiting for " + this);
+      }
+      if (System.nanoTime() - startNanos > patience.toNanos()) {
+        throw connection.failure(
+            "reach partition %d of topic '%s'".formatted(partition, topic),
+            refusal != null ? refusal : new TimeoutException("no leader answers"));
+      }
+      poll(ASK_POLL_MS);
+    }
+    CompletableFuture<@Nullable T> answer = new CompletableFuture<>();
+    send(leader, request.get(), 0, answerType, answer::complete);
+    while (!answer.isDone()) {
+      poll(ASK_POLL_MS);
+    }
+    return answer.join();
+  }
+
+  /** Why a partition's leader may not be answering, as a noun phrase. */
+  public String describeSilence(int partition) {
+    if (refusal != null) {
+      return "its brokers: "
+          + connection.failure("use topic '" + topic + "'", refusal).getMessage();
+    }
+    if (missesTopic()) {
+      return "the topic " + this + ", which is missing";
+    }
+    Node leader = leader(partition);
+    if (leader == null && knowsTopic()) {
+      return "partition %d of %s, which has no leader".formatted(partition, this);
+    }
+    return leader == null
+        ? "the brokers at %s, which it cannot reach".formatted(connection)
+        : "the broker at %s:%d, which leads partition %d of topic '%s', and which it cannot reach"
+                .formatted(leader.host(), leader.port(), partition, topic)
+            + leadMover.refusal();
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    metrics.close();
+  }
+
+  @Override
+  public String toString() {
+    return connection + "/" + topic;
+  }
+
+  private @Nullable AbstractResponse bodyOf(ClientResponse answer) {
+    if (answer.versionMismatch() != null) {
+      refusal = answer.versionMismatch();
+    }
+    return answer.responseBody();
+  }
+
+  private static final class TopicMetadata extends Metadata {
+    private final String topic;
+
+    TopicMetadata(ConsumerConfig config, LogContext log, String topic) {
+      super(
+          config.getLong("retry.backoff.ms"),
+          config.getLong("retry.backoff.max.ms"),
+          config.getLong("metadata.max.age.ms"),
+          log,
+          new ClusterResourceListeners());
+      this.topic = topic;
+    }
+
+    @Override
+    protected MetadataRequest.Builder newMetadataRequestBuilder() {
+      return new MetadataRequest.Builder(List.of(topic), false);
+    }
+  }
+}

@@ -1,4 +1,0 @@
-package takt.kafka.ingest;
-
-/** Where a request's records lie. Other producers' records may lie between them. */
-public record Appended(int partition, long firstOffset, long lastOffset) {}

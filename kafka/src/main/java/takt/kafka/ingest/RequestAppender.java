@@ -1,0 +1,125 @@
+package takt.kafka.ingest;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import takt.kafka.KafkaConnection;
+import takt.kafka.Topics;
+
+/**
+ * Appends requests to a topic, each to one partition and in order. A call returns once its records
+ * are durable. After a {@link NotStoredException} or a {@link KeyReusedException} it has stored
+ * none, and after any other exception it may have stored some. Thread-safe.
+ */
+public final class RequestAppender implements Closeable {
+  private interface Call<T> {
+    T make() throws IOException;
+  }
+
+  private final KafkaConnection connection;
+  private final String topic;
+  private final String topicId;
+  private final PieceSender sender;
+  private final Object opening = new Object();
+  private volatile int maxBatchBytes;
+  private volatile @Nullable PlainAppends plain;
+  private volatile @Nullable KeyedAppends keyed;
+  private int calls;
+  private boolean closed;
+
+  /** Does not wait for the network. */
+  public RequestAppender(KafkaConnection connection, String topic, String topicId) {
+    this.connection = connection;
+    this.topic = topic;
+    this.topicId = topicId;
+    sender = new PieceSender(connection, topic);
+  }
+
+  /** The largest record that the topic takes. */
+  public int maxRecordBytes() throws IOException {
+    return Topics.maxRecordBytes(maxBatchBytes());
+  }
+
+  /** Waits out an outage, unless it has stored nothing yet. */
+  public AppendedRecords append(List<byte[]> records, int partition) throws IOException {
+    return whileOpen(() -> plain().append(records, partition));
+  }
+
+  /** Stores what earlier calls with this key, in any process, have not stored. */
+  public AppendedRecords append(String key, List<byte[]> records, int partition)
+      throws IOException {
+    return whileOpen(() -> keyed().append(key, records, partition));
+  }
+
+  /** Whether a call with this key has been begun, in any process. */
+  public boolean knows(String key) throws IOException {
+    return whileOpen(() -> keyed().knows(key));
+  }
+
+  /** Lets the calls under way finish, since their callers could not tell what was stored. */
+  @Override
+  public synchronized void close() {
+    closed = true;
+    if (calls > 0) {
+      return;
+    }
+    sender.close();
+    if (keyed != null) {
+      keyed.close();
+    }
+  }
+
+  private <T> T whileOpen(Call<T> call) throws IOException {
+    synchronized (this) {
+      if (closed) {
+        throw new NotStoredException("this coordinator no longer takes input for the job");
+      }
+      calls++;
+    }
+    try {
+      return call.make();
+    } finally {
+      synchronized (this) {
+        calls--;
+        if (closed) {
+          close();
+        }
+      }
+    }
+  }
+
+  private int maxBatchBytes() throws IOException {
+    if (maxBatchBytes == 0) {
+      try (Topics topics = new Topics(connection)) {
+        maxBatchBytes = topics.maxBatchBytes(topic);
+      } catch (IOException e) {
+        throw new NotStoredException(String.valueOf(e.getMessage()));
+      }
+    }
+    return maxBatchBytes;
+  }
+
+  private PlainAppends plain() throws IOException {
+    int limitBytes = maxRecordBytes();
+    synchronized (opening) {
+      if (plain == null) {
+        plain = new PlainAppends(sender, limitBytes);
+      }
+      return plain;
+    }
+  }
+
+  private KeyedAppends keyed() throws IOException {
+    int limitBytes = maxRecordBytes();
+    if (keyed == null) {
+      ClaimLog.createIfMissing(connection, topicId);
+    }
+    synchronized (opening) {
+      if (keyed == null) {
+        keyed = new KeyedAppends(new ClaimLog(connection, topicId), sender, limitBytes);
+      }
+      return keyed;
+    }
+  }
+}

@@ -1,0 +1,209 @@
+package takt.kafka.sink;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.apache.kafka.common.utils.internals.ByteUtils.sizeOfVarint;
+import static org.apache.kafka.common.utils.internals.ByteUtils.writeVarint;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
+import org.jspecify.annotations.Nullable;
+import takt.api.connector.Logs.Chunk;
+import takt.api.connector.Logs.Entry;
+
+/**
+ * Compresses one topic's entries into record batches, whose place and time come later. Thread-safe.
+ */
+final class RecordBatchPacker {
+  private static final short EPOCH = 0;
+  private static final String BATCH_HEADER = "batch";
+
+  /** About what a record takes beside its key and value. */
+  private static final int FRAME_BYTES = 32;
+
+  private static final int MOST_RAW_BYTES = 8 << 20;
+  private static final int RAW_BUFFER_BYTES = 32 << 10;
+
+  /** One record batch. */
+  record Packed(int count, MemoryRecords records) implements Chunk {
+    @Override
+    public long sizeBytes() {
+      return records.buffer().capacity();
+    }
+
+    List<Entry> entries() {
+      List<Entry> entries = new ArrayList<>();
+      for (var record : records.records()) {
+        Header[] headers = record.headers();
+        long batch =
+            headers.length > 0 && headers[0].key().equals(BATCH_HEADER)
+                ? Long.parseLong(new String(headers[0].value(), UTF_8))
+                : -1;
+        entries.add(
+            new Entry(Utils.toNullableArray(record.key()), Utils.toArray(record.value()), batch));
+      }
+      return entries;
+    }
+  }
+
+  private final int maxBatchBytes;
+  private final Compression compression;
+  private final byte[] plainHeaders;
+
+  /** How many bytes are expected to fit a record batch once they are compressed. */
+  private volatile long rawBytes;
+
+  /** The header is for each record that names no batch. */
+  RecordBatchPacker(SinkPlan.Topic topic, @Nullable Header header) {
+    maxBatchBytes = topic.maxBatchBytes();
+    compression =
+        topic.compression().equals("zstd")
+            ? Compression.zstd().level(1).build()
+            : Compression.of(topic.compression()).build();
+    plainHeaders = spell(header);
+    rawBytes = maxBatchBytes;
+  }
+
+  /** Packs as many of the entries as fit one record batch, and at least one. */
+  Packed packFirst(List<Entry> entries) {
+    for (long limitBytes = rawBytes; ; ) {
+      long bytes = 0;
+      int count = 0;
+      while (count < entries.size()
+          && (count == 0 || bytes + sizeOf(entries.get(count)) <= limitBytes)) {
+        bytes += sizeOf(entries.get(count++));
+      }
+      MemoryRecords records = compress(entries.subList(0, count));
+      boolean fits = records.sizeInBytes() <= maxBatchBytes;
+      if (!fits || count < entries.size()) {
+        limitBytes =
+            rounded(
+                Math.min(MOST_RAW_BYTES, bytes * maxBatchBytes / records.sizeInBytes() * 9 / 10));
+        rawBytes = limitBytes;
+      }
+      if (fits || count == 1) {
+        return new Packed(count, records);
+      }
+    }
+  }
+
+  /** A copy, since an earlier try may still be on its way. */
+  MemoryRecords stamp(Packed packed, long producerId, int sequence, long timeMs) {
+    ByteBuffer bytes = ByteBuffer.wrap(Utils.toArray(packed.records().buffer()));
+    return withHeader(bytes, packed.count(), producerId, sequence, timeMs);
+  }
+
+  /** Kafka's own builder passes each number of a record through several streams, byte by byte. */
+  private MemoryRecords compress(List<Entry> entries) {
+    var out = new ByteBufferOutputStream(Math.min(maxBatchBytes, 1024 + 32 * entries.size()));
+    out.position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
+    ByteBuffer raw = ByteBuffer.allocate(Math.min(RAW_BUFFER_BYTES, 128 * entries.size()));
+    try (OutputStream stream = compression.wrapForOutput(out, RecordBatch.CURRENT_MAGIC_VALUE)) {
+      byte[] headers = plainHeaders;
+      long batch = -1;
+      for (int index = 0; index < entries.size(); index++) {
+        Entry entry = entries.get(index);
+        if (entry.batch() != batch) {
+          batch = entry.batch();
+          headers =
+              batch < 0
+                  ? plainHeaders
+                  : spell(new RecordHeader(BATCH_HEADER, Long.toString(batch).getBytes(UTF_8)));
+        }
+        int mostBytes = (int) sizeOf(entry) + headers.length;
+        if (raw.remaining() < mostBytes) {
+          stream.write(raw.array(), 0, raw.position());
+          raw = raw.capacity() < mostBytes ? ByteBuffer.allocate(mostBytes) : raw.clear();
+        }
+        putRecord(raw, index, entry, headers);
+      }
+      stream.write(raw.array(), 0, raw.position());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return withHeader(out.buffer().flip(), entries.size(), RecordBatch.NO_PRODUCER_ID, 0, 0);
+  }
+
+  /** The two zeros are the record's attributes, and its time less the batch's. */
+  private static void putRecord(ByteBuffer to, int index, Entry entry, byte[] headers) {
+    int bodyBytes = 2 + sizeOfVarint(index) + sizeOf(entry.key()) + sizeOf(entry.value());
+    writeVarint(bodyBytes + headers.length, to);
+    writeVarint(index, to.putShort((short) 0));
+    put(to, entry.key());
+    put(to, entry.value());
+    to.put(headers);
+  }
+
+  /** The end of a record that has this header, or none. */
+  private static byte[] spell(@Nullable Header header) {
+    if (header == null) {
+      return new byte[] {0};
+    }
+    byte[] name = header.key().getBytes(UTF_8);
+    ByteBuffer bytes = ByteBuffer.allocate(1 + sizeOf(name) + sizeOf(header.value()));
+    writeVarint(1, bytes);
+    put(bytes, name);
+    put(bytes, header.value());
+    return bytes.array();
+  }
+
+  private static void put(ByteBuffer to, byte @Nullable [] bytes) {
+    writeVarint(bytes == null ? -1 : bytes.length, to);
+    if (bytes != null) {
+      to.put(bytes);
+    }
+  }
+
+  private static int sizeOf(byte @Nullable [] bytes) {
+    return bytes == null ? 1 : sizeOfVarint(bytes.length) + bytes.length;
+  }
+
+  private MemoryRecords withHeader(
+      ByteBuffer bytes, int count, long producerId, int sequence, long timeMs) {
+    DefaultRecordBatch.writeHeader(
+        bytes.duplicate(),
+        0,
+        count - 1,
+        bytes.limit(),
+        RecordBatch.CURRENT_MAGIC_VALUE,
+        compression.type(),
+        TimestampType.CREATE_TIME,
+        timeMs,
+        timeMs,
+        producerId,
+        EPOCH,
+        sequence,
+        false,
+        false,
+        false,
+        RecordBatch.NO_PARTITION_LEADER_EPOCH,
+        count);
+    return MemoryRecords.readableRecords(bytes);
+  }
+
+  /**
+   * Keeps two bits. Publishers that race then mostly cut their writes alike, and a broker takes the
+   * later one for a repeat, where it would refuse any other.
+   */
+  private static long rounded(long bytes) {
+    long top = Long.highestOneBit(bytes);
+    return bytes & (top | top >> 1);
+  }
+
+  private static long sizeOf(Entry entry) {
+    byte[] key = entry.key();
+    return (long) FRAME_BYTES + entry.value().length + (key == null ? 0 : key.length);
+  }
+}

@@ -1,0 +1,85 @@
+package takt.kafka.source;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.GroupListing;
+import org.apache.kafka.clients.admin.ListGroupsOptions;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.utils.Utils;
+import takt.kafka.Topics;
+
+/**
+ * Lists every consumer group, or fails. Groups are kept in the partitions of one topic, and Kafka's
+ * own list leaves out, without an error, those of a partition that is moving to another broker. So
+ * a list counts only if it has a group of each partition, and an empty one is given a group.
+ */
+final class ConsumerGroupList {
+  /** One try at the list. */
+  interface Listing {
+    Set<String> take() throws IOException;
+  }
+
+  private static final String OFFSETS = "__consumer_offsets";
+
+  private final Topics topics;
+  private final int partitions;
+
+  ConsumerGroupList(Topics topics) throws IOException {
+    this.topics = topics;
+    partitions =
+        topics
+            .describe(OFFSETS)
+            .orElseThrow(() -> new IOException(topics.missing(OFFSETS)))
+            .partitions()
+            .size();
+  }
+
+  Set<String> groups() throws IOException {
+    return complete(() -> list(topics));
+  }
+
+  Set<String> complete(Listing listing) throws IOException {
+    Set<String> groups = listing.take();
+    if (unheardOf(groups).isEmpty()) {
+      return groups;
+    }
+    for (int partition : unheardOf(groups)) {
+      Groups.commit(
+          topics, groupIn(partition), Map.of(new TopicPartition(OFFSETS, 0), Groups.noted(0)));
+    }
+    groups = listing.take();
+    if (!unheardOf(groups).isEmpty()) {
+      throw new IOException("some consumer groups at " + topics.connection() + " are out of reach");
+    }
+    return groups;
+  }
+
+  static Set<String> list(Topics topics) throws IOException {
+    var listing = topics.admin().listGroups(ListGroupsOptions.forConsumerGroups()).all();
+    return topics.connection().await("list the groups", listing).stream()
+        .map(GroupListing::groupId)
+        .collect(toSet());
+  }
+
+  int partitionOf(String group) {
+    return Utils.abs(group.hashCode()) % partitions;
+  }
+
+  private List<Integer> unheardOf(Set<String> groups) {
+    Set<Integer> heard = groups.stream().map(this::partitionOf).collect(toSet());
+    return IntStream.range(0, partitions).filter(each -> !heard.contains(each)).boxed().toList();
+  }
+
+  private String groupIn(int partition) {
+    return IntStream.iterate(0, number -> number + 1)
+        .mapToObj(number -> "takt-census-" + number)
+        .filter(group -> partitionOf(group) == partition)
+        .findFirst()
+        .orElseThrow();
+  }
+}

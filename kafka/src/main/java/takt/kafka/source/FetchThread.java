@@ -1,0 +1,85 @@
+package takt.kafka.source;
+
+import java.io.IOException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import takt.kafka.BrokerRequests;
+import takt.kafka.KafkaConnection;
+
+/** A thread that keeps a wire busy for one reader, until it is stopped or fails. */
+final class FetchThread {
+  /** Long enough for the wire to be handed back, so that the next reader gets it. */
+  private static final long STOP_WAIT_MS = 20;
+
+  /** What the thread does. */
+  interface Work {
+    /** Does a little, with a brief poll of the wire. */
+    void step() throws IOException;
+
+    /** A noun phrase; empty unless an answer has been awaited for a while. */
+    String waitingFor();
+  }
+
+  /** Sets the work up, on the thread. */
+  interface Setup {
+    Work on(BrokerRequests wire) throws IOException;
+  }
+
+  private final Links links;
+  private final Thread thread;
+  private volatile @Nullable BrokerRequests wire;
+  private volatile String waitingFor = "";
+  private volatile boolean stopped;
+
+  FetchThread(String name, Links links, Setup setup, Consumer<IOException> failed) {
+    this.links = links;
+    thread = KafkaConnection.daemon(name, () -> run(setup, failed));
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  /** Has the next step begin at once. */
+  void wake() {
+    BrokerRequests polled = wire;
+    if (polled != null) {
+      polled.wakeup();
+    }
+  }
+
+  String waitingFor() {
+    return waitingFor;
+  }
+
+  void stop() {
+    stopped = true;
+    wake();
+    try {
+      thread.join(STOP_WAIT_MS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void run(Setup setup, Consumer<IOException> failed) {
+    BrokerRequests mine = null;
+    try {
+      mine = links.borrow();
+      wire = mine;
+      Work work = setup.on(mine);
+      while (!stopped) {
+        work.step();
+        waitingFor = work.waitingFor();
+      }
+      wire = null;
+      links.giveBack(mine);
+    } catch (IOException | RuntimeException | OutOfMemoryError e) {
+      wire = null;
+      failed.accept(e instanceof IOException known ? known : links.failure(e));
+      if (mine != null) {
+        mine.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package takt.kafka.source;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.apache.kafka.common.errors.InvalidMetadataException;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+import takt.kafka.BrokerRequests;
+
+/** Which partitions have owed an answer for how long, and why. For one thread. */
+final class OverduePartitions {
+  private static final Duration WORTH_TELLING = Duration.ofSeconds(1);
+
+  /** How long a partition is left alone after an error. */
+  private static final Duration PAUSE = Duration.ofMillis(20);
+
+  private static final class Delay {
+    final long sinceNanos = System.nanoTime();
+    long pausedUntilNanos = sinceNanos;
+    String reason = "";
+  }
+
+  private final BrokerRequests wire;
+  private final Map<Integer, Delay> oldestFirst = new LinkedHashMap<>();
+
+  OverduePartitions(BrokerRequests wire) {
+    this.wire = wire;
+  }
+
+  /** Notes that an answer is wanted, and says whether it may be asked for now. */
+  boolean mayAsk(int partition) {
+    Delay delay = delay(partition);
+    return System.nanoTime() - delay.pausedUntilNanos >= 0;
+  }
+
+  /**
+   * Notes a request that came to nothing.
+   *
+   * @param reason a noun phrase; empty if the broker did not answer
+   */
+  void failed(int partition, String reason) {
+    Delay delay = delay(partition);
+    delay.reason = reason;
+    delay.pausedUntilNanos = System.nanoTime() + PAUSE.toNanos();
+    wire.refresh();
+  }
+
+  /** The same, for an error in a broker's answer. */
+  void refused(int partition, Errors error, @Nullable String message) {
+    String reason =
+        "partition %d of %s, for which its broker answers \"%s\""
+            .formatted(partition, wire, message == null ? error : message);
+    failed(partition, isMendedByMetadata(error) ? "" : reason);
+  }
+
+  void end(int partition) {
+    oldestFirst.remove(partition);
+  }
+
+  /** What has been waited for longest, as a noun phrase; empty if nothing for long. */
+  String describe() {
+    var oldest = oldestFirst.entrySet().stream().findFirst().orElse(null);
+    if (oldest == null
+        || System.nanoTime() - oldest.getValue().sinceNanos < WORTH_TELLING.toNanos()) {
+      return "";
+    }
+    String reason = oldest.getValue().reason;
+    return reason.isEmpty() ? wire.describeSilence(oldest.getKey()) : reason;
+  }
+
+  /** If such an error lasts, the wire knows better what is wrong. */
+  private static boolean isMendedByMetadata(Errors error) {
+    return error.exception() instanceof InvalidMetadataException
+        && error != Errors.KAFKA_STORAGE_ERROR;
+  }
+
+  private Delay delay(int partition) {
+    return oldestFirst.computeIfAbsent(partition, unused -> new Delay());
+  }
+}

@@ -1,0 +1,298 @@
+package takt.kafka.source;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import takt.api.connector.Position;
+
+/**
+ * Gives one partition's records their batches, from its seals and their timestamps alone, and
+ * proposes the next seal. No I/O, and no lock.
+ *
+ * <p>A record's time is the highest of these: the time of the record before it, that of the seal
+ * before it, and its own timestamp, unless that lies beyond the seal after it. A seal with a lower
+ * time than an earlier one is void. So whoever reads the same seals makes the same batches. Clocks
+ * and the pace of fetches decide only what is proposed.
+ */
+final class PartitionSealer {
+  /** Seals are not read further ahead of the records than this, but for one fetch. */
+  private static final int MAX_SEALS_AHEAD = 4_096;
+
+  /**
+   * With this many records in a batch, the next is about to come, and silence more likely means
+   * that the producer is held up. Waiting longer then spares records from being late.
+   */
+  private static final int BUSY_RECORDS = 16;
+
+  private static final int BUSY_GRACES = 3;
+
+  /** Until a partition has been silent for this long, the clock closes only the awaited batch. */
+  private static final long SILENT_MS = 5_000;
+
+  /** How often a seal names an offset that has not changed, for readers that missed it. */
+  private static final long RESTATE_MS = 60_000;
+
+  /** Brokers refuse an entry whose timestamp is an hour ahead. */
+  private static final long MAX_UNTIL_MS = 1_800_000;
+
+  private final CutRules rules;
+  private final boolean neverCut;
+  private final DueRecords due;
+  private final Deque<TopicRecord> unsealed = new ArrayDeque<>();
+  private long unsealedBytes;
+  private long fetchedTo;
+
+  /** The seals that the fetches have not reached. */
+  private final Deque<Seal> ahead = new ArrayDeque<>();
+
+  /** The last seal, or else one that stands for the reader's start. */
+  private Seal last;
+
+  /** The highest offset that a stored seal has named, or -1 before the first seal. */
+  private long storedOffset = -1;
+
+  private long timeMs;
+
+  /** What {@link #timeMs} would be if no seal had raised it. */
+  private long ownTimeMs = Long.MIN_VALUE;
+
+  /** The highest unsealed timestamp up to {@link #believedMs}. */
+  private long newestMs = Long.MIN_VALUE;
+
+  private long believedMs;
+
+  /** The highest timestamp so far, of those that were believed. */
+  private long activeMs = Long.MIN_VALUE;
+
+  /** All that the partition held at this time has been fetched. */
+  private long endSeenMs;
+
+  /** When the reader's first batch opens, once it has been asked for one. */
+  private @Nullable Long firstOpenMs;
+
+  PartitionSealer(Position from, CutRules rules, DueRecords due) {
+    this.rules = rules;
+    this.due = due;
+    fetchedTo = from.offset();
+    neverCut = from.mark() == 0;
+    timeMs = rules.openMs(from.mark() / 2);
+    last = new Seal(from.offset(), timeMs);
+  }
+
+  /** Seals of an earlier time say nothing new. */
+  long sealsFromMs() {
+    return last.timeMs();
+  }
+
+  /** Whether it takes no seals before {@link #cutFrom}, since its position names no batch. */
+  boolean awaitsFirstBatch() {
+    return neverCut && firstOpenMs == null;
+  }
+
+  /** Nothing is proposed before this, since a reader that only replays must leave no seal. */
+  void cutFrom(long batch) {
+    if (firstOpenMs == null) {
+      firstOpenMs = rules.openMs(batch);
+      if (neverCut) {
+        timeMs = firstOpenMs;
+        last = new Seal(last.offset(), timeMs);
+      }
+    }
+  }
+
+  void add(Fetches.Fetched fetched, long nowMs) {
+    believedMs = nowMs + CutRules.AHEAD_MS;
+    for (TopicRecord message : fetched.messages()) {
+      unsealed.add(message);
+      unsealedBytes += CutRules.weight(message);
+      noteTimestamp(message);
+    }
+    activeMs = Math.max(activeMs, newestMs);
+    fetchedTo = Math.max(fetchedTo, fetched.endOffset());
+    if (fetched.atEnd()) {
+      endSeenMs = Math.max(endSeenMs, fetched.askedAtMs());
+    }
+    applySeals();
+  }
+
+  /** Takes seals in the order in which they are stored. */
+  void add(List<Seal> seals) {
+    for (Seal seal : seals) {
+      if (seal.timeMs() >= last.timeMs()) {
+        last = new Seal(Math.max(seal.offset(), last.offset()), seal.timeMs());
+        ahead.add(last);
+        storedOffset = Math.max(storedOffset, seal.offset());
+      }
+    }
+    applySeals();
+  }
+
+  /** Whether only a further seal can let this batch be cut. */
+  boolean needsSeal(long batch) {
+    return firstOpenMs != null && ahead.isEmpty() && !due.canCut(batch);
+  }
+
+  /** The seal that would let more be cut, if there is one, while this batch is the next. */
+  @Nullable Seal proposal(long batch) {
+    if (firstOpenMs == null) {
+      return null;
+    }
+    if (lacksOwnStart()) {
+      return new Seal(last.offset(), firstOpenMs);
+    }
+    long quietBatch = rules.batchAt(quietMs());
+    if (activeMs > endSeenMs - SILENT_MS) {
+      // A job that lags gives slow producers that much more time.
+      quietBatch = Math.min(quietBatch, Math.max(batch + 1, rules.batchAt(rules.backlogEndMs())));
+    }
+    long reachedMs = reachedMs(rules.openMs(quietBatch));
+    boolean closesBatch = rules.batchAt(reachedMs) > rules.batchAt(last.timeMs());
+    boolean fillsCap = !unsealed.isEmpty() && heldBytes() >= rules.capBytes();
+    if (!ahead.isEmpty() || !(closesBatch || fillsCap)) {
+      return null;
+    }
+    // An offset of 0 counts as that of the seal before it, and takes next to no room.
+    boolean known =
+        fetchedTo == storedOffset && reachedMs / RESTATE_MS == last.timeMs() / RESTATE_MS;
+    return new Seal(known ? 0 : fetchedTo, reachedMs);
+  }
+
+  /**
+   * When the last batch ends that the cap can close with what is held, while this batch is the
+   * next. Such a batch needs no seal of its own time.
+   */
+  long cappedUntilMs(long batch) {
+    long batches = Math.min(heldBytes() / rules.capBytes(), unsealed.size() + due.heldRecords());
+    return batches == 0 ? 0 : Math.min(rules.openMs(batch + batches), believedMs + MAX_UNTIL_MS);
+  }
+
+  /**
+   * The cut that the seals are all but certain to make, or null. A record of a later batch has come
+   * before anybody's grace ran out, so whoever seals this batch will have seen that record too.
+   *
+   * @param leastGraceMs of all jobs that seal the partition
+   */
+  DueRecords.@Nullable Taken foresee(long batch, Position from, long leastGraceMs) {
+    long closeMs = rules.closeMs(batch);
+    long fetchedAtMs = believedMs - CutRules.AHEAD_MS;
+    if (newestMs < closeMs
+        || !needsSeal(batch)
+        || lacksOwnStart()
+        || last.timeMs() >= closeMs
+        || rules.openMs(batch) < rules.backlogEndMs()
+        || fetchedAtMs >= closeMs + leastGraceMs * graces()
+        || heldBytes() >= rules.capBytes()) {
+      return null;
+    }
+    List<TopicRecord> records = new ArrayList<>(unsealed.size());
+    long ownMs = ownTimeMs;
+    int late = 0;
+    for (TopicRecord message : unsealed) {
+      if (message.timeMs() >= closeMs) {
+        // A rival that fetched it sooner may have taken its timestamp for one from the future.
+        return message.timeMs() > fetchedAtMs + CutRules.AHEAD_MS / 2
+            ? null
+            : due.foresee(
+                batch, from, records, late, message.offset(), rules.batchAt(message.timeMs()));
+      }
+      records.add(message);
+      ownMs = Math.max(ownMs, message.timeMs());
+      late += ownMs < closeMs - rules.intervalMs() ? 1 : 0;
+    }
+    return null;
+  }
+
+  /** When the partition's end will next be worth knowing. */
+  long nextQuietMs() {
+    return nextCloseMs() + graceMs();
+  }
+
+  /** When a further record could first let a batch be cut. A rival's seal may wait for one now. */
+  long nextNeedMs() {
+    return ahead.isEmpty() ? nextCloseMs() : 0;
+  }
+
+  /** When the first batch ends that neither a record nor a seal has closed. */
+  private long nextCloseMs() {
+    return rules.closeMs(rules.batchAt(reachedMs(quietMs())));
+  }
+
+  boolean hasRoomForSeals() {
+    return ahead.size() < MAX_SEALS_AHEAD;
+  }
+
+  /** An offset that a seal names and that the partition seems not to reach; else -1. */
+  long missingOffset() {
+    return (!ahead.isEmpty() && quietMs() > last.timeMs()) ? last.offset() : -1;
+  }
+
+  long heldBytes() {
+    return unsealedBytes + due.heldBytes();
+  }
+
+  /**
+   * Whether the job has cut earlier batches without these seals, as when their topic was deleted.
+   */
+  private boolean lacksOwnStart() {
+    return firstOpenMs != null
+        && (last.timeMs() < firstOpenMs || (storedOffset < 0 && firstOpenMs > rules.originMs()));
+  }
+
+  private long graceMs() {
+    return rules.graceMs() * graces();
+  }
+
+  private int graces() {
+    return unsealed.size() + due.heldRecords() >= BUSY_RECORDS ? BUSY_GRACES : 1;
+  }
+
+  /** A record from before this time has had its grace. */
+  private long quietMs() {
+    return endSeenMs - graceMs();
+  }
+
+  private long reachedMs(long quietMs) {
+    return Math.max(last.timeMs(), Math.max(newestMs, quietMs));
+  }
+
+  private void noteTimestamp(TopicRecord message) {
+    if (message.timeMs() > newestMs && message.timeMs() <= believedMs) {
+      newestMs = message.timeMs();
+    }
+  }
+
+  private void applySeals() {
+    if (ahead.isEmpty()) {
+      return;
+    }
+    while (!ahead.isEmpty()) {
+      Seal seal = ahead.getFirst();
+      assignUpTo(seal);
+      if (fetchedTo < seal.offset()) {
+        break;
+      }
+      timeMs = ahead.removeFirst().timeMs();
+      due.reach(seal.offset(), rules.batchAt(timeMs));
+    }
+    newestMs = Long.MIN_VALUE;
+    unsealed.forEach(this::noteTimestamp);
+  }
+
+  private void assignUpTo(Seal seal) {
+    long batch = rules.batchAt(timeMs);
+    boolean late = rules.batchAt(ownTimeMs) < batch;
+    while (!unsealed.isEmpty() && unsealed.getFirst().offset() < seal.offset()) {
+      TopicRecord message = unsealed.removeFirst();
+      unsealedBytes -= CutRules.weight(message);
+      if (message.timeMs() > ownTimeMs && message.timeMs() <= seal.timeMs()) {
+        ownTimeMs = message.timeMs();
+        timeMs = Math.max(timeMs, ownTimeMs);
+        batch = rules.batchAt(timeMs);
+        late = rules.batchAt(ownTimeMs) < batch;
+      }
+      due.add(message, batch, late);
+    }
+  }
+}

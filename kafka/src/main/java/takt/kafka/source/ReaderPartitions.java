@@ -1,0 +1,344 @@
+package takt.kafka.source;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import takt.api.connector.Position;
+
+/**
+ * What a reader holds of its partitions. Here the threads meet that fetch records, that store and
+ * fetch seals, and that cut batches. Thread-safe.
+ */
+final class ReaderPartitions {
+  /** How much all partitions together fetch beyond the next batch. */
+  private static final long PREFETCH_BYTES = 16 << 20;
+
+  /** Hears of changes, outside the lock. */
+  interface Listener {
+    /** The batch that was asked for can be cut now. */
+    void becameReady();
+
+    void proposed();
+
+    void madeRoom();
+  }
+
+  /**
+   * The seals that some partitions would like stored.
+   *
+   * @param batch the one that waits for a seal of these partitions, or {@link #NO_BATCH}
+   * @param whole whether each partition for which it waits has a seal here
+   * @param untilMs see {@link PartitionSealer#cappedUntilMs}
+   */
+  record Proposal(long batch, boolean whole, Map<Integer, Seal> seals, long untilMs) {
+    static final long NO_BATCH = Long.MAX_VALUE;
+  }
+
+  private final class Partition {
+    final long firstOffset;
+    final PartitionSealer sealer;
+    final DueRecords due;
+
+    /** Where its last cut ended. */
+    Position at;
+
+    /** The next batch's records, if they are known before its seal is. */
+    DueRecords.@Nullable Taken foreseen;
+
+    /** The last cut, until the seals have decided it. */
+    @Nullable EarlyCut early;
+
+    Partition(Position from) {
+      firstOffset = from.offset();
+      at = from;
+      due = new DueRecords(rules);
+      sealer = new PartitionSealer(from, rules, due);
+    }
+
+    /** The first batch that the seals have still to cut. */
+    long openBatch() {
+      return early == null ? next : early.batch;
+    }
+
+    boolean needsSeal() {
+      return sealer.needsSeal(openBatch());
+    }
+
+    boolean isReady() {
+      if (early != null) {
+        return false;
+      }
+      if (foreseen == null && storesSeals && cutPartitions == 0) {
+        foreseen = sealer.foresee(next, at, leastGraceMs);
+      }
+      return foreseen != null || due.canCut(next);
+    }
+
+    DueRecords.Taken cut(long batch) {
+      DueRecords.Taken taken = foreseen;
+      foreseen = null;
+      if (taken == null || due.canCut(batch)) {
+        taken = due.cut(batch, at);
+      } else {
+        early = new EarlyCut(batch, at, taken.cut());
+        taken = new DueRecords.Taken(taken.runs(), early.cut());
+      }
+      at = taken.cut().end();
+      return taken;
+    }
+
+    void settle() {
+      if (early != null && failure == null && due.canCut(early.batch)) {
+        try {
+          early.settle(due);
+          early = null;
+        } catch (IOException e) {
+          failure = e;
+        }
+      }
+    }
+  }
+
+  private final Map<Integer, Partition> all = new LinkedHashMap<>();
+  private final CutRules rules;
+  private final long shareBytes;
+  private final boolean storesSeals;
+  private final Listener listener;
+
+  /** The batch that is cut next, and whether the engine waits to hear that it is ready. */
+  private long next;
+
+  private boolean awaited;
+
+  /** How many have been cut for that batch. */
+  private int cutPartitions;
+
+  /** Of this job, and of all whose seals it has read. */
+  private long leastGraceMs;
+
+  private @Nullable IOException failure;
+
+  /**
+   * Holds nothing yet.
+   *
+   * @param storesSeals if false, a seal counts as soon as it is proposed
+   */
+  ReaderPartitions(List<Position> from, CutRules rules, boolean storesSeals, Listener listener) {
+    this.rules = rules;
+    this.storesSeals = storesSeals;
+    this.listener = listener;
+    for (Position at : from) {
+      all.put(at.partition(), new Partition(at));
+    }
+    leastGraceMs = rules.graceMs();
+    shareBytes = PREFETCH_BYTES / Math.max(1, from.size());
+  }
+
+  boolean ready(long batch) {
+    boolean ready;
+    boolean proposed;
+    synchronized (this) {
+      if (batch > next) {
+        next = batch;
+        cutPartitions = 0;
+        all.values().forEach(partition -> partition.foreseen = null);
+      }
+      all.values().forEach(partition -> partition.sealer.cutFrom(batch));
+      proposed = propose();
+      ready = isReady();
+      awaited = !ready;
+    }
+    if (proposed) {
+      listener.proposed();
+    }
+    return ready;
+  }
+
+  DueRecords.Taken cut(long batch, Position from) throws IOException {
+    DueRecords.Taken taken;
+    boolean wasFull;
+    boolean proposed = false;
+    synchronized (this) {
+      if (failure != null) {
+        throw failure;
+      }
+      wasFull = !hasRoom(from.partition());
+      taken = partition(from.partition()).cut(batch);
+      if (++cutPartitions == all.size()) {
+        cutPartitions = 0;
+        next = batch + 1;
+        proposed = propose();
+      }
+    }
+    if (proposed) {
+      listener.proposed();
+    }
+    if (wasFull) {
+      listener.madeRoom();
+    }
+    return taken;
+  }
+
+  /** Whether to fetch more records of a partition. */
+  synchronized boolean hasRoom(int number) {
+    Partition partition = partition(number);
+    long heldBytes = partition.sealer.heldBytes();
+    return heldBytes < rules.capBytes()
+        && (heldBytes < shareBytes || !partition.due.canCut(partition.openBatch()));
+  }
+
+  Set<Integer> numbers() {
+    return all.keySet();
+  }
+
+  long firstOffset(int number) {
+    return partition(number).firstOffset;
+  }
+
+  synchronized boolean awaitsFirstBatch() {
+    return all.values().stream().anyMatch(partition -> partition.sealer.awaitsFirstBatch());
+  }
+
+  synchronized long sealsFromMs(List<Integer> numbers) {
+    return sealers(numbers).mapToLong(PartitionSealer::sealsFromMs).min().orElseThrow();
+  }
+
+  synchronized boolean haveRoomForSeals(List<Integer> numbers) {
+    return sealers(numbers).allMatch(PartitionSealer::hasRoomForSeals);
+  }
+
+  synchronized boolean needSeals(List<Integer> numbers) {
+    return failure == null && numbers.stream().map(this::partition).anyMatch(Partition::needsSeal);
+  }
+
+  /** The earliest of a time, among these partitions. */
+  synchronized long earliest(List<Cursor> cursors, ToLongFunction<PartitionSealer> timeMs) {
+    long earliestMs = Long.MAX_VALUE;
+    for (Cursor cursor : cursors) {
+      earliestMs = Math.min(earliestMs, timeMs.applyAsLong(partition(cursor.partition).sealer));
+    }
+    return earliestMs;
+  }
+
+  synchronized Proposal proposal(List<Integer> numbers) {
+    long batch = Proposal.NO_BATCH;
+    for (int number : numbers) {
+      if (failure == null && partition(number).needsSeal()) {
+        batch = Math.min(batch, partition(number).openBatch());
+      }
+    }
+    Map<Integer, Seal> seals = new HashMap<>();
+    long untilMs = 0;
+    for (int number : numbers) {
+      Partition partition = partition(number);
+      Seal seal = partition.sealer.proposal(partition.openBatch());
+      if (seal != null) {
+        seals.put(number, seal);
+      } else if (partition.openBatch() == batch && partition.needsSeal()) {
+        return new Proposal(batch, false, Map.of(), 0);
+      }
+      untilMs = Math.max(untilMs, partition.sealer.cappedUntilMs(partition.openBatch()));
+    }
+    return new Proposal(batch, true, seals, untilMs);
+  }
+
+  long graceMs() {
+    return rules.graceMs();
+  }
+
+  /** Names records that earlier cuts covered, and that the partition has not shown; else empty. */
+  synchronized String missingRecords() {
+    for (var each : all.entrySet()) {
+      long offset = each.getValue().sealer.missingOffset();
+      if (offset >= 0 && !each.getValue().due.canCut(each.getValue().openBatch())) {
+        return "the records before offset %d of partition %d".formatted(offset, each.getKey());
+      }
+    }
+    return "";
+  }
+
+  void add(List<Fetches.Fetched> fetched, long nowMs) {
+    change(() -> fetched.forEach(its -> partition(its.partition()).sealer.add(its, nowMs)));
+  }
+
+  /** Takes what a log's entries say of these partitions. */
+  void addSeals(List<Integer> numbers, List<CutEntry> entries) {
+    change(
+        () -> {
+          for (CutEntry entry : entries) {
+            leastGraceMs = entry.isOffer() ? leastGraceMs : Math.min(leastGraceMs, entry.graceMs());
+          }
+          for (int number : numbers) {
+            var seals = entries.stream().map(entry -> entry.sealOf(number));
+            partition(number).sealer.add(seals.filter(Objects::nonNull).toList());
+          }
+        });
+  }
+
+  void fail(IOException cause) {
+    change(() -> failure = failure == null ? cause : failure);
+  }
+
+  private void change(Runnable update) {
+    boolean proposed;
+    boolean wake;
+    synchronized (this) {
+      update.run();
+      settle();
+      proposed = propose();
+      wake = awaited && isReady();
+      awaited &= !wake;
+    }
+    if (proposed) {
+      listener.proposed();
+    }
+    if (wake) {
+      listener.becameReady();
+    }
+  }
+
+  private void settle() {
+    all.values().forEach(Partition::settle);
+    for (Partition partition : all.values()) {
+      if (failure != null && partition.early != null) {
+        partition.early.fail(failure);
+      }
+    }
+  }
+
+  /** Returns whether a seal waits to be stored. */
+  private boolean propose() {
+    for (Partition partition : all.values()) {
+      PartitionSealer sealer = partition.sealer;
+      if (!storesSeals) {
+        for (Seal seal; (seal = sealer.proposal(next)) != null; ) {
+          sealer.add(List.of(seal));
+        }
+      } else if (partition.needsSeal() && sealer.proposal(partition.openBatch()) != null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isReady() {
+    return failure != null || all.values().stream().allMatch(Partition::isReady);
+  }
+
+  private Stream<PartitionSealer> sealers(List<Integer> numbers) {
+    return numbers.stream().map(number -> partition(number).sealer);
+  }
+
+  private Partition partition(int number) {
+    return requireNonNull(all.get(number), "this reader does not have that partition");
+  }
+}

@@ -1,0 +1,136 @@
+package takt.kafka.source;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.quota.ClientQuotaAlteration;
+import org.apache.kafka.common.quota.ClientQuotaEntity;
+import org.jspecify.annotations.Nullable;
+import takt.connectors.format.Format;
+import takt.connectors.format.InputField;
+import takt.kafka.KafkaConnection;
+import takt.kafka.Topics;
+import takt.kafka.ingest.RequestAppender;
+
+/** The producers' side of a job's topic: how much waits in it, and a way in. Thread-safe. */
+public final class TopicIngest implements Closeable {
+  /** What a slowed producer may send to each broker. */
+  private static final double SLOWED_BYTES_A_SECOND = 128 << 10;
+
+  private final PinnedTopic pinned;
+  private final InputTopic topic;
+  private final String jobName;
+  private final long jobId;
+  private final RequestAppender appender;
+  private final UsualBacklog usual = new UsualBacklog();
+  private volatile int partitions;
+
+  /** Does not wait for the network. */
+  public TopicIngest(String pinnedSource, String jobName, long jobId) throws IOException {
+    pinned = PinnedTopic.read(pinnedSource);
+    topic = new InputTopic(pinned);
+    appender = new RequestAppender(pinned.connection(), pinned.topic(), pinned.topicId());
+    partitions = pinned.firstOffsets().size();
+    this.jobName = jobName;
+    this.jobId = jobId;
+  }
+
+  public Format format() {
+    return Format.named(pinned.format());
+  }
+
+  /** In the order of a CSV record's cells. */
+  public List<InputField> fields() {
+    return pinned.fields();
+  }
+
+  /** The id of the Kafka cluster if Takt runs it, or else empty. */
+  public String ownCluster() {
+    return pinned.ownCluster();
+  }
+
+  /** The backlog above which producers are held back. */
+  public long bound() {
+    return pinned.backlog() == UsualBacklog.CHOSEN ? usual.bound() : pinned.backlog();
+  }
+
+  /** Whether the job reads only what the topic had at its submit. */
+  public boolean isRange() {
+    return pinned.range() != null;
+  }
+
+  /** How many offsets lie beyond the job's progress, as its consumer group shows it. */
+  public long backlog() throws IOException {
+    partitions = topic.verify();
+    var progress = Groups.offsets(topic.topics(), pinned.group());
+    var ends = topic.topics().offsets(pinned.topic(), partitions, OffsetSpec.latest());
+    long backlog = 0;
+    long allDone = 0;
+    for (TopicPartition partition : Topics.partitions(pinned.topic(), ends.size())) {
+      OffsetAndMetadata at = progress.get(partition);
+      long done =
+          (at != null && isOurs(at)) ? at.offset() : pinned.firstOffset(partition.partition());
+      backlog += Math.max(0, ends.get(partition.partition()).offset() - done);
+      allDone += done;
+    }
+    usual.done(allDone, System.nanoTime() / 1_000_000);
+    return backlog;
+  }
+
+  public RequestAppender appender() {
+    return appender;
+  }
+
+  /** How many the topic had when the backlog was last measured. */
+  public int partitions() {
+    return partitions;
+  }
+
+  /**
+   * Slows, or stops slowing, all producers but Takt's own, if Takt runs the brokers. Kafka's quotas
+   * cannot tell topics apart.
+   */
+  public void slowProducers(boolean slow) throws IOException {
+    if (pinned.ours()) {
+      var quotas =
+          List.of(
+              quota(KafkaConnection.CLIENT_ID, slow ? Double.valueOf(1e15) : null),
+              quota(null, slow ? Double.valueOf(SLOWED_BYTES_A_SECOND) : null));
+      var answer = topic.topics().admin().alterClientQuotas(quotas).all();
+      pinned.connection().await("set the producers' quota", answer);
+    }
+  }
+
+  /** Lets the input of a job that has been deleted be trimmed. */
+  public void forgetJob() throws IOException {
+    new InputHold(topic.topics(), pinned, jobName, jobId).giveUp();
+    for (OffsetAndMetadata committed : Groups.offsets(topic.topics(), pinned.group()).values()) {
+      if (isOurs(committed)) {
+        Groups.delete(topic.topics(), pinned.group());
+        return;
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    topic.close();
+    appender.close();
+  }
+
+  /** An earlier job of the same name may have left its offsets in the group. */
+  private boolean isOurs(OffsetAndMetadata committed) throws IOException {
+    return Groups.number(committed, 0).orElse(~jobId) == jobId;
+  }
+
+  /** A null client stands for every other one, and a null rate for no limit. */
+  private static ClientQuotaAlteration quota(@Nullable String client, @Nullable Double rate) {
+    return new ClientQuotaAlteration(
+        new ClientQuotaEntity(Collections.singletonMap(ClientQuotaEntity.CLIENT_ID, client)),
+        List.of(new ClientQuotaAlteration.Op("producer_byte_rate", rate)));
+  }
+}

@@ -1,0 +1,211 @@
+package takt.kafka.source;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import takt.api.connector.Cut;
+import takt.api.connector.Position;
+import takt.api.connector.ReaderContext;
+import takt.api.connector.Source;
+import takt.api.connector.SourceContext;
+import takt.api.connector.SourceReader;
+import takt.kafka.SharedBroker;
+
+/** Drives a source as the engine does, and keeps what it gave. */
+final class ReaderRun implements AutoCloseable {
+  static final long INTERVAL_MS = 100;
+  private static final AtomicLong IDS = new AtomicLong();
+
+  record Word(String text) {}
+
+  final SourceContext job;
+  final String pinned;
+  final Source source;
+  final long originMs;
+
+  /** As "batch partition value". */
+  final List<String> records = new ArrayList<>();
+
+  /** Where the partitions stood before the first batch that was cut, and after each. */
+  final List<List<Position>> cuts = new ArrayList<>();
+
+  long late;
+
+  private final Semaphore woken = new Semaphore(0);
+  private final List<SourceReader> readers = new ArrayList<>();
+  private int lanes = 1;
+  private long batch;
+
+  ReaderRun(String topic, String options) throws IOException {
+    this(SharedBroker.address(topic, options));
+  }
+
+  ReaderRun(String address) throws IOException {
+    this(address, UnaryOperator.identity());
+  }
+
+  private ReaderRun(String address, UnaryOperator<String> rewrite) throws IOException {
+    long id = IDS.incrementAndGet();
+    job = new SourceContext("job" + id, id, INTERVAL_MS, Word.class, Set.of());
+    pinned = rewrite.apply(new KafkaSourceProvider().pin(address, job));
+    source = new KafkaSourceProvider().open(pinned, job);
+    try {
+      source.checkStart(List.of());
+    } catch (IllegalArgumentException refused) {
+      source.close();
+      throw refused;
+    }
+    originMs = source.origin(System.currentTimeMillis()).orElseThrow();
+    cuts.add(List.of());
+    reopen();
+  }
+
+  /** A job whose source is stored as the last release did it. */
+  static ReaderRun ofVersion1(String topic) throws IOException {
+    return new ReaderRun(
+        SharedBroker.address(topic, "cuts=none"),
+        pinned ->
+            pinned
+                .replace("\"version\":2", "\"version\":1")
+                .replaceAll(",\"backlog_end_ms.*", "}"));
+  }
+
+  ReaderRun inLanes(int count) throws IOException {
+    lanes = count;
+    reopen();
+    return this;
+  }
+
+  /** Shows its progress in its consumer group. */
+  ReaderRun report() throws IOException {
+    source.committed(positions());
+    return this;
+  }
+
+  List<Position> positions() {
+    return cuts.get(cuts.size() - 1);
+  }
+
+  /** Starts a new attempt, with any new partitions. */
+  SourceReader reopen() throws IOException {
+    pause();
+    List<Position> from = new ArrayList<>(positions());
+    IntStream.range(from.size(), source.partitions()).mapToObj(source::start).forEach(from::add);
+    cuts.set(cuts.size() - 1, from);
+    var context =
+        new ReaderContext(originMs, System::currentTimeMillis, woken::release, from.size());
+    for (int i = 0; i < lanes; i++) {
+      int lane = i;
+      readers.add(
+          source.open(
+              from.stream().filter(at -> at.partition() % lanes == lane).toList(), context));
+    }
+    return readers.get(0);
+  }
+
+  /** Reads nothing more until it is reopened. */
+  void pause() throws IOException {
+    for (SourceReader reader : readers) {
+      reader.close();
+    }
+    readers.clear();
+  }
+
+  ReaderRun until(int count) throws IOException, InterruptedException {
+    while (records.size() < count) {
+      step();
+    }
+    return this;
+  }
+
+  /** Starts a new attempt, and one more if that still knew an earlier topic of cuts. */
+  ReaderRun recoverUntil(int count) throws IOException, InterruptedException {
+    try {
+      reopen();
+      return until(count);
+    } catch (IOException e) {
+      if (!String.valueOf(e.getMessage()).endsWith("made anew")) {
+        throw e;
+      }
+      reopen();
+      return until(count);
+    }
+  }
+
+  /** Cuts every batch that has opened by now. */
+  ReaderRun untilNow() throws IOException, InterruptedException {
+    long last = (System.currentTimeMillis() - originMs) / INTERVAL_MS;
+    while (batch <= last) {
+      step();
+    }
+    return this;
+  }
+
+  /** Cuts batches until the first reader says what it waits for. */
+  String untilStuck() throws IOException, InterruptedException {
+    SourceReader reader = readers.get(0);
+    while (true) {
+      if (reader.ready(batch)) {
+        step();
+      } else if (reader.waitingFor().isEmpty()) {
+        Thread.sleep(5);
+      } else {
+        return reader.waitingFor();
+      }
+    }
+  }
+
+  ReaderRun untilEnd() throws IOException, InterruptedException {
+    while (batch != Cut.ENDED) {
+      step();
+    }
+    return this;
+  }
+
+  void step() throws IOException, InterruptedException {
+    Thread.sleep(Math.max(0, originMs + (batch + 1) * INTERVAL_MS - System.currentTimeMillis()));
+    while (!readers.stream().allMatch(reader -> reader.ready(batch))) {
+      woken.acquire();
+    }
+    List<Position> ends = new ArrayList<>();
+    List<CompletableFuture<Void>> confirmations = new ArrayList<>();
+    long next = Long.MAX_VALUE;
+    for (Position from : positions()) {
+      String prefix = batch + " " + from.partition() + " ";
+      Cut cut =
+          readers
+              .get(from.partition() % lanes)
+              .read(
+                  batch,
+                  from,
+                  (offset, bytes, start, length) ->
+                      records.add(prefix + new String(bytes, start, length, UTF_8)));
+      ends.add(cut.end());
+      confirmations.add(cut.confirmed());
+
+      late += cut.late();
+      next = Math.min(next, cut.nextBatch());
+    }
+    confirmations.forEach(CompletableFuture::join);
+    cuts.add(ends);
+    batch = next;
+  }
+
+  List<String> values() {
+    return records.stream().map(record -> record.split(" ", 3)[2]).toList();
+  }
+
+  @Override
+  public void close() throws IOException {
+    pause();
+    source.close();
+  }
+}

@@ -1,0 +1,59 @@
+package takt.engine.log;
+
+import java.util.List;
+import takt.base.Message;
+import takt.base.StoredFormat;
+import takt.store.BlockRef;
+
+/**
+ * The exact state after a batch: a full layer, then deltas.
+ *
+ * @param revision of the code that wrote the last layer
+ * @param startedAtMs the cluster's time when it was ordered
+ */
+public record Checkpoint(long batch, int revision, long startedAtMs, List<Layer> layers) {
+  /** The state before batch 0, which is empty. */
+  public static final Checkpoint NONE = new Checkpoint(-1, 0, 0, List.of());
+
+  /**
+   * One full or incremental checkpoint.
+   *
+   * @param index a block that holds its {@link Index}
+   * @param sizeBytes of all its chunks
+   */
+  public record Layer(BlockRef index, long sizeBytes) {}
+
+  /**
+   * A layer's chunks. A chunk's shelf {@link takt.store.placement.Shelves#groupOf names} its key
+   * group, and a group's chunks are listed in order.
+   */
+  @Message(tag = 19)
+  public record Index(List<BlockRef> chunks) {
+    public static final StoredFormat<Index> FORMAT =
+        new StoredFormat<>("checkpoint index", 2, Index.class);
+  }
+
+  /** The index of the block that holds a layer's index, which tells the side of its chunks. */
+  public static int indexBlockOn(int side) {
+    return -1 - side;
+  }
+
+  /** The side of the key groups' shelves that all its chunks lie on. */
+  public int side() {
+    return layers.isEmpty() ? 1 : -1 - layers.get(0).index().id().index();
+  }
+
+  /** The state after this many of its layers. */
+  Checkpoint firstLayers(int count) {
+    return new Checkpoint(
+        layers.get(count - 1).index().id().batch(),
+        revision,
+        startedAtMs,
+        layers.subList(0, count));
+  }
+
+  /** The batch of the full layer. No older checkpoint block is needed for this one. */
+  public long baseBatch() {
+    return layers.isEmpty() ? -1 : layers.get(0).index().id().batch();
+  }
+}

@@ -1,0 +1,53 @@
+package takt.engine.log;
+
+import takt.base.Metastore;
+import takt.engine.meta.MetastorePaths;
+import takt.engine.meta.Scope;
+import takt.store.Blocks;
+
+/**
+ * Tells a follower of each change of a log's head. While it waits for one, the job's rows are
+ * pushed to its node, so a follower that falls behind is left to fetch them. Used on the loop.
+ */
+public final class HeadWatch {
+  private final Blocks blocks;
+  private final long job;
+  private final Metastore.Watch watch;
+  private Blocks.Request expecting = Blocks.Request.NONE;
+  private boolean changed;
+  private boolean closed;
+
+  public HeadWatch(Scope scope, Blocks blocks, long job, Runnable listener) {
+    this.blocks = blocks;
+    this.job = job;
+    Runnable heard =
+        () -> {
+          changed = true;
+          expecting.cancel();
+          listener.run();
+        };
+    watch = scope.world().metastore().watch(MetastorePaths.head(job), scope.guard(heard));
+  }
+
+  /** Call this as a read of the log begins. */
+  public void reads() {
+    changed = false;
+  }
+
+  /**
+   * Call this if that read has reached the head, and the follower wants the rows that come next.
+   */
+  public void expectRows() {
+    expecting.cancel();
+    expecting = closed ? Blocks.Request.NONE : blocks.expect(job);
+    if (changed) {
+      expecting.cancel();
+    }
+  }
+
+  public void close() {
+    closed = true;
+    watch.cancel();
+    expecting.cancel();
+  }
+}

@@ -1,0 +1,223 @@
+package takt.engine.log;
+
+import io.netty.buffer.ByteBufUtil;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import takt.base.Metastore;
+import takt.base.StoredFormat;
+import takt.engine.meta.Countdown;
+import takt.engine.meta.MetastoreCalls;
+import takt.engine.meta.MetastorePaths;
+import takt.engine.meta.Scope;
+import takt.store.BlockRef;
+import takt.store.Blocks;
+
+/**
+ * Reads a job's committed manifests, wherever they are by now. Used on the loop; waits out failures
+ * until its scope ends.
+ */
+public final class LogReader {
+  private static final long RECHECK_MS = 2000;
+
+  /** What a read found. */
+  public sealed interface Result {}
+
+  /** Consecutive manifests, of which the first covers the batch that was asked for. */
+  public record Batches(Head head, List<Manifest> manifests) implements Result {}
+
+  /** The batch is not committed, as far as this node has heard. */
+  public record NotYet(Head head) implements Result {}
+
+  /** Retention has removed the batch. */
+  public record Trimmed(Head head) implements Result {}
+
+  /** The job has been deleted. */
+  public record Deleted() implements Result {}
+
+  private final Scope scope;
+  private final MetastoreCalls meta;
+  private final Blocks blocks;
+  private final long job;
+
+  public LogReader(Scope scope, Blocks blocks, long job) {
+    this.scope = scope;
+    this.blocks = blocks;
+    this.job = job;
+    meta = new MetastoreCalls(scope);
+  }
+
+  /**
+   * Reads from a batch on, as many manifests as come in one go. To follow a log, watch its head and
+   * call this.
+   */
+  public void read(long batch, Consumer<Result> answer) {
+    meta.recent(
+        MetastorePaths.head(job),
+        found -> {
+          if (found == null) {
+            readLatest(batch, answer);
+          } else {
+            read(Head.FORMAT.decode(found.data()), batch, answer);
+          }
+        });
+  }
+
+  /**
+   * Like {@link #read}, for a follower that had all batches before this one. It asks for the head
+   * and for the entry that would begin with the batch at once, which saves a round trip.
+   */
+  public void readNext(long batch, Consumer<Result> answer) {
+    String[] paths = {MetastorePaths.head(job), MetastorePaths.tail(job, batch)};
+    Metastore.@Nullable Found[] found = new Metastore.Found[paths.length];
+    Runnable one = Countdown.of(paths.length, () -> readNext(found[0], found[1], batch, answer));
+    for (int i = 0; i < paths.length; i++) {
+      int index = i;
+      meta.recent(
+          paths[i],
+          entry -> {
+            found[index] = entry;
+            one.run();
+          });
+    }
+  }
+
+  private void readNext(
+      Metastore.@Nullable Found stored,
+      Metastore.@Nullable Found entry,
+      long batch,
+      Consumer<Result> answer) {
+    if (stored == null) {
+      readLatest(batch, answer);
+      return;
+    }
+    Head head = Head.FORMAT.decode(stored.data());
+    long[] tail = head.tail();
+    if (entry != null && tail.length > 0 && tail[tail.length - 1] == batch) {
+      answer.accept(new Batches(head, LogSegment.FORMAT.decode(entry.data()).manifests()));
+    } else {
+      read(head, batch, answer);
+    }
+  }
+
+  /** Like {@link #read}, but sees every commit made before the call. */
+  public void readLatest(long batch, Consumer<Result> answer) {
+    meta.latest(
+        MetastorePaths.head(job),
+        found -> {
+          if (found == null) {
+            answer.accept(new Deleted());
+          } else {
+            read(Head.FORMAT.decode(found.data()), batch, answer);
+          }
+        });
+  }
+
+  /**
+   * Reads the manifests that cover a range of batches which the head names and nothing trims
+   * meanwhile.
+   */
+  public void readAll(Head head, long first, long last, Consumer<List<Manifest>> answer) {
+    List<Manifest> all = new ArrayList<>();
+    readEach(head, first, last, all::add, () -> answer.accept(all));
+  }
+
+  /** Like {@link #readAll}, but hands them over one by one. */
+  public void readEach(Head head, long first, long last, Consumer<Manifest> each, Runnable done) {
+    if (first > last) {
+      done.run();
+      return;
+    }
+    read(
+        head,
+        first,
+        result -> {
+          // Anything else means that a later attempt has trimmed the range, so the caller is stale.
+          if (result instanceof Batches batches) {
+            List<Manifest> some =
+                batches.manifests().stream().filter(m -> m.batch() <= last).toList();
+            some.forEach(each);
+            readEach(batches.head(), some.get(some.size() - 1).lastBatch() + 1, last, each, done);
+          }
+        });
+  }
+
+  /** Fetches a block whose bytes are one of the engine's records. */
+  public <M extends Record> void fetch(BlockRef block, StoredFormat<M> format, Consumer<M> answer) {
+    scope.fetch(blocks, block, bytes -> answer.accept(format.decode(ByteBufUtil.getBytes(bytes))));
+  }
+
+  private void read(Head head, long batch, Consumer<Result> answer) {
+    if (batch > head.committed()) {
+      answer.accept(new NotYet(head));
+    } else if (batch < head.firstKept()) {
+      answer.accept(new Trimmed(head));
+    } else if (head.tail().length > 0 && batch >= head.tail()[0]) {
+      readTail(head, batch, answer);
+    } else {
+      readPage(head, head.pages(), batch, answer);
+    }
+  }
+
+  private void readTail(Head head, long batch, Consumer<Result> answer) {
+    int at = Arrays.binarySearch(head.tail(), batch);
+    long[] wanted = Arrays.copyOfRange(head.tail(), at >= 0 ? at : -at - 2, head.tail().length);
+    NavigableMap<Long, List<Manifest>> entries = new TreeMap<>();
+    for (long first : wanted) {
+      meta.recent(
+          MetastorePaths.tail(job, first),
+          found -> {
+            entries.put(
+                first,
+                found == null ? List.of() : LogSegment.FORMAT.decode(found.data()).manifests());
+            if (entries.size() < wanted.length) {
+              return;
+            }
+            if (entries.values().stream().anyMatch(List::isEmpty)) {
+              readLatest(batch, answer);
+            } else {
+              answer.accept(
+                  from(head, batch, entries.values().stream().flatMap(List::stream).toList()));
+            }
+          });
+    }
+  }
+
+  private void readPage(Head head, List<SegmentRef> pages, long batch, Consumer<Result> answer) {
+    SegmentRef page = pages.stream().filter(p -> p.lastBatch() >= batch).findFirst().orElseThrow();
+    Scope waiting = scope.child();
+    waiting.fetch(
+        blocks,
+        page.block(),
+        bytes -> {
+          waiting.close();
+          LogSegment segment = LogSegment.FORMAT.decode(ByteBufUtil.getBytes(bytes));
+          if (page.level() > 0) {
+            readPage(head, segment.pages(), batch, answer);
+          } else {
+            answer.accept(from(head, batch, segment.manifests()));
+          }
+        });
+    // A block that retention has just removed would be waited for without end.
+    waiting.every(
+        RECHECK_MS,
+        () ->
+            new MetastoreCalls(waiting)
+                .latest(
+                    MetastorePaths.head(job),
+                    found -> {
+                      if (found == null || Head.FORMAT.decode(found.data()).firstKept() > batch) {
+                        waiting.close();
+                        readLatest(batch, answer);
+                      }
+                    }));
+  }
+
+  private static Batches from(Head head, long batch, List<Manifest> manifests) {
+    return new Batches(head, manifests.stream().filter(m -> m.lastBatch() >= batch).toList());
+  }
+}

@@ -1,0 +1,115 @@
+package takt.engine.meta;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import takt.base.Metastore;
+import takt.base.Metastore.Change;
+import takt.base.Metastore.Found;
+
+/** Metastore calls that try again until they know the answer, or their scope ends. */
+public final class MetastoreCalls {
+  private static final long RETRY_MS = 50;
+
+  private final Scope scope;
+  private final Metastore store;
+
+  public MetastoreCalls(Scope scope) {
+    this.scope = scope;
+    store = scope.world().metastore();
+  }
+
+  /** Reads an entry as it stood at some moment after the call; null if it is missing. */
+  public void latest(String path, Consumer<@Nullable Found> answer) {
+    store.readLatest(path, settle(answer, () -> latest(path, answer)));
+  }
+
+  /** Like {@link #latest}, but quicker, and may be stale. */
+  public void recent(String path, Consumer<@Nullable Found> answer) {
+    store.read(path, settle(answer, () -> recent(path, answer)));
+  }
+
+  public void list(String path, Consumer<List<String>> answer) {
+    store.list(
+        path,
+        scope.guarded(
+            names ->
+                names.ifPresentOrElse(
+                    answer, () -> scope.after(RETRY_MS, () -> list(path, answer)))));
+  }
+
+  /**
+   * Writes, and says for certain whether the write was applied. Its conditions must let at most one
+   * try through.
+   *
+   * @param changes asked again for each try
+   * @param witness an entry that the write changes
+   * @param shows whether that entry, null if missing, shows the write
+   */
+  public void write(
+      Supplier<List<Change>> changes,
+      String witness,
+      Predicate<@Nullable Found> shows,
+      Consumer<Boolean> applied) {
+    write(
+        changes,
+        done -> {
+          if (done) {
+            applied.accept(true);
+          } else {
+            latest(witness, found -> applied.accept(shows.test(found)));
+          }
+        });
+  }
+
+  /**
+   * Tries until a try is applied or refused. After a refusal, an earlier try may have been applied.
+   */
+  public void write(Supplier<List<Change>> changes, Consumer<Boolean> done) {
+    // A write's outcome is mostly unknown because its session has moved to a quicker member.
+    write(changes, done, 0);
+  }
+
+  private void write(Supplier<List<Change>> changes, Consumer<Boolean> done, long retryMs) {
+    store.write(
+        changes.get(),
+        scope.guarded(
+            outcome -> {
+              switch (outcome) {
+                case DONE -> done.accept(true);
+                case REFUSED -> done.accept(false);
+                case UNKNOWN -> scope.after(retryMs, () -> write(changes, done, RETRY_MS));
+              }
+            }));
+  }
+
+  /** A {@link #write} that leaves exactly these bytes in the witness. */
+  public void write(List<Change> changes, String witness, byte[] bytes, Consumer<Boolean> applied) {
+    write(
+        () -> changes,
+        witness,
+        found -> found != null && Arrays.equals(found.data(), bytes),
+        applied);
+  }
+
+  /** The change that replaces an entry as it was read, or makes it if it was missing. */
+  public static Change put(String path, @Nullable Found before, byte[] bytes) {
+    return before == null
+        ? new Metastore.Create(path, bytes)
+        : new Metastore.Update(path, before.version(), bytes);
+  }
+
+  private Consumer<Metastore.Read> settle(Consumer<@Nullable Found> answer, Runnable again) {
+    return scope.guarded(
+        read -> {
+          if (read instanceof Metastore.Unreachable) {
+            scope.after(RETRY_MS, again);
+          } else {
+            answer.accept(read instanceof Found found ? found : null);
+          }
+        });
+  }
+}

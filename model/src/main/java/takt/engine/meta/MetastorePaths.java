@@ -1,0 +1,47 @@
+package takt.engine.meta;
+
+import takt.base.Roster;
+import takt.base.StoredFormat;
+
+/** Where things are in the metastore. */
+public final class MetastorePaths {
+  /**
+   * A {@link Leader}. Its version is the epoch less one, and every coordinator's write checks it.
+   */
+  public static final String LEADER = "/leader";
+
+  /** A {@link LeaseRecord}. */
+  public static final String LEASE = "/lease";
+
+  public static final String COORDINATORS = "/coordinators";
+  public static final String ROSTER = "/roster";
+  public static final String JOBS = "/jobs";
+  public static final String LOGS = "/logs";
+  public static final String PUBLISHED = "/published";
+
+  public static final StoredFormat<Roster> ROSTER_FORMAT =
+      new StoredFormat<>("roster", 2, Roster.class);
+
+  private MetastorePaths() {}
+
+  public static String job(String name) {
+    return JOBS + "/" + name;
+  }
+
+  public static String head(long job) {
+    return LOGS + "/" + job;
+  }
+
+  public static String tail(long job, long firstBatch) {
+    return head(job) + "/" + firstBatch;
+  }
+
+  /** Beside the tail, so that it is deleted with the log. */
+  public static String appended(long job) {
+    return head(job) + "/sink";
+  }
+
+  public static String published(long job) {
+    return PUBLISHED + "/" + job;
+  }
+}

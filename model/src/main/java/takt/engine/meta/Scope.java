@@ -1,0 +1,133 @@
+package takt.engine.meta;
+
+import io.netty.buffer.ByteBuf;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import takt.base.EventLoop;
+import takt.base.World;
+import takt.runtime.JobFailedException;
+import takt.store.BlockRef;
+import takt.store.Blocks;
+
+/**
+ * The lifetime of a piece of protocol state. Once it is closed, its timers and callbacks do
+ * nothing. Used on the loop.
+ */
+public final class Scope {
+  private static final long ABANDON_CHECK_MS = 500;
+
+  private final World world;
+  private final @Nullable Scope parent;
+  private final @Nullable Consumer<JobFailedException> onFailure;
+  private volatile boolean closed;
+
+  public Scope(World world) {
+    this(world, null, null);
+  }
+
+  private Scope(
+      World world, @Nullable Scope parent, @Nullable Consumer<JobFailedException> onFailure) {
+    this.world = world;
+    this.parent = parent;
+    this.onFailure = onFailure;
+  }
+
+  /** A scope that also ends when this one does. */
+  public Scope child() {
+    return new Scope(world, this, onFailure);
+  }
+
+  /** A child in whose callbacks a {@link JobFailedException} stops the job, not the node. */
+  public Scope catching(Consumer<JobFailedException> handler) {
+    return new Scope(world, this, handler);
+  }
+
+  public World world() {
+    return world;
+  }
+
+  /** May be asked on any thread. */
+  public boolean isOpen() {
+    return !closed && (parent == null || parent.isOpen());
+  }
+
+  public void close() {
+    closed = true;
+  }
+
+  public long millis() {
+    return world.loop().millis();
+  }
+
+  /** Runs a task now, unless the scope has ended. */
+  public void run(Runnable task) {
+    try {
+      if (isOpen()) {
+        task.run();
+      }
+    } catch (JobFailedException e) {
+      if (onFailure == null) {
+        throw e;
+      }
+      onFailure.accept(e);
+    }
+  }
+
+  public Runnable guard(Runnable task) {
+    return () -> run(task);
+  }
+
+  public <T> Consumer<T> guarded(Consumer<T> callback) {
+    return value -> run(() -> callback.accept(value));
+  }
+
+  /** Runs a task on the loop. May be called on any thread. */
+  public void execute(Runnable task) {
+    world.loop().execute(guard(task));
+  }
+
+  public EventLoop.Timer after(long delayMs, Runnable task) {
+    return world.loop().schedule(delayMs, guard(task));
+  }
+
+  /** Runs a task again and again, with a pause between runs. */
+  public void every(long pauseMs, Runnable task) {
+    after(
+        pauseMs,
+        () -> {
+          task.run();
+          every(pauseMs, task);
+        });
+  }
+
+  /**
+   * Fetches a block, and gives up soon after the scope ends. The bytes are only lent to the
+   * callback.
+   */
+  public void fetch(Blocks blocks, BlockRef block, Consumer<ByteBuf> found) {
+    Scope waiting = child();
+    Blocks.Request request =
+        blocks.get(
+            block,
+            bytes -> {
+              waiting.close();
+              run(() -> found.accept(bytes));
+              bytes.release();
+            });
+    waiting.cancelWhenOver(request);
+  }
+
+  private void cancelWhenOver(Blocks.Request request) {
+    world
+        .loop()
+        .schedule(
+            ABANDON_CHECK_MS,
+            () -> {
+              if (isOpen()) {
+                cancelWhenOver(request);
+              } else if (!closed) {
+                request.cancel();
+              }
+            });
+  }
+}

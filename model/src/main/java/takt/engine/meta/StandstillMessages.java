@@ -1,0 +1,23 @@
+package takt.engine.meta;
+
+import java.util.List;
+import takt.base.Message;
+
+/** What a client and the leading coordinator say to each other about jobs that do not move. */
+public final class StandstillMessages {
+  /** A wait is told once it has lasted this long. */
+  public static final long LASTING_MS = 2000;
+
+  private StandstillMessages() {}
+
+  /** A client asks why jobs stand still. Only a leader answers. */
+  @Message(tag = 110)
+  public record StandstillsAsked(long question) {}
+
+  /** The jobs that stand still. */
+  @Message(tag = 111)
+  public record StandstillsAre(long question, List<Job> jobs) {
+    /** One of them, with a sentence for its user. */
+    public record Job(String name, String why) {}
+  }
+}

@@ -1,0 +1,50 @@
+package takt.runtime.time;
+
+import takt.api.Timer;
+import takt.runtime.codec.Hashes;
+import takt.runtime.codec.Words;
+import takt.runtime.exec.Frame;
+import takt.runtime.exec.Stage;
+import takt.runtime.shuffle.Edge;
+import takt.runtime.shuffle.Envelope;
+
+/**
+ * Gives origins to the records that an operator makes without an input record.
+ *
+ * <p>The partition is the operator's own, and lies above those of the source and of all operators
+ * before it. The offset is the time, and the path starts with the key. Later stages therefore see
+ * such records in the same order whichever order they were made in.
+ */
+public final class FiringOrigins {
+  /** A longer key is cut to this, and followed by its hash. */
+  private static final int MAX_KEY_WORDS = 64;
+
+  private static final int RECORDS_PER_DRAIN = 128;
+
+  private final Stage stage;
+  private final int firstPartition;
+  private int entered;
+
+  /**
+   * @param edge one that leads to the operator
+   */
+  public FiringOrigins(Stage stage, Edge edge) {
+    this.stage = stage;
+    firstPartition = Envelope.MAX_PARTITION + 1 + 2 * edge.id();
+  }
+
+  /** Starts on a new record, as {@link Frame#enter} does. */
+  public void enter(Timer.Kind kind, long timeMs, Words key) {
+    if (++entered % RECORDS_PER_DRAIN == 0) {
+      stage.drainFullTapes();
+    }
+    stage.countFiring();
+    Frame frame = stage.frame;
+    int words = key.size - key.at;
+    frame.enter(firstPartition + kind.ordinal(), timeMs);
+    frame.path.add(key.array, key.at, Math.min(words, MAX_KEY_WORDS));
+    if (words > MAX_KEY_WORDS) {
+      frame.path.add(Hashes.ofKey(key.array, key.at, words));
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package takt.server.http;
+
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import takt.client.Api;
+import takt.client.NotFoundException;
+import takt.client.TaktException;
+import takt.client.UnavailableException;
+import takt.engine.coordinator.NotLeaderException;
+import takt.platform.Secret;
+import takt.runtime.JobFailedException;
+
+/**
+ * What every request passes: the check of the secret and of room on the way in, and errors on the
+ * way out.
+ */
+final class RequestFilter implements HttpHandler {
+  private static final Logger LOG = LoggerFactory.getLogger(RequestFilter.class);
+  private static final Set<String> OPEN_PATHS = Set.of("/health", "/health/leader");
+  private static final String POLICY =
+      "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src 'self';"
+          + " base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
+          + " require-trusted-types-for 'script'";
+
+  private final SignIn signIn;
+  private final HttpRoutes routes;
+  private final Admission admission = new Admission();
+  private final Supplier<Optional<String>> otherLeader;
+
+  /** The supplier gives the leader's URL, unless that is unknown or this coordinator's own. */
+  RequestFilter(Secret secret, HttpRoutes routes, Supplier<Optional<String>> otherLeader) {
+    this.signIn = new SignIn(secret);
+    this.routes = routes;
+    this.otherLeader = otherLeader;
+  }
+
+  @Override
+  public void handle(HttpExchange exchange) throws IOException {
+    Headers headers = exchange.getResponseHeaders();
+    headers.set("Content-Security-Policy", POLICY);
+    headers.set("X-Content-Type-Options", "nosniff");
+    headers.set("Cross-Origin-Resource-Policy", "same-origin");
+    headers.set("Referrer-Policy", "no-referrer");
+    headers.set("Cache-Control", "no-store");
+    // The status page follows the leader. With a star, browsers show another origin no answer for
+    // which they have sent a password by themselves.
+    headers.set("Access-Control-Allow-Origin", "*");
+    try {
+      serve(exchange);
+    } catch (UncheckedIOException e) {
+      throw new IOException(e);
+    } catch (RuntimeException e) {
+      int status = statusOf(e);
+      if (status == 500) {
+        LOG.error(
+            "{} {} failed", exchange.getRequestMethod(), exchange.getRequestURI().getRawPath(), e);
+      }
+      if (exchange.getResponseCode() != -1) {
+        throw new IOException("the answer broke off", e); // The server then cuts the connection.
+      }
+      if (status == 429 || status == 503) {
+        headers.set("Retry-After", "1");
+      }
+      String bug = "this is a bug, which the coordinator's log tells more of: " + e;
+      Request.reply(
+          exchange, status, new Api.Problem(status == 500 ? bug : String.valueOf(e.getMessage())));
+    }
+    exchange.close();
+  }
+
+  private void serve(HttpExchange exchange) throws IOException {
+    if (OPEN_PATHS.contains(String.valueOf(exchange.getRequestURI().getRawPath()))) {
+      dispatch(exchange);
+    } else if (exchange.getRequestMethod().equals("OPTIONS")
+        && exchange.getRequestHeaders().containsKey("Access-Control-Request-Method")) {
+      exchange.getResponseHeaders().set("Access-Control-Allow-Headers", "Authorization");
+      exchange.sendResponseHeaders(204, -1);
+    } else if (!signIn.allows(exchange)) {
+      signIn.refuse(exchange);
+    } else {
+      Runnable leave = admission.enter(exchange);
+      try {
+        dispatch(exchange);
+      } finally {
+        leave.run();
+      }
+    }
+  }
+
+  /** The page's policy, which lets it ask these other coordinators too. */
+  static String policy(List<String> coordinators) {
+    return POLICY.replace(
+        "connect-src 'self'", "connect-src 'self' " + String.join(" ", coordinators));
+  }
+
+  private void dispatch(HttpExchange exchange) throws IOException {
+    try {
+      routes.dispatch(exchange);
+    } catch (NotLeaderException e) {
+      String leader =
+          otherLeader
+              .get()
+              .orElseThrow(
+                  () ->
+                      Admission.notBegun(
+                          exchange, "no coordinator leads at the moment; try again"));
+      String query = exchange.getRequestURI().getRawQuery();
+      String target = exchange.getRequestURI().getRawPath() + (query == null ? "" : "?" + query);
+      exchange.getResponseHeaders().set("Location", leader + target);
+      throw new HttpError(307, "this coordinator stands by; the leader is at " + leader);
+    }
+  }
+
+  private static int statusOf(RuntimeException e) {
+    if (e instanceof HttpError error) {
+      return error.status();
+    } else if (e instanceof NotFoundException) {
+      return 404;
+    } else if (e instanceof UnavailableException) {
+      return 503;
+    }
+    boolean refused =
+        e instanceof IllegalArgumentException
+            || e instanceof JobFailedException
+            || e instanceof TaktException;
+    return refused ? 400 : 500;
+  }
+}

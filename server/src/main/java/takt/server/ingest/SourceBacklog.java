@@ -1,0 +1,82 @@
+package takt.server.ingest;
+
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import takt.engine.job.Endpoint;
+import takt.engine.job.JobRecord;
+import takt.engine.job.JobState;
+import takt.kafka.source.TopicIngest;
+
+/**
+ * How many records wait for one source of a job, as last measured, and since taken in. Thread-safe.
+ */
+final class SourceBacklog {
+  /** Empty if the source has no name. */
+  final String source;
+
+  final TopicIngest inlet;
+  final String pinned;
+
+  /** How many requests for the job are under way. */
+  final AtomicInteger requests = new AtomicInteger();
+
+  private final AtomicLong admitted = new AtomicLong();
+
+  /** The measured backlog, less what had been admitted when the measurement began. */
+  private volatile long base;
+
+  private volatile boolean measured;
+  private volatile boolean over;
+  private volatile JobRecord job;
+
+  SourceBacklog(JobRecord job, Endpoint.Member part) throws IOException {
+    source = part.name();
+    pinned = part.pinned();
+    this.job = job;
+    inlet = new TopicIngest(part.pinned(), Endpoint.partName(job.spec().name(), source), job.id());
+  }
+
+  /** Tells this source from all others, for messages and tasks. */
+  String title() {
+    return "job '%s' (%d)".formatted(Endpoint.partName(job.spec().name(), source), job.id());
+  }
+
+  JobRecord job() {
+    return job;
+  }
+
+  void update(JobRecord now) {
+    job = now;
+  }
+
+  /** Whether the job will read no new input, unless it is resumed. */
+  boolean hasEnded() {
+    return inlet.isRange() || job.state() == JobState.CANCELLED || job.state() == JobState.FINISHED;
+  }
+
+  void measure() throws IOException {
+    long before = admitted.get();
+    long records = inlet.backlog();
+    base = records - before;
+    measured = true;
+    // Producers are let go only well below the bound, since each change costs a metadata write.
+    over = records > (over ? inlet.bound() - inlet.bound() / 4 : inlet.bound());
+  }
+
+  /** Whether plain producers should be slowed for this job. */
+  boolean presses() {
+    return over && job.state().isActive();
+  }
+
+  long records() throws IOException {
+    if (!measured) {
+      measure();
+    }
+    return base + admitted.get();
+  }
+
+  void admit(int records) {
+    admitted.addAndGet(records);
+  }
+}

@@ -1,0 +1,103 @@
+package takt.server.job;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.ServiceConfigurationError;
+import java.util.ServiceLoader;
+import java.util.function.Supplier;
+import takt.api.Job;
+import takt.api.connector.Semantics;
+import takt.runtime.ContextLoader;
+import takt.runtime.Program;
+import takt.runtime.Programs;
+
+/** A compiled job, and the class loader that finds its connectors. */
+record CompiledJob(Program program, ClassLoader classes, Semantics semantics) implements Closeable {
+  /** The jar is empty for a built-in job. */
+  static CompiledJob open(
+      String name, byte[] jar, Map<String, String> options, Semantics semantics, Path scratch)
+      throws IOException {
+    if (jar.length == 0) {
+      return new CompiledJob(
+          Programs.compile(BuiltInJobs.named(name), options, semantics, System::nanoTime),
+          CompiledJob.class.getClassLoader(),
+          semantics);
+    }
+    JarClassLoader classes = JarClassLoader.open(name, jar, scratch);
+    try {
+      return new CompiledJob(
+          linking(
+              () -> Programs.compile(jobOf(name, classes), options, semantics, System::nanoTime)),
+          classes,
+          semantics);
+    } catch (RuntimeException | Error e) {
+      classes.close();
+      throw e;
+    }
+  }
+
+  <P> List<P> providers(Class<P> type) {
+    return linking(
+        () ->
+            ServiceLoader.load(type, classes).stream()
+                .map(provider -> make(type, provider))
+                .toList());
+  }
+
+  private <P> P make(Class<P> type, ServiceLoader.Provider<P> provider) {
+    if (!(provider.type().getClassLoader() instanceof JarClassLoader)) {
+      return provider.get();
+    }
+    try (var unused = new ContextLoader(classes)) {
+      return JarConnector.around(type, provider.get(), classes);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    try {
+      program.closeResources();
+    } finally {
+      if (classes instanceof JarClassLoader jar) {
+        jar.close();
+      }
+    }
+  }
+
+  private static Job jobOf(String name, JarClassLoader classes) {
+    List<ServiceLoader.Provider<Job>> jobs =
+        ServiceLoader.load(Job.class, classes).stream()
+            .filter(provider -> classes.equals(provider.type().getClassLoader()))
+            .toList();
+    if (jobs.size() != 1) {
+      throw new IllegalArgumentException(
+          "'%s' names %d jobs; its file META-INF/services/%s must name one class of the jar"
+              .formatted(name, jobs.size(), Job.class.getName()));
+    }
+    try (var unused = new ContextLoader(classes)) {
+      return jobs.get(0).get();
+    }
+  }
+
+  /** Makes a message for the user of what goes wrong as a jar's classes are loaded. */
+  private static <T> T linking(Supplier<T> work) {
+    try {
+      return work.get();
+    } catch (UnsupportedClassVersionError e) {
+      throw new IllegalArgumentException(
+          "the jar needs a newer Java than the cluster's; compile it with --release "
+              + Runtime.version().feature(),
+          e);
+    } catch (ServiceConfigurationError | LinkageError e) {
+      throw new IllegalArgumentException(
+          "the jar's classes cannot be loaded: "
+              + e
+              + (e.getCause() == null ? "" : ", caused by " + e.getCause())
+              + "; it must hold every library that the job uses",
+          e);
+    }
+  }
+}

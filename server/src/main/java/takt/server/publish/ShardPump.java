@@ -1,0 +1,176 @@
+package takt.server.publish;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.LongConsumer;
+import takt.api.connector.ShardProgress;
+import takt.api.connector.ShardWriter;
+import takt.api.connector.WholeBatch;
+import takt.client.Batch;
+import takt.client.JobReader;
+import takt.runtime.OutputSchema;
+
+/**
+ * Moves batches from the commit log to one claimed shard.
+ *
+ * <p>A batch with rows is committed at once, unless later ones are already at hand to share its
+ * transaction; empty batches wait up to a second. No shard commits before all others have committed
+ * every batch with rows that precedes its transaction.
+ */
+final class ShardPump {
+  private static final Duration LONGEST_TRANSACTION = Duration.ofMillis(250);
+  private static final Duration IDLE_COMMIT = Duration.ofSeconds(1);
+
+  /** How soon shard 0 looks again for the other shards' commits. */
+  private static final Duration WHOLE_POLL = Duration.ofMillis(100);
+
+  private final JobReader reader;
+  private final ShardWriter writer;
+  private final boolean tellsWhole;
+  private final LongConsumer wholeBefore;
+  private final List<SinkRows> outputs = new ArrayList<>();
+
+  /** Batches that are written here, but that {@link ShardWriter#whole} has not heard of. */
+  private final Deque<WholeBatch> untold = new ArrayDeque<>();
+
+  private ShardProgress committed;
+  private long nextBatch;
+
+  /** The batch after the last with rows: of all read, and of those before the open transaction. */
+  private long afterRows;
+
+  private long afterCommittedRows;
+  private long committedNanos = System.nanoTime();
+
+  /** The reader starts at the claimed progress's {@code nextWhole}. */
+  ShardPump(
+      JobReader reader,
+      List<OutputSchema> taken,
+      ShardWriter writer,
+      boolean tellsWhole,
+      LongConsumer wholeBefore) {
+    this.reader = reader;
+    this.writer = writer;
+    this.tellsWhole = tellsWhole;
+    this.wholeBefore = wholeBefore;
+    for (OutputSchema output : taken) {
+      outputs.add(new SinkRows(output));
+    }
+    committed = writer.claimedAt();
+    nextBatch = committed.nextBatch();
+    // Which earlier batches had rows is not known, and idle shards commit within a second.
+    afterRows = nextBatch;
+    afterCommittedRows = nextBatch;
+  }
+
+  /** Returns once the job has ended and all is committed. */
+  void run() throws IOException, InterruptedException {
+    tellWholeBefore();
+    boolean more = true;
+    while (more || !untold.isEmpty()) {
+      if (Thread.interrupted()) {
+        throw new InterruptedException();
+      }
+      if (!more) {
+        writer.othersNextBatch(nextBatch);
+      } else if (reader.awaitNext(WHOLE_POLL)) {
+        more = writeWhatIsAtHand();
+      }
+      boolean due = !more || System.nanoTime() - committedNanos >= IDLE_COMMIT.toNanos();
+      boolean rowsWait = afterRows > afterCommittedRows || (hasUntoldRows() && isNextWhole());
+      if (rowsWait || (due && (nextBatch > committed.nextBatch() || isNextWhole()))) {
+        commit();
+      }
+    }
+  }
+
+  /** False if the job has ended. */
+  private boolean writeWhatIsAtHand() throws IOException {
+    long startNanos = System.nanoTime();
+    do {
+      Batch batch = reader.next();
+      if (batch == null) {
+        return false;
+      }
+      write(batch);
+    } while (reader.hasWholeBatch()
+        && System.nanoTime() - startNanos < LONGEST_TRANSACTION.toNanos());
+    return true;
+  }
+
+  private void write(Batch batch) throws IOException {
+    boolean fresh = batch.number() >= nextBatch;
+    for (byte[] rows = reader.nextRows(); rows != null; rows = reader.nextRows()) {
+      for (int output = 0; fresh && output < outputs.size(); output++) {
+        writer.write(batch.number(), output, outputs.get(output).open(rows));
+        afterRows = outputs.get(output).hadRows() ? batch.number() + 1 : afterRows;
+      }
+    }
+    // The digest tells of rows in other shards. Should it miss them, they only wait longer.
+    if (fresh && batch.digest() != 0) {
+      afterRows = batch.number() + 1;
+    }
+    long last = reader.skipRun();
+    nextBatch = Math.max(nextBatch, last + 1);
+    if (tellsWhole) {
+      keep(new WholeBatch(batch.number(), last, batch.records(), batch.digest()));
+    }
+  }
+
+  private void keep(WholeBatch batch) {
+    WholeBatch before = untold.peekLast();
+    if (before != null && isEmpty(before) && isEmpty(batch)) {
+      untold.removeLast();
+      untold.add(new WholeBatch(before.batch(), batch.lastBatch(), 0, 0));
+    } else {
+      untold.add(batch);
+    }
+  }
+
+  private void commit() throws IOException, InterruptedException {
+    while (writer.othersNextBatch(afterCommittedRows) < afterCommittedRows) {
+      if (Thread.interrupted()) {
+        throw new InterruptedException();
+      }
+    }
+    long nextWhole = tellsWhole ? committed.nextWhole() : nextBatch;
+    long others = writer.othersNextBatch(0);
+    while (!untold.isEmpty() && untold.getFirst().batch() < others) {
+      WholeBatch batch = untold.removeFirst();
+      if (batch.lastBatch() >= others) {
+        untold.addFirst(new WholeBatch(others, batch.lastBatch(), 0, 0));
+        batch = new WholeBatch(batch.batch(), others - 1, 0, 0);
+      }
+      writer.whole(batch);
+      nextWhole = batch.lastBatch() + 1;
+    }
+    ShardProgress progress = new ShardProgress(nextBatch, nextWhole);
+    writer.commit(progress);
+    committed = progress;
+    committedNanos = System.nanoTime();
+    afterCommittedRows = afterRows;
+    tellWholeBefore();
+  }
+
+  private boolean hasUntoldRows() {
+    return !untold.stream().allMatch(ShardPump::isEmpty);
+  }
+
+  private boolean isNextWhole() throws IOException {
+    return !untold.isEmpty() && untold.getFirst().batch() < writer.othersNextBatch(0);
+  }
+
+  private void tellWholeBefore() {
+    if (tellsWhole) {
+      wholeBefore.accept(committed.nextWhole());
+    }
+  }
+
+  private static boolean isEmpty(WholeBatch batch) {
+    return batch.records() == 0 && batch.digest() == 0;
+  }
+}

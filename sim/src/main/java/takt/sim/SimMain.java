@@ -1,0 +1,144 @@
+package takt.sim;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import takt.engine.job.Settings;
+import takt.sim.scenario.Drill;
+import takt.sim.scenario.Scenario;
+import takt.sim.scenario.Seed;
+import takt.sim.scenario.Shape;
+import takt.sim.scenario.Soak;
+import takt.simworld.Simulation;
+
+/** Runs a range of seeds, and prints those that fail. */
+@Command(
+    name = "sim/run",
+    mixinStandardHelpOptions = true,
+    description = "Runs Takt in its simulator.")
+public final class SimMain implements Callable<Integer> {
+  @Parameters(index = "0", paramLabel = "SEED", description = "The first seed.")
+  private long first;
+
+  @Option(names = "--seeds", description = "How many seeds to run (default: 1).")
+  private long seeds = 1;
+
+  @Option(names = "--workers", description = "The cluster's size (default: 1 to 20, by the seed).")
+  private int workers = Scenario.ANY_SIZE;
+
+  @Option(names = "--threads", description = "Seeds to run at once (default: one a core).")
+  private int threads = Runtime.getRuntime().availableProcessors();
+
+  @Option(names = "--log", description = "Prints faults and what nodes log, in simulated time.")
+  private boolean log;
+
+  @Option(
+      names = "--messages",
+      paramLabel = "MS",
+      description = "With --log, also prints every message from this time on.")
+  private long messagesFromMs = Long.MAX_VALUE;
+
+  @Option(names = "--soak", paramLabel = "BATCHES", description = "Runs one long job, not a storm.")
+  private long soakBatches;
+
+  @Option(
+      names = "--drill",
+      paramLabel = "FAULT",
+      split = ",",
+      description =
+          "Measures the fraud job on one-core machines through these faults in turn, and no storm:"
+              + " ${COMPLETION-CANDIDATES}.")
+  private List<Drill.Event> drill = List.of();
+
+  @Option(
+      names = "--twin",
+      description = "With --drill, the job's twins: ${COMPLETION-CANDIDATES} (default: AUTO).")
+  private Settings.Twin twin = Settings.Twin.AUTO;
+
+  @Option(
+      names = "--per-host",
+      description = "With --drill, how many workers share a host (default: 1).")
+  private int perHost = 1;
+
+  @Option(
+      names = "--start-within",
+      paramLabel = "MS",
+      description = "With --drill, the span in which the nodes start (default: 3000).")
+  private long startWithinMs = 3_000;
+
+  private final AtomicLong started = new AtomicLong();
+  private final LongAdder failed = new LongAdder();
+  private final LongAdder simulatedMs = new LongAdder();
+
+  public static void main(String[] args) {
+    System.exit(
+        new CommandLine(new SimMain()).setCaseInsensitiveEnumValuesAllowed(true).execute(args));
+  }
+
+  @Override
+  public Integer call() throws InterruptedException, ExecutionException {
+    if (soakBatches > 0) {
+      Simulation sim = new Simulation(first);
+      prepare(sim);
+      new Soak(sim, soakBatches, System.out::println).run();
+      return 0;
+    }
+    if (!drill.isEmpty()) {
+      Simulation sim = new Simulation(first);
+      prepare(sim);
+      Shape shape = Shape.of(workers == Scenario.ANY_SIZE ? 600 : workers).onHostsOf(perHost);
+      new Drill(sim, shape, startWithinMs, System.out::println).run(drill, twin);
+      return 0;
+    }
+    long startedNanos = System.nanoTime();
+    ExecutorService pool = Executors.newCachedThreadPool();
+    List<Callable<Object>> runners = new ArrayList<>();
+    for (int i = 0; i < (log ? 1 : threads); i++) {
+      runners.add(Executors.callable(this::runSeeds));
+    }
+    for (var runner : pool.invokeAll(runners)) {
+      runner.get();
+    }
+    System.out.printf(
+        "%d of %d seeds failed; the others simulated %d s in %d s%n",
+        failed.sum(),
+        seeds,
+        simulatedMs.sum() / 1000,
+        (System.nanoTime() - startedNanos) / 1_000_000_000);
+    return failed.sum() == 0 ? 0 : 1;
+  }
+
+  private void runSeeds() {
+    for (long i = started.getAndIncrement(); i < seeds; i = started.getAndIncrement()) {
+      try {
+        simulatedMs.add(new Seed(first + i, workers).run(this::prepare).millis());
+      } catch (AssertionError e) {
+        failed.increment();
+        if (log) {
+          e.printStackTrace(System.out);
+        } else {
+          System.out.println(e.getMessage());
+        }
+      }
+    }
+  }
+
+  private void prepare(Simulation sim) {
+    if (log) {
+      sim.logTo(System.out::println);
+      sim.traceFrom(messagesFromMs);
+      if (drill.isEmpty()) {
+        sim.traceBuffers();
+      }
+    }
+  }
+}

@@ -1,0 +1,271 @@
+package takt.sim.check;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.WeakHashMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import takt.base.Fence;
+import takt.base.Metastore;
+import takt.base.Wire;
+import takt.engine.job.JobRecord;
+import takt.engine.job.Parameter;
+import takt.engine.log.Head;
+import takt.engine.log.LogSegment;
+import takt.engine.log.Manifest;
+import takt.engine.meta.MetastorePaths;
+import takt.sim.cluster.SimCluster;
+import takt.sim.cluster.SimJob;
+import takt.sim.workload.Row;
+import takt.simworld.SimProcess;
+
+/**
+ * Watches every write to one job's commit log at the instant it is applied. It checks fence, order
+ * and digest, and keeps what each batch must look like to a reader.
+ */
+public final class CommitJudge {
+  /** Longer than any write takes to reach the metastore. */
+  private static final long LATE_WRITE_MS = 6_000;
+
+  /** One manifest, with its right rows and the true time of its commit. */
+  public record Commit(Manifest manifest, List<Row> rows, long unixMs) {}
+
+  private final SimCluster cluster;
+  private final SimJob job;
+  private final Oracle oracle;
+  private final NavigableMap<Long, Commit> kept = new TreeMap<>();
+  private final List<Consumer<Commit>> listeners = new ArrayList<>();
+  private @Nullable JobRecord record;
+
+  /** The attempt that the sender of each write to the log then ran. A write may arrive late. */
+  private final Map<List<Metastore.Change>, Fence> senders = new WeakHashMap<>();
+
+  private Head head = Head.EMPTY;
+  private long clockErrorMs = 50;
+
+  public CommitJudge(SimCluster cluster, SimJob job) {
+    this.cluster = cluster;
+    this.job = job;
+    oracle = new Oracle(job);
+    cluster.sim().metastore().observe((writer, changes) -> applied(changes));
+    cluster.sim().metastore().observeSends(this::sent);
+  }
+
+  public SimJob job() {
+    return job;
+  }
+
+  /** The job's entry as it was last written. */
+  public @Nullable JobRecord record() {
+    return record;
+  }
+
+  public Head head() {
+    return head;
+  }
+
+  /** Whether all of the job's input and iterations are committed. */
+  public boolean isComplete() {
+    return oracle.isComplete();
+  }
+
+  public void onCommit(Consumer<Commit> listener) {
+    listeners.add(listener);
+  }
+
+  /** Says how far the cluster's clock may be off, by which retention may then fall short. */
+  public void allowClockError(long ms) {
+    clockErrorMs = ms;
+  }
+
+  public long clockErrorMs() {
+    return clockErrorMs;
+  }
+
+  /** Throws unless a reader's view of a manifest is what was committed. */
+  void verify(Manifest manifest, List<Row> rows) {
+    String what = "batch " + manifest.batch() + " of " + job.name();
+    Violation.unless(
+        manifest.lastBatch() <= head.committed(), () -> what + " was read before its commit");
+    Commit commit = kept.get(manifest.batch());
+    if (commit == null) {
+      Violation.unless(manifest.batch() < head.firstKept(), () -> what + " was never committed");
+      Violation.unless(digest(rows) == manifest.digest(), () -> what + " has wrong rows: " + rows);
+      return;
+    }
+    Violation.unless(
+        Arrays.equals(Wire.encode(manifest), Wire.encode(commit.manifest())),
+        () -> what + " changed from " + commit.manifest() + " to " + manifest);
+    Violation.unless(
+        counted(rows).equals(counted(commit.rows())),
+        () -> what + " has the rows " + rows + ", not " + commit.rows());
+  }
+
+  private void sent(SimProcess writer, List<Metastore.Change> changes) {
+    if (record != null
+        && Writes.dataByPath(changes).containsKey(MetastorePaths.head(record.id()))) {
+      senders.put(changes, cluster.attemptOn(writer.machine(), record.id()));
+    }
+  }
+
+  private void applied(List<Metastore.Change> changes) {
+    Map<String, byte[]> written = Writes.dataByPath(changes);
+    byte[] nextRecord = written.get(MetastorePaths.job(job.name()));
+    if (nextRecord != null) {
+      recorded(JobRecord.FORMAT.decode(nextRecord));
+    }
+    JobRecord now = record;
+    byte[] nextHead = now == null ? null : written.get(MetastorePaths.head(now.id()));
+    if (now == null || nextHead == null) {
+      return;
+    }
+    List<Manifest> manifests = new ArrayList<>();
+    written.forEach(
+        (path, data) -> {
+          if (path.startsWith(MetastorePaths.head(now.id()) + "/")) {
+            manifests.addAll(LogSegment.FORMAT.decode(data).manifests());
+          }
+        });
+    try {
+      Head next = Head.FORMAT.decode(nextHead);
+      fenced(now, next, changes, manifests.isEmpty(), nextRecord != null);
+      committed(now, next, manifests);
+    } catch (Violation e) {
+      throw new Violation(job.name() + ", after batch " + head.committed() + ": " + e.getMessage());
+    }
+  }
+
+  private void recorded(JobRecord next) {
+    JobRecord before = record;
+    if (before != null) {
+      Violation.unless(next.id() == before.id(), () -> job.name() + " was submitted twice");
+      Violation.unless(
+          !next.fence().isBelow(before.fence()), () -> "the fence of " + job.name() + " fell");
+      Violation.unless(
+          before.originMs() == JobRecord.NO_ORIGIN || next.originMs() == before.originMs(),
+          () -> "the schedule of " + job.name() + " moved");
+      Violation.unless(
+          Parameter.valuesAt(next.parameters(), head.committed())
+              .equals(Parameter.valuesAt(before.parameters(), head.committed())),
+          () -> "a parameter of " + job.name() + " changed for a committed batch");
+    }
+    record = next;
+  }
+
+  /**
+   * A write must come from an attempt that the job's record names, and depend on that record. One
+   * that commits nothing may keep the name of the head's last writer. The leader may shorten the
+   * log in a write of the record.
+   */
+  private void fenced(
+      JobRecord now,
+      Head next,
+      List<Metastore.Change> changes,
+      boolean commitsNothing,
+      boolean withRecord) {
+    String path = MetastorePaths.job(job.name());
+    Metastore.Found current = cluster.sim().metastore().peek(path);
+    boolean checksRecord =
+        current != null && changes.contains(new Metastore.Check(path, current.version()));
+    Fence sender = senders.getOrDefault(changes, Fence.NONE);
+    boolean keepsWriter = commitsNothing && next.writtenBy().equals(head.writtenBy());
+    if (!commitsNothing || !withRecord) {
+      Violation.unless(
+          checksRecord && now.names(sender),
+          () -> "a write under the stale fence " + sender + "; it is " + now.fence());
+      Violation.unless(
+          keepsWriter || next.writtenBy().equals(sender),
+          () -> "attempt " + sender + " wrote in the name of " + next.writtenBy());
+    }
+  }
+
+  private void committed(JobRecord now, Head next, List<Manifest> manifests) {
+    Violation.unless(
+        manifests.isEmpty() || (now.state().isActive() && !head.ended()),
+        () -> "a commit after the job's end");
+    long expected = head.committed() + 1;
+    for (Manifest manifest : manifests) {
+      Violation.unless(
+          manifest.batch() == expected, () -> "batch " + manifest.batch() + " is out of order");
+      expected = manifest.lastBatch() + 1;
+      accept(now, next, manifest);
+    }
+    Violation.unless(
+        next.committed() == expected - 1, () -> "the head jumped to batch " + next.committed());
+    Violation.unless(!next.ended() || isComplete(), () -> "the job ended with work left");
+    Violation.unless(
+        next.checkpoint().batch() <= next.committed()
+            && next.checkpoint().batch() >= head.checkpoint().batch(),
+        () -> "a checkpoint of batch " + next.checkpoint().batch() + " was made to count");
+    trimmed(next);
+    sealed(now, next);
+    head = next;
+  }
+
+  /** A head that was written over a later one names entries that sealing has removed. */
+  private void sealed(JobRecord now, Head next) {
+    if (next.tail().length > 0) {
+      long first = next.tail()[0];
+      Violation.unless(
+          cluster.sim().metastore().peek(MetastorePaths.tail(now.id(), first)) != null,
+          () -> "the head names a removed entry, of batch " + first);
+      Violation.unless(
+          next.pages().isEmpty()
+              || next.pages().get(next.pages().size() - 1).lastBatch() + 1 == first,
+          () -> "the head's pages do not end just before batch " + first);
+    }
+  }
+
+  private void accept(JobRecord now, Head next, Manifest manifest) {
+    boolean iteration = next.firstIteration() >= 0 && manifest.batch() >= next.firstIteration();
+    List<Row> rows = oracle.rows(manifest, iteration, now);
+    Violation.unless(
+        digest(rows) == manifest.digest(),
+        () -> "the digest of batch " + manifest.batch() + " is not the plain loop's");
+    Violation.unless(
+        !now.mode().paced()
+            || iteration
+            || now.closesAtMs(manifest.lastBatch()) <= cluster.sim().unixMs() + clockErrorMs,
+        () -> "batch " + manifest.lastBatch() + " was committed before it closed");
+    Violation.unless(
+        Math.abs(manifest.committedAtMs() - cluster.sim().unixMs()) <= LATE_WRITE_MS + clockErrorMs,
+        () ->
+            "batch "
+                + manifest.batch()
+                + " is stamped "
+                + manifest.committedAtMs()
+                + " at "
+                + cluster.sim().unixMs());
+    Commit commit = new Commit(manifest, rows, cluster.sim().unixMs());
+    kept.put(manifest.batch(), commit);
+    listeners.forEach(listener -> listener.accept(commit));
+  }
+
+  private void trimmed(Head next) {
+    Violation.unless(next.firstKept() >= head.firstKept(), () -> "trimmed batches came back");
+    while (!kept.isEmpty() && kept.firstKey() < next.firstKept()) {
+      Manifest gone = Objects.requireNonNull(kept.pollFirstEntry()).getValue().manifest();
+      long ageMs = cluster.sim().unixMs() - gone.committedAtMs();
+      Violation.unless(
+          ageMs + clockErrorMs >= Objects.requireNonNull(record).spec().settings().retainMs(),
+          () -> "batch " + gone.batch() + " was trimmed after only " + ageMs + " ms");
+      Violation.unless(
+          gone.batch() <= next.checkpoint().batch(),
+          () -> "batch " + gone.batch() + " was trimmed, though a recovery needs it");
+    }
+  }
+
+  private static long digest(List<Row> rows) {
+    return rows.stream().mapToLong(Row::digest).sum();
+  }
+
+  private static Map<Row, Long> counted(List<Row> rows) {
+    return rows.stream().collect(Collectors.groupingBy(row -> row, Collectors.counting()));
+  }
+}

@@ -1,8 +1,0 @@
-/**
- * A {@link takt.base.World} for many nodes on one thread, in simulated time. All that happens in it
- * follows from a seed.
- */
-@NullMarked
-package takt.sim.world;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,163 @@
+package takt.simworld;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/** An address, a disk and a wall clock, which outlive the processes that run there one by one. */
+public final class SimMachine {
+  private final Simulation sim;
+  private final String address;
+  private final SimDisk disk;
+  private @Nullable SimProcess process;
+  private boolean powered = true;
+  private long skewMicros;
+  private double slowdown = 1;
+  private long slowUntilNanos;
+  private int stolenPercent;
+
+  final int index;
+
+  /** When the network card has sent all that it was given. */
+  long sendsUntilNanos;
+
+  SimMachine(Simulation sim, int index, String address) {
+    this.sim = sim;
+    this.index = index;
+    this.address = address;
+    disk = new SimDisk(sim, sim.newRandom());
+  }
+
+  public String address() {
+    return address;
+  }
+
+  public SimDisk disk() {
+    return disk;
+  }
+
+  /** The process that runs here now, frozen or not. */
+  public @Nullable SimProcess process() {
+    return process;
+  }
+
+  public boolean isRunning() {
+    return process != null;
+  }
+
+  /** Starts a process, after turning the power on if it was off. */
+  public SimProcess start() {
+    if (process != null) {
+      throw new IllegalStateException(address + " is running already");
+    }
+    sim.log("start " + address);
+    powered = true;
+    process = new SimProcess(sim, this);
+    return process;
+  }
+
+  /** Ends the process, if any. Its peers see resets, and its unsynced writes stay unsynced. */
+  public void kill() {
+    sim.log("kill " + address);
+    stop(true);
+  }
+
+  /** Ends the process without a word to its peers, and loses or tears unsynced writes. */
+  public void losePower() {
+    sim.log("power loss on " + address);
+    powered = false;
+    stop(false);
+    disk.losePower();
+  }
+
+  /** Holds back all of the process's tasks, timers and messages until {@link #thaw}. */
+  public void freeze() {
+    if (process != null) {
+      sim.log("freeze " + address);
+      process.freeze();
+    }
+  }
+
+  public void thaw() {
+    if (process != null) {
+      process.thaw();
+    }
+  }
+
+  /**
+   * Freezes and thaws whatever runs here, in turn.
+   *
+   * @return what ends that
+   */
+  public Runnable stutter(long frozenMs, long awakeMs) {
+    AtomicBoolean on = new AtomicBoolean(true);
+    stutterWhile(on, frozenMs, awakeMs);
+    return () -> {
+      on.set(false);
+      thaw();
+    };
+  }
+
+  private void stutterWhile(AtomicBoolean on, long frozenMs, long awakeMs) {
+    if (on.get()) {
+      freeze();
+      sim.after(frozenMs, this::thaw);
+      sim.after(frozenMs + awakeMs, () -> stutterWhile(on, frozenMs, awakeMs));
+    }
+  }
+
+  /** Sets how far the wall clock is ahead of the true time. It jumps there at once. */
+  public void skewClock(long aheadMs) {
+    sim.log("clock of " + address + " is off by " + aheadMs + " ms");
+    skewMicros = aheadMs * 1000;
+  }
+
+  /** Makes strands, and messages if they have a cost, take this many times as long; 1 is normal. */
+  public void slowDown(double factor) {
+    slowDown(factor, Long.MAX_VALUE / Simulation.MS);
+  }
+
+  /** A task is priced when it begins, so the end of its slowness must be known by then. */
+  public void slowDown(double factor, long untilMs) {
+    slowUntilNanos = untilMs * Simulation.MS;
+    sim.log(address + " computes at 1/" + factor + " of its speed");
+    slowdown = factor;
+  }
+
+  /** Slows the machine down as a crowded host does, which its processes can tell. */
+  public void steal(int percent) {
+    stolenPercent = percent;
+    slowDown(100.0 / (100 - percent));
+  }
+
+  @Override
+  public String toString() {
+    return address;
+  }
+
+  int stolenPercent() {
+    return stolenPercent;
+  }
+
+  boolean isPowered() {
+    return powered;
+  }
+
+  long skewMicros() {
+    return skewMicros;
+  }
+
+  /** How long some work takes that begins at a true time. */
+  long nanosFor(long workNanos, long fromNanos) {
+    long slowNanos =
+        Math.min((long) (workNanos * slowdown), Math.max(0, slowUntilNanos - fromNanos));
+    return slowNanos + Math.max(0, workNanos - (long) Math.ceil(slowNanos / slowdown));
+  }
+
+  private void stop(boolean resets) {
+    SimProcess stopped = process;
+    process = null;
+    if (stopped != null) {
+      stopped.stop(resets);
+    }
+  }
+}

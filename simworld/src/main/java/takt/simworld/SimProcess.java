@@ -1,0 +1,256 @@
+package takt.simworld;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import takt.base.Disk;
+import takt.base.EventLoop;
+import takt.base.Metastore;
+import takt.base.Network;
+import takt.base.Strand;
+import takt.base.World;
+
+/**
+ * One run of a node, from its start to its death. Loop tasks take no time but that of their
+ * messages. A task that throws ends the simulation, since no fault excuses that.
+ */
+public final class SimProcess implements World {
+  private static final long HANDOFF_NANOS = 1_000;
+
+  /** Unwinds a task whose process died under it. */
+  static final class Stopped extends Error {
+    private static final long serialVersionUID = 1;
+
+    Stopped() {
+      super(null, null, false, false);
+    }
+  }
+
+  private final Simulation sim;
+  private final SimMachine machine;
+  private final RandomGenerator random;
+  private final RandomGenerator scheduling;
+  private final CountingAllocator allocator;
+  private final EventLoop loop = new SimLoop();
+  private final Disk disk;
+  private final Metastore metastore;
+
+  private final long uptimeNanos;
+  private final List<Task> heldBack = new ArrayList<>();
+  private boolean alive = true;
+  private boolean frozen;
+  private boolean isBuilt;
+  private int openStrands;
+
+  final SimPort port;
+  final SimCore core;
+
+  SimProcess(Simulation sim, SimMachine machine) {
+    this.sim = sim;
+    this.machine = machine;
+    random = sim.newRandom();
+    scheduling = sim.newRandom();
+
+    uptimeNanos = scheduling.nextLong(1L << scheduling.nextInt(20, 52)) - sim.nanos();
+    allocator = new CountingAllocator(sim.tracesBuffers);
+    core = new SimCore(sim);
+    port = new SimPort(sim, this);
+    disk = machine.disk().mount(this);
+    metastore = new SimSession(sim, this);
+  }
+
+  public SimMachine machine() {
+    return machine;
+  }
+
+  public boolean isAlive() {
+    return alive;
+  }
+
+  /** Runs the task that makes the node. The strands that it starts last as long as the process. */
+  public void build(Runnable main) {
+    loop.execute(
+        () -> {
+          main.run();
+          isBuilt = true;
+        });
+  }
+
+  /** How long its core has worked, where messages have a cost. */
+  public long busyNanos() {
+    return core.busyNanos();
+  }
+
+  /** The strands that were started after the node was built, and not closed. */
+  public int openStrands() {
+    return openStrands;
+  }
+
+  @Override
+  public EventLoop loop() {
+    return loop;
+  }
+
+  @Override
+  public Network network() {
+    return port;
+  }
+
+  @Override
+  public Disk disk() {
+    return disk;
+  }
+
+  @Override
+  public Metastore metastore() {
+    return metastore;
+  }
+
+  @Override
+  public RandomGenerator random() {
+    requireLoop("random()");
+    return random;
+  }
+
+  @Override
+  public CountingAllocator allocator() {
+    return allocator;
+  }
+
+  @Override
+  public int stolenPercent() {
+    return machine.stolenPercent();
+  }
+
+  @Override
+  public Strand strand(String name) {
+    int counts = isBuilt ? 1 : 0;
+    openStrands += counts;
+    return new SimStrand(sim, this, scheduling, name, () -> openStrands -= counts);
+  }
+
+  /** Runs an action as this process at a true time, unless it is dead by then. */
+  void runAt(long nanos, Runnable action) {
+    sim.at(nanos, new Task(action, false));
+  }
+
+  /** Like {@link #runAt}, within the current event, which must belong to no process. */
+  void runNow(Runnable action) {
+    new Task(action, false).run();
+  }
+
+  void requireLoop(String what) {
+    if (sim.currentStrand != null) {
+      throw new AssertionError(what + " belongs on the loop, not on " + sim.currentStrand);
+    }
+  }
+
+  void freeze() {
+    frozen = true;
+  }
+
+  /** A process that wakes may see its overdue timers before, after or among its messages. */
+  void thaw() {
+    sim.after(
+        0,
+        () -> {
+          if (!frozen) {
+            return;
+          }
+          sim.log("thaw " + machine);
+          frozen = false;
+          List<Task> due = new ArrayList<>(heldBack);
+          heldBack.clear();
+          int timersRank = scheduling.nextInt(-1, 2);
+          due.sort(Comparator.comparingInt(task -> task.timer ? timersRank : 0));
+          due.forEach(Task::run);
+        });
+  }
+
+  void stop(boolean resets) {
+    alive = false;
+    heldBack.clear();
+    port.close(resets);
+    sim.metastore().dropEndedWatches();
+  }
+
+  /** The true time as the running task sees it: a strand's task moves on as it works. */
+  private long trueNanos() {
+    return sim.currentStrand == null ? sim.nanos() : sim.currentStrand.nanos();
+  }
+
+  private final class Task implements Runnable, EventLoop.Timer {
+    private final boolean timer;
+    private @Nullable Runnable action;
+
+    Task(Runnable action, boolean timer) {
+      this.action = action;
+      this.timer = timer;
+    }
+
+    @Override
+    public void cancel() {
+      action = null;
+    }
+
+    @Override
+    public void run() {
+      if (sim.network().packetNanos == 0) {
+        perform();
+      } else if (action != null) {
+        core.run(this::perform);
+      }
+    }
+
+    private void perform() {
+      if (action == null || !alive) {
+        return;
+      }
+      if (frozen) {
+        heldBack.add(this);
+        return;
+      }
+      sim.current = SimProcess.this;
+      try {
+        action.run();
+      } catch (Stopped expected) {
+        // The process died in the middle of this task.
+      } catch (RuntimeException e) {
+        if (alive) {
+          throw new AssertionError(
+              machine + " crashed at " + sim.millis() + " ms of seed " + sim.seed() + ": " + e, e);
+        }
+      } finally {
+        sim.current = null;
+        sim.currentStrand = null;
+      }
+    }
+  }
+
+  private final class SimLoop implements EventLoop {
+    @Override
+    public void execute(Runnable task) {
+      runAt(trueNanos() + HANDOFF_NANOS, task);
+    }
+
+    @Override
+    public long nanos() {
+      return trueNanos() + uptimeNanos;
+    }
+
+    @Override
+    public long wallMicros() {
+      return Simulation.START_UNIX_MS * 1000 + trueNanos() / 1000 + machine.skewMicros();
+    }
+
+    @Override
+    public Timer scheduleNanos(long delayNanos, Runnable action) {
+      requireLoop("a timer");
+      Task task = new Task(action, true);
+      sim.at(sim.nanos() + Math.min(Math.max(delayNanos, HANDOFF_NANOS), 1L << 62), task);
+      return task;
+    }
+  }
+}

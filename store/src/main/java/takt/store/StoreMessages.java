@@ -1,0 +1,114 @@
+package takt.store;
+
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import takt.base.Message;
+
+/**
+ * What block clients and servers say to each other.
+ *
+ * <p>A ticket is a number that the asker never uses again. It stands for a question to one
+ * incarnation of one worker, so an answer can never be credited to a later one. A question that
+ * leads to a confirmation names the worker, because another may have taken over its address.
+ */
+public final class StoreMessages {
+  private StoreMessages() {}
+
+  /** What a server has of a block. */
+  public enum Status {
+    /** It is fsynced here, or a twin's block was committed in its place. */
+    STORED,
+    /** It is on its way to the disk. */
+    WRITING,
+    /** It is not here: send it. */
+    ABSENT,
+    /** It is not here, and cannot be taken now. */
+    REFUSED,
+    /** Nobody needs it any more. */
+    TRIMMED
+  }
+
+  @Message(tag = 30)
+  public record Put(String worker, long ticket, BlockRef ref, ByteBuf bytes) {}
+
+  /** Asks what became of puts. */
+  @Message(tag = 31)
+  public record Ask(String worker, long[] tickets, List<BlockRef> refs) {}
+
+  /** Answers an {@link Ask} if {@code asked}, and otherwise some {@link Put}s. */
+  @Message(tag = 32)
+  public record Receipts(boolean asked, long[] tickets, List<Status> statuses) {}
+
+  /** Answered by {@link Fetched} or {@link NotHere}. */
+  @Message(tag = 33)
+  public record Fetch(long ticket, BlockRef ref) {}
+
+  @Message(tag = 34)
+  public record Fetched(long ticket, @Nullable BlockRef substitute, ByteBuf bytes) {}
+
+  @Message(tag = 35)
+  public record NotHere(long ticket) {}
+
+  /**
+   * Asks for a job's new output, for a few seconds.
+   *
+   * @param receivedBytes the {@code sentBytes} of the last push that came, or 0
+   */
+  @Message(tag = 36)
+  public record Follow(long job, long receivedBytes) {}
+
+  /** Answers a push that is no longer wanted. */
+  @Message(tag = 37)
+  public record Unfollow(long job) {}
+
+  /**
+   * Output that may never be committed.
+   *
+   * @param sentBytes a running count of the job's pushes to this follower
+   */
+  @Message(tag = 38)
+  public record Pushed(BlockId id, long sentBytes, ByteBuf bytes) {}
+
+  /** Answered by {@link Here}, or not at all. */
+  @Message(tag = 39)
+  public record Seek(long ticket, BlockRef ref) {}
+
+  @Message(tag = 40)
+  public record Here(long ticket) {}
+
+  /** Tells a reader that its fetches wait their turn, so that it asks nobody else for a while. */
+  @Message(tag = 151)
+  public record Queued() {
+    public static final long GOOD_FOR_MS = 500;
+  }
+
+  /**
+   * Tells a holder of blocks that it should have.
+   *
+   * @param generation changes whenever the sender may have lost a block that it had confirmed
+   */
+  @Message(tag = 41)
+  public record Offer(
+      String worker, long ticket, String from, long generation, List<BlockRef> refs) {}
+
+  /**
+   * Answers an {@link Offer}.
+   *
+   * @param trimMarks those by which some of the blocks are trimmed
+   */
+  @Message(tag = 42)
+  public record Reply(
+      String from,
+      long ticket,
+      long generation,
+      long rosterVersion,
+      List<Status> statuses,
+      List<TrimMarks> trimMarks) {}
+
+  /** Blocks that a {@link Reply} asked for. The next offer finds out whether they were stored. */
+  @Message(tag = 43)
+  public record Copies(List<Block> blocks) {}
+
+  public record Block(BlockRef ref, ByteBuf bytes) {}
+}

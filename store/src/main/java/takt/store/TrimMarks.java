@@ -1,0 +1,20 @@
+package takt.store;
+
+import java.util.List;
+import takt.base.Fence;
+
+/**
+ * Which of a job's blocks may go. A worker merges what it hears so that trim marks never fall.
+ *
+ * @param output output blocks with a lower batch may go; likewise the next two
+ * @param spent past attempts, whose uncommitted blocks may go
+ * @param deleted whether all of the job's blocks may go
+ */
+public record TrimMarks(
+    long job, long output, long checkpoint, long lineage, List<Spent> spent, boolean deleted) {
+  /**
+   * An attempt that is over. Of the blocks with its fence, no index names output after {@code
+   * lastBatch}, or a checkpoint after {@code lastCheckpoint}.
+   */
+  public record Spent(Fence fence, long lastBatch, long lastCheckpoint) {}
+}

@@ -1,0 +1,106 @@
+package takt.store.client;
+
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import takt.base.Messenger;
+import takt.base.Network;
+import takt.base.Roster;
+import takt.base.World;
+import takt.store.BlockId;
+import takt.store.BlockRef;
+import takt.store.Blocks;
+import takt.store.Checksum;
+import takt.store.Pushes;
+import takt.store.WorkerRoutes;
+import takt.store.placement.BlockPlacement;
+
+/** Talks to the {@link takt.store.BlockServer}s. It needs no disk, so any node can have one. */
+public final class BlockClient implements Blocks {
+  /** The largest block, which leaves room for a message's other fields. */
+  public static final int MAX_BLOCK_BYTES = Network.MAX_MESSAGE_BYTES - (1 << 20);
+
+  private final WorkerRoutes routes;
+  private final Uploads uploads;
+  private final Downloads downloads;
+  private final Pushes pushes;
+  private final Subscriptions subscriptions;
+  private BlockPlacement placement = new BlockPlacement(Roster.EMPTY);
+
+  public BlockClient(World world, Messenger messenger) {
+    routes = new WorkerRoutes(world);
+    uploads = new Uploads(world, messenger, routes, placement);
+    downloads = new Downloads(world, messenger, routes, placement);
+    pushes = new Pushes(world.loop(), messenger);
+    subscriptions =
+        new Subscriptions(world.loop(), messenger, routes, placement, downloads::pushed);
+  }
+
+  @Override
+  public void use(Roster roster) {
+    if (placement.isBefore(roster)) {
+      placement = new BlockPlacement(roster);
+      routes.use(placement);
+      uploads.use(placement);
+      downloads.use(placement);
+      subscriptions.use(placement);
+    }
+  }
+
+  @Override
+  public Request put(BlockId id, ByteBuf bytes, Consumer<BlockRef> durable, Runnable copied) {
+    int sizeBytes = bytes.readableBytes();
+    if (sizeBytes > MAX_BLOCK_BYTES) {
+      bytes.release();
+      throw new IllegalArgumentException(
+          "%s has %d bytes, and a block holds at most %d; split it"
+              .formatted(id, sizeBytes, MAX_BLOCK_BYTES));
+    }
+    BlockRef ref = new BlockRef(id, sizeBytes, Checksum.of(bytes));
+    Request put = uploads.start(ref, bytes.retain(), durable, copied);
+    pushes.offer(id, bytes);
+    bytes.release();
+    return put;
+  }
+
+  @Override
+  public Request get(BlockRef ref, Consumer<ByteBuf> found) {
+    return downloads.start(ref, found);
+  }
+
+  @Override
+  public Request expect(long job) {
+    return subscriptions.expect(job);
+  }
+
+  @Override
+  public Request onPush(long job, BiConsumer<BlockRef, byte[]> listener) {
+    return subscriptions.listen(job, listener);
+  }
+
+  @Override
+  public List<BlockId> missing() {
+    return downloads.missing();
+  }
+
+  @Override
+  public String remaking(BlockId block) {
+    return downloads.remaking(block);
+  }
+
+  @Override
+  public int[] silentHolders() {
+    return uploads.silentHolders();
+  }
+
+  @Override
+  public int[] holders(int shelf) {
+    return placement.holders(shelf).clone();
+  }
+
+  @Override
+  public int shelfOf(int seat, long turn) {
+    return placement.shelfOf(seat, turn);
+  }
+}

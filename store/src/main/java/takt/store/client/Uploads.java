@@ -1,0 +1,203 @@
+package takt.store.client;
+
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import takt.base.Messenger;
+import takt.base.Messenger.Route;
+import takt.base.World;
+import takt.store.BlockRef;
+import takt.store.Blocks;
+import takt.store.StoreMessages.Receipts;
+import takt.store.StoreMessages.Status;
+import takt.store.WorkerRoutes;
+import takt.store.placement.BlockPlacement;
+
+/** A client's puts: which holders have confirmed each, and when that is enough. */
+final class Uploads {
+  /**
+   * How much is kept of durable blocks for holders that lag. Past it, the missing copies are left
+   * to the servers' repair, and only asked after.
+   */
+  private static final long KEEP_BYTES = 64 << 20;
+
+  private final World world;
+  private final Messenger messenger;
+  private final WorkerRoutes routes;
+  private final Set<Upload> uploads = new LinkedHashSet<>();
+  private final Map<Long, HolderUploads.Copy> byTicket = new HashMap<>();
+  private final Map<Integer, HolderUploads> feeds = new TreeMap<>();
+  private BlockPlacement placement;
+  private long nextTicket;
+  private long keptBytes;
+
+  Uploads(World world, Messenger messenger, WorkerRoutes routes, BlockPlacement placement) {
+    this.world = world;
+    this.messenger = messenger;
+    this.routes = routes;
+    this.placement = placement;
+    nextTicket = world.random().nextLong();
+    messenger.on(Receipts.class, this::receive);
+  }
+
+  Upload start(BlockRef ref, ByteBuf bytes, Consumer<BlockRef> durable, Runnable copied) {
+    Upload upload = new Upload(ref, bytes, durable, copied);
+    uploads.add(upload);
+    upload.place();
+    return upload;
+  }
+
+  void use(BlockPlacement next) {
+    placement = next;
+    for (HolderUploads feed : List.copyOf(feeds.values())) {
+      if (!next.isSameProcess(feed.seat, feed.holder)) {
+        feed.close();
+        feeds.remove(feed.seat);
+      }
+    }
+    List<Upload> moved = List.copyOf(uploads);
+    moved.forEach(Upload::place);
+    world.loop().execute(() -> moved.forEach(Upload::settle));
+  }
+
+  int[] silentHolders() {
+    return feeds.values().stream()
+        .filter(HolderUploads::isSilent)
+        .mapToInt(feed -> feed.seat)
+        .toArray();
+  }
+
+  private void receive(Route from, Receipts receipts) {
+    for (int i = 0; i < Math.min(receipts.tickets().length, receipts.statuses().size()); i++) {
+      HolderUploads.Copy copy = byTicket.get(receipts.tickets()[i]);
+      Status status = receipts.statuses().get(i);
+      if (copy == null) {
+        continue;
+      }
+      copy.feed().heard();
+      if (status == Status.WRITING) {
+        continue;
+      }
+      routes.heard(from, receipts.asked());
+      switch (status) {
+        case ABSENT -> copy.absent();
+        case REFUSED -> copy.refused();
+        default -> copy.upload.confirm(copy, status == Status.TRIMMED);
+      }
+    }
+  }
+
+  /** One put. */
+  final class Upload implements Blocks.Request {
+    final BlockRef ref;
+    private final Consumer<BlockRef> durable;
+    private final Runnable copied;
+    private final List<HolderUploads.Copy> copies = new ArrayList<>(3);
+    private @Nullable ByteBuf bytes;
+    private boolean isDurable;
+    private boolean isOver;
+
+    private Upload(BlockRef ref, ByteBuf bytes, Consumer<BlockRef> durable, Runnable copied) {
+      this.ref = ref;
+      this.bytes = bytes;
+      this.durable = durable;
+      this.copied = copied;
+    }
+
+    /** Null once the missing copies are left to repair. */
+    @Nullable ByteBuf bytes() {
+      return bytes;
+    }
+
+    boolean isDurable() {
+      return isDurable;
+    }
+
+    @Override
+    public void cancel() {
+      isOver = true;
+      uploads.remove(this);
+      copies.forEach(this::forget);
+      releaseBytes();
+    }
+
+    /** Makes the copies match the holders. What an earlier incarnation confirmed is forgotten. */
+    private void place() {
+      List<HolderUploads.Copy> stale = new ArrayList<>(copies);
+      copies.clear();
+      for (int seat : placement.holders(ref.id().shelf())) {
+        HolderUploads feed =
+            feeds.computeIfAbsent(
+                seat,
+                s ->
+                    new HolderUploads(
+                        world.loop(), messenger, routes, s, placement.roster().member(s)));
+        HolderUploads.Copy copy =
+            stale.stream().filter(old -> old.feed() == feed).findAny().orElse(null);
+        if (copy == null) {
+          copy = feed.add(this, nextTicket++);
+          byTicket.put(copy.ticket, copy);
+        }
+        stale.remove(copy);
+        copies.add(copy);
+      }
+      stale.forEach(this::forget);
+    }
+
+    private void confirm(HolderUploads.Copy copy, boolean trimmed) {
+      if (trimmed && !isDurable) {
+        cancel();
+        return;
+      }
+      forget(copy);
+      settle();
+    }
+
+    private void settle() {
+      if (isOver) {
+        return;
+      }
+      int[] confirmed =
+          copies.stream()
+              .filter(HolderUploads.Copy::isOver)
+              .mapToInt(copy -> copy.feed().seat)
+              .toArray();
+      if (!isDurable && placement.isDurable(ref.id().shelf(), confirmed)) {
+        isDurable = true;
+        keptBytes += ref.sizeBytes();
+        if (keptBytes > KEEP_BYTES) {
+          releaseBytes();
+          copies.forEach(HolderUploads.Copy::leaveToRepair);
+        }
+        durable.accept(ref);
+      }
+      if (isDurable
+          && !isOver
+          && !copies.isEmpty()
+          && copies.stream().allMatch(HolderUploads.Copy::isOver)) {
+        cancel();
+        copied.run();
+      }
+    }
+
+    private void forget(HolderUploads.Copy copy) {
+      byTicket.remove(copy.ticket);
+      copy.end();
+    }
+
+    private void releaseBytes() {
+      if (bytes != null) {
+        bytes.release();
+        bytes = null;
+        keptBytes -= isDurable ? ref.sizeBytes() : 0;
+      }
+    }
+  }
+}

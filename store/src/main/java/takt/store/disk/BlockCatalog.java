@@ -1,0 +1,84 @@
+package takt.store.disk;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.ToIntFunction;
+import takt.store.BlockId;
+import takt.store.BlockRef;
+
+/** Finds the blocks on one disk. It does no I/O. */
+public final class BlockCatalog {
+  /** The blocks that share segments and a floor. */
+  record Series(long job, BlockId.Kind kind) {}
+
+  private final Map<IndexRun.Key, List<IndexRun>> byKey = new HashMap<>();
+  private final Map<Series, Set<IndexRun>> bySeries = new LinkedHashMap<>();
+
+  void add(IndexRun run) {
+    if (bySeries.computeIfAbsent(series(run), unused -> new LinkedHashSet<>()).add(run)) {
+      byKey.computeIfAbsent(run.key, unused -> new ArrayList<>()).add(run);
+    }
+  }
+
+  void remove(IndexRun run) {
+    byKey.computeIfPresent(run.key, (k, runs) -> runs.remove(run) && runs.isEmpty() ? null : runs);
+    bySeries.computeIfPresent(
+        series(run), (k, runs) -> runs.remove(run) && runs.isEmpty() ? null : runs);
+  }
+
+  /** What can be served for a block: its copies on this disk, and then its substitutes. */
+  public List<IndexRun.Place> servable(BlockRef ref) {
+    List<IndexRun.Place> places = find(ref.id(), run -> run.find(ref));
+    if (ref.id().kind() == BlockId.Kind.OUTPUT && !hasSound(places)) {
+      find(ref.id(), run -> run.findEquivalent(ref.id())).stream()
+          .filter(place -> place.ref().id().isSubstitute())
+          .forEach(places::add);
+    }
+    return places;
+  }
+
+  /** A substitute is not needed where the original is, or another substitute. */
+  boolean has(BlockRef ref) {
+    BlockId id = ref.id();
+    return hasSound(find(id, run -> id.isSubstitute() ? run.findEquivalent(id) : run.find(ref)));
+  }
+
+  private static boolean hasSound(List<IndexRun.Place> places) {
+    return !places.isEmpty() && !places.get(0).isSuspect();
+  }
+
+  /** The suspect ones come last. */
+  private List<IndexRun.Place> find(BlockId id, ToIntFunction<IndexRun> rowIn) {
+    List<IndexRun.Place> places = new ArrayList<>(1);
+    for (IndexRun run : byKey.getOrDefault(IndexRun.Key.of(id), List.of())) {
+      int row = rowIn.applyAsInt(run);
+      if (row >= 0) {
+        IndexRun.Place place = new IndexRun.Place(run, row);
+        places.add(place.isSuspect() ? places.size() : 0, place);
+      }
+    }
+    return places;
+  }
+
+  /** The oldest first. */
+  Set<IndexRun> runs(Series series) {
+    return bySeries.getOrDefault(series, Set.of());
+  }
+
+  public List<IndexRun> runs() {
+    return bySeries.values().stream().flatMap(Set::stream).toList();
+  }
+
+  public List<Long> jobs() {
+    return bySeries.keySet().stream().map(Series::job).distinct().sorted().toList();
+  }
+
+  private static Series series(IndexRun run) {
+    return new Series(run.key.job(), run.key.kind());
+  }
+}

@@ -1,0 +1,101 @@
+package takt.store.disk;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import takt.base.Fence;
+import takt.store.BlockId;
+import takt.store.TrimMarks;
+import takt.store.TrimMarks.Spent;
+
+/**
+ * Which blocks are still needed, by all the {@link TrimMarks} heard so far. It is not stored: after
+ * a restart everything is wanted until the coordinator or a peer tells the trim marks again.
+ */
+public final class WantedBlocks {
+  /**
+   * A job's oldest spent attempts are forgotten past this many. Their leftovers are gone by then,
+   * and any that an old disk brings back stay until the trim marks pass them.
+   */
+  private static final int SPENT_KEPT = 64;
+
+  private final Map<Long, Job> jobs = new HashMap<>();
+
+  private static final class Job {
+    final NavigableMap<Fence, Spent> spent = new TreeMap<>();
+    long output = Long.MIN_VALUE;
+    long checkpoint = Long.MIN_VALUE;
+    long lineage = Long.MIN_VALUE;
+    boolean deleted;
+  }
+
+  /** Returns whether that changed anything. */
+  boolean merge(TrimMarks trimMarks) {
+    TrimMarks before = trimMarks(trimMarks.job());
+    Job job = jobs.computeIfAbsent(trimMarks.job(), unused -> new Job());
+    job.output = Math.max(job.output, trimMarks.output());
+    job.checkpoint = Math.max(job.checkpoint, trimMarks.checkpoint());
+    job.lineage = Math.max(job.lineage, trimMarks.lineage());
+    job.deleted |= trimMarks.deleted();
+    trimMarks
+        .spent()
+        .forEach(spent -> job.spent.merge(spent.fence(), spent, WantedBlocks::shorter));
+    while (job.spent.size() > (job.deleted ? 0 : SPENT_KEPT)) {
+      job.spent.pollFirstEntry();
+    }
+    return !trimMarks(trimMarks.job()).equals(before);
+  }
+
+  public TrimMarks trimMarks(long id) {
+    Job job = jobs.getOrDefault(id, new Job());
+    List<Spent> spent = List.copyOf(job.spent.values());
+    return new TrimMarks(id, job.output, job.checkpoint, job.lineage, spent, job.deleted);
+  }
+
+  public boolean wants(BlockId id) {
+    Job job = jobs.get(id.job());
+    return job == null
+        || (!job.deleted
+            && id.batch() >= first(job, id.kind())
+            && id.batch() <= last(job, id.kind(), id.fence()));
+  }
+
+  /** False only if none of the run's blocks is wanted. */
+  boolean wants(IndexRun run) {
+    Job job = jobs.get(run.key.job());
+    return job == null
+        || (!job.deleted
+            && run.overlaps(
+                first(job, run.key.kind()), last(job, run.key.kind(), run.key.fence())));
+  }
+
+  private static long first(Job job, BlockId.Kind kind) {
+    return switch (kind) {
+      case OUTPUT -> job.output;
+      case CHECKPOINT -> job.checkpoint;
+      case LINEAGE -> job.lineage;
+      case CODE -> Long.MIN_VALUE;
+    };
+  }
+
+  private static long last(Job job, BlockId.Kind kind, Fence fence) {
+    Spent spent = job.spent.get(fence);
+    if (spent == null) {
+      return Long.MAX_VALUE;
+    }
+    return switch (kind) {
+      case OUTPUT -> spent.lastBatch();
+      case CHECKPOINT -> spent.lastCheckpoint();
+      case LINEAGE, CODE -> Long.MAX_VALUE;
+    };
+  }
+
+  private static Spent shorter(Spent a, Spent b) {
+    return new Spent(
+        a.fence(),
+        Math.min(a.lastBatch(), b.lastBatch()),
+        Math.min(a.lastCheckpoint(), b.lastCheckpoint()));
+  }
+}

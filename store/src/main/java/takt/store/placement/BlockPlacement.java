@@ -1,0 +1,240 @@
+package takt.store.placement;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import takt.base.Grid;
+import takt.base.Roster;
+import takt.base.Roster.Standing;
+
+/**
+ * Which workers hold each shelf under one roster: a pure function, the same on every node. The
+ * arrays it returns are shared, and must not be changed.
+ */
+public final class BlockPlacement {
+
+  private final Roster roster;
+  private final Grid grid;
+  private final HomeSeats homes;
+  private final HolderSets triples;
+  private final int[] up;
+  private final int[] leaving;
+  private final int[] answering;
+  private final Set<String> addresses;
+  private final int[] hostOf;
+
+  /** By seat, itself, or for a spare the worker of its machine that holds its shelves. */
+  private final int[] standIn;
+
+  private final int hostsUp;
+  private final int quorum;
+  private final Map<Integer, int[]> neighboursUp = new HashMap<>();
+  private final Map<Integer, int[]> lines = new HashMap<>();
+  private final Map<Integer, int[]> holders = new HashMap<>();
+
+  public BlockPlacement(Roster roster) {
+    this.roster = roster;
+    grid = Grid.of(roster);
+    homes = HomeSeats.of(Math.max(1, roster.members().size()));
+    up = Arrays.stream(roster.seats(s -> s == Standing.UP)).filter(this::isUp).toArray();
+    leaving = roster.seats(s -> s == Standing.LEAVING);
+    answering = roster.seats(Standing::answers);
+    addresses = roster.members().stream().map(Roster.Member::address).collect(Collectors.toSet());
+    Map<String, Integer> hosts = new HashMap<>();
+    hostOf = new int[roster.members().size()];
+    for (int seat = 0; seat < hostOf.length; seat++) {
+      int next = hosts.size();
+      hostOf[seat] = hosts.computeIfAbsent(roster.member(seat).host(), unused -> next);
+    }
+    standIn = standIns();
+    triples = new HolderSets(grid, hostOf);
+    hostsUp = hosts(up);
+    int seated = roster.seats(s -> s != Standing.GONE).length;
+    quorum = Math.max(1, Math.min(2, Math.min(roster.copies(), seated)));
+  }
+
+  private int[] standIns() {
+    Map<String, List<Integer>> placed =
+        Arrays.stream(roster.placed())
+            .boxed()
+            .collect(Collectors.groupingBy(seat -> roster.member(seat).machine()));
+    int[] all = IntStream.range(0, hostOf.length).toArray();
+    for (int spare : roster.spares().stream().toArray()) {
+      List<Integer> mates = placed.getOrDefault(roster.member(spare).machine(), List.of(spare));
+      all[spare] = mates.get(Math.floorMod(weight(0, spare) >>> 32, mates.size()));
+    }
+    return all;
+  }
+
+  private int home(int shelf) {
+    return standIn[homes.home(shelf)];
+  }
+
+  /** A shelf that spells its holders out, if it can, so that a change of the grid moves nothing. */
+  public int shelfOf(int seat, long turn) {
+    int shelf = Shelves.own(seat, turn);
+    int[] triple = seat < hostOf.length ? triple(shelf, standIn[seat]) : new int[0];
+    return Shelves.canSpell(triple) ? Shelves.spell(triple) : shelf;
+  }
+
+  public Roster roster() {
+    return roster;
+  }
+
+  /** Whether a roster is news: rosters can arrive out of order, and more than once. */
+  public boolean isBefore(Roster next) {
+    return next.version() > roster.version() || roster.members().isEmpty();
+  }
+
+  /** Whether this very process still has the seat, and answers. */
+  public boolean isSameProcess(int seat, Roster.Member known) {
+    return seat < hostOf.length
+        && roster.member(seat).standing().answers()
+        && roster.member(seat).with(known.standing()).equals(known);
+  }
+
+  public boolean isWorker(String address) {
+    return addresses.contains(address);
+  }
+
+  public int[] answering() {
+    return answering;
+  }
+
+  /** The seat that leads the making of a job's lost output, or -1. */
+  public int remaker(long job) {
+    return best(Long.hashCode(job), up.length > 0 ? up : answering, new int[0], 0, false);
+  }
+
+  public int[] holders(int shelf) {
+    return holders.computeIfAbsent(shelf, this::choose);
+  }
+
+  /** Whether copies on these of a shelf's holders make a block durable. */
+  public boolean isDurable(int shelf, int[] seats) {
+    return seats.length >= quorum && hosts(seats) >= Math.min(quorum, hosts(holders(shelf)));
+  }
+
+  /** Where copies that have not reached the holders yet most likely are. */
+  public int[] nearHome(int shelf) {
+    return hostOf.length == 0 ? up : neighboursUp(home(shelf));
+  }
+
+  public int[] neighboursUp(int seat) {
+    return neighboursUp.computeIfAbsent(
+        seat, unused -> Arrays.stream(grid.neighbours(seat)).filter(this::isUp).toArray());
+  }
+
+  private int[] choose(int shelf) {
+    int copies = roster.copies();
+    if (Shelves.isWide(shelf)) {
+      copies = Math.max(copies, Math.min(2 * copies - 1, up.length));
+    }
+    int[] chosen = new int[Math.min(copies, up.length + leaving.length)];
+    if (chosen.length == 0) {
+      return chosen;
+    }
+    int home = home(shelf);
+    int[] near = neighboursUp(home);
+    int[] triple = triple(shelf, home);
+    boolean isOnGrid = triple.length > 1 && isSeated(home) && isSeated(triple[1]);
+    boolean inRow = isOnGrid ? grid.row(triple[1]) == grid.row(home) : weight(shelf, home) < 0;
+    int[] line = line(home, inRow);
+    for (int n = 0; n < chosen.length; n++) {
+      int seat = n == 0 && isUp(home) ? home : -1;
+      // While a host is left, each copy takes a new one: so one is left exactly if n < hostsUp.
+      boolean newHost = n < hostsUp;
+      seat = seat >= 0 ? seat : first(triple, chosen, n, newHost);
+      seat = seat >= 0 ? seat : best(shelf, line, chosen, n, newHost);
+      seat = seat >= 0 ? seat : best(shelf, near, chosen, n, newHost);
+      seat = seat >= 0 ? seat : best(shelf, up, chosen, n, newHost);
+      seat = seat >= 0 ? seat : best(shelf, leaving, chosen, n, true);
+      chosen[n] = seat >= 0 ? seat : best(shelf, leaving, chosen, n, false);
+    }
+    return chosen;
+  }
+
+  /** A seat's own shelves take its triples in turn, and key groups at random. */
+  private int[] triple(int shelf, int home) {
+    if (shelf < 0) {
+      return Arrays.stream(Shelves.spelled(shelf))
+          .filter(seat -> seat < hostOf.length)
+          .map(seat -> standIn[seat])
+          .toArray();
+    } else if (!isSeated(home)) {
+      return new int[0];
+    }
+    long choice = weight(Shelves.groupOf(shelf), 0) >>> 32;
+    if (!Shelves.isOfGroup(shelf)) {
+      return triples.of(home, choice + Shelves.kind(shelf), 0);
+    }
+    int side = Shelves.side(shelf);
+    int[] triple = triples.of(home, choice, side);
+    return triple.length > 0 ? triple : triples.hashed(home, side, seat -> weight(shelf, seat));
+  }
+
+  /** The first of a triple that is up and not among the first n chosen, or -1. */
+  private int first(int[] triple, int[] chosen, int n, boolean newHost) {
+    for (int seat : triple) {
+      if (isUp(seat) && isFree(seat, chosen, n, newHost)) {
+        return seat;
+      }
+    }
+    return -1;
+  }
+
+  /** Holders in one row or one column are each other's neighbours, so repair opens no links. */
+  private int[] line(int home, boolean isRow) {
+    return lines.computeIfAbsent(
+        isRow ? home : ~home,
+        unused ->
+            Arrays.stream(neighboursUp(home))
+                .filter(seat -> (grid.row(seat) == grid.row(home)) == isRow)
+                .toArray());
+  }
+
+  /** Rendezvous hashing: the heaviest candidate that is not among the first n chosen, or -1. */
+  private int best(int shelf, int[] candidates, int[] chosen, int n, boolean newHost) {
+    int best = -1;
+    long heaviest = Long.MIN_VALUE;
+    for (int seat : candidates) {
+      long weight = weight(shelf, seat);
+      if (weight >= heaviest && isFree(seat, chosen, n, newHost)) {
+        best = seat;
+        heaviest = weight;
+      }
+    }
+    return best;
+  }
+
+  private boolean isFree(int seat, int[] chosen, int n, boolean newHost) {
+    for (int i = 0; i < n; i++) {
+      if (chosen[i] == seat || (newHost && hostOf[chosen[i]] == hostOf[seat])) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static long weight(int shelf, int seat) {
+    long h = (((long) shelf << 32) | seat) * 0x9E3779B97F4A7C15L;
+    h = (h ^ (h >>> 32)) * 0xBF58476D1CE4E5B9L;
+    return (h ^ (h >>> 29)) * 0x94D049BB133111EBL;
+  }
+
+  private boolean isSeated(int seat) {
+    return roster.member(seat).standing() != Standing.GONE && !roster.isSpare(seat);
+  }
+
+  private boolean isUp(int seat) {
+    return roster.member(seat).standing() == Standing.UP && !roster.isSpare(seat);
+  }
+
+  private int hosts(int[] seats) {
+    return (int) Arrays.stream(seats).map(seat -> hostOf[seat]).distinct().count();
+  }
+}

@@ -1,0 +1,5 @@
+/** Says which workers hold each block. */
+@NullMarked
+package takt.store.placement;
+
+import org.jspecify.annotations.NullMarked;
