@@ -7,8 +7,9 @@ import takt.base.Messenger.Route;
 
 /**
  * A way around a slow or dead link, through a third worker. Frames, blocks and publishers' news all
- * find one alike: whoever waits too long asks again through a third worker, the answer takes the
- * same way back, and that way is then used for a while. They differ in how long they wait.
+ * use the same rule: a node that has waited too long asks again through a third worker, the answer
+ * comes back that way, and that route is then used for a while. They differ only in how long they
+ * wait.
  *
  * @param route null in {@link #NONE}
  */

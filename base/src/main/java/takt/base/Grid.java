@@ -10,8 +10,9 @@ import java.util.stream.IntStream;
 /**
  * Lays a roster out in rows and columns. A worker keeps links open to those in its row and its
  * column, so a large cluster needs about 2·√n links a worker. A small cluster is one row. A worker
- * that is down leaves a hole, and a new host goes at the end, so that nobody else's neighbours
- * change. A spare has no place, and counts to the row of its host.
+ * that is down leaves a hole, so a failure changes nobody's neighbours. One that joins or leaves
+ * for good may shift the places after its own, and change the width. A spare has no place of its
+ * own, and counts as standing where its host's first worker does.
  */
 public final class Grid {
   /** The largest cluster that is one row unless a job asks otherwise. */

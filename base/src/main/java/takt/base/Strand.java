@@ -13,7 +13,7 @@ public interface Strand extends Executor {
   /** Ends the thread after the tasks it has been given. Does not wait. */
   void close();
 
-  /** Tells the task that runs now from all others; 0 if none does. */
+  /** A number that identifies the task which runs now; 0 if none does. */
   default long task() {
     return 0;
   }

@@ -86,7 +86,7 @@ record WireField(
         : new WireField((v, out) -> {}, in -> field.zero());
   }
 
-  /** The value of a component that the bytes are older than. */
+  /** The value of a component that is missing because the bytes are from an earlier version. */
   @Nullable Object zero() {
     return reader.apply(Unpooled.wrappedBuffer(ZEROS));
   }

@@ -38,7 +38,7 @@ public interface World {
     return false;
   }
 
-  /** Whether the JVM's compilers have work. May block. */
+  /** Whether the JVM's compilers are busy. May block. */
   default boolean isCompiling() {
     return false;
   }

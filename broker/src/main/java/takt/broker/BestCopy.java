@@ -8,18 +8,20 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Finds the log that holds every acknowledged record of a partition, or that none is known to.
+ * Chooses, among the brokers' copies of a partition, the log that holds every acknowledged record,
+ * or finds that none is known to. Two rules decide.
  *
- * <p>Which branch: follow the copies from the start to the furthest end. Where they part, take the
- * side with the highest {@link RecordedLogEnd#matched} epoch, and then the side with the later
- * records. A broker notes that epoch before it helps to acknowledge anything in it. So one that
- * acknowledged X in epoch E ranks E or more. Every leader from E on has had X, so a copy with Y in
- * its place ranks lower, however old it is. The epoch of a copy's last record would not do, since a
- * new leader acknowledges older records without writing any.
+ * <p>Which branch: follow the copies from the start to the furthest end. Where they diverge, take
+ * the side with the highest rank, which is its {@link RecordedLogEnd#matched} epoch, and then the
+ * side with the later records. A broker notes that epoch before it helps to acknowledge anything in
+ * it. So one that acknowledged record X in epoch E ranks E or more. Every leader from E on has had
+ * X, so a copy with Y in its place ranks lower, however old it is. The epoch of a copy's last
+ * record would not do, since a new leader acknowledges older records without writing any.
  *
  * <p>How far: a copy that Kafka trusts has had every acknowledged record, and its ledger says where
- * it ended. Damage that no copy makes up for is dropped only if it lies beyond the end of such a
- * witness. {@code ChoiceTest} holds both rules against a model of Kafka.
+ * it ended. Such a copy is a <em>witness</em>. Damage that no copy makes up for is dropped only if
+ * it lies beyond the end of a witness. {@code BestCopyTest} checks both rules against a model of
+ * Kafka.
  *
  * @param best what to go on with; after a loss, it skips every offset that is known to have been
  *     used
@@ -30,7 +32,7 @@ record BestCopy(Copy best, int rank, Optional<String> loss) {
   /** One broker's copy, and whether the metadata has it in sync or eligible to lead. */
   record Claim(Copy copy, boolean trusted) {}
 
-  /** A copy as far as it is still in question. */
+  /** A copy, cut back to the part that is still a candidate. */
   private record Branch(Copy copy, int rank, boolean witness) {
     Branch upTo(long end) {
       long needed = copy.reach().end() < 0 ? copy.end() : copy.reach().end();
@@ -38,8 +40,8 @@ record BestCopy(Copy best, int rank, Optional<String> loss) {
     }
 
     /**
-     * Where damage hides its epochs, a copy may only seem to part from a log, and ranks prove
-     * nothing.
+     * Whether this is a witness that shows a log to be complete. Where damage hides its epochs it
+     * may only seem to diverge from that log, and then proves nothing.
      */
     boolean vouchesFor(Copy log) {
       long fork = copy.fork(log);
@@ -75,7 +77,8 @@ record BestCopy(Copy best, int rank, Optional<String> loss) {
       }
     }
 
-    // An end of unknown epochs would seem to part from every other copy, and so hide its records.
+    // A lost end with unknown epochs is left out, or it would seem to diverge from every other
+    // copy, and so hide their records.
     Copy rest = best(all.stream().map(each -> each.upTo(each.copy.knownEnd())).toList()).copy;
     rest = rest.upTo(copies.stream().mapToLong(Copy::end).max().orElseThrow());
     List<String> missing = new ArrayList<>();
@@ -87,7 +90,8 @@ record BestCopy(Copy best, int rank, Optional<String> loss) {
   }
 
   /**
-   * A folder of 0dc1a56 has noted nothing, so there the metadata must say which copy is current.
+   * A folder that release 0dc1a56 wrote has no ledger, so there the metadata must say which copy is
+   * current.
    */
   private static Branch branch(Claim claim, List<Copy> copies, int epoch) {
     Copy copy = claim.copy.informedBy(copies);

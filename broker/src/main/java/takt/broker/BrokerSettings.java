@@ -100,8 +100,11 @@ final class BrokerSettings {
     set("replica.fetch.wait.max.ms", 200);
     set("replica.fetch.backoff.ms", 50);
     set("transaction.abort.timed.out.transaction.cleanup.interval.ms", 1_000);
-    set("auto.leader.rebalance.enable", false); // See Leaders.
-    // A transaction waits for the end of the one before it in steps of this length.
+    set(
+        "auto.leader.rebalance.enable",
+        false); // Leaders replaces the rebalancing above. A transaction waits for the end of the
+    // one before it
+    // in steps of this length.
     set("add.partitions.to.txn.retry.backoff.ms", 2);
     // A broker that waits for the others to start must not give up.
     set("initial.broker.registration.timeout.ms", Integer.MAX_VALUE);
@@ -120,7 +123,7 @@ final class BrokerSettings {
     set("socket.send.buffer.bytes", -1);
     // Small segments are trimmed sooner, and checked faster after a crash.
     set("log.segment.bytes", SEGMENT_BYTES);
-    // In Kafka's 5 minutes, what is trimmed from a busy topic would fill a small disk.
+    // With Kafka's default of 5 minutes, what is trimmed from a busy topic would fill a small disk.
     set("log.retention.check.interval.ms", 10_000);
     set("log.index.size.max.bytes", 512 << 10);
     // An append that adds to the indexes must sync them too.

@@ -26,12 +26,13 @@ import takt.broker.Rebuild.Source;
 /**
  * What a broker does before Kafka starts on it, because its disk may be old, empty or damaged.
  *
- * <p>Kafka trusts such a disk in two places. The broker votes on metadata that it has forgotten.
- * And when all of a partition's replicas have crashed, the last leader leads again, and the others
- * cut their logs down to match it. So a broker takes the newest metadata, and makes each of its
- * partitions equal to the {@link BestCopy best copy}. Any election is then safe. A sound copy that
- * cannot be elected, because others serve the partition, is left to Kafka's own replication.
- * Nothing is changed while there are {@link Losses} that no operator has accepted.
+ * <p>Kafka trusts such a disk in two places. The broker may vote although it has forgotten
+ * metadata. And when all of a partition's replicas have crashed, the last leader leads again, and
+ * the others cut their logs down to match it. So a broker first takes the newest metadata, and
+ * makes each of its partitions equal to the {@linkplain BestCopy best copy}. Any election is then
+ * safe. An undamaged copy that cannot be elected, because others serve the partition, is left to
+ * Kafka's own replication. Nothing is changed while there are {@link Losses} that no operator has
+ * accepted.
  */
 final class CatchUp {
   private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
@@ -115,7 +116,8 @@ final class CatchUp {
       }
       newest = Metadata.newest(copies);
 
-      // Whatever was committed is on a majority, so one of these many voters has had it.
+      // Whatever was committed is on a majority, so any set of this many voters includes one that
+      // had it.
       int needed = (voters.size() + 1) / 2;
       long covered =
           copies.stream().skip(voters.contains(self) ? 0 : 1).filter(newest::covers).count();
@@ -192,7 +194,10 @@ final class CatchUp {
           topicId, start, copy.end(), Span.lastEpoch(copy.held()), acknowledged, plan.rank);
     }
 
-    /** All the other voters must say so, since one alone may hold what is never committed. */
+    /**
+     * Whether another broker leads a partition, with this one out of sync. All other voters must
+     * say so, since one alone may hold metadata that is never committed.
+     */
     private boolean isServedWithoutUs(String log) {
       return !views.isEmpty()
           && views.stream()
@@ -223,8 +228,8 @@ final class CatchUp {
     }
 
     /**
-     * A broker that does not vote starts with no election, and follows whoever leads. Nobody would
-     * ever follow it into a later one.
+     * Stores the newest metadata. Only a voter gets an election's state: a broker that does not
+     * vote would wait for ever in an epoch that nobody else enters.
      */
     private void storeMetadata() throws IOException {
       Path old = folder.path(Metadata.LOG);
@@ -243,7 +248,10 @@ final class CatchUp {
           Metadata.LOG, own.isDamaged() ? Set.copyOf(SmallFiles.list(old, ".*")) : Set.of());
     }
 
-    /** This broker, and then those of a group that answer. All must, unless others serve. */
+    /**
+     * This broker, and then those of the given brokers that answer. Throws unless all answer,
+     * others serve, or the operator has said to go on without them.
+     */
     private List<Integer> reach(List<Integer> group, boolean served) throws IOException {
       List<PeerBroker> silent =
           peers.stream()

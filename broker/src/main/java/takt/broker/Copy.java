@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * @param topic the text of the file that names the topic's id
  * @param start no later than where the log was trimmed to
  * @param first where its oldest segment starts, or should
- * @param end likewise, of its last record
+ * @param end the offset after its last record, or where that should be
  * @param held what passed the checks
  * @param lost what did not, as far as its epochs are known
  */
@@ -37,12 +37,18 @@ record Copy(
     return trivially ? end : Span.agreement(spans(), other.spans());
   }
 
-  /** Where two copies part, or the highest offset if one is a start of the other. */
+  /**
+   * The offset at which two copies diverge, or {@link Long#MAX_VALUE} if one is a prefix of the
+   * other.
+   */
   long fork(Copy other) {
     return isStartOf(other) || other.isStartOf(this) ? Long.MAX_VALUE : agreement(other);
   }
 
-  /** Only acknowledged records are trimmed, so nothing before them can be on another branch. */
+  /**
+   * Whether this copy is a prefix of the other. Only acknowledged records are trimmed, so nothing
+   * before the other's first record can be on another branch.
+   */
   private boolean isStartOf(Copy other) {
     return end <= other.end
         && (Span.lastEpoch(spans()) == Span.NO_EPOCH
@@ -50,7 +56,7 @@ record Copy(
             || agreement(other) >= end);
   }
 
-  /** This log, cut or drawn out to another end. */
+  /** This log, cut back or extended to another end. */
   Copy upTo(long to) {
     return new Copy(
         topic, start, Math.min(first, to), to, Span.upTo(held, to), Span.upTo(lost, to), reach);
@@ -81,12 +87,12 @@ record Copy(
         .reduce(end, Math::min);
   }
 
-  /** What it can give of another log. */
+  /** The records that this copy can supply for another log. */
   List<Span> heldOf(Copy other) {
     return Span.upTo(held, agreement(other));
   }
 
-  /** What none of some copies can give of this log, and none has trimmed. */
+  /** The ranges of this log that none of the copies can supply, and that none has trimmed. */
   List<Span> gaps(List<Copy> copies) {
     List<Span> offered =
         copies.stream()

@@ -7,7 +7,11 @@ import java.io.OutputStream;
 interface Donor {
   Metadata metadata() throws IOException;
 
-  /** See {@link FolderSurvey#Survey} for {@code thinned}. */
+  /**
+   * Describes the copy of a log.
+   *
+   * @param thinned whether compaction may have left gaps between its segments
+   */
   Copy copy(String log, boolean thinned) throws IOException;
 
   /**

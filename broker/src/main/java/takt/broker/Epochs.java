@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 
 /**
  * Kafka's list of where each leader epoch of a log starts. It is synced before the epoch's first
- * batch and trimmed with the log, so it is a second witness to what no checksum covers.
+ * batch and trimmed with the log, so it can confirm a batch's epoch, which no checksum covers.
  */
 final class Epochs {
   private static final String FILE = "leader-epoch-checkpoint";

@@ -89,8 +89,8 @@ final class FolderSurvey {
   }
 
   /**
-   * Readies a log without damage for Kafka, which believes its files. Those that describe the
-   * segments are written anew, and Kafka derives the indexes that no seal vouches for.
+   * Prepares an undamaged log for Kafka, which trusts its files. Those that describe the segments
+   * are written anew. Indexes that no seal covers are deleted, so that Kafka makes them again.
    */
   void prepare(String topic, long start) throws IOException {
     NavigableMap<Long, Seal> closed = new TreeMap<>();
@@ -103,7 +103,8 @@ final class FolderSurvey {
         closed.put(each.getKey(), seal);
       }
     }
-    // After a crash, the newest segment may be in memory alone, and the ledger will vouch for it.
+    // After a crash the newest segment may be only in the page cache, and the ledger is about to
+    // say that it is synced.
     if (!segments.isEmpty()) {
       SmallFiles.sync(segments.get(segments.size() - 1));
     }
@@ -156,7 +157,10 @@ final class FolderSurvey {
         .forEach(segment -> gone.remove(KafkaSegment.baseOffset(segment)));
   }
 
-  /** A running broker may have gone on to another branch since its ledger was read. */
+  /**
+   * The records that the ledger lists beyond the files' end. There are none if a running broker has
+   * gone on to another branch since its ledger was read.
+   */
   private List<Span> lostEnd(long end, RecordedLogEnd reach) {
     long last = reach.end() - 1;
     if (last < end || Span.lastEpoch(held) > Math.max(reach.lastEpoch(), reach.matched())) {

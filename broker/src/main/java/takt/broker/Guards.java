@@ -36,8 +36,8 @@ public final class Guards {
   }
 
   /**
-   * Gives an index its size with the disk's blocks behind it. Kafka writes it through memory, where
-   * a lack of room would end the process.
+   * Extends an index with written zeros, so that its disk blocks are allocated. Kafka writes it
+   * through mapped memory, where a lack of room would end the process.
    */
   public static void setLength(RandomAccessFile index, long sizeBytes) throws IOException {
     byte[] zeros = new byte[(int) Math.max(0, sizeBytes - index.length())];
@@ -47,8 +47,9 @@ public final class Guards {
   }
 
   /**
-   * Stands in for {@link LocalLog#read}. Kafka sends a file's bytes unread, and readers believe a
-   * batch's offset, which no checksum covers. Damage gets an error after which clients try again.
+   * Replaces {@link LocalLog#read}, and checks what is read. Kafka sends a file's bytes without
+   * looking at them, and readers trust a batch's offset, which no checksum covers. Damage gets an
+   * error after which clients try again.
    */
   public static FetchDataInfo read(
       LocalLog log,

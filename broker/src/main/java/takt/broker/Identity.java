@@ -80,7 +80,7 @@ final class Identity {
     Utils.delete(fresh.toFile());
   }
 
-  /** Random ids that differ in one character at most are the same id, damaged. */
+  /** Whether two random ids differ in one character at most. They are then the same id, damaged. */
   static boolean nearlyEqual(String one, String other) {
     return one.length() == other.length()
         && IntStream.range(0, one.length()).filter(at -> one.charAt(at) != other.charAt(at)).count()

@@ -14,8 +14,8 @@ import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 
 /**
- * Holds a closed segment's indexes against the heads of its batches, since they may have been
- * harmed in the days that it was open. It may doubt sound ones: an abort of an empty transaction
+ * Compares a closed segment's indexes with the heads of its batches, since they may have been
+ * damaged in the days that it was open. It may reject good ones: an abort of an empty transaction
  * has no entry, and what came before the segment is not known here.
  */
 final class IndexCheck {

@@ -173,8 +173,8 @@ final class KafkaSegment implements Closeable {
   }
 
   /**
-   * No checksum covers a batch's offset, so a neighbour must bear it out. Between the gaps that
-   * compaction leaves, it is enough that it fits.
+   * Whether a batch's offset is right. No checksum covers it, so a neighbour must confirm it.
+   * Between the gaps that compaction leaves, it is enough that it fits.
    */
   private static boolean hasItsOffset(
       @Nullable Batch previous, Batch batch, @Nullable Batch next, long endOffset) {
@@ -188,7 +188,10 @@ final class KafkaSegment implements Closeable {
     return batch.nextOffset <= endOffset && (follows || batch.nextOffset == limit || fits);
   }
 
-  /** Nor its epoch, which a neighbour or Kafka's list must bear out. */
+  /**
+   * Whether a batch's epoch is right. No checksum covers that either, so a neighbour or Kafka's
+   * list must confirm it.
+   */
   private static boolean hasItsEpoch(
       @Nullable Batch previous, Batch batch, @Nullable Batch next, Epochs epochs) {
     int listed = epochs.at(batch.offset);

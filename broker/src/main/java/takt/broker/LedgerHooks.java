@@ -10,13 +10,13 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.KafkaStorageException;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 
-/** What Kafka calls to keep the {@link LogEndsFile} true; see {@link Patches}. */
+/** What Kafka calls to keep the {@link LogEndsFile} up to date; see {@link Patches}. */
 public final class LedgerHooks {
   private LedgerHooks() {}
 
   /**
-   * After a log is synced, and before trimming deletes its files. An append still holds the log's
-   * lock here, so its records cannot have been acknowledged.
+   * Called after a log is synced, and before trimming deletes its files. An append still holds the
+   * log's lock here, so its records cannot have been acknowledged.
    */
   public static void moved(UnifiedLog log) {
     change(
@@ -32,12 +32,12 @@ public final class LedgerHooks {
         });
   }
 
-  /** Before a dead branch is cut off. */
+  /** Called before a diverged end is cut off a log. */
   public static void cutting(UnifiedLog log, long end) {
     change(log, old -> end < old.end() ? old.endingAt(end, epochBefore(log, end)) : old);
   }
 
-  /** After it. Kafka does not sync the cut, so a power loss could bring the branch back. */
+  /** Called after that cut. Kafka does not sync it, so a power loss could bring the end back. */
   public static void cut(UnifiedLog log) {
     try {
       log.activeSegment().flush();
@@ -48,12 +48,12 @@ public final class LedgerHooks {
     moved(log);
   }
 
-  /** Before this broker acknowledges anything as an epoch's leader. */
+  /** Called before this broker acknowledges anything as an epoch's leader. */
   public static void lead(UnifiedLog log, int epoch) {
     change(log, old -> old.matching(epoch));
   }
 
-  /** After a follower has cut what its leader lacks, and before its first fetch. */
+  /** Called after a follower has cut what its leader lacks, and before its first fetch. */
   public static void follow(
       ReplicaFetcherThread fetcher,
       TopicPartition partition,
@@ -70,7 +70,10 @@ public final class LedgerHooks {
     return log.leaderEpochCache().epochForOffset(end - 1).orElse(Span.NO_EPOCH);
   }
 
-  /** A deleted log has another name, and a new topic may have taken its slot. */
+  /**
+   * Changes a log's slot, unless the log is being deleted. Its folder then has another name, and a
+   * new topic may have taken its slot.
+   */
   private static void change(UnifiedLog log, UnaryOperator<RecordedLogEnd> change) {
     Guards.Owner owner = Guards.OWNERS.get(log.parentDir());
     String name = log.topicPartition().toString();

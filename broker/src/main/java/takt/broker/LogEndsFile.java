@@ -17,9 +17,9 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A broker's note of how far each of its logs reaches. It is synced after a log's records, and
- * before they are acknowledged. So what is missing before the noted end is a loss, and what is
- * broken after it is a write that a crash cut short. Thread-safe.
+ * A broker's <em>ledger</em>: a file that says how far each of its logs reaches. It is synced after
+ * a log's records, and before they are acknowledged. So what is missing before the noted end is a
+ * loss, and what is broken after it is a write that a crash cut short. Thread-safe.
  *
  * <p>The file is a row of slots: one that counts the rest, and one for each log. A slot lies within
  * a sector, so it can be overwritten in place, and holds its content twice.
@@ -44,7 +44,7 @@ final class LogEndsFile {
   private final Path file;
   private final Map<UUID, Slot> slots = new ConcurrentHashMap<>();
 
-  /** Whether a log without a slot is known to have none. */
+  /** Whether all slots could be read, so that a log without one is known never to have had one. */
   private volatile boolean complete;
 
   LogEndsFile(Path dir) {
@@ -110,7 +110,10 @@ final class LogEndsFile {
     return slot;
   }
 
-  /** Unlike a channel, this outlasts the interrupts with which Kafka stops its threads. */
+  /**
+   * Uses a RandomAccessFile, since a channel would be closed by the interrupts with which Kafka
+   * stops its threads.
+   */
   private void overwrite(int index, byte[] slot) throws IOException {
     try (var synced = new RandomAccessFile(file.toFile(), "rwd")) {
       synced.seek((long) index * SLOT_BYTES);

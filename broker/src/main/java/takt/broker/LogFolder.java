@@ -84,10 +84,10 @@ final class LogFolder implements Donor {
   }
 
   /**
-   * Hands the folder to Kafka, with checkpoints that say only what the logs bear out. It is marked
-   * as cleanly shut down, since its copies are as good as the controller takes them to be. Kafka
-   * would else come to trust one copy alone, and {@link BestCopy} needs a witness after any one
-   * loss.
+   * Hands the folder to Kafka, with checkpoint files that say only what the logs confirm. It is
+   * marked as cleanly shut down, since its copies are as good as the controller takes them to be.
+   * Otherwise Kafka would come to trust one copy alone, and {@link BestCopy} needs a witness after
+   * any one loss.
    *
    * @param reaches the new ledger
    * @param registration the broker's last

@@ -36,8 +36,9 @@ import org.apache.kafka.common.utils.internals.LogContext;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends requests of Kafka's protocol to the brokers of one topic, one at a time to each. It has no
- * thread: all happens in {@link #poll}. For one thread, but for {@link #wakeup}.
+ * Sends requests of Kafka's protocol to the brokers of one topic, one at a time to each. Its users
+ * call it a <em>wire</em>. It has no thread of its own, and does all its work in {@link #poll}. For
+ * one thread, except for {@link #wakeup}.
  */
 public final class BrokerRequests implements Closeable {
   /** A broker that is this late with an answer may have lost its partitions to another. */

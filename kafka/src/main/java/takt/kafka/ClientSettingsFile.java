@@ -15,8 +15,9 @@ import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.producer.ProducerConfig;
 
 /**
- * The file that {@code config=} names. Kafka passes over a name that it does not know, and would
- * then connect without TLS or a login, so near misses are refused here. No message quotes a value.
+ * The file of client settings that {@code config=} names. Kafka ignores a name that it does not
+ * know, and would then connect without TLS or a login, so names that are nearly right are refused
+ * here. No message quotes a value.
  */
 record ClientSettingsFile(String file) {
   private static final Pattern NAME = Pattern.compile("[\\w.-]+");

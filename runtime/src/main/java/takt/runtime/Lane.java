@@ -54,7 +54,7 @@ public interface Lane extends AutoCloseable {
    * no state, so later batches may have run the stage before.
    *
    * <p>All that it makes is the work of the keys' owners, and would be made again by a replay of
-   * their groups. So it must not be kept for a recovery, and an owner's batch must count as not
+   * their key groups. So it must not be kept for a recovery, and an owner's batch must count as not
    * kept.
    *
    * @param parcels those set aside by the stage before, and those handed out by this stage. The
@@ -72,8 +72,8 @@ public interface Lane extends AutoCloseable {
   void undoAfter(long batch);
 
   /**
-   * Starts a checkpoint of the assigned groups' state after {@code batch}, before they run any part
-   * of a later batch. Other groups go on with theirs if it is of the same batch.
+   * Starts a checkpoint of the assigned key groups' state after {@code batch}, before they run any
+   * part of a later batch. Other groups go on with theirs if it is of the same batch.
    *
    * @param sinceBatch the checkpoint to build on, or -1 for a full one
    */
@@ -81,14 +81,14 @@ public interface Lane extends AutoCloseable {
 
   /**
    * Does about a millisecond of the checkpoint, once every stage has run its batch. Later batches
-   * may run between calls. Chunks are about 1 MB at most, and a group with nothing to store has
+   * may run between calls. Chunks are about 1 MB at most, and a key group with nothing to store has
    * none.
    *
    * @return whether the checkpoint is complete
    */
   boolean continueCheckpoint(ChunkSink into);
 
-  /** Does all that is left of one group's checkpoint, so that the group may be handed over. */
+  /** Does all that is left of one key group's checkpoint, so that the group may be handed over. */
   void finishCheckpoint(int group, ChunkSink into);
 
   void abandonCheckpoint();
@@ -100,27 +100,27 @@ public interface Lane extends AutoCloseable {
   void checkpointCounted(long batch);
 
   /**
-   * Gives all of a group's state, such that its next owner can go on with deltas, and forgets it.
-   * Called only when nothing could be undone.
+   * Gives all of a key group's state, such that its next owner can go on with deltas, and forgets
+   * it. Called only when nothing could be undone.
    */
   void handOver(int group, ChunkSink into);
 
   /**
-   * Loads a chunk, which the caller still owns. A group's chunks come in the order they were made,
-   * oldest checkpoint first.
+   * Loads a chunk, which the caller still owns. A key group's chunks come in the order they were
+   * made, oldest checkpoint first.
    */
   void restore(int group, ByteBuf chunk);
 
   /** Says, before a checkpoint's chunks are loaded, which batch it follows. */
   void restoresAfter(long batch, long intervalMs);
 
-  /** Forgets a group, and its part in a checkpoint under way. */
+  /** Forgets a key group, and its part in a checkpoint under way. */
   void drop(int group);
 
-  /** Adds to each group's entry the estimated nanoseconds spent on it since the last call. */
+  /** Adds to each key group's entry the estimated nanoseconds spent on it since the last call. */
   void takeLoad(long[] nanosByGroup);
 
-  /** The memory that a group's state takes. */
+  /** The memory that a key group's state takes. */
   long stateBytes(int group);
 
   /** The record that the lane is busy with, if any. Unlike the rest, it is for other threads. */

@@ -3,14 +3,15 @@ package takt.store;
 import takt.base.Fence;
 
 /**
- * A block's name. No two different blocks ever get the same one, but for substitutes of one block.
+ * A block's name. Two different blocks never have the same name, unless both are substitutes for
+ * one block.
  *
  * @param shelf decides, with the roster, which workers hold the copies; see {@link
  *     takt.store.placement.Shelves}
  * @param index tells apart blocks that are alike in all else
  */
 public record BlockId(long job, Fence fence, Kind kind, long batch, int shelf, int index) {
-  /** What a block holds. Each kind has a floor of its own. */
+  /** What a block holds. Each kind but code has a trim mark of its own. */
   public enum Kind {
     OUTPUT,
     CHECKPOINT,

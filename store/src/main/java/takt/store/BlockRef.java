@@ -1,4 +1,6 @@
 package takt.store;
 
-/** What an index keeps of a block. A copy counts only if it matches. */
+/**
+ * How a manifest or an index refers to a block. A copy counts only if its size and checksum match.
+ */
 public record BlockRef(BlockId id, int sizeBytes, int checksum) {}

@@ -74,7 +74,9 @@ public final class BlockServer {
   private final RepairReceiver intake;
   private final FetchQueue readers;
 
-  /** What a crowd of readers has just fetched, since they all want the same. */
+  /**
+   * Blocks that were just read while many readers were waiting, since they all want the same ones.
+   */
   private final EarlyBlocks recent;
 
   private final Map<Route, List<Receipt>> receipts = new LinkedHashMap<>();
@@ -126,12 +128,15 @@ public final class BlockServer {
     pace.giveWay();
   }
 
-  /** Lets blocks go. Floors are not stored, so they must be told again after a restart. */
+  /**
+   * Deletes the blocks that the marks allow. Trim marks are not stored, so they must be sent again
+   * after a restart.
+   */
   public void trim(TrimMarks trimMarks) {
     storage.trim(trimMarks);
   }
 
-  /** Lets the output go that another attempt made of these batches. */
+  /** Hears which twin won some batches, so that the other's output of them can be deleted. */
   public void heard(long job, Winners winners) {
     storage.losers.merge(job, winners);
   }
@@ -198,7 +203,10 @@ public final class BlockServer {
     }
   }
 
-  /** Workers fetch for a job: to rebuild its state, or to publish its rows. */
+  /**
+   * Only the output that readers fetch is queued. Workers are served at once, since they fetch to
+   * rebuild a job's state or to publish its rows.
+   */
   private void fetch(Route from, Fetch fetch) {
     if (fetch.ref().id().kind() == BlockId.Kind.OUTPUT
         && !ledger.placement().isWorker(from.address())) {

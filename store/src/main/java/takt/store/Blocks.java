@@ -50,8 +50,8 @@ public interface Blocks {
   }
 
   /**
-   * The blocks that {@link #get} has asked every worker in reach for, in vain, and still waits for.
-   * Output comes last.
+   * The blocks that {@link #get} still waits for, after asking every worker in reach. Output comes
+   * last.
    */
   List<BlockId> missing();
 

@@ -6,7 +6,7 @@ import java.util.zip.CRC32;
 
 /**
  * CRC-32 of buffers, which it leaves as they are. It must not be CRC-32C: checkpoint chunks and
- * stored records end in theirs, and so would all look alike.
+ * stored records end in their own CRC-32C, and all such bytes have the same CRC-32C.
  */
 public final class Checksum {
   private Checksum() {}

@@ -13,8 +13,8 @@ import takt.store.repair.RepairPace;
 
 /**
  * Serves readers' fetches of output in turn, and few at a time, so that a job's messages never wait
- * behind them. A crowd of readers gets only a part of the loop's time, and falls behind in the
- * job's stead.
+ * behind them. When there are many readers they get only a part of the loop's time, so that they
+ * fall behind and the job does not.
  */
 final class FetchQueue {
   private static final int MOST_OPEN = 8;
@@ -22,7 +22,7 @@ final class FetchQueue {
   /** Past this a reader's fetches go unanswered, and it turns elsewhere. */
   private static final int MOST_WAITING_EACH = 1024;
 
-  /** So many readers are served as fast as they ask. */
+  /** Up to this many readers are served as fast as they ask. */
   private static final int FEW_READERS = 4;
 
   /** About what a block costs a worker, with TLS. */
@@ -30,7 +30,9 @@ final class FetchQueue {
 
   private static final long BYTES_A_MICRO = 400;
 
-  /** A crowd gets one part in so many of the time, and less while a job is behind. */
+  /**
+   * More readers get 1 / PARTS of the loop's time, or 1 / PARTS_WHEN_BEHIND while a job is behind.
+   */
   private static final int PARTS = 3;
 
   private static final int PARTS_WHEN_BEHIND = 8;
@@ -128,7 +130,10 @@ final class FetchQueue {
         });
   }
 
-  /** Readers would take a wait for silence, and ask the other holders too. A stuck disk is one. */
+  /**
+   * Tells waiting readers that their fetches are queued, or they would take this holder for silent
+   * and ask the others too. It says nothing while the queue does not move, as with a stuck disk.
+   */
   private void tell() {
     telling = isCrowded();
     if (!telling) {

@@ -30,7 +30,10 @@ public final class Pushes {
 
   private static final int SLICE_BYTES = 256 << 10;
 
-  /** A later push would cross the follower's fetch, so those who followed last get none. */
+  /**
+   * A block is pushed for so many slices at most, since a later push would cross the follower's own
+   * fetch. The newest followers may get none.
+   */
   private static final int SLICES = 8;
 
   private static final class Follower {
@@ -104,11 +107,12 @@ public final class Pushes {
             .computeIfAbsent(from.address(), address -> new Follower(from));
     long receivedBytes = message.receivedBytes();
     if (receivedBytes < follower.receivedBytes || receivedBytes > follower.sentBytes) {
-      follower.sentBytes = receivedBytes; // One of the two has begun anew.
+      follower.sentBytes = receivedBytes; // The follower or this node has restarted its count.
     }
     follower.receivedBytes = receivedBytes;
     follower.route = from;
-    // A window that lost pushes keep shut is forgotten with the lease.
+    // Lost pushes can keep the window shut. The lease is then not renewed, so the follower starts
+    // afresh.
     if (follower.hasRoom()) {
       follower.untilMs = loop.millis() + LEASE_MS;
     }

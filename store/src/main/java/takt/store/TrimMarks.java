@@ -4,9 +4,11 @@ import java.util.List;
 import takt.base.Fence;
 
 /**
- * Which of a job's blocks may go. A worker merges what it hears so that trim marks never fall.
+ * Which of a job's blocks may be deleted. A worker keeps the highest marks that it has heard, so
+ * they never fall.
  *
- * @param output output blocks with a lower batch may go; likewise the next two
+ * @param output output blocks with a lower batch may go; {@code checkpoint} and {@code lineage} say
+ *     the same of their kinds
  * @param spent past attempts, whose uncommitted blocks may go
  * @param deleted whether all of the job's blocks may go
  */

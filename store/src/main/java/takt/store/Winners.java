@@ -3,8 +3,8 @@ package takt.store;
 import takt.base.Fence;
 
 /**
- * Those of 64 batches whose committed output one attempt made. No manifest will ever name another
- * attempt's output of these batches.
+ * Says for which of 64 consecutive batches one attempt's output was committed. No manifest will
+ * ever name another attempt's output of those batches.
  *
  * @param window the first batch, divided by 64
  * @param batches a bit for each, the first lowest

@@ -41,7 +41,8 @@ public final class WorkerRoutes {
   }
 
   /**
-   * The first try goes the way that worked last. Then two detours take turns with the direct link.
+   * The route for a try. The first goes the way that worked last. Of the later ones, two in three
+   * take a detour, and the third goes directly.
    */
   public Route to(int seat, int tries) {
     String address = address(seat);
@@ -66,7 +67,7 @@ public final class WorkerRoutes {
     }
   }
 
-  /** A wait that doubles with each try, up to a limit. */
+  /** min(firstMs × 2^tries, longestMs). */
   public static long backoffMs(long firstMs, int tries, long longestMs) {
     return Math.min(firstMs << Math.min(tries, 16), longestMs);
   }

@@ -15,9 +15,9 @@ import takt.engine.protocol.CheckpointOrder;
 /**
  * Decides when to take a checkpoint, and whether a delta will do.
  *
- * <p>A checkpoint is needed until the next one counts. That is its <em>life</em>: the gap until the
- * next is ordered, and then the time that it takes to write. A loss at the very end replays all of
- * it, so the life is what a replay has time for.
+ * <p>A checkpoint's <em>life</em> is the gap until the next is ordered, plus the time to write that
+ * one. A loss at the very end of it replays all batches of that time. So for a paced job, life =
+ * interval × (allowed work / work a batch), where work is the time of the busiest lanes.
  */
 final class CheckpointPolicy {
   private final JobRecord job;
@@ -54,14 +54,16 @@ final class CheckpointPolicy {
         fixedMs == Settings.AUTOMATIC
             ? CheckpointTuning.WORK_MICROS
             : CheckpointTuning.MOST_WORK_MICROS;
-    // Not from this attempt's start, or a run of short attempts would put the first one off.
+    // The first gap counts from the job's start and not the attempt's, or many short attempts would
+    // put the first checkpoint off.
     long beganMs = Math.min(nowMs, Math.max(job.traits().submittedAtMs(), job.originMs()));
     lastAtMs = underWay != null ? underWay.atMs() : last.batch() < 0 ? beganMs : last.startedAtMs();
   }
 
   /**
-   * Says that this attempt has just lost its twin. A checkpoint would slow it while nothing hides
-   * that, so the next waits for a new twin, unless the last is getting old.
+   * Says that this attempt has just lost its twin. No twin would now hide the delays that a
+   * checkpoint causes, so the next one waits until a new twin should be in step, unless the last is
+   * twice the longest gap old.
    */
   void isAloneNow(Checkpoint last, long nowMs) {
     if (last.batch() >= 0) {
@@ -76,14 +78,15 @@ final class CheckpointPolicy {
     keptHalfFull = receipt.keptHalfFull();
   }
 
-  /** How many batches the busiest lanes lately compute in this time. */
+  /** How many batches the busiest lanes can compute in this time, at their recent speed. */
   long batchesIn(long workMs) {
     return 1000 * workMs / Math.max(1, batchMicros);
   }
 
   /** Whether to order a checkpoint, now that this batch is committed. */
   boolean isDue(long committed, Checkpoint last, long doubtedBeforeMs, long nowMs) {
-    // A backlog needs the cores, and makes batches seem dearer than they are.
+    // During a backlog an early checkpoint is put off: catching up needs the cores, and makes
+    // batches seem costlier than they are.
     boolean mayHurry =
         keptHalfFull || !job.isBehind(committed, nowMs - CheckpointTuning.BACKLOG_MS);
     long gapMs = nowMs - lastAtMs;
@@ -113,16 +116,24 @@ final class CheckpointPolicy {
             writingMs(last), Math.min(longestGapMs, CheckpointTuning.LONGEST_PLANNED_MS) * 3 / 4);
     lastAtMs = nowMs;
     boolean isDelta = canBuildOn(last);
-    // A full layer goes to the side on which the checkpoint to fall back on does not lie.
+    // A new full layer goes to the other side than the checkpoint that will be its fallback, so
+    // that one loss seldom takes both.
     int side = isDelta || lastIsDamaged ? last.side() : 1 - last.side();
     return new CheckpointOrder(
         batch, isDelta ? last.batch() : -1, nowMs, awaited || isLost(last) ? 0 : spreadMs, side);
   }
 
   /**
-   * Makes a checkpoint count. The older one stays while the last shares a layer with the next, or
-   * is damaged, unless it would hold retention up. It also stays while the sink lacks batches that
-   * could not be made again from the last.
+   * Gives the change of the head that makes a checkpoint count. The last one then becomes the
+   * fallback, except in two cases, where the older one stays for up to {@link
+   * CheckpointTuning#OLDER_KEPT_MS}:
+   *
+   * <ul>
+   *   <li>The last one shares a layer with the next or is damaged, and the older one is within the
+   *       job's retention.
+   *   <li>A sink lacks batches from before the last one, which could be made again only from the
+   *       older.
+   * </ul>
    */
   UnaryOperator<Head> count(Checkpoint next, long published, long nowMs) {
     boolean isDelta = next.layers().size() > 1;
@@ -148,8 +159,8 @@ final class CheckpointPolicy {
   }
 
   /**
-   * The next checkpoint's part of the last one's life. One that writes old state again is larger,
-   * so it begins earlier and takes longer.
+   * The time to spend writing the next checkpoint: 3/7 of the life for a delta or a job's first,
+   * and 5/7 for a later full layer, which is larger.
    */
   private long writingMs(Checkpoint last) {
     return lifeMs() / 7 * (last.layers().isEmpty() || canBuildOn(last) ? 3 : 5);
@@ -160,7 +171,10 @@ final class CheckpointPolicy {
     return last.batch() >= 0 && last.startedAtMs() < doubtedBeforeMs;
   }
 
-  /** A rebuild reads every layer, so the deltas may not outgrow the full one. */
+  /**
+   * Whether the next checkpoint may be a delta. A rebuild reads every layer, so the deltas together
+   * may not be larger than the full one.
+   */
   private boolean canBuildOn(Checkpoint last) {
     List<Checkpoint.Layer> layers = last.layers();
     return !lastIsDamaged

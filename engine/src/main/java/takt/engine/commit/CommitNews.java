@@ -8,7 +8,8 @@ import takt.store.TrimMarks;
 import takt.store.Winners;
 
 /**
- * The committer's news. Each says everything, so only the newest matters.
+ * What the committer tells all workers. Each message has its whole status, so only the newest
+ * matters.
  *
  * @param done the last batch that is committed or, in a replay, confirmed; it may leap over empty
  *     batches that nobody ran
@@ -40,6 +41,9 @@ public record CommitNews(
    */
   public record Twin(long committed, long storeAfterMs, boolean isFirst, List<Winners> winners) {}
 
-  /** Empty batches that need not be run. Every worker has begun the batch before them. */
+  /**
+   * A run of empty batches that need not be run: those after {@code after}, through {@code
+   * through}. Every worker has already begun {@code after}.
+   */
   public record Leap(long after, long through) {}
 }

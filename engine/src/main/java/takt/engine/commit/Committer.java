@@ -35,8 +35,8 @@ import takt.runtime.Step;
 import takt.store.BlockId;
 
 /**
- * The root of an attempt's tree. It confirms replayed batches, commits new ones in order, orders
- * checkpoints and makes them count, and tells the workers how far they may run.
+ * The task at the root of an attempt's tree. It checks replayed batches, commits new ones in order,
+ * orders checkpoints and adds them to the log's head, and tells the workers how far they may run.
  */
 public final class Committer {
 
@@ -51,7 +51,9 @@ public final class Committer {
     /** The last batch that the worker has a plan for. */
     long plannedThrough();
 
-    /** The last batch of the group that runs. The coordinator hears when it is committed. */
+    /**
+     * The last batch of the current group of batches. The coordinator is told when it is committed.
+     */
     long groupEnd();
 
     /** The cluster's time before which stored blocks may have lost all their copies. */
@@ -98,7 +100,9 @@ public final class Committer {
 
   private boolean hasTwin;
 
-  /** A batch of which the coordinator should hear at once, so that it starts a new twin. */
+  /**
+   * The batch whose commit is reported to the coordinator at once, so that it can start a new twin.
+   */
   private long reportAt = Long.MAX_VALUE;
 
   private long checkpointed;
@@ -108,7 +112,8 @@ public final class Committer {
   private long reportedThrough = Long.MIN_VALUE;
 
   /**
-   * Among many workers heartbeats are seconds apart, and the attempt would seem stuck till then.
+   * Whether the first commit is yet to be reported. Among many workers heartbeats are seconds
+   * apart, and the attempt would seem stuck until the next.
    */
   private boolean owesFirstReport;
 
@@ -205,8 +210,9 @@ public final class Committer {
   }
 
   /**
-   * Hears from a batch's first shuffle when input goes on. Only jobs that feed back can have work
-   * in batches without input.
+   * Hears from a batch's first shuffle that no worker has input before {@code nextInput}, and may
+   * announce a leap. A job that feeds back is left out here, since it can have work in batches
+   * without input.
    */
   public void pausesAfter(long batch, long nextInput) {
     long end =
@@ -405,8 +411,10 @@ public final class Committer {
   }
 
   /**
-   * An unpaced job queues most of the usual window on its lanes, and commits lag behind those. In a
-   * deep backlog of light batches, lanes would be idle while the usual window crosses the network.
+   * The least number of batches that workers may run beyond the last commit. An unpaced job gets
+   * twice the usual, since most of those are queued on its lanes. A job in a deep backlog gets as
+   * many as are overdue, up to {@link CommitTuning#WINDOW_WORK_MS} of work, or its lanes would idle
+   * while light batches cross the network.
    */
   private int leastWindow() {
     if (!job.mode().paced()) {

@@ -11,8 +11,9 @@ import takt.store.BlockRef;
 import takt.store.placement.Shelves;
 
 /**
- * Stores the committer's own blocks. They replace something that has all its copies, so they count
- * only once they have theirs. Lost state and output are made again from them, so they get more.
+ * Stores the committer's own blocks: pages of the log, and indexes of checkpoints. Each replaces
+ * data that has all its copies, so the caller hears of it only once it has all of its own. They get
+ * extra copies, since lost state and output are made again from them.
  */
 public record CommitterBlocks(Scope scope, PendingPuts puts, JobRecord job, int seat) {
   /**

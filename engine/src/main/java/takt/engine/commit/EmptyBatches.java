@@ -21,7 +21,10 @@ import takt.engine.protocol.ClusterClock;
  * </ul>
  */
 final class EmptyBatches {
-  /** Workers that do not wait for each batch's result may be a whole window ahead. */
+  /**
+   * Workers that do not wait for each batch's result may be a whole window ahead, so a shorter run
+   * is not skipped.
+   */
   private static final int MAYBE_BEGUN = CommitTuning.MAX_WINDOW + 1;
 
   private final JobRecord job;
@@ -33,7 +36,7 @@ final class EmptyBatches {
     this.clock = clock;
   }
 
-  /** Those that workers are told of, and that are not committed yet. */
+  /** The leaps that workers are told of, and that are not committed yet. */
   List<CommitNews.Leap> announced() {
     return List.copyOf(announced);
   }
@@ -42,12 +45,18 @@ final class EmptyBatches {
     announced.removeIf(leap -> leap.through() <= batch);
   }
 
-  /** The last batch to skip after one whose result all workers wait for, or that batch itself. */
+  /**
+   * The last batch to skip after a batch of a job that feeds back, or that batch itself if none is
+   * skipped.
+   */
   long afterResult(long batch, long busyBatch) {
     return lastToSkip(batch, busyBatch, 1);
   }
 
-  /** Likewise at a batch's first shuffle. Workers must be told if any is skipped. */
+  /**
+   * Like {@link #afterResult}, at a batch's first shuffle. The caller must tell the workers if any
+   * batch is skipped.
+   */
   long afterFirstShuffle(long batch, long nextInput) {
     long last = lastToSkip(batch, nextInput, MAYBE_BEGUN);
     if (last == batch
@@ -61,7 +70,8 @@ final class EmptyBatches {
   }
 
   /**
-   * Likewise at a batch's receipt. Once workers have been told of runs, none comes before those.
+   * Like {@link #afterResult}, at a batch's receipt. No new leap is made before one that workers
+   * have been told of.
    */
   long afterReceipt(long batch, long busyBatch) {
     for (CommitNews.Leap leap : announced) {

@@ -8,8 +8,8 @@ import takt.runtime.GateBudget;
 import takt.runtime.JobFailedException;
 
 /**
- * Holds each batch against the {@link ErrorBudget} before it is committed. The debt is part of the
- * log, so neither faults nor placement change which batch stops a job.
+ * Checks each batch against the {@link ErrorBudget} before it is committed. The debt is stored in
+ * the log, so neither faults nor placement change which batch stops a job.
  */
 final class ErrorLedger {
   private final GateBudget gates = new GateBudget();
@@ -17,7 +17,7 @@ final class ErrorLedger {
 
   private final LongToIntFunction revisionAt;
 
-  /** Whose debt it is. New code starts without the old code's. */
+  /** The revision that ran up the debt. A new one starts without debt. */
   private int revision;
 
   /**

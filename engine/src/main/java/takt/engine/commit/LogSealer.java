@@ -24,9 +24,9 @@ import takt.store.BlockId;
 import takt.store.BlockRef;
 
 /**
- * Keeps a job's share of the metastore small: seals the log's tail into blocks, folds old pages
- * into blocks of pages, and lets go of what has outlived its retention. It does one of these at a
- * time.
+ * Keeps a job's share of the metastore small. It moves the log's tail into a block, called a page;
+ * folds many old pages into one that lists them; and removes what has outlived its retention. It
+ * does one of these at a time.
  */
 final class LogSealer {
   private final Scope scope;
@@ -111,7 +111,10 @@ final class LogSealer {
         });
   }
 
-  /** A paused job needs room more than it needs an older checkpoint. */
+  /**
+   * Applies the retention while the job is paused for lack of disk space. It then gives up the
+   * older checkpoint too.
+   */
   void expireIfPaused() {
     if (paused && !busy) {
       busy = true;

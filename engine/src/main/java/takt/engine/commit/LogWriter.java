@@ -34,8 +34,8 @@ import takt.runtime.JobFailedException;
  * goes into the next. Each write checks the job's record, so none gets through once that no longer
  * names the attempt.
  *
- * <p>A twin writes the same log. This attempt reads what the other has committed, and confirms its
- * own batches against that instead of writing them.
+ * <p>Twins write the same log. Where the other twin has committed a batch first, this attempt reads
+ * its manifest and compares, instead of writing.
  */
 final class LogWriter {
   private static final Logger LOG = LoggerFactory.getLogger(LogWriter.class);
@@ -88,7 +88,10 @@ final class LogWriter {
   private boolean recordIsStale;
   private boolean headIsStale;
 
-  /** Whether no manifest has named this attempt's owners since another attempt's did. */
+  /**
+   * Whether the next manifest must name this attempt's owners, because it is the first since
+   * another attempt's commit.
+   */
   private boolean owesOwners = true;
 
   private Head head;
@@ -191,7 +194,8 @@ final class LogWriter {
     if (writing) {
       return;
     }
-    // A batch that is ready does not wait for news which may be only that of the last write.
+    // A batch that is ready is written without reading the head first, since the watch may have
+    // fired only for this attempt's own last write.
     if (recordIsStale || (headIsStale && entries.isEmpty())) {
       writing = true;
       writingSinceMs = scope.millis();
@@ -239,7 +243,7 @@ final class LogWriter {
 
   /**
    * Reads what others have written. The head is read after the record, so an attempt that has
-   * become the first sees all that its predecessor did.
+   * become the first twin sees all that the former first one wrote.
    *
    * @param refused a write of which an earlier try may still have been applied
    */
@@ -357,9 +361,9 @@ final class LogWriter {
     }
 
     /**
-     * Puts a refused write back, once the head is read. Its batches are then confirmed like a
-     * twin's if they were stored after all. Only this attempt edits, so the head shows whether it
-     * has.
+     * Requeues a refused write, once the head has been read. If an earlier try was applied after
+     * all, its batches are then confirmed as if a twin had committed them. Only this attempt makes
+     * edits, so the head shows whether those were applied.
      */
     void settle() {
       for (int i = taken.size() - 1; i >= 0; i--) {

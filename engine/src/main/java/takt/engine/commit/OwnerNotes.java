@@ -12,17 +12,19 @@ import takt.engine.protocol.AttemptLayout;
 import takt.runtime.Splitting;
 
 /**
- * Says which manifests name the {@link Owners}: an attempt's first after another's, and the first
- * after each checkpoint. So a replay meets them before any batch, wherever it starts.
+ * Decides which manifests name the {@link Owners}: an attempt's first after another's commit, and
+ * the first after each checkpoint. So a remake knows the owners of every batch, whichever
+ * checkpoint it starts from.
  *
- * <p>A second twin does not know of the first one's checkpoints before they count. So those end on
- * a multiple of {@link CheckpointTuning#TWIN_ALIGNMENT}, and it names the owners at each multiple.
+ * <p>A second twin does not hear of the first one's checkpoints before they count. So with twins,
+ * checkpoints end only at every {@link CheckpointTuning#TWIN_ALIGNMENT}th batch, and the second
+ * twin names the owners after each of those.
  */
 final class OwnerNotes {
   private final byte[] packed;
   private final NavigableSet<Long> dueAfter = new TreeSet<>();
 
-  /** A checkpoint that was ordered before there was a twin ends no later than this, anywhere. */
+  /** A checkpoint that was ordered before there was a twin may end at any batch up to this one. */
   private final long unalignedThrough;
 
   private long last;
@@ -39,7 +41,7 @@ final class OwnerNotes {
     unalignedThrough = committed + CommitTuning.MAX_WINDOW;
   }
 
-  /** The batch at which a checkpoint that may end at this one or later should. */
+  /** The batch for a checkpoint: the earliest possible, or with twins the next aligned one. */
   static long checkpointBatch(long earliest, TwinRole role) {
     return role == TwinRole.ALONE ? earliest : earliest | (CheckpointTuning.TWIN_ALIGNMENT - 1);
   }

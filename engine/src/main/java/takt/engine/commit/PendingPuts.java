@@ -16,7 +16,7 @@ public final class PendingPuts {
   private final Blocks blocks;
   private final Map<BlockId, Blocks.Request> open = new LinkedHashMap<>();
 
-  /** Those of them that are durable. No other can have been committed. */
+  /** The open puts that are durable. Only these can have been committed. */
   private final Map<BlockId, BlockRef> durable = new HashMap<>();
 
   public PendingPuts(Blocks blocks) {
@@ -51,8 +51,8 @@ public final class PendingPuts {
   }
 
   /**
-   * Gives up on all but the committed output. A put that the store has trimmed would never end, and
-   * would hold up every later checkpoint.
+   * Cancels all puts but those of committed output. A put whose block the store has trimmed would
+   * never end, and would hold up every later checkpoint.
    */
   public void cancelAfter(long committed) {
     open.entrySet()

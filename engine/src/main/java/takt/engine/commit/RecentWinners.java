@@ -9,7 +9,10 @@ import takt.store.Winners;
 final class RecentWinners {
   private List<Winners> latest = List.of();
 
-  /** For the last 64 to 128 batches, so a worker may miss some news. */
+  /**
+   * The winners of the last 64 to 128 batches. They are repeated in all news, so a worker may miss
+   * some.
+   */
   List<Winners> latest() {
     return latest;
   }

@@ -9,7 +9,7 @@ import takt.engine.log.Digests;
 /** Some workers' share in the digests of a stretch of a replay. */
 @Message(tag = 17)
 public record ReplayDigests(long lastBatch, List<Batch> batches) {
-  /** One batch may have several. */
+  /** A share in one batch's digests. A batch may have several. */
   public record Batch(long batch, Digests digests) {}
 
   public static ReplayDigests merge(List<ReplayDigests> parts) {

@@ -11,8 +11,9 @@ import takt.engine.log.Manifest;
 import takt.runtime.JobFailedException;
 
 /**
- * Holds an attempt's batches against those that its twin has committed. An attempt commits a batch
- * only once all its earlier ones have passed, so its state is always that of the committed history.
+ * Compares an attempt's batches with those that its twin has committed. An attempt commits a batch
+ * only once all its earlier ones have matched, so its state is always that of the committed
+ * history.
  */
 final class TwinCheck {
   /** Bounded by how far the coordinator lets a twin fall behind. */
@@ -30,7 +31,7 @@ final class TwinCheck {
 
   /**
    * Takes from the queue, and returns, the entries that are committed already. The twins may have
-   * leapt over different runs of empty batches, so of such a run a part may stay.
+   * skipped different runs of empty batches, so a part of such a run may stay in the queue.
    *
    * @throws JobFailedException if one differs
    */

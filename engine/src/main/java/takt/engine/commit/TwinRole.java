@@ -4,7 +4,10 @@ import org.jspecify.annotations.Nullable;
 import takt.base.Fence;
 import takt.engine.job.JobRecord;
 
-/** An attempt's part in its job. Each may commit, and all but a second twin keep the log up. */
+/**
+ * An attempt's role in its job. Each may commit. All but a second twin also seal the log and take
+ * checkpoints.
+ */
 enum TwinRole {
   ALONE,
   FIRST_TWIN,

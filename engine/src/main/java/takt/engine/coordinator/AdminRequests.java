@@ -90,8 +90,9 @@ public final class AdminRequests implements Admin {
   }
 
   /**
-   * An upgrade that waits goes on as it does for a running job: with a checkpoint by the old code.
-   * A stop is taken back, since it may wait long for its sink.
+   * The record of a job that is resumed. A pending upgrade goes on as for a running job, with a
+   * checkpoint by the old code. A stop that is under way is cancelled, since it may wait long for
+   * its sink.
    */
   private static JobRecord resumed(JobRecord record, boolean acceptReplay) {
     boolean underWay =
@@ -103,8 +104,8 @@ public final class AdminRequests implements Admin {
     requireState(record, JobState.STOPPING, JobState.STOPPED, JobState.FAILED, JobState.CANCELLED);
     JobRecord next = record;
     if (acceptReplay) {
-      // The newest code gives the best state, and the old may be unable to run at all. But a replay
-      // has the stages that were recorded.
+      // Replays with the newest code, since the old may be unable to run at all. That needs as many
+      // stages as the batches were committed with.
       Code old = record.spec().code();
       Code latest = record.latestCode();
       next =
@@ -234,7 +235,8 @@ public final class AdminRequests implements Admin {
   }
 
   /**
-   * A job that is in the target state already is left so, which makes a repeated request harmless.
+   * Changes a job's state. One that is in the target state already is left alone, so a repeated
+   * request is harmless.
    */
   private CompletableFuture<Void> move(String job, JobState to, JobState... from) {
     return inTerm(

@@ -28,7 +28,7 @@ public record ClusterView(
    *
    * @param waitingFor why it makes no progress, if the coordinator knows a reason; else empty
    * @param committer the id of the worker that commits; empty between attempts
-   * @param groupStart the first batch of the group that runs now
+   * @param groupStart the first of the current group of batches
    * @param twinWorkers those of the second twin, beside {@code workers}; 0 without one
    * @param twinInStep whether that twin could go on alone with no batch late
    */

@@ -106,7 +106,7 @@ public final class Coordinator {
           lease.linkBroke(address, refused);
           inTerm(now -> now.membership().linkBroke(address, refused));
         });
-    // Spares the first recovery the time that these take.
+    // Loads these codecs and formats now, so that the first recovery does not wait for that.
     MessageCodec.prepare(
         AttemptStart.class,
         AttemptLayout.class,

@@ -33,8 +33,8 @@ import takt.engine.remake.RemakeMessages.StateIs;
 import takt.store.TrimMarks;
 
 /**
- * One epoch's leadership: the membership and the jobs as they are stored, and the only way to
- * change them.
+ * A coordinator's time as the leader, under one epoch. It owns the membership and the jobs'
+ * supervisors. All their writes go through {@link #write}, which checks the epoch.
  */
 public final class LeaderTerm {
   private final CoordinatorContext context;
@@ -68,7 +68,8 @@ public final class LeaderTerm {
                 names -> {
                   Map<String, Metastore.Found> records = new TreeMap<>();
                   Runnable one = Countdown.of(names.size(), () -> begin(roster, records.values()));
-                  // No older than the list, and nobody else can change them now.
+                  // These reads are no older than the list, and nobody else can change the records
+                  // in this epoch.
                   names.forEach(
                       name ->
                           meta.recent(
@@ -82,7 +83,7 @@ public final class LeaderTerm {
                 }));
   }
 
-  /** There are 2^32 - 1 versions, and then they begin again. */
+  /** The version of the leader's entry in an epoch. Versions wrap around after 2^32 - 1. */
   public static int leaderVersion(long epoch) {
     return (int) ((epoch - 1) % 0xffff_ffffL);
   }
@@ -221,7 +222,10 @@ public final class LeaderTerm {
     open.forEach(future -> future.completeExceptionally(new NotLeaderException()));
   }
 
-  /** A job of a later epoch is one that this coordinator, being stale, cannot know. */
+  /**
+   * Whether a job has been deleted. One from a later epoch does not count, since this coordinator
+   * is then stale and cannot know it.
+   */
   private boolean isGone(long job) {
     return JobSpec.epochOf(job) <= epoch && !jobs.containsKey(job) && !reserved.containsKey(job);
   }

@@ -1,4 +1,7 @@
-/** Election, membership, placement, group plans and recovery. */
+/**
+ * A coordinator process and its term as the leader. The subpackages hold its tasks: election,
+ * membership, admission, jobs, recovery and balance.
+ */
 @NullMarked
 package takt.engine.coordinator;
 

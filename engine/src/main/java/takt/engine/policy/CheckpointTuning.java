@@ -5,7 +5,10 @@ public final class CheckpointTuning {
   /** A checkpoint is spread over at most three quarters of this, however rare they are. */
   public static final long LONGEST_PLANNED_MS = 20_000;
 
-  /** A gap of 5 s before a delta. With less, checkpoints would cost more than they save. */
+  /**
+   * The shortest life of a checkpoint. Its 4/7 are a gap of 5 s before a delta. With less,
+   * checkpoints would cost more than they save.
+   */
   public static final long MIN_LIFE_MS = 8750;
 
   /**
@@ -14,16 +17,19 @@ public final class CheckpointTuning {
    */
   public static final long WORK_MICROS = 1_000_000;
 
-  /** The same where the user has set the time, which keeps a rebuild inside the promised 10 s. */
+  /**
+   * The allowed work where the user has set the time between checkpoints. It keeps a rebuild inside
+   * the promised 10 s.
+   */
   public static final long MOST_WORK_MICROS = 4_000_000;
 
   /** A job that is this far behind needs its cores more than an early checkpoint. */
   public static final long BACKLOG_MS = 500;
 
-  /** How long a backlog may put a checkpoint off. One that lasts needs checkpoints most. */
+  /** How long a backlog may put a checkpoint off. A backlog that lasts needs checkpoints most. */
   public static final long POSTPONED_MS = 5000;
 
-  /** The older checkpoint holds input back from being released, so it is kept no longer. */
+  /** The longest that the older checkpoint is kept, since it keeps input from being released. */
   public static final long OLDER_KEPT_MS = 300_000;
 
   /** About the time that a new twin takes to be in step. */
@@ -59,7 +65,7 @@ public final class CheckpointTuning {
   /** A slice takes one more step for each time that the checkpoint is this far behind its pace. */
   public static final long LAG_MS_A_STEP = 100;
 
-  /** A slice keeps its lane from the next batch, so it takes no more steps. */
+  /** The most steps in a slice, since a slice keeps its lane from the next batch. */
   public static final long MAX_STEPS = 12;
 
   /** An overdue slice ends at this size, however many steps it may take. */

@@ -3,15 +3,18 @@ package takt.engine.policy;
 /** How far batches run ahead of their commit, and how the log is written. */
 public final class CommitTuning {
   /**
-   * The fewest batches that may be under way. A commit that is a second late then stops no worker
-   * at 100 ms.
+   * The smallest window: how many batches workers may run beyond the last commit. At 100 ms a
+   * batch, a commit that is a second late then stops no worker.
    */
   public static final int MIN_WINDOW = 12;
 
-  /** The most, since each holds memory until it is committed. */
+  /** The largest window, since each batch holds memory until it is committed. */
   public static final int MAX_WINDOW = 256;
 
-  /** A checkpoint is taken at the far end of the window, so a wide one may hold little work. */
+  /**
+   * The most work of the busiest lanes that a widened window may hold, since a checkpoint is taken
+   * only at its far end.
+   */
   public static final long WINDOW_WORK_MS = 300;
 
   /** Past this much in batches that are not yet committed or confirmed, no more are started. */
@@ -23,7 +26,7 @@ public final class CommitTuning {
    */
   public static final int LIVE_OVERLAP = 8;
 
-  /** The same while their frames travel together. */
+  /** Like {@link #LIVE_OVERLAP}, while a backlog's frames are held back to share packets. */
   public static final int CONVOY_OVERLAP = MIN_WINDOW;
 
   /**
@@ -31,13 +34,19 @@ public final class CommitTuning {
    */
   public static final int MAX_LEAPS_AHEAD = 4;
 
-  /** The time that an automatic group spans. Each costs the coordinator a message a worker. */
+  /**
+   * The time that a group of batches spans unless the user sets its size. Each costs the
+   * coordinator a message a worker.
+   */
   public static final long GROUP_MS = 5000;
 
   /** Plans reach this far, which is well over what a takeover lasts. */
   public static final long PLANNED_AHEAD_MS = 10_000;
 
-  /** The speed of a job without a schedule, until its first group has been measured. */
+  /**
+   * The assumed speed of a job without a schedule, until its first group of batches has been
+   * measured.
+   */
   public static final double FIRST_GUESS_BATCHES_A_MS = 0.2;
 
   /** Manifests share a write up to this size. A larger one goes alone. */
@@ -70,7 +79,10 @@ public final class CommitTuning {
   /** How often a paused job, which makes no commits, looks for output that has expired. */
   public static final long PAUSED_EXPIRY_MS = 1000;
 
-  /** Of the promised 400 ms, a record's own batch takes 100, and the reader needs some too. */
+  /**
+   * A batch is late if it is committed longer than this after its close. Of the promised 400 ms, a
+   * record's own batch takes 100, and the reader needs some too.
+   */
   public static final long ALLOWED_DELAY_MS = 250;
 
   /**
@@ -83,7 +95,7 @@ public final class CommitTuning {
   public static final long REPAIR_BEHIND_MS = 40;
 
   /**
-   * Among so many places for a batch's rows, a worker looks for one with another holder in its own
+   * How many shelves a worker tries for a batch's rows, to find one with a second holder in its own
    * attempt.
    */
   public static final int SHELVES_TRIED = 4;

@@ -29,18 +29,22 @@ public final class FailureTuning {
    */
   public static final int SILENT_ROUNDS = 7;
 
-  /** The same for a worker that its peers have already found silent on every path. */
+  /**
+   * So many unanswered pings make a worker lost if its peers have already found it silent on every
+   * path.
+   */
   public static final int ACCUSED_ROUNDS = 4;
 
   /**
-   * The same when most workers are silent, since the fault is then likely the coordinator's own.
+   * The pings needed when most workers are silent, since the fault is then probably the
+   * coordinator's own.
    */
   public static final int MOST_SILENT_ROUNDS = 30;
 
   /** Wrong evictions, and cold code on many workers, multiply the rounds by up to this. */
   public static final int MAX_PATIENCE = 8;
 
-  /** The least such factor for a worker that only loads a job, and so delays no batch. */
+  /** The least patience with a worker that only loads a new twin, and so delays no batch. */
   public static final int LOADING_PATIENCE = 4;
 
   /** A worker that is back this soon was evicted wrongly, and patience rises. */
@@ -59,20 +63,20 @@ public final class FailureTuning {
   public static final long ACCUSATION_LAPSES_MS = 700;
 
   /**
-   * The first time that such a worker stays out, since its answers prove nothing. It doubles with
-   * each repeat.
+   * The first time for which a worker that answers stays marked down. It doubles with each repeat.
    */
   public static final long QUARANTINE_MS = 4000;
 
-  /** The least time between two checks of one worker on a peer's word. */
+  /** The least time between two checks of whether its peers can reach a worker. */
   public static final long PEER_CHECK_MS = 3000;
 
   /** A heartbeat may be this late before its worker seems silent. */
   public static final long HEARTBEAT_GRACE_MS = 300;
 
   /**
-   * While a worker's process is heard this often, a heartbeat of the one it replaced is a late one.
-   * Otherwise it may be the newer process that was replaced by a late heartbeat.
+   * A heartbeat from a worker's former process is ignored if the new one was heard within this
+   * time. Otherwise it counts, since a late heartbeat may have made the coordinator mistake which
+   * process is newer.
    */
   public static final long REPLACED_MS = 600;
 
@@ -110,7 +114,10 @@ public final class FailureTuning {
    */
   public static final int QUIET_LOOKS = 8;
 
-  /** The same for a leader that renews its lease but cannot reach the workers. */
+  /**
+   * A standby takes over after so many looks at a leader that renews its lease but cannot reach the
+   * workers.
+   */
   public static final int STRANDED_LOOKS = 4;
 
   /**

@@ -44,7 +44,10 @@ public final class Intervals {
   /** A publisher that needs detours reads the roster at most this often. */
   public static final long RELAYS_MS = 5_000;
 
-  /** After a job's upgrade to the latest semantics was refused. Each try runs its code. */
+  /**
+   * The pause after a job's upgrade to the latest semantics was refused. It is long, since each try
+   * runs the job's code.
+   */
   public static final long MODERNIZE_AGAIN_MS = 60_000;
 
   private Intervals() {}

@@ -2,7 +2,9 @@ package takt.engine.policy;
 
 /** How output is written to an outside sink. */
 public final class PublishTuning {
-  /** Every publisher fetches and decodes all rows, so more would gain little. */
+  /**
+   * The most publishers of one sink. Each fetches and decodes all rows, so more would gain little.
+   */
   public static final int MOST_SHARES = 16;
 
   /** The batches that a publisher looks ahead, which bounds its memory in a backlog. */
@@ -12,26 +14,27 @@ public final class PublishTuning {
   public static final int MOST_PASSES = 8;
 
   /**
-   * Rows that wait long to be packed cost the garbage collector more than it saves to start early.
+   * The most encoded rows that passes may have under way. Holding more costs the garbage collector
+   * more than starting early saves.
    */
   public static final long OPEN_BYTES = 64 << 20;
 
-  /** A guess at how much more encoded rows take than packed ones. */
+  /** The assumed size of a batch's encoded rows, as a multiple of its size in the store. */
   public static final int GROWTH = 32;
 
-  /** Further pieces are fetched only as these are sifted. */
+  /** The most pieces of a batch that are being fetched or encoded at once. */
   public static final int MOST_PIECES = 256;
 
-  /** The same in bytes. */
+  /** The most bytes in those pieces. */
   public static final long MOST_PIECE_BYTES = 16 << 20;
 
-  /** Less is not worth another thread. */
+  /** A pass takes one more thread for each so many bytes. Less is not worth a thread. */
   public static final long BYTES_A_BENCH = 32 << 10;
 
-  /** So many rows are worth a write of their own. */
+  /** From this many rows on, a batch gets a write of its own. */
   public static final int ROWS_A_WRITE = 20_000;
 
-  /** A log is worth a write of its own for this many records. */
+  /** A batch's rows are spread over one more log for each so many input records. */
   public static final int RECORDS_A_LOG = 8_192;
 
   /** Batches within this time go to the same logs, so that short ones can share a write. */
@@ -70,14 +73,15 @@ public final class PublishTuning {
   /** The pause after a failed write doubles from this, since most failures are brief. */
   public static final long FIRST_PAUSE_MS = 5;
 
-  /** It grows no further, so that publishing goes on soon after an outage. */
+  /** The longest pause after a failed write, so that publishing goes on soon after an outage. */
   public static final long LONGEST_PAUSE_MS = 200;
 
   /** The pause before a publisher that has failed starts again. */
   public static final long RESTART_MS = 500;
 
   /**
-   * A sink whose stored progress is this old stands still. Publishers store it about once a second.
+   * A sink counts as standing still once its stored progress has not moved for this long.
+   * Publishers store it about twice a second.
    */
   public static final long SINK_STILL_MS = 4000;
 

@@ -2,12 +2,15 @@ package takt.engine.policy;
 
 /** How an attempt gathers its workers, and rebuilds what they lack. */
 public final class RecoveryTuning {
-  /** How long a job that runs nowhere waits for as many workers again as it has. */
+  /**
+   * How long a job that runs nowhere waits if as many workers are missing as are ready. The wait is
+   * in proportion to missing / ready.
+   */
   public static final long GATHER_MS = 3000;
 
   /**
-   * Added to that for workers that are loading. The slowest of many is slower, and the attempt that
-   * would take it in costs more.
+   * Added to the wait, for each ready worker, while others are loading. The slowest of many is
+   * slower, and the attempt that would add it later costs more.
    */
   public static final long LOAD_MS_A_WORKER = 12;
 
@@ -26,7 +29,7 @@ public final class RecoveryTuning {
   /** Time for a first attempt to be planned and set up, with its twin. */
   public static final long LEAD_MS = 700;
 
-  /** Added to that, since each worker is sent its own start. */
+  /** Added to {@link #LEAD_MS} for each worker, since each is sent its own start. */
   public static final long LEAD_MS_A_WORKER = 3;
 
   /** A new leader has this long to take over a running attempt. Then it starts another. */
@@ -35,13 +38,19 @@ public final class RecoveryTuning {
   /** The pause before an attempt that could not read its source is tried again. */
   public static final long RETRY_SOURCE_MS = 1000;
 
-  /** Tens of milliseconds of a lane's work, beside which a stretch's shuffles cost little. */
+  /**
+   * A stretch ends at this many records for each lane. That is tens of milliseconds of work, beside
+   * which its shuffles cost little.
+   */
   public static final long STRETCH_RECORDS_A_LANE = 16_000;
 
   /** Stretches that may be under way, unless they take too much memory. */
   public static final int STRETCHES_OPEN = 8;
 
-  /** Enough to keep a lane busy while the next chunks are on their way. */
+  /**
+   * The chunks that are fetched at once for each lane: enough to keep it busy while the next are on
+   * their way.
+   */
   public static final int FETCHES_A_LANE = 6;
 
   /**
@@ -56,7 +65,10 @@ public final class RecoveryTuning {
   /** When nothing is left, replays that failed are tried again: the input may have come back. */
   public static final long FALLBACK_RETRY_MS = 30_000;
 
-  /** The most lineage of a fallback, as it weighs on the heap while the starts are written. */
+  /**
+   * The most heap that the lineage of a fallback may take on the coordinator while the starts are
+   * written.
+   */
   public static final long MAX_FALLBACK_BYTES = 400 << 20;
 
   /**

@@ -2,7 +2,10 @@ package takt.engine.policy;
 
 /** How output that has lost all its copies is made again. */
 public final class RemakeTuning {
-  /** Blocks are lost in long rows, and a reader needs seconds to find that out again. */
+  /**
+   * How many batches a remake makes beyond the wanted one. Many consecutive blocks are lost
+   * together, and a reader needs seconds to find each loss.
+   */
   public static final int BATCHES_AHEAD = 600;
 
   /** A round ends at this many records, beside which its shuffles cost little. */
@@ -14,7 +17,7 @@ public final class RemakeTuning {
   /** How often a remake looks whether a block that it needs is missing too. */
   public static final long LOSS_CHECK_MS = 500;
 
-  /** It must be so this many times, since a holder may be slow to answer. */
+  /** The block must be missing at so many checks, since a holder may be slow to answer. */
   public static final int CHECKS_UNTIL_LOST = 3;
 
   /**
@@ -43,7 +46,10 @@ public final class RemakeTuning {
   /** A run that has done its work stays this long, since its readers may come to want more. */
   public static final long IDLE_MS = 15_000;
 
-  /** One that is still on its way is given up after this. Readers of a large cluster ask seldom. */
+  /**
+   * A remake that nobody has asked for in this time is given up before it is done. It is long,
+   * since readers of a large cluster ask seldom.
+   */
   public static final long DESERTED_MS = 180_000;
 
   /** A refusal stands this long, so that readers who keep asking start no new remakes. */

@@ -2,7 +2,10 @@ package takt.engine.policy;
 
 /** How frames are routed, and when one is asked for again. */
 public final class ShuffleTuning {
-  /** Each hop forwards all bytes again, which pays only where it saves many messages. */
+  /**
+   * A longer row or column is crossed in two hops. Each hop forwards all bytes again, which pays
+   * only where it saves many messages.
+   */
   public static final int LONGEST_LINE = 8;
 
   /**
@@ -23,7 +26,7 @@ public final class ShuffleTuning {
   /** After this a frame is likely not made yet, and is asked for only this often. */
   public static final long SLOW_ASK_MS = 200;
 
-  /** The same for a checkpoint's frames, which hold up no batch. */
+  /** How often a checkpoint's frames are asked for. They hold up no batch. */
   public static final long CHECKPOINT_ASK_MS = 1000;
 
   /** One ask names only the oldest frames, since the later ones wait for those. */
@@ -44,7 +47,10 @@ public final class ShuffleTuning {
    */
   public static final long BOTH_WAYS_MS = 1000;
 
-  /** The same for news, which is small, and whose loss is noticed late. */
+  /**
+   * How long news also takes a detour. It is longer, since news is small and its loss is noticed
+   * late.
+   */
   public static final long NEWS_BOTH_WAYS_MS = 10_000;
 
   /** A larger frame is not sent twice unasked, since the copy would itself load the links. */
@@ -56,7 +62,7 @@ public final class ShuffleTuning {
   public static final long HELD_BYTES = 32 << 10;
 
   /**
-   * They wait no longer than this, which is less than it takes a receiver to {@linkplain
+   * Held frames wait no longer than this, which is less than it takes a receiver to {@linkplain
    * #SLOW_ASK_MS ask}.
    */
   public static final long LONGEST_HOLD_MS = 150;

@@ -17,7 +17,7 @@ public final class SpreadTuning {
   /** Lanes that are this busy get the spares' cores too, and keep them until they are light. */
   public static final double SHORT_OF_CORES = 0.6;
 
-  /** Until then busy lanes may only be cold. */
+  /** Until an attempt has run this long, busy lanes may only mean cold code. */
   public static final long COMPILED_MS = 10_000;
 
   /**
@@ -35,7 +35,10 @@ public final class SpreadTuning {
   /** The largest factor of one such step, since a short measurement may be far off. */
   public static final int MOST_WIDENING = 8;
 
-  /** An iterative job starts on no fewer, since its code may be dear however few its records. */
+  /**
+   * An iterative job starts on no fewer workers, since its code may be costly however few its
+   * records.
+   */
   public static final int FEWEST_AT_FIRST = 6;
 
   /** What an iterative job's lane takes on. Even records of kilobytes then fit a small heap. */
@@ -52,10 +55,12 @@ public final class SpreadTuning {
   /** A job's key groups are fixed, so even a small cluster's job gets enough to grow on. */
   public static final int MIN_KEY_GROUPS = 256;
 
-  /** The same for a job that comes to many others. */
+  /** The fewest key groups of a job that joins many others. */
   public static final int MIN_KEY_GROUPS_AMONG_MANY = 32;
 
-  /** However crowded their machines are, so many workers hold copies that one may fail. */
+  /**
+   * However crowded their machines are, at least so many workers hold copies, so that one may fail.
+   */
   public static final int FEWEST_HOLDERS = 4;
 
   /**

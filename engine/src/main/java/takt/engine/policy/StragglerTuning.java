@@ -17,7 +17,10 @@ public final class StragglerTuning {
   /** In how many it must have been slow, which is weaker evidence. */
   public static final int SLOW_SECONDS = 4;
 
-  /** Both, while code is being compiled, or when the last exclusion has not helped. */
+  /**
+   * The seconds needed for either while code is being compiled, and for pauses when the last
+   * exclusion has not helped.
+   */
   public static final int DOUBTFUL_SECONDS = 7;
 
   /**
@@ -39,7 +42,8 @@ public final class StragglerTuning {
   public static final long GATHER_MS = 1000;
 
   /**
-   * A worker that is behind sets no timers for its batches, so its pauses need one of their own.
+   * The period of the timer that measures a worker's pauses. One that is behind sets no timers for
+   * its batches, so it needs this one.
    */
   public static final long PULSE_MS = 50;
 
@@ -55,7 +59,10 @@ public final class StragglerTuning {
    */
   public static final long FEW_COMPLAIN_MS = 4000;
 
-  /** The same where many complain, since the outside system is then the likelier cause. */
+  /**
+   * The wait before an exclusion where many workers complain, since the outside system is then the
+   * likelier cause.
+   */
   public static final long MANY_COMPLAIN_MS = 15_000;
 
   /** Up to one worker in so many are few. */
@@ -64,16 +71,19 @@ public final class StragglerTuning {
   /** The least time out doubles with each exclusion, since a wrong return stalls the job again. */
   public static final long FIRST_OUT_MS = 30_000;
 
-  /** It grows no further, so that a mended machine comes back. */
+  /** The longest time out, so that a mended machine comes back. */
   public static final long LONGEST_OUT_MS = 900_000;
 
-  /** Of so many workers, one can be spared. */
+  /** At most one worker in so many is left out for being starved. */
   public static final int SPARED_ONE_IN = 25;
 
   /** A machine whose host keeps back this much of its CPU time gives up its key groups. */
   public static final int LEAVES_AT_STOLEN_PERCENT = 20;
 
-  /** Leaving costs a pause and staying out does not, so that takes less. */
+  /**
+   * A machine without key groups stays out from this share on. It is lower, since leaving costs a
+   * pause and staying out does not.
+   */
   public static final int STAYS_OUT_AT_STOLEN_PERCENT = 10;
 
   private StragglerTuning() {}

@@ -5,7 +5,7 @@ public final class TwinTuning {
   /** On fewer machines a half is too small to be worth the other's cores. */
   public static final int AUTOMATIC_MACHINES = 8;
 
-  /** The larger half's size, in smaller halves. Three zones of about one size pass. */
+  /** The largest ratio between the halves' sizes. Three zones of about one size pass. */
   public static final double MOST_UNEVEN = 2.5;
 
   /** Twins are given up once lanes are this busy, since a twin must be able to catch up. */
@@ -20,7 +20,10 @@ public final class TwinTuning {
   /** Twins are given up once the job has been late this long. It may need their cores. */
   public static final long LATE_MS = 8000;
 
-  /** The same before it was ever on time. New code is late while it is being compiled. */
+  /**
+   * Like {@link #LATE_MS}, before the job was ever on time. New code is late while it is being
+   * compiled.
+   */
   public static final long LATE_AT_FIRST_MS = 20_000;
 
   /** They are then not tried for this long, since each change costs a rebuild. */
@@ -32,19 +35,27 @@ public final class TwinTuning {
   /** The pause before a new twin doubles with each in a row that was never in step. */
   public static final long FIRST_PAUSE_MS = 250;
 
-  /** It grows no further, so that the job gets its twin back once the trouble is over. */
+  /**
+   * The longest pause before a new twin, so that the job gets one again once the trouble is over.
+   */
   public static final long LONGEST_PAUSE_MS = 30_000;
 
   /** How long the first twin may be late while the other is on time. */
   public static final long FIRST_LATE_MS = 10_000;
 
-  /** The same for the second, which has to load and replay when it is new. */
+  /**
+   * How long the second twin may be late while the first is on time. It has to load and replay when
+   * it is new.
+   */
   public static final long SECOND_LATE_MS = 60_000;
 
   /** Between replacements that no fault calls for, since each leaves the job without a twin. */
   public static final long REARRANGE_MS = 20_000;
 
-  /** From close to commit. With a batch's own 100 ms, that is a latency of 160. */
+  /**
+   * The aim for the time from a batch's close to its commit. With a batch's own 100 ms, that is a
+   * latency of 160.
+   */
   public static final long TARGET_MS = 60;
 
   /**

@@ -59,7 +59,7 @@ public final class WarmUpTuning {
    */
   public static final long UPGRADE_STEP_MS = 600;
 
-  /** Added to that, since each worker is asked. */
+  /** Added to {@link #UPGRADE_STEP_MS} for each worker, since each is asked. */
   public static final long UPGRADE_STEP_MS_A_WORKER = 1;
 
   /** The request for a hold is repeated within that time, in case it was lost. */
@@ -77,13 +77,13 @@ public final class WarmUpTuning {
   /** With fewer records than this, the search goes further back. */
   public static final long TRIAL_WANTED_RECORDS = 200;
 
-  /** It ends here, since the job may have been idle for long. */
+  /** The search goes back no more batches than this, since the job may have been idle for long. */
   public static final int TRIAL_MAX_BATCHES = 4096;
 
   /** The trial runs on a coordinator, so its input is bounded in records. */
   public static final int TRIAL_MAX_RECORDS = 20_000;
 
-  /** It is bounded in bytes too. */
+  /** The most bytes of a trial's input. */
   public static final long TRIAL_MAX_BYTES = 32 << 20;
 
   /** The user waits for the trial, so it ends after this. */

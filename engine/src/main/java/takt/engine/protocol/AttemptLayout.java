@@ -47,8 +47,8 @@ public record AttemptLayout(
   }
 
   /**
-   * The routing of a replay. A rebuilt group's lane is raised by the number of lanes, so that its
-   * records never share a parcel with those that are only kept.
+   * The routing of a replay. A rebuilt key group goes to (its lane + the number of lanes), so that
+   * its records never share a parcel with other key groups' records, which are kept and not sent.
    *
    * @param withOthers whether to route the other groups' records, or to drop them
    */
@@ -61,8 +61,8 @@ public record AttemptLayout(
   }
 
   /**
-   * Swaps the placement for its difference from another, which packs to almost nothing. Doing so
-   * twice gives the placement back.
+   * Replaces each key group's lane by its XOR with the lane in another layout. That is mostly 0,
+   * and so compresses well. Applying it twice gives this layout back.
    */
   public AttemptLayout differenceFrom(AttemptLayout other) {
     int[] lanes = new int[laneOfGroup.length];

@@ -12,7 +12,8 @@ import takt.store.BlockRef;
 import takt.store.TrimMarks;
 
 /**
- * One worker's part in a new attempt: the first group plan, and all that it needs to get there.
+ * Tells one worker to start an attempt: the layout, the first plan, and how to get the state that
+ * it lacks.
  *
  * @param session as the worker gave it in {@link Control.Stopped}
  * @param layout a packed {@link AttemptLayout}, as its difference from that of {@code relativeTo}
@@ -50,7 +51,7 @@ public record AttemptStart(
   public record Move(int group, int fromSeat, int toSeat) {}
 
   /**
-   * The way from the checkpoint to the committed batch.
+   * What a worker needs to bring the rebuilt key groups from the checkpoint to the committed batch.
    *
    * @param chunks of the groups that this worker rebuilds, oldest first
    * @param keptRuns the ids of the runs that it sends again; it drops its others
@@ -67,7 +68,7 @@ public record AttemptStart(
   public record Stretch(long firstBatch, long lastBatch, int stages, List<Point> batches) {}
 
   /**
-   * What the committer goes on from.
+   * The state of the commit log, from which the committer goes on.
    *
    * @param recordVersion of the {@link JobRecord}, which each commit checks
    * @param expected the digests of the replayed batches, in their order
@@ -84,7 +85,10 @@ public record AttemptStart(
     return job.fence();
   }
 
-  /** The last batch that need not be run. */
+  /**
+   * The batch after which this attempt begins to run: the checkpoint's if it replays, and otherwise
+   * the committed one.
+   */
   public long firstDone() {
     return rebuild == null ? committed.batch() : rebuild.checkpoint().batch();
   }

@@ -1,8 +1,9 @@
 package takt.engine.protocol;
 
 /**
- * Orders the checkpoint after a batch. No worker can have started a later batch before it hears
- * this. Once that batch is committed, the order may outlast its attempt.
+ * Orders the checkpoint after a batch. That batch is at the far end of the window, so no worker has
+ * started a later one when it hears this. Once that batch is committed, the order may outlast its
+ * attempt.
  *
  * @param sinceBatch the checkpoint to build on, or -1
  * @param atMs when it was given, by the cluster's clock

@@ -25,8 +25,8 @@ public final class ClusterClock {
   private static final long SLEW_MICROS = 1000;
 
   /**
-   * The asker tells an answer to its own question from one to an earlier process's, whose clock had
-   * another origin.
+   * Asks the leader for the time. {@code asker} is random for each process, so that an answer to an
+   * earlier process, whose monotonic clock had another origin, is ignored.
    */
   @Message(tag = 124)
   record TimeAsked(long asker, long sentMicros) {}
@@ -99,7 +99,9 @@ public final class ClusterClock {
     next = loop.schedule(settling ? QUICK_MS : STEADY_MS, () -> tick(address, count + 1));
   }
 
-  /** The answer with the shortest round trip has the smallest error. */
+  /**
+   * Sets the clock by the recent answer with the shortest round trip, which has the smallest error.
+   */
   private void onAnswer(Messenger.Route from, TimeIs answer) {
     if (answer.asker() != asker || !from.address().equals(leader)) {
       return;
@@ -111,7 +113,7 @@ public final class ClusterClock {
       samples.remove();
     }
     Sample best = Collections.min(samples, Comparator.comparingLong(Sample::roundTripMicros));
-    // A slow answer proves the clock wrong only by more than half its round trip.
+    // An answer is uncertain by half its round trip, so a smaller difference is not corrected.
     if (Math.abs(best.offsetMicros() - offsetMicros) > best.roundTripMicros() / 2) {
       offsetMicros = best.offsetMicros();
     }

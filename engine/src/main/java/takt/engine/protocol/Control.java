@@ -28,7 +28,7 @@ public final class Control {
   @Message(tag = 101)
   public record Load(long epoch, JobSpec spec, long originMs, boolean warmUp) {}
 
-  /** A job needs the cores of your machine, and not you. */
+  /** Tells a spare to leave its machine's cores to the workers that compute a job. */
   @Message(tag = 102)
   public record StandBy(long epoch) {}
 
@@ -80,18 +80,20 @@ public final class Control {
   public record Saving(CheckpointOrder order, int[] groups) {}
 
   /**
-   * A worker's record of all that some key groups shuffled in a range of batches. It cannot be
-   * split by group.
+   * Describes a worker's kept parcels: all that some key groups shuffled in a range of batches.
+   * They can be reused only together, and not for single key groups.
    *
    * @param id unique on its worker
    */
   public record KeptRun(long id, long firstBatch, long lastBatch, int[] groups) {}
 
   /**
-   * A group plan. Workers expand it into tasks from the attempt's layout and the job's schedule.
+   * The plan for a group of batches. Workers work out each batch's tasks from the attempt's layout
+   * and the job's schedule.
    *
    * @param groupEnd the batch after whose commit the coordinator wants to plan again
-   * @param throughBatch the last batch that may run, which is groups ahead of that
+   * @param throughBatch the last batch that may run, which is usually some groups of batches beyond
+   *     that
    */
   @Message(tag = 107)
   public record Plan(long epoch, long job, Fence fence, long groupEnd, long throughBatch) {}
@@ -138,7 +140,7 @@ public final class Control {
       long slowMs,
       int senderSeat,
       long senderMs) {
-    /** A delay of two intervals, or of 200 ms, about makes a batch late. */
+    /** The delay from which a batch is likely to be late: two intervals, and at least 200 ms. */
     public static long harmfulMs(JobRecord job) {
       return 2L * Math.max(100, job.spec().settings().intervalMs());
     }

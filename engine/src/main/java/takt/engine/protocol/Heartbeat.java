@@ -8,8 +8,8 @@ import takt.base.Roster;
 import takt.store.BlockId;
 
 /**
- * All that a worker tells the coordinators unasked. It comes on a timer, and at once when something
- * in it matters. Since each one tells everything, a lost one costs only time.
+ * All that a worker tells the coordinators unasked. It is sent on a timer, and at once after an
+ * important change. Each has the worker's whole status, so a lost one costs only time.
  *
  * @param self the worker, as it would stand in the roster
  * @param sequence rises within an incarnation
@@ -35,8 +35,8 @@ public record Heartbeat(
     List<BlockId> missingBlocks,
     List<WaitReason> reasons) {
   /**
-   * The time between a worker's heartbeats, which keeps a coordinator's load the same for any large
-   * cluster.
+   * The time between a worker's heartbeats: 8 ms for each worker, and at least 500 ms. So a
+   * coordinator gets at most 125 a second.
    */
   public static long intervalMs(int workers) {
     return Math.max(500, workers * 8L);
@@ -103,7 +103,7 @@ public record Heartbeat(
       long metastoreStalledMs) {}
 
   /**
-   * How an attempt keeps its time. A job that has no schedule is never late.
+   * How punctual an attempt is. A job that has no schedule is never late.
    *
    * @param resumedAtMs when it first committed, by the cluster's clock
    * @param slackMs how much longer its recent batches could have taken without being late

@@ -11,7 +11,7 @@ import java.util.BitSet;
 public record Machine(BitSet cores, long heapBytes) {
   public static final Machine UNKNOWN = new Machine(new BitSet(), Long.MAX_VALUE);
 
-  /** About the most state that a heap holds, beside what its worker needs for itself. */
+  /** About the most state that a heap can hold: 85% of it less 100 MB, and at least half. */
   public static double roomForState(long heapBytes) {
     return Math.max(heapBytes / 2.0, 0.85 * heapBytes - (100 << 20));
   }

@@ -6,9 +6,9 @@ import takt.base.Roster;
 import takt.engine.job.Settings;
 
 /**
- * Where an attempt's workers stand in its routes: as in the cluster's grid, whose links are open,
- * but without the rows and columns in which none of them is. An attempt with spares has a grid of
- * all workers.
+ * The places of an attempt's workers in its shuffle grid. They are those of the cluster's grid,
+ * whose links are already open, without the rows and columns that have none of the attempt's
+ * workers. If the attempt has spares, they are given places too.
  *
  * @param places see {@link AttemptLayout}
  */
@@ -34,7 +34,10 @@ public record RoutePlaces(int[] places, int columns) {
         columns.length);
   }
 
-  /** A few losses do not make a grid's workers open all links to each other. */
+  /**
+   * Whether the attempt is small enough to send directly. It must also have at most three quarters
+   * of the workers, so that a few losses do not make a grid's workers open links to all others.
+   */
   private static boolean isFew(Roster roster, int[] seats) {
     int members = roster.placed().length;
     return seats.length <= Grid.DIRECT_LIMIT && 4 * seats.length <= 3 * members;

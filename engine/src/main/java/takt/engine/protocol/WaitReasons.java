@@ -8,8 +8,9 @@ import java.util.function.LongSupplier;
 import takt.engine.meta.StandstillMessages;
 
 /**
- * What the parts of one node wait for. A part sets its reason under a topic of its own, as often as
- * it likes, and clears it once it moves. Users hear only of those that last. Thread-safe.
+ * What the parts of one node are waiting for. A part sets its reason under a topic of its own, as
+ * often as it likes, and clears it once it makes progress. Users see only the reasons that last.
+ * Thread-safe.
  */
 public final class WaitReasons {
   /** A shorter wait is part of normal work. */

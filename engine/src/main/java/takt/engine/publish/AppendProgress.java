@@ -6,9 +6,10 @@ import takt.api.connector.Logs.Tip;
 import takt.base.StoredFormat;
 
 /**
- * How far a job's logs are known to be filled. They may be further.
+ * How far a sink's logs are known to be filled. They may in fact hold more.
  *
- * @param plan and {@code firstBatch} are of the sink's opening
+ * @param plan as the sink gave it when it was first opened
+ * @param firstBatch the first batch that the sink takes
  * @param tips for each log, from where to look for its end
  */
 public record AppendProgress(String plan, long firstBatch, Mark mark, List<Tip> tips) {
@@ -32,7 +33,9 @@ public record AppendProgress(String plan, long firstBatch, Mark mark, List<Tip> 
     private Mark across(PreparedAppend step, long batch, int sign) {
       long[] sums = new long[entries.length];
       Arrays.setAll(sums, log -> entries[log] + sign * step.counts()[log]);
-      sums[sums.length - 1] += sign; // The last log has one entry for each output.
+      sums[sums.length - 1] +=
+          sign; // The last log lists whole batches, with one entry for each batch or run of empty
+      // ones.
       return new Mark(batch, sums);
     }
   }

@@ -24,8 +24,8 @@ import takt.store.BlockRef;
 import takt.store.Blocks;
 
 /**
- * Fetches the pieces of one batch, has them sifted side by side, and makes a {@link
- * PreparedAppend}.
+ * One pass over a committed batch. It fetches the batch's pieces, has several threads pick out and
+ * encode this publisher's rows, and makes a {@link PreparedAppend}.
  */
 final class BatchPass {
   /** What every pass of a publisher has in common. */
@@ -154,7 +154,10 @@ final class BatchPass {
     context.scope().execute(packed);
   }
 
-  /** A few rows in a sole log stay loose, so that they can share a write with later batches. */
+  /**
+   * Packs a log's entries. If the batch has only a few rows, all in one log, they stay unpacked so
+   * that they can share a write with later batches.
+   */
   private List<Chunk> chunksOf(int log, List<Entry> entries, boolean mayShare) {
     if (entries.isEmpty()) {
       return List.of();

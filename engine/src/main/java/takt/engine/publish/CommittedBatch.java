@@ -20,7 +20,10 @@ record CommittedBatch(WholeBatch whole, List<Piece> pieces) {
     }
   }
 
-  /** Several manifests make one output only as an iterative job's load and its iteration 0. */
+  /**
+   * Joins manifests into one batch. There are several only for an iterative job's load and its
+   * iteration 0.
+   */
   static CommittedBatch of(long first, long last, List<Manifest> manifests) {
     List<Piece> pieces = new ArrayList<>();
     long digest = 0;

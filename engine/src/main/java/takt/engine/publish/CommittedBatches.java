@@ -23,7 +23,9 @@ final class CommittedBatches {
   private long changes;
   private boolean hadAll;
 
-  /** No output starts before {@code firstBatch}, even if a run of empty batches does. */
+  /**
+   * No batch that it gives starts before {@code firstBatch}, even if a run of empty batches does.
+   */
   CommittedBatches(Scope scope, Blocks blocks, JobRecord job, long firstBatch) {
     this.job = job;
     this.firstBatch = firstBatch;

@@ -20,8 +20,8 @@ import takt.engine.policy.PublishTuning;
 import takt.engine.protocol.ClusterClock;
 
 /**
- * Gets entries to the ends of a publisher's logs. A log has one request at a time, and after any
- * failure its end is looked up again. Entries that it turns out to have are dropped.
+ * Appends entries to a publisher's logs. A log has one request under way at a time. After any
+ * failure its end is looked up again, and entries that it turns out to have are not sent twice.
  */
 final class LogAppender {
   /** Hears how the logs fare. */
@@ -141,7 +141,8 @@ final class LogAppender {
       if (tail.busy) {
         continue;
       }
-      // Writes may be up to twice as old, so that a look seldom stands in their way.
+      // A log with entries to write is looked up only half as often, so that a look seldom delays a
+      // write.
       long limitMs =
           tail.pending.isEmpty() ? PublishTuning.LOOK_EVERY_MS : 2 * PublishTuning.LOOK_EVERY_MS;
       if (!tail.confirmed || Math.abs(nowMs - tail.confirmedAtMs) > limitMs) {
@@ -171,7 +172,10 @@ final class LogAppender {
     }
   }
 
-  /** The process may have been frozen since the loop asked. */
+  /**
+   * Checks the time again on the sender's thread, since the process may have been frozen since the
+   * loop asked.
+   */
   private List<CompletableFuture<Tip>> appendUnlessStale(List<Logs.Append> appends, long askedAtMs)
       throws IOException {
     if (clock.millis() - askedAtMs > PublishTuning.LOOK_EVERY_MS) {
@@ -200,7 +204,8 @@ final class LogAppender {
       shrank.accept(tail.log);
       return;
     }
-    // A log that refuses writes still answers looks.
+    // A log that refuses writes still answers looks, so a look alone does not show that it has
+    // recovered.
     boolean sound = wrote || !tail.refused || tip.entries() > tail.tip.entries();
     tail.tip = tip;
     tail.confirmedAtMs = askedAtMs;

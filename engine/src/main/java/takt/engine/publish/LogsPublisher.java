@@ -22,14 +22,15 @@ import takt.engine.worker.host.LogFollowers.Host;
 import takt.store.BlockRef;
 
 /**
- * Publishes some of a job's logs, from a mark on.
+ * Publishes one share of a sink's logs, from a mark on.
  *
  * <p>A batch's rows are written once all rows of earlier batches are durable, in every log. Each
- * publisher counts the rows of all logs, so it knows whom to wait for. Batches share a write only
- * while all their rows go to one log, whose own order then keeps theirs.
+ * publisher counts the rows of all logs, so it knows which others to wait for. Several batches
+ * share a write only while all their rows go to one log, since that log's own order then keeps them
+ * in order.
  */
 final class LogsPublisher {
-  /** What a share needs of the {@link Publisher} that runs it. */
+  /** What this needs of the {@link Publisher} that runs it. */
   interface Owner extends LogAppender.Trouble {
     List<String> workers();
 

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 import takt.api.connector.Logs.Entry;
 
 /**
- * The lowest encoded rows that a pass over a batch has met. When it is full it drops its upper
- * half, which a later pass then takes. For one thread at a time.
+ * The lowest encoded rows, by {@link RowOrder}, that a pass over a batch has met. When it is full
+ * it drops its upper half, which a later pass then takes. For one thread at a time.
  */
 final class LowestRows {
   /** What the objects around a row's bytes take. */
@@ -46,7 +46,7 @@ final class LowestRows {
   private long limitBytes;
   private long sizeBytes;
 
-  /** Takes the rows after a rank, or without one, from the first. */
+  /** Takes the rows that come after {@code after}, or all rows if that is null. */
   LowestRows(int logs, @Nullable RowOrder after, long limitBytes) {
     counts = new long[logs];
     this.after = after;
@@ -68,12 +68,15 @@ final class LowestRows {
       through = last;
       rows.values().forEach(its -> its.removeIf(each -> each.rank().compareTo(last) > 0));
       sizeBytes = all().mapToLong(Row::sizeBytes).sum();
-      // Rows of one rank cannot be parted.
+      // Rows that compare as equal must stay in one pass, so the limit grows if there are too many.
       limitBytes = Math.max(limitBytes, sizeBytes + sizeBytes / 2);
     }
   }
 
-  /** The last rank that all piles of a pass cover; null if they have all the rest of the batch. */
+  /**
+   * The last row that all of a pass's collections cover; null if they have all the rest of the
+   * batch.
+   */
   static @Nullable RowOrder through(List<LowestRows> piles) {
     return piles.stream()
         .map(pile -> pile.through)
@@ -82,14 +85,16 @@ final class LowestRows {
         .orElse(null);
   }
 
-  /** The logs for which the piles may have entries. */
+  /** The logs for which these collections may have entries. */
   static SortedSet<Integer> logs(List<LowestRows> piles) {
     SortedSet<Integer> logs = new TreeSet<>();
     piles.forEach(pile -> logs.addAll(pile.rows.keySet()));
     return logs;
   }
 
-  /** A log's entries, in order. Once the piles are complete, any number of threads may ask. */
+  /**
+   * A log's entries, in order. Once the collections are complete, any number of threads may ask.
+   */
   static List<Entry> entries(List<LowestRows> piles, int log) {
     List<Row> sorted = new ArrayList<>();
     piles.forEach(pile -> sorted.addAll(pile.rows.getOrDefault(log, List.of())));

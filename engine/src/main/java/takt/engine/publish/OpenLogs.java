@@ -18,7 +18,7 @@ import takt.runtime.OutputSchema;
 
 /** A job's open logs on one worker, and the threads that encode and compress for them. */
 final class OpenLogs {
-  /** A thread with its own cursors. */
+  /** A thread that encodes or sends, with its own cursors. */
   final class Bench {
     private final Strand strand;
     private final List<RowCursor> cursors;
@@ -33,7 +33,10 @@ final class OpenLogs {
       OpenLogs.run(strand, scope, task, done, failed);
     }
 
-    /** Counts all rows of a piece, and piles up those of some logs. Only for this bench's tasks. */
+    /**
+     * Counts all rows of a piece, and collects those of the logs that {@code isOwn} accepts. Call
+     * it only on this thread.
+     */
     LowestRows sift(
         CommittedBatch batch, int index, byte[] piece, IntPredicate isOwn, LowestRows pile) {
       Logs.Spread spread = logs.spreadOf(batch.whole().batch(), index, spread(batch));
@@ -103,7 +106,7 @@ final class OpenLogs {
         });
   }
 
-  /** Up to this many different benches, taken in turn. */
+  /** Up to this many different threads, taken in turn. */
   List<Bench> benches(long wanted) {
     List<Bench> taken = new ArrayList<>();
     while (taken.size() < Math.min(wanted, benches.size())) {
@@ -132,7 +135,10 @@ final class OpenLogs {
     }
   }
 
-  /** Iterations come fast and have few rows, so they all stay in one log. */
+  /**
+   * Which logs a batch's rows are spread over. Iterations come fast and have few rows, so theirs
+   * all go to one.
+   */
   private Logs.Spread spread(CommittedBatch batch) {
     if (job.mode().iterates()) {
       return new Logs.Spread(0, 1);

@@ -8,8 +8,8 @@ import takt.engine.policy.PublishTuning;
 import takt.store.BlockRef;
 
 /**
- * The steps that a publisher is to take next, made ready ahead of their turn. Passes stop while the
- * steps before them fill the workshop's memory.
+ * The appends that a publisher is to make next, prepared ahead of their turn. No further pass
+ * starts while the earlier ones fill {@link OpenLogs#memoryBytes}.
  */
 final class PreparedAppends {
   private static final class Slot {

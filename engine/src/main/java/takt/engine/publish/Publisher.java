@@ -24,7 +24,8 @@ import takt.store.BlockRef;
 
 /**
  * One worker's part in filling one sink's logs. The workers of the lowest ranks each run a {@link
- * LogsPublisher}, which carries on through a recovery if its seat stays the same. Used on the loop.
+ * LogsPublisher}, which carries on through a recovery if its {@link PublisherSlot} stays the same.
+ * Used on the loop.
  */
 public final class Publisher {
   private static final Logger LOG = LoggerFactory.getLogger(Publisher.class);
@@ -44,7 +45,7 @@ public final class Publisher {
   private Place place;
   private Scope attempt;
 
-  /** The lifetime of the share, or of the steps that lead to one. */
+  /** The lifetime of the {@link LogsPublisher}, or of the steps that lead to one. */
   private Scope run;
 
   private @Nullable RollCall rollCall;

@@ -1,7 +1,8 @@
 package takt.engine.publish;
 
 /**
- * One of a job's publishers. Publisher 0 also lists whole batches, and stores the progress.
+ * Which share of a sink's logs a publisher fills: those whose number modulo {@code shares} is
+ * {@code share}. Publisher 0 also lists whole batches, and stores the progress.
  *
  * @param logs how many the sink has, with the last one, which lists whole batches
  */

@@ -8,7 +8,8 @@ import takt.api.connector.Logs.Tip;
 
 /**
  * Finds the mark from which a log that has lost its end can be filled again, by counting the rows
- * of earlier batches. One that has lost all starts again with the oldest batch that is kept.
+ * of earlier batches. A log that has lost all its rows starts again with the oldest batch that is
+ * kept.
  */
 final class RewindSearch {
   private RewindSearch() {}

@@ -4,7 +4,7 @@ import takt.api.connector.Rows;
 import takt.runtime.OutputSchema;
 import takt.runtime.RowReader;
 
-/** One output's rows as a sink sees them, but for how they are spelled. For one thread. */
+/** One output's rows as a sink sees them. A subclass adds their form as text. For one thread. */
 public abstract class RowCursor implements Rows {
   protected final RowReader row;
   private boolean hadRows;

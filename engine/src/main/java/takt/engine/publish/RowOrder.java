@@ -9,7 +9,8 @@ import takt.api.connector.SinkContext.Column;
 
 /**
  * Orders the rows of a batch by their content: by their origin if they have one, and else by their
- * columns. Rows that are half published rely on it, so neither the order nor the hash may change.
+ * columns. A batch that one release has half published may be finished by the next, so neither the
+ * order nor the hash may ever change.
  *
  * @param columns bytes that sort as the columns' values do
  */
@@ -28,7 +29,10 @@ record RowOrder(int log, long partition, long offset, byte[] columns)
     return hash >>> 32;
   }
 
-  /** Nulls come first. A text ends with 0, and its bytes are raised by one, as UTF-8 has no 255. */
+  /**
+   * Encodes a row's columns as bytes that sort as their values do. Nulls come first. A text ends
+   * with 0, and each of its bytes is raised by one, which cannot overflow since UTF-8 has no 255.
+   */
   static byte[] spell(List<Column> columns, Rows row) {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     for (int i = 0; i < Math.min(columns.size(), row.columns()); i++) {

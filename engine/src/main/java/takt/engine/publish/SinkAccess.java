@@ -14,9 +14,9 @@ import takt.engine.policy.PublishTuning;
 import takt.engine.worker.host.LogFollowers.Host;
 
 /**
- * Says why the sink stands still, and finds out whether this worker alone is to blame. It is only
- * if another worker has reached the sink meanwhile. The coordinator then goes on without this one,
- * until it reaches the sink again.
+ * Reports why a sink makes no progress, and finds out whether only this worker is cut off from it.
+ * That is so if another worker has reached the sink meanwhile. The coordinator then goes on without
+ * this one, until it reaches the sink again.
  */
 final class SinkAccess {
   /**
@@ -65,7 +65,10 @@ final class SinkAccess {
     this.strand = strand;
   }
 
-  /** Has a worker of the attempt asked now and then, for as long as the sink is out of reach. */
+  /**
+   * While the sink is out of reach, asks another of the attempt's workers now and then whether it
+   * reaches it.
+   */
   void askAmong(Scope attempt, List<String> workers) {
     List<String> others =
         workers.stream().filter(each -> !each.equals(host.messenger().address())).toList();
@@ -80,7 +83,10 @@ final class SinkAccess {
         });
   }
 
-  /** A publisher that hears of no commits holds up the others, so it too has to make way. */
+  /**
+   * Reports it if this worker cannot reach the metastore. A publisher that hears of no commits
+   * holds up the others, so it must be replaced too.
+   */
   void checkMetastore() {
     if (awaitsMetastore) {
       return;

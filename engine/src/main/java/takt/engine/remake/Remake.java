@@ -35,10 +35,11 @@ import takt.store.BlockId;
 import takt.store.BlockRef;
 
 /**
- * Leads one replay of a job, from the nearest state that is whole. It reads the lineage, hands it
- * to a {@link RemakeTeam} in rounds, and compares the digests that come back. The team then stores
- * a substitute for every block of output from the first wanted batch on, or in the end a
- * checkpoint. Holders that have the original of a block keep only that.
+ * Leads one remake: a replay beside the job that makes lost blocks again, from the nearest
+ * checkpoint that is whole. It reads the lineage, hands it to a {@link RemakeTeam} in rounds, and
+ * compares the digests that come back. The team then stores a substitute for every block of output
+ * from the first wanted batch on, or a checkpoint if that is what was lost. A holder that still has
+ * the original of a block keeps only that.
  */
 final class Remake {
   private static final Logger LOG = LoggerFactory.getLogger(Remake.class);
@@ -59,7 +60,7 @@ final class Remake {
 
   private final List<Checkpoint> allBases;
 
-  /** Those that are not known to be lost, the nearest first. */
+  /** The checkpoints to start from that are not known to be lost, the nearest first. */
   private final Deque<Checkpoint> bases;
 
   private final Deque<Manifest> manifests = new ArrayDeque<>();

@@ -11,7 +11,7 @@ import takt.engine.protocol.WaitReasons;
 import takt.store.Blocks;
 
 /**
- * What a worker lends to the making of lost blocks.
+ * The parts of a worker that remakes use.
  *
  * @param liveStateBytes the memory that the worker's running jobs take
  */

@@ -74,7 +74,7 @@ final class RemakeLanes {
       return new Placed(owners, first);
     }
 
-    /** The lowest group of a seat has a lane of its own number. */
+    /** The lowest key group of a seat has a lane of its own number. */
     int laneOfSeat(int seat) {
       return requireNonNull(firstGroupOfSeat.get(seat));
     }

@@ -21,12 +21,12 @@ import takt.runtime.Parcel;
 import takt.runtime.Routing;
 
 /**
- * One worker's key groups in a remake, on as many lanes as it takes to tell rows apart. Used on the
- * remake's thread.
+ * One worker's key groups in a remake. Used on the remake's thread.
  *
- * <p>A block has the rows of the key groups that one worker then ran. So a lane holds only groups
- * that were together in every batch so far. Groups never leave their worker and lanes are never
- * joined, so twins that commit in turns move no state. A lane has the number of its lowest group.
+ * <p>A block has the rows of the key groups that one worker ran at the time. To tell those rows
+ * apart, a lane here holds only key groups that were on one worker in every batch so far. Lanes are
+ * split as needed and never joined, and key groups never leave their worker, so twins that commit
+ * in turns move no state. A lane has the number of its lowest key group.
  */
 final class RemakeState {
   private final AttemptLayout layout;
@@ -93,8 +93,8 @@ final class RemakeState {
   }
 
   /**
-   * Splits each lane whose groups ran on several workers. Nothing may be left to undo. A lane keeps
-   * the memory of groups that it gives away, so all its groups go to new ones.
+   * Splits each lane whose key groups ran on several workers. Nothing may be left to undo. A lane
+   * keeps the memory of groups that it gives away, so all its groups go to new ones.
    */
   void separate(int[] seatOfGroup) {
     int[] before = laneOfGroup.clone();
@@ -139,8 +139,8 @@ final class RemakeState {
   }
 
   /**
-   * The next chunks of the checkpoint under their group's number, or none once it is complete. A
-   * lane that has given all is closed.
+   * The next chunks of the checkpoint under their key group's number, or none once it is complete.
+   * A lane that has given all is closed.
    */
   List<Parcel> continueCheckpoint() {
     List<Parcel> chunks = new ArrayList<>();

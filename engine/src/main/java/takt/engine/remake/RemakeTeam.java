@@ -133,7 +133,9 @@ final class RemakeTeam {
     }
   }
 
-  /** Groups that ran together stay together where they can, since each such set needs a lane. */
+  /**
+   * Key groups that ran together stay together where they can, since each such set needs a lane.
+   */
   private AttemptLayout layOut(JobRecord job, int[] takers, byte[] owners) {
     int keyGroups = job.spec().settings().keyGroups();
     int[] ranOn =

@@ -27,9 +27,9 @@ import takt.engine.remake.RemakeMessages.StateIs;
 import takt.store.RemakeRequests;
 
 /**
- * Hears from readers of output that has no copy in reach, and from a coordinator that cannot
- * rebuild a job, and has what they lack made again. A worker leads one {@link Remake} at a time:
- * for a job's state, or else for the batch that has been wanted longest.
+ * Starts remakes: for readers that find no copy of some output, and for a coordinator that cannot
+ * rebuild a job. A worker leads one {@link Remake} at a time, for a job's state if any is asked
+ * for, and otherwise for the batch that has been wanted longest.
  */
 public final class Remakes {
   private static final Logger LOG = LoggerFactory.getLogger(Remakes.class);

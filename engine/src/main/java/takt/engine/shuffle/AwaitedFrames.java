@@ -51,7 +51,11 @@ final class AwaitedFrames {
     return nowMs - sinceMs;
   }
 
-  /** How far a frame that came now would be behind this worker, or behind the other frames. */
+  /**
+   * How late a missing frame is by now: the time since the first other frame came, or since this
+   * worker began to wait if that was earlier. At most {@link ShuffleTuning#QUICK_ASK_MS} from
+   * before the wait count.
+   */
   long lagMs(long nowMs) {
     return done == null || !isOfBatch()
         ? 0
@@ -59,9 +63,9 @@ final class AwaitedFrames {
   }
 
   /**
-   * Whether a stalled link may be to blame, which a quick detour helps. When many frames are
-   * missing, or for long, they are likely not made yet, and asking would take time from whoever is
-   * late.
+   * Whether to ask for the missing frames quickly, which helps if a link has stalled. When many are
+   * missing, or have been for long, they are probably not made yet, and asking would only slow
+   * their senders.
    */
   boolean isUrgent(long nowMs) {
     return isOfBatch()
@@ -69,7 +73,10 @@ final class AwaitedFrames {
         && senders.length - frames.size() <= Math.max(4, senders.length / 2);
   }
 
-  /** After the first, these fall on shared ticks, so that one message asks for many waits. */
+  /**
+   * Returns true when it is time for the next routine ask. After the first, these times are
+   * multiples of the pause, so that one message serves many waits.
+   */
   boolean takeSlowTurn(long nowMs) {
     if (nowMs < slowTurnMs) {
       return false;

@@ -16,7 +16,7 @@ public final class BufferSeries {
     return allocator.buffer(Math.toIntExact(sizeBytes + (long) HEADER_BYTES * count));
   }
 
-  /** Copies the bytes, and leaves them as they are. */
+  /** Appends a copy of the bytes, without moving or releasing their buffer. */
   public static void append(ByteBuf series, long key, ByteBuf bytes) {
     series.writeLong(key).writeInt(bytes.readableBytes());
     series.writeBytes(bytes, bytes.readerIndex(), bytes.readableBytes());

@@ -30,13 +30,15 @@ final class Detours {
    */
   @Nullable String via(int peer, int tries, IntPredicate reached) {
     int[] near = between.computeIfAbsent(peer, routes::between);
-    // Now and then any worker, where so few are near that they may all be out of reach.
+    // With only one or two shared neighbours, every fourth try uses any worker, since those few may
+    // be out of reach.
     if (near.length > 2 || (near.length > 0 && tries % 4 != 0)) {
-      // Stalls hit several links of one machine at once, which may be this one.
+      // Prefers third workers whose link has just worked, since a stall often hits several links of
+      // one machine.
       int[] proven = Arrays.stream(near).filter(reached).toArray();
       int[] choice = proven.length > 1 || (proven.length == 1 && tries % 2 == 1) ? proven : near;
-      // In turn, so that a try does not take the way on which the last one was lost. The peer,
-      // which is likely asking too, starts half way round.
+      // Takes them in turn, so that a try avoids the way on which the last was lost. The peer is
+      // probably asking too, so the two start half a circle apart.
       int turn = routes.self() + peer + tries + (routes.self() < peer ? choice.length / 2 : 0);
       return roster.get().member(routes.seat(choice[turn % choice.length])).address();
     }
@@ -47,7 +49,7 @@ final class Detours {
     return via(peer, random.nextInt(4 * routes.size()), third -> true);
   }
 
-  /** It need have no part in the attempt. */
+  /** Any worker that answers but these two, even one outside the attempt. */
   private @Nullable String anyBut(int peerSeat) {
     Roster now = roster.get();
     String own = now.member(routes.seat(routes.self())).address();

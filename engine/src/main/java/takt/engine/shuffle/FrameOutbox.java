@@ -12,7 +12,8 @@ import takt.engine.meta.Scope;
 import takt.engine.policy.ShuffleTuning;
 
 /**
- * The frames that a worker has made: those that wait for company, and those that may be asked for.
+ * The frames that a worker has made. It may hold small ones back so that several share a packet,
+ * and keeps those that it has sent in case they are asked for again.
  */
 final class FrameOutbox {
   private record Held(int rank, ShuffleFrame frame) {}
@@ -29,7 +30,10 @@ final class FrameOutbox {
       atMs = nowMs;
     }
 
-    /** An ask that was itself slow may have crossed the frame. The two clocks may also differ. */
+    /**
+     * Whether an ask shows that this frame was lost. An ask sent soon after the frame may have
+     * crossed it. That test compares two clocks, so it is waived once the frame is old.
+     */
     boolean isMissedBy(ShuffleFrame.Ask ask, long nowMs) {
       return nowMs - atMs >= patienceMs
           && (ask.atMs() - frame.sentAtMs() >= ShuffleTuning.WAY_MS
@@ -86,7 +90,8 @@ final class FrameOutbox {
       }
     }
     if (way.via() != null && firstMissed < FrameKeys.FIRST_CHECKPOINT) {
-      // What followed on the same link is stuck too, and would be asked for after another wait.
+      // Later frames on the same link are stuck too, so they are resent now, without waiting to be
+      // asked for.
       for (Map<Integer, Sent> later :
           sent.subMap(firstMissed, FrameKeys.FIRST_CHECKPOINT).values()) {
         Sent old = later.get(ask.asker());

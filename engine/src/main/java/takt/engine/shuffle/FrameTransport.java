@@ -29,12 +29,12 @@ import takt.runtime.JobFailedException;
 import takt.runtime.Parcel;
 
 /**
- * Gets an attempt's frames through, though links stall, break or never open.
+ * Delivers an attempt's frames, even if links stall, break or never open.
  *
  * <p>Nothing is acknowledged. A sender keeps each frame until its batch is committed, and a
  * receiver that has waited too long asks for it through a third worker. A peer that answers on no
- * path is reported. Parcels that are sent are only lent, and those that arrive stay valid, until
- * their key is {@linkplain #forgetThrough forgotten}.
+ * path is reported to the coordinator. Parcels that are sent are only lent, and those that arrive
+ * stay valid, until their key is {@linkplain #forgetThrough forgotten}.
  */
 public final class FrameTransport {
   static final byte[] NO_BODY = new byte[0];
@@ -185,7 +185,10 @@ public final class FrameTransport {
     }
   }
 
-  /** A link mostly stalls both ways, and the peer has just found a way around it. */
+  /**
+   * Asks a peer for its missing frames along the detour that it has just used, since a link mostly
+   * stalls both ways.
+   */
   private void askBack(Messenger.Route way, int rank) {
     long[] keys = keys(waits.values().stream().filter(wait -> wait.lacks(rank)));
     if (keys.length > 0) {
@@ -289,7 +292,8 @@ public final class FrameTransport {
       anySilent |= ask(rank, via, keys(its.stream()), needsAnswer);
     }
     if (anySilent) {
-      // Two workers that accuse only each other leave it open which of them is cut off.
+      // Asks some other peers too. If two workers accuse only each other, the coordinator cannot
+      // tell which is cut off.
       Arrays.stream(routes.peers())
           .filter(rank -> !due.contains(rank))
           .limit(FailureTuning.WITNESSES)
@@ -307,7 +311,7 @@ public final class FrameTransport {
     messenger.send(
         new Messenger.Route(peers[rank].address, direct ? null : via), newAsk(keys, needsAnswer));
     boolean silent = needsAnswer && peers[rank].askedAndIsSilent(scope.millis());
-    // The coordinator's pings run beside the further asks.
+    // Reports early, so that the coordinator's pings overlap with the further asks.
     if (silent || (needsAnswer && peers[rank].hasMissedAnAsk())) {
       doubts.report(routes.seat(rank), silent);
     }

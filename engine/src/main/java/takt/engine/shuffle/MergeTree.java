@@ -8,7 +8,11 @@ import java.util.function.Consumer;
 import takt.base.MessageCodec;
 import takt.engine.log.Holdup;
 
-/** Merges records up to the committer, and spreads its own down, in at most two hops. */
+/**
+ * Merges records up a tree to the committer, and spreads the committer's records down it. The tree
+ * follows the shuffle's routes, so it has at most as many levels as a shuffle has hops: one with
+ * direct delivery, and up to four in a grid.
+ */
 public final class MergeTree {
   private final FrameTransport transport;
   private final ShuffleRoutes routes;

@@ -44,7 +44,10 @@ public final class Neighbours {
     }
   }
 
-  /** One end opens each link, and each worker about half of its own. */
+  /**
+   * Lists the links to open. Only one end opens a link, and the rule gives each worker about half
+   * of its own.
+   */
   private void list(Roster now) {
     int self = now.seatOf(id);
     Grid grid = Grid.of(now);

@@ -35,8 +35,8 @@ final class PeerPaths {
   }
 
   /**
-   * Notes how long a frame kept this worker waiting. The usual lag moves half way toward it, so
-   * that one delay of the whole cluster does not slow the next detour.
+   * Notes how long a frame kept this worker waiting: usual = max(LAG_DECAY × usual, (usual + lag) /
+   * 2). The lag is capped, so that one delay of the whole cluster does not slow the next detour.
    */
   void lagged(long lagMs) {
     usualLagMs =
@@ -46,8 +46,9 @@ final class PeerPaths {
   }
 
   /**
-   * Whether to ask for a frame that lags this much. A peer that is merely slow, or waits for one
-   * that is, lags about as much each time. The pauses double after the second.
+   * Whether to ask for a frame that lags this much. The first ask comes at QUICK_ASK_MS + 1.25 ×
+   * the usual lag, since a peer that is merely slow lags about as much each time. The pauses
+   * between further asks start at QUICK_ASK_MS, and then double.
    */
   boolean isWorthAsking(long lagMs, long nowMs) {
     long overdueMs = lagMs - ShuffleTuning.QUICK_ASK_MS - (long) (1.25 * usualLagMs);
@@ -62,8 +63,8 @@ final class PeerPaths {
   }
 
   /**
-   * Counts an ask that needs an answer. Asks are counted, not only time, so that this worker's own
-   * pause blames nobody.
+   * Counts an ask that needs an answer, and returns whether the peer now counts as silent. That
+   * takes a number of asks as well as time, so that this worker's own pause blames nobody.
    */
   boolean askedAndIsSilent(long nowMs) {
     if (unanswered == 0) {
@@ -83,14 +84,18 @@ final class PeerPaths {
     return unanswered > 1;
   }
 
-  /** Whether the next ask should go directly. One has, by the time the peer counts as silent. */
+  /**
+   * Whether the next ask should go directly. Every third does, so at least one has before the peer
+   * counts as silent.
+   */
   boolean isDirectTurn() {
     return unanswered % 3 == 1;
   }
 
   /**
-   * The peer has missed a frame, so the next ones go this way too, for a second and until the link
-   * shows life. An ask for news may only mean that there is none, so it doubles nothing but news.
+   * Notes that the peer has asked for a frame through a detour. The next frames then go both ways,
+   * for at least a second and until something comes directly. An ask for news may only mean that
+   * there is none, so after that only news goes both ways.
    */
   void missed(long key, Messenger.Route way, long nowMs) {
     if (way.via() == null) {

@@ -10,8 +10,9 @@ import takt.engine.log.Holdup;
 import takt.runtime.Parcel;
 
 /**
- * One all-to-all exchange of parcels: in each hop, a frame to each neighbour. Since every worker
- * hears from all, it also finds the least of one number from each, and whether any has split a key.
+ * One all-to-all exchange of parcels, with a frame to each neighbour in each hop. Two small values
+ * ride along, so that every worker learns the minimum of a number that each gives, and whether any
+ * has split a hot key.
  */
 public final class Shuffle {
   /**

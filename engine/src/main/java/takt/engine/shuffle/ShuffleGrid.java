@@ -5,13 +5,14 @@ import java.util.stream.IntStream;
 import takt.engine.policy.ShuffleTuning;
 
 /**
- * The grid as the shuffle crosses it. A worker's place is a number of up to four digits, and each
- * hop makes one digit of a parcel's place that of its receiver's.
+ * The routes of a shuffle. A worker's place is written as a number of up to four digits, and each
+ * hop takes a parcel to a worker that has one more digit in common with its receiver.
  *
  * <p>A parcel goes along its row, then down its column. A long row or column is crossed in two
- * hops, first within a strip of about its square root and then between strips, so that 25 workers
- * take 8 frames each and not 24. Direct delivery is a grid of one row, crossed in one hop. Where a
- * place is empty, the nearest worker that agrees with it in the digits so far stands in.
+ * hops, first within a strip of about its square root and then between strips, so that a line of 25
+ * workers takes 8 frames from each and not 24. Direct delivery is a grid of one row, crossed in one
+ * hop. Where a place is empty, the nearest worker that agrees with it in the digits so far stands
+ * in.
  */
 final class ShuffleGrid {
   static final int MAX_HOPS = 4;
@@ -55,7 +56,10 @@ final class ShuffleGrid {
     return spans.length;
   }
 
-  /** Where a parcel for one worker goes from another, which may keep it. */
+  /**
+   * The rank to which a parcel for {@code to} goes from {@code from} in this hop. That may be
+   * {@code from} itself.
+   */
   int next(int hop, int from, int to) {
     int step = spans[hop];
     int wanted = places[from] - places[from] % step + places[to] % step;
@@ -81,7 +85,10 @@ final class ShuffleGrid {
     return places[a] / width == places[b] / width || (places[a] - places[b]) % width == 0;
   }
 
-  /** A line's length as one factor, or two that leave few places empty. */
+  /**
+   * Splits a line into hops: its length if it is short, and otherwise a strip's length and the
+   * number of strips.
+   */
   private static int[] sides(int length) {
     if (length <= ShuffleTuning.LONGEST_LINE) {
       return new int[] {length};

@@ -162,7 +162,7 @@ public final class CoordinatorLink {
     }
   }
 
-  /** Heartbeats are seconds apart in a large cluster. */
+  /** Reports a change at once, because heartbeats are seconds apart in a large cluster. */
   private void maybeReportReasons() {
     if (!reasons.lasting().equals(toldReasons) || !missingBlocks().equals(toldMissing)) {
       report();

@@ -18,17 +18,21 @@ final class SpareStatus {
     link.on(Control.StandBy.class, Control.StandBy::epoch, order -> ordered());
   }
 
-  /** Whether a job has said so. */
+  /** Whether the coordinator has lately told this worker to stand by. */
   boolean isOrdered() {
     return scope.millis() < orderedUntilMs;
   }
 
-  /** Whether a job will probably say so. */
+  /**
+   * Whether the roster lists this worker as a spare, so that it will probably be told to stand by.
+   */
   boolean isLikely() {
     return link.seat() >= 0 && link.roster().isSpare(link.seat());
   }
 
-  /** The order comes again with each heartbeat, for as long as it holds. */
+  /**
+   * Each heartbeat is answered with the order while it holds, so it lapses after three without one.
+   */
   private void ordered() {
     orderedUntilMs = scope.millis() + 3 * Heartbeat.intervalMs(link.roster().members().size());
   }

@@ -69,7 +69,10 @@ public final class StandInWorker {
     link.on(Control.Plan.class, Control.Plan::epoch, this::plan);
   }
 
-  /** What a worker in its place would send. May be called on any thread. */
+  /**
+   * How many frames a real worker in its place would send in one shuffle. May be called on any
+   * thread.
+   */
   public int framesAShuffle() {
     return framesAShuffle;
   }

@@ -106,7 +106,7 @@ public final class Worker {
     messenger.onBroken((address, refused) -> jobs.values().forEach(job -> job.linkBroke(address)));
   }
 
-  /** Tells this process from the worker's earlier ones in the roster. */
+  /** The number that identifies this process, as opposed to the worker's earlier ones. */
   public long incarnation() {
     return node.coordinators().incarnation();
   }
@@ -145,10 +145,11 @@ public final class Worker {
   }
 
   /**
-   * Stops the making of lost blocks, or else one job, to free memory, unless one has just let go of
-   * its own. The heap cannot tell whose its objects are, so this may be a guess: the job whose lane
-   * ran out; or the one with most state, if state is what fills the heap; or the jar that was
-   * loaded last.
+   * Frees memory when the heap is full, unless a job has just freed its own. It stops the remakes
+   * if there are any, and otherwise one job. The heap does not tell which job owns an object, so
+   * that is the first of these: a job whose lane ran out of memory; the job with most state, if
+   * state takes over a third of what is used or no job has a jar; the job whose jar was loaded
+   * last.
    */
   public void shedJob(long usedBytes) {
     if (remakes.parts().shed()) {

@@ -5,7 +5,8 @@ import java.nio.ByteBuffer;
 import java.util.UUID;
 
 /**
- * Says how one piece of a request is to be appended, whoever sends it and however often.
+ * Fixes how one piece of a request is to be appended, so that it is stored once, whoever sends it
+ * and however often.
  *
  * @param name of the piece
  * @param digest of all the request's records

@@ -23,8 +23,8 @@ import takt.kafka.KafkaConnection;
 import takt.kafka.Topics;
 
 /**
- * A topic of one partition that holds the {@link Claim}s for an input topic. Its order decides
- * between writers, so they need no fence: each reads up to its own claim, and follows the first
+ * A topic of one partition that holds the {@link Claim}s for an input topic. Writers need no fence,
+ * since the log's order decides between them: each reads up to its own claim, and obeys the first
  * that has the same name. Thread-safe.
  */
 final class ClaimLog implements Closeable {
@@ -65,12 +65,12 @@ final class ClaimLog implements Closeable {
     return "takt-requests-" + inputTopicId;
   }
 
-  /** The claim that holds, as far as this has read. */
+  /** The claim that is in force for a name, as far as this has read the log. */
   synchronized @Nullable Claim find(UUID name, Deadline deadline) throws IOException {
     return position < 0 ? findLatest(name, deadline) : claims.find(name);
   }
 
-  /** The claim that holds, after all that the log had at the call. */
+  /** The claim that is in force for a name, after reading all that the log had at the call. */
   synchronized @Nullable Claim findLatest(UUID name, Deadline deadline) throws IOException {
     readUpTo(-1, deadline);
     return claims.find(name);
@@ -80,7 +80,7 @@ final class ClaimLog implements Closeable {
     return claims.hasRoom(nowMs);
   }
 
-  /** Stores a claim, and gives the one that holds for its name: this one, or an earlier. */
+  /** Stores a claim, and gives the one that is in force for its name: this one, or an earlier. */
   Claim claim(Claim claim, Deadline deadline) throws IOException {
     long entry = connection.await(writing(), send(claim, null)).offset();
     synchronized (this) {

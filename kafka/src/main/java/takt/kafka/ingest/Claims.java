@@ -7,7 +7,10 @@ import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** What a {@link ClaimLog} amounts to: the first claim for each name, until it is forgotten. */
+/**
+ * The content of a {@link ClaimLog}, in memory: the first claim for each name, until it is
+ * forgotten.
+ */
 final class Claims {
   static final Duration KEPT = Duration.ofHours(12);
 

@@ -73,7 +73,7 @@ final class KeyedAppends implements Closeable {
     log.close();
   }
 
-  /** Sees to it that the piece with which these records begin is stored. */
+  /** Makes sure that the piece with which these records begin is stored. */
   private Claim store(UUID name, long digest, int partition, List<byte[]> rest, Deadline deadline)
       throws IOException {
     Claim claim = log.find(name, deadline);

@@ -42,8 +42,9 @@ import takt.kafka.KafkaConnection;
 import takt.kafka.KafkaFailure;
 
 /**
- * Sends pieces, and looks for them, in requests of its own, since Kafka's producer chooses its ids
- * itself and keeps the brokers' reasons to itself. Thread-safe.
+ * Sends pieces, and looks for them in their partitions. It builds its own requests, since Kafka's
+ * producer does not let its caller choose the producer id, and hides the brokers' reasons for a
+ * refusal. Thread-safe.
  */
 class PieceSender implements Closeable {
   private static final Compression COMPRESSION = Compression.zstd().level(1).build();
@@ -67,7 +68,10 @@ class PieceSender implements Closeable {
       return detail != null && detail.startsWith(NO_ROOM);
     }
 
-    /** Most errors can also follow an append that then becomes durable. */
+    /**
+     * Whether the error shows that nothing was stored. Most errors can also follow an append that
+     * then becomes durable.
+     */
     boolean camePriorToAppend() {
       return error == Errors.NOT_ENOUGH_REPLICAS || lacksRoom();
     }
@@ -76,7 +80,7 @@ class PieceSender implements Closeable {
   private final KafkaConnection connection;
   private final String topic;
 
-  /** There are no more than there were once calls at the same time. */
+  /** Wires that are not in use. Their number is bounded by the most calls that have run at once. */
   private final Deque<BrokerRequests> idle = new ConcurrentLinkedDeque<>();
 
   /** How far the searches came that ran out of time, so that the next ones go on from there. */
@@ -132,8 +136,8 @@ class PieceSender implements Closeable {
   }
 
   /**
-   * Reads the log for a piece that may have been sent before. A broker refuses a repeat only while
-   * it remembers the producer, and for how long is its owner's choice.
+   * Searches the log for a piece that may have been sent before. A broker refuses a repeat only
+   * while it remembers the producer, and its operator decides how long that is.
    */
   OptionalLong find(Piece piece, Deadline deadline) throws IOException {
     int partition = piece.partition();

@@ -12,8 +12,8 @@ import org.apache.kafka.common.errors.RetriableException;
 import takt.kafka.KafkaFailure;
 
 /**
- * Appends requests that have no key. Nobody can send those again safely, so a call that may have
- * stored records goes on, through an outage, until all are stored. Thread-safe.
+ * Appends requests that have no key. A client cannot safely send those again, so a call that may
+ * have stored records keeps trying through an outage until all are stored. Thread-safe.
  */
 final class PlainAppends {
   /** Just under the hour after which the HTTP server hangs up. */

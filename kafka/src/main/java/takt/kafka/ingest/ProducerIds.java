@@ -18,7 +18,10 @@ final class ProducerIds {
 
   private final SecureRandom random = new SecureRandom();
 
-  /** By partition. There are no more than were once in use at the same time. */
+  /**
+   * The ids that are not in use, by partition. Their number is bounded by the most that were in use
+   * at once.
+   */
   private final Map<Integer, Deque<Turn>> free = new ConcurrentHashMap<>();
 
   /** Brokers hand out producer ids from 0 up, and so never one from 2^62. */

@@ -104,7 +104,10 @@ final class OutputRows {
             start));
   }
 
-  /** Every publisher spells every row's key, and a String takes twice as long. */
+  /**
+   * Writes a number's digits without a String, which would take twice as long. Every publisher does
+   * this for every row's key.
+   */
   private static byte[] digits(long number) {
     byte[] text = new byte[MOST_DIGITS];
     return Arrays.copyOf(text, NumberOutput.outputLong(number, text, 0));

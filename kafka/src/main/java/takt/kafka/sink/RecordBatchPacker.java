@@ -24,7 +24,8 @@ import takt.api.connector.Logs.Chunk;
 import takt.api.connector.Logs.Entry;
 
 /**
- * Compresses one topic's entries into record batches, whose place and time come later. Thread-safe.
+ * Compresses one topic's entries into record batches. Their producer id, sequence and time are
+ * added later, by {@link #stamp}. Thread-safe.
  */
 final class RecordBatchPacker {
   private static final short EPOCH = 0;
@@ -99,13 +100,16 @@ final class RecordBatchPacker {
     }
   }
 
-  /** A copy, since an earlier try may still be on its way. */
+  /** Fills in the header of a copy, since an earlier try may still be on its way. */
   MemoryRecords stamp(Packed packed, long producerId, int sequence, long timeMs) {
     ByteBuffer bytes = ByteBuffer.wrap(Utils.toArray(packed.records().buffer()));
     return withHeader(bytes, packed.count(), producerId, sequence, timeMs);
   }
 
-  /** Kafka's own builder passes each number of a record through several streams, byte by byte. */
+  /**
+   * Writes the records itself, since Kafka's own builder passes each number through several
+   * streams, byte by byte.
+   */
   private MemoryRecords compress(List<Entry> entries) {
     var out = new ByteBufferOutputStream(Math.min(maxBatchBytes, 1024 + 32 * entries.size()));
     out.position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
@@ -146,7 +150,7 @@ final class RecordBatchPacker {
     to.put(headers);
   }
 
-  /** The end of a record that has this header, or none. */
+  /** Encodes a record's list of headers, which is this one alone or empty. */
   private static byte[] spell(@Nullable Header header) {
     if (header == null) {
       return new byte[] {0};
@@ -194,8 +198,8 @@ final class RecordBatchPacker {
   }
 
   /**
-   * Keeps two bits. Publishers that race then mostly cut their writes alike, and a broker takes the
-   * later one for a repeat, where it would refuse any other.
+   * Rounds down to the two highest bits. Publishers that race then mostly split their entries
+   * alike, and a broker accepts the later write as a repeat, where it would refuse a different one.
    */
   private static long rounded(long bytes) {
     long top = Long.highestOneBit(bytes);

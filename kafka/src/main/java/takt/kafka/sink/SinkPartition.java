@@ -103,7 +103,7 @@ record SinkPartition(TopicLink link, String topic, int index) {
             });
   }
 
-  /** Where a write has become durable. */
+  /** This partition's part of the answer to a write. Throws unless the write is durable. */
   PartitionProduceResponse stored(AbstractResponse answer) {
     var found =
         ((ProduceResponse) answer)

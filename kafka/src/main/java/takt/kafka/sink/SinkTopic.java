@@ -116,8 +116,9 @@ final class SinkTopic implements AutoCloseable {
   }
 
   /**
-   * A log is shorter than its leader has just said only if the topic was made anew, or if leaders
-   * have been elected that lacked records.
+   * The topic's identity after a write. A write lands before the end that the leader has just
+   * reported only if the topic was made anew, or if a leader was elected that lacked records. The
+   * latter is a loss, and throws.
    */
   private static CompletableFuture<Long> identityAfter(
       SinkPartition partition, Tip at, long baseOffset) {

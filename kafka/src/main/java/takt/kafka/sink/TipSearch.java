@@ -13,7 +13,7 @@ import takt.api.connector.Logs.Tip;
 
 /**
  * Finds how many of a job's entries a partition has, from the sequence of the job's last record
- * batch below the high watermark. Offsets would do only if nobody else ever wrote there.
+ * batch below the high watermark. Offsets cannot tell that, since others may write there too.
  */
 final class TipSearch {
   private static final long SEQUENCES = 1L << 31;
@@ -27,7 +27,10 @@ final class TipSearch {
   private final long start;
   private long identity;
 
-  /** The count by the last batch that has been seen; negative before there is one. */
+  /**
+   * The number of entries, according to the last record batch that was seen; negative before there
+   * is one.
+   */
   private long entries = -1;
 
   private TipSearch(
@@ -56,7 +59,10 @@ final class TipSearch {
         .thenCompose(TipSearch::run);
   }
 
-  /** The job's entries that cannot all lie between a log's start and its end have expired. */
+  /**
+   * The tip after this many entries. Those that do not fit between the log's start and its end are
+   * counted as expired.
+   */
   static Tip tipAfter(Tip known, long entries, long start, long end, long identity) {
     long expired = Math.max(known.expired(), entries - (end - start));
     return new Tip(entries, end, identity, Math.min(entries, expired));
@@ -67,7 +73,8 @@ final class TipSearch {
   }
 
   /**
-   * The count that a sequence stands for, since sequences wrap; negative if that is not certain.
+   * The number of entries that a sequence stands for, given that sequences wrap at 2^31; negative
+   * if that is not certain.
    *
    * @param span how far the offset after that entry lies beyond the known one
    */

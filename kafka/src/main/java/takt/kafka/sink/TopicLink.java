@@ -29,9 +29,9 @@ import takt.kafka.KafkaConnection;
  * and fails if its leader stays silent. A partition has few calls at a time, which bounds the
  * queue.
  *
- * <p>A write goes only over the connection that has confirmed its offset. A broker that has lost or
- * forgotten a producer's records takes any sequence, but by then it has been restarted, or has
- * closed the idle connection of a stalled worker.
+ * <p>A write is sent only over the connection on which the partition's end was last confirmed. This
+ * is because a broker that has lost or forgotten a producer's records accepts any sequence. By then
+ * the connection has ended, since the broker was restarted or has closed it for being idle.
  */
 final class TopicLink implements AutoCloseable {
   static final String MEND_BROKERS =
@@ -44,7 +44,10 @@ final class TopicLink implements AutoCloseable {
   private static final int REQUEST_BYTES = 4 << 20;
   private static final long SILENCE_MS = 1_000;
 
-  /** A write that has waited longer, as in a frozen process, may no longer know its place. */
+  /**
+   * A write that has waited longer, as in a frozen process, is not sent, since its offset may be
+   * out of date.
+   */
   private static final long STALE_MS = 60_000;
 
   /** A partition's end, as the connection with this number has told it. */
@@ -178,7 +181,10 @@ final class TopicLink implements AutoCloseable {
     next.forEach((broker, calls) -> send(wire, broker, calls));
   }
 
-  /** Puts a call among the next for its broker or fails it, unless it is to wait. */
+  /**
+   * Adds a call to the next request for its broker, or fails it. Returns false if the call has to
+   * wait.
+   */
   private boolean isSettled(BrokerRequests wire, Call call, Map<Node, List<Call>> next) {
     long waitedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - call.madeNanos);
     Node leader = wire.leader(call.partition);
@@ -232,7 +238,10 @@ final class TopicLink implements AutoCloseable {
         });
   }
 
-  /** The broker gives up on its followers in time to say so. */
+  /**
+   * The broker is given a shorter timeout than the client's, so that its answer still arrives if
+   * its followers are slow.
+   */
   private ProduceRequest.Builder produce(List<Call> calls, int timeoutMs) {
     var writes =
         new TopicProduceData()

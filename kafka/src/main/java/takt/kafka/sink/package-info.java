@@ -1,4 +1,7 @@
-/** Kafka topics as a job's output, written in transactions. */
+/**
+ * Kafka topics as a job's output. Each write is a conditional append, by an idempotent producer's
+ * sequence.
+ */
 @NullMarked
 package takt.kafka.sink;
 

@@ -83,7 +83,7 @@ final class Beginning implements Fetches.Subject {
   /** The first offset to read in each partition. */
   List<Long> offsets(Start start, String group) throws IOException {
     if (start instanceof Time time) {
-      // The ends come first, so that a record written during the search is not passed over.
+      // The ends are read first, so that a record written during the search is not skipped.
       List<Long> offsets = new ArrayList<>(offsets(OffsetSpec.latest()));
       List<Long> found = offsets(OffsetSpec.forTimestamp(time.at().toEpochMilli()));
       for (int partition = 0; partition < offsets.size(); partition++) {

@@ -14,9 +14,10 @@ import org.apache.kafka.common.utils.Utils;
 import takt.kafka.Topics;
 
 /**
- * Lists every consumer group, or fails. Groups are kept in the partitions of one topic, and Kafka's
- * own list leaves out, without an error, those of a partition that is moving to another broker. So
- * a list counts only if it has a group of each partition, and an empty one is given a group.
+ * Lists every consumer group, or fails. Kafka keeps consumer groups in the partitions of one topic,
+ * and its own list silently leaves out those of a partition that is moving to another broker. So a
+ * list counts only if it has a consumer group from each partition. A partition that has none is
+ * given a dummy.
  */
 final class ConsumerGroupList {
   /** One try at the list. */

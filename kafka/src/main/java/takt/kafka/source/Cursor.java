@@ -10,12 +10,13 @@ import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.requests.FetchResponse;
 
 /**
- * A place in a partition, which moves on only over offsets that it has seen. No I/O.
+ * A position in a partition, which moves on only over offsets that it has seen. No I/O.
  *
- * <p>No checksum covers the base offset of a Kafka batch, so each batch must start where the last
- * ended, markers and aborted batches included. That is not enough for the first of an answer: an
- * earlier batch with a damaged offset could pose as the one asked for. The batch after it would
- * then not follow it, so the first counts only if that does, or if the log has none.
+ * <p>No checksum covers the base offset of a record batch, so each must start where the last ended,
+ * markers and aborted batches included. That is not enough for the first batch of an answer, since
+ * an earlier one with a damaged offset could pose as the one that was asked for. The next batch
+ * would then not follow it. So the first counts only if the next does follow it, or if the log has
+ * no next.
  */
 final class Cursor {
   /** Holds two of the largest requests that brokers take by default. */
@@ -24,11 +25,14 @@ final class Cursor {
   /** How many times the size of a fetch is unpacked from it. The rest is fetched again. */
   private static final int MAX_EXPANSION = 8;
 
-  /** A copy of the partition does not go on from the cursor as a sound one would. */
+  /**
+   * Says that a broker's copy of the partition does not continue from the cursor as an undamaged
+   * one would.
+   */
   static final class Flaw extends Exception {
     private static final long serialVersionUID = 1;
 
-    /** False if a sound broker could answer the same for a while. */
+    /** False if a healthy broker could give the same answer for a while. */
     final boolean certain;
 
     Flaw(String what, boolean certain) {
@@ -143,7 +147,7 @@ final class Cursor {
     if (batches.size() == 1
         && !(atBoundary || steppedBack)
         && first.baseOffset() > answer.logStartOffset()) {
-      // Nothing after it vouches for its offsets, so the batch before it has to.
+      // No later batch confirms its offsets, so the batch before it is fetched to do that.
       next = Math.min(next, first.baseOffset()) - 1;
       steppedBack = true;
       return List.of();

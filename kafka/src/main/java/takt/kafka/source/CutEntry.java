@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 import takt.api.connector.InputLostException;
 
 /**
- * A record of a topic of cuts: the seals that one process proposes for the partitions of one log.
+ * A record of a topic of cuts: the {@linkplain Seal seals} that one process proposes for the input
+ * partitions that share one log.
  *
  * @param origin repeated in each entry, so that it lasts as long as any cut does
  * @param logs how many partitions the topic of cuts has
@@ -43,7 +44,8 @@ record CutEntry(
   }
 
   /**
-   * What a submit writes, and the first entry of every log. It decides no cut.
+   * An <em>offer</em>: an entry that proposes an origin and decides no cut. A submit writes one,
+   * and every log starts with one.
    *
    * @param lostBefore by partition, how far jobs had read before the log began
    */
@@ -64,9 +66,10 @@ record CutEntry(
   }
 
   /**
-   * What this says of a partition of its log. The writer's job cuts its batches without the
-   * partitions that it does not know yet, so those are sealed where they stand. They are younger
-   * than the first submit, so they have no part in the backlog that holds watermarks back.
+   * The seal that this entry gives a partition of its log, if any. The writer's job cuts its
+   * batches without the partitions that it does not know yet, so those are sealed where they stand.
+   * They were made after the first submit, so their time is no earlier than that, and they are no
+   * part of the backlog that holds watermarks back.
    */
   @Nullable Seal sealOf(int partition) {
     if (isOffer()) {
@@ -87,7 +90,8 @@ record CutEntry(
     for (TopicRecord message : messages) {
       CutEntry entry = read(ByteBuffer.wrap(message.bytes(), message.start(), message.length()));
       if (entry != null) {
-        // A rival that began the log too late has counted batches whose cuts are in it.
+        // Only a log's first offer says which cuts are lost. A later one is from a submit that lost
+        // the race, and may have counted batches whose cuts are in the log.
         entries.add(
             entry.isOffer() && message.offset() > 0 ? offering(entry.origin, Map.of()) : entry);
       }

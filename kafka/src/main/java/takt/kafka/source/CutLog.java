@@ -39,7 +39,7 @@ final class CutLog {
     this.writer = writer;
   }
 
-  /** Those of so many logs that the readers need. */
+  /** The logs that these readers need, in a topic that has so many. */
   static List<CutLog> of(List<ReaderPartitions> readers, int logs, Writer writer) {
     Map<Integer, CutLog> needed = new HashMap<>();
     for (ReaderPartitions held : readers) {
@@ -68,15 +68,18 @@ final class CutLog {
     return outgrown;
   }
 
-  /** Whether to read on. Seals for one partition cannot be read without those for the others. */
+  /**
+   * Whether to read more of the log: all its partitions have room for seals, or one needs a seal.
+   * Those for one partition cannot be read without those for the others.
+   */
   boolean wantsSeals() {
     return members.stream().allMatch(its -> its.held.haveRoomForSeals(its.numbers))
         || members.stream().anyMatch(its -> its.held.needSeals(its.numbers));
   }
 
   /**
-   * The entry to append now, if any. It waits until it can serve every partition that holds up the
-   * earliest batch, so that a batch takes one append.
+   * The entry to append now, if any. There is none until it would have a seal for every partition
+   * that holds up the earliest batch, so that a batch takes one append.
    */
   @Nullable CutEntry proposal() {
     List<ReaderPartitions.Proposal> all =

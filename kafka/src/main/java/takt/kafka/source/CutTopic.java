@@ -35,7 +35,10 @@ final class CutTopic implements Closeable {
   /** So many of the input's partitions share a log, at least. */
   private static final int PARTITIONS_A_LOG = 16;
 
-  /** So many brokers likely serve a worker for each partition, and each worker appends alone. */
+  /**
+   * A cluster with so many brokers probably has a worker for each partition, and each worker makes
+   * its own appends.
+   */
   private static final int MANY_BROKERS = 6;
 
   private static final int PARTITIONS_A_LOG_IF_MANY = 4;
@@ -55,7 +58,10 @@ final class CutTopic implements Closeable {
       int home,
       boolean acceptsLoss) {}
 
-  /** The topic as a wire first finds it. Offsets mean nothing in a later one of the same name. */
+  /**
+   * One topic of this name, identified by the id that a wire first finds. Offsets mean nothing in a
+   * later one of the same name.
+   */
   static final class Incarnation implements Fetches.Subject {
     private final BrokerRequests wire;
     private @Nullable Uuid id;
@@ -107,9 +113,9 @@ final class CutTopic implements Closeable {
   }
 
   /**
-   * How many logs a new topic gets. Each process appends to every log that it needs, so a few
-   * workers want few logs. A log takes its appends in turn, so hundreds of workers want many. The
-   * number of brokers is the best sign of which it will be.
+   * How many logs a new topic gets. Each process appends to every log that it needs, so few logs
+   * suit a few workers. A log takes its appends one after another, so hundreds of workers need
+   * many. The number of brokers is the best guide to the number of workers.
    */
   static int usualLogs(Topics topics, int partitions) throws IOException {
     var nodes = topics.admin().describeCluster().nodes();
@@ -120,7 +126,7 @@ final class CutTopic implements Closeable {
   }
 
   /**
-   * Has a reader's seals kept from now on.
+   * Adds a reader to the keeper that stores and fetches seals for its attempt.
    *
    * @param atLeast how many partitions the job reads, if the context does not say
    */

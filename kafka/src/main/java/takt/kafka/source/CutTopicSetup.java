@@ -149,7 +149,7 @@ final class CutTopicSetup {
   private static Map<String, String> settings(Map<String, String> ofInput, KafkaAddress address) {
     long retentionMs = Long.parseLong(ofInput.getOrDefault("retention.ms", "-1"));
     boolean endless = retentionMs < 0 || retentionMs > Long.MAX_VALUE / 2;
-    // A record expires only with the last of its segment.
+    // A record expires only together with the last record of its segment.
     long segmentMs =
         Math.min(Long.MAX_VALUE / 4, Long.parseLong(ofInput.getOrDefault("segment.ms", "0")));
     Map<String, String> settings =
@@ -170,7 +170,10 @@ final class CutTopicSetup {
     return settings;
   }
 
-  /** No risk that the user accepts for the input makes these acceptable. */
+  /**
+   * Refuses settings that would break the topic of cuts, whatever risks the user has accepted for
+   * the input.
+   */
   private static void refuseIfUnfit(String name, Map<String, String> settings) {
     if (settings.getOrDefault("cleanup.policy", "").contains("compact")
         || "LogAppendTime".equals(settings.get("message.timestamp.type"))) {
@@ -180,7 +183,7 @@ final class CutTopicSetup {
     }
   }
 
-  /** Those of partition 0, up to the first that is no offer. */
+  /** The first entries of log 0, at least up to the first that is not an offer. */
   private static List<CutEntry> firstEntries(Topics topics, BrokerRequests wire)
       throws IOException {
     long start = topics.offsets(wire.topic(), 1, OffsetSpec.earliest()).get(0).offset();

@@ -9,11 +9,11 @@ import takt.api.connector.Position;
 import takt.api.connector.RecordSink;
 
 /**
- * One partition's records that know in which batch they are due, and the cuts through them. No I/O,
- * and no lock. A cut's position does not depend on how far beyond it the reader has come.
+ * One partition's records that have been assigned to batches, and the cuts between them. A cut's
+ * position does not depend on how far beyond it the reader has fetched. No I/O, and no lock.
  *
- * <p>A {@link Position#mark} is twice the first batch in which a later record can be due, plus one
- * if the cap ended the cut.
+ * <p>A {@link Position#mark} is 2 × (the first batch in which a later record can be due), plus 1 if
+ * the cap ended the cut.
  */
 final class DueRecords {
   /** A batch's records, and where they end. */
@@ -27,7 +27,10 @@ final class DueRecords {
     }
   }
 
-  /** Consecutive records of one batch. Without any, it says that no later one is due sooner. */
+  /**
+   * Consecutive records of one batch. An empty run says that no later record is due in an earlier
+   * batch.
+   */
   private static final class Run {
     final List<TopicRecord> messages;
     final long offset;
@@ -42,7 +45,7 @@ final class DueRecords {
       this.late = late;
     }
 
-    /** What the cap put off is not late. */
+    /** How many of these records are late. Those that the cap put off to this batch are not. */
     int lateIn(long batch, Position from) {
       return (late || due < batch) && from.mark() % 2 == 0 ? messages.size() : 0;
     }
@@ -91,8 +94,9 @@ final class DueRecords {
   }
 
   /**
-   * The watermark waits for a partition whose next record lies in the backlog. So a cut waits until
-   * it is known whether there is one, and every run then says the same.
+   * Whether a batch's end is known. During the backlog it must also be known whether the
+   * partition's next record belongs to the backlog, since the watermark waits for such a partition,
+   * and must be the same in every run.
    */
   boolean canCut(long batch) {
     return heldBytes >= capBytes

@@ -5,7 +5,9 @@ import java.util.concurrent.CompletableFuture;
 import takt.api.connector.Cut;
 import takt.api.connector.Position;
 
-/** A cut that a batch runs with while its seal is being stored. */
+/**
+ * A cut that a batch already runs with, while the seal that will decide it is still being stored.
+ */
 final class EarlyCut {
   final long batch;
   private final Position from;

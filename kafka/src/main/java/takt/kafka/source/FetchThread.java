@@ -6,14 +6,14 @@ import org.jspecify.annotations.Nullable;
 import takt.kafka.BrokerRequests;
 import takt.kafka.KafkaConnection;
 
-/** A thread that keeps a wire busy for one reader, until it is stopped or fails. */
+/** A thread that polls a wire for some work, until it is stopped or fails. */
 final class FetchThread {
   /** Long enough for the wire to be handed back, so that the next reader gets it. */
   private static final long STOP_WAIT_MS = 20;
 
   /** What the thread does. */
   interface Work {
-    /** Does a little, with a brief poll of the wire. */
+    /** Makes one step of progress, with a brief poll of the wire. */
     void step() throws IOException;
 
     /** A noun phrase; empty unless an answer has been awaited for a while. */

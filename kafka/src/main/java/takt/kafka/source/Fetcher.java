@@ -8,8 +8,9 @@ import takt.api.connector.Position;
 import takt.kafka.BrokerRequests;
 
 /**
- * Fetches a reader's input ahead of its batches. Until an interval ends, no record can close its
- * batch, so the brokers gather records meanwhile instead of answering for each producer's write.
+ * Fetches a reader's input ahead of its batches. No batch can be cut before its interval ends, so
+ * until then the brokers are asked to gather records, instead of answering for each producer's
+ * write.
  */
 final class Fetcher implements FetchThread.Work {
   /** Also how long a partition that has room again may wait for its broker's next fetch. */

@@ -48,14 +48,14 @@ final class Fetches {
    */
   private static final long FOLLOWER_LAG_MS = 500;
 
-  /** The topic that is meant, which one of the same name could replace. */
+  /** The topic that is to be read, as opposed to a later one of the same name. */
   interface Subject {
     Uuid id();
 
     /** Hears that the brokers list no such topic, or another. Throws if it is gone for good. */
     void doubted() throws IOException;
 
-    /** Says what it means that every copy of a partition has a flaw at this offset. */
+    /** The exception to throw if every copy of a partition has a flaw at this offset. */
     IOException unreadable(int partition, long offset, String flaws) throws IOException;
   }
 
@@ -307,7 +307,10 @@ final class Fetches {
     into.add(new Fetched(cursor.partition, messages, cursor.offset(), atEnd, knownAtMs));
   }
 
-  /** One broker's word is not enough: one that is cut off answers from what it last knew. */
+  /**
+   * Notes a flaw and turns to another copy. Only a flaw in all copies is final, since a broker that
+   * is cut off answers from what it last knew.
+   */
   private void flawed(Cursor cursor, Node broker, Cursor.Flaw flaw) throws IOException {
     Search search = searches.computeIfAbsent(cursor, unused -> new Search());
     String said = "the copy on broker %d %s".formatted(broker.id(), flaw.getMessage());

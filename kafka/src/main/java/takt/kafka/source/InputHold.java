@@ -14,12 +14,13 @@ import takt.api.connector.Position;
 import takt.kafka.Topics;
 
 /**
- * A job's claim on its input, on brokers that Takt runs: a consumer group whose offsets follow the
- * job's checkpoints at a distance. Records go only once every group on the topic is past them.
+ * Keeps a job's input from being trimmed, on brokers that Takt runs. It is a consumer group whose
+ * offsets follow the job's checkpoints after a delay. Records are deleted only once every consumer
+ * group on the topic is past them.
  *
- * <p>The distance is measured from when records were released, not from their timestamps, so
- * history that was loaded a moment ago stays for a backfill. Each offset carries the next one and
- * the time at which that was released.
+ * <p>The delay runs from when the job released the records, and not from their timestamps, so
+ * history that was loaded a moment ago stays for a backfill. Each committed offset carries a note
+ * with the next offset and the time at which that was released.
  */
 final class InputHold {
   static final String PREFIX = "takt-hold-";

@@ -13,7 +13,10 @@ import takt.api.connector.InputLostException;
 import takt.kafka.KafkaFailure;
 import takt.kafka.Topics;
 
-/** One process's connections to a job's topic, and its judge of lost input. Thread-safe. */
+/**
+ * One process's connections to a job's topic. It also decides when input counts as lost.
+ * Thread-safe.
+ */
 final class InputTopic implements Closeable, Fetches.Subject {
   final PinnedTopic pinned;
   final Links links;

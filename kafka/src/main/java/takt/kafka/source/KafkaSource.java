@@ -151,7 +151,8 @@ final class KafkaSource implements Source {
   @Override
   public void committed(List<Position> positions) throws IOException {
     if (bounded()) {
-      // A group's offsets would tell later jobs that the input has been cut by a live job.
+      // Commits nothing, since a consumer group's offsets would tell later jobs that a live job has
+      // cut the input.
       return;
     }
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();

@@ -98,7 +98,10 @@ final class LostCuts {
     return 0;
   }
 
-  /** The furthest in each partition, among the jobs whose {@link CutTopic.Pin#home} counts. */
+  /**
+   * How far each partition has been read, by the jobs whose {@link CutTopic.Pin#home} passes the
+   * test.
+   */
   private static Map<Integer, Reach> reaches(
       Topics input, String topic, Predicate<OptionalLong> counts) throws IOException {
     Map<Integer, Reach> furthest = new HashMap<>();

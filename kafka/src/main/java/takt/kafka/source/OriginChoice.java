@@ -60,7 +60,8 @@ final class OriginChoice {
     }
     Stream<TopicOrigin> noted =
         noteInGroup().stream().mapToObj(openMs -> new TopicOrigin(openMs, nowMs));
-    // One stray old record must not renumber the batches, but history loaded since must.
+    // An offer is dropped only if every partition now starts before it, as when history has been
+    // loaded. One stray old record must not renumber the batches.
     return Stream.concat(entries.stream().map(CutEntry::origin), noted)
         .filter(offered -> firstTimes.getCount() == 0 || firstTimes.getMax() >= offered.openMs())
         .findFirst()

@@ -69,7 +69,10 @@ final class OverduePartitions {
     return reason.isEmpty() ? wire.describeSilence(oldest.getKey()) : reason;
   }
 
-  /** If such an error lasts, the wire knows better what is wrong. */
+  /**
+   * Whether newer metadata should end the error. If such an error lasts, the wire can describe its
+   * cause better.
+   */
   private static boolean isMendedByMetadata(Errors error) {
     return error.exception() instanceof InvalidMetadataException
         && error != Errors.KAFKA_STORAGE_ERROR;

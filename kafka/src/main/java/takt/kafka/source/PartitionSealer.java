@@ -8,21 +8,21 @@ import org.jspecify.annotations.Nullable;
 import takt.api.connector.Position;
 
 /**
- * Gives one partition's records their batches, from its seals and their timestamps alone, and
+ * Assigns one partition's records to batches, from its seals and their timestamps alone, and
  * proposes the next seal. No I/O, and no lock.
  *
- * <p>A record's time is the highest of these: the time of the record before it, that of the seal
- * before it, and its own timestamp, unless that lies beyond the seal after it. A seal with a lower
- * time than an earlier one is void. So whoever reads the same seals makes the same batches. Clocks
- * and the pace of fetches decide only what is proposed.
+ * <p>A record's time is the highest of three: the time of the record before it, the time of the
+ * seal before it, and its own timestamp. The timestamp is ignored if it lies beyond the seal after
+ * the record. A seal with a lower time than an earlier seal is ignored too. So whoever reads the
+ * same seals makes the same batches. Clocks and the pace of fetches decide only what is proposed.
  */
 final class PartitionSealer {
-  /** Seals are not read further ahead of the records than this, but for one fetch. */
+  /** The most seals that are read ahead of the records. One fetch may exceed it. */
   private static final int MAX_SEALS_AHEAD = 4_096;
 
   /**
-   * With this many records in a batch, the next is about to come, and silence more likely means
-   * that the producer is held up. Waiting longer then spares records from being late.
+   * A partition with this many records waiting is busy, so silence probably means that its producer
+   * is held up. It gets BUSY_GRACES times the grace, which keeps those records from being late.
    */
   private static final int BUSY_RECORDS = 16;
 
@@ -58,12 +58,15 @@ final class PartitionSealer {
   /** What {@link #timeMs} would be if no seal had raised it. */
   private long ownTimeMs = Long.MIN_VALUE;
 
-  /** The highest unsealed timestamp up to {@link #believedMs}. */
+  /**
+   * The highest timestamp of an unsealed record that is not in the future, which begins after
+   * {@link #believedMs}.
+   */
   private long newestMs = Long.MIN_VALUE;
 
   private long believedMs;
 
-  /** The highest timestamp so far, of those that were believed. */
+  /** The highest value that {@link #newestMs} has had. */
   private long activeMs = Long.MIN_VALUE;
 
   /** All that the partition held at this time has been fetched. */
@@ -91,7 +94,10 @@ final class PartitionSealer {
     return neverCut && firstOpenMs == null;
   }
 
-  /** Nothing is proposed before this, since a reader that only replays must leave no seal. */
+  /**
+   * Hears the first batch that will be cut. Nothing is proposed before this call, since a reader
+   * that only replays must store no seal.
+   */
   void cutFrom(long batch) {
     if (firstOpenMs == null) {
       firstOpenMs = rules.openMs(batch);
@@ -144,7 +150,7 @@ final class PartitionSealer {
     }
     long quietBatch = rules.batchAt(quietMs());
     if (activeMs > endSeenMs - SILENT_MS) {
-      // A job that lags gives slow producers that much more time.
+      // Closes only the awaited batch, so a job that lags gives slow producers that much more time.
       quietBatch = Math.min(quietBatch, Math.max(batch + 1, rules.batchAt(rules.backlogEndMs())));
     }
     long reachedMs = reachedMs(rules.openMs(quietBatch));
@@ -160,8 +166,8 @@ final class PartitionSealer {
   }
 
   /**
-   * When the last batch ends that the cap can close with what is held, while this batch is the
-   * next. Such a batch needs no seal of its own time.
+   * The end of the last batch that the records in hand would fill to the cap, starting with this
+   * one; 0 if there is none. Such a batch is cut without a seal of its own time.
    */
   long cappedUntilMs(long batch) {
     long batches = Math.min(heldBytes() / rules.capBytes(), unsealed.size() + due.heldRecords());
@@ -169,8 +175,9 @@ final class PartitionSealer {
   }
 
   /**
-   * The cut that the seals are all but certain to make, or null. A record of a later batch has come
-   * before anybody's grace ran out, so whoever seals this batch will have seen that record too.
+   * The cut that the seals will almost certainly make, or null if that cannot be said yet. It can
+   * once a record of a later batch has come before any job's grace ran out, since whoever seals
+   * this batch will then have seen that record too.
    *
    * @param leastGraceMs of all jobs that seal the partition
    */
@@ -191,7 +198,8 @@ final class PartitionSealer {
     int late = 0;
     for (TopicRecord message : unsealed) {
       if (message.timeMs() >= closeMs) {
-        // A rival that fetched it sooner may have taken its timestamp for one from the future.
+        // Another reader that fetched it sooner may have ignored its timestamp as lying in the
+        // future.
         return message.timeMs() > fetchedAtMs + CutRules.AHEAD_MS / 2
             ? null
             : due.foresee(
@@ -204,12 +212,17 @@ final class PartitionSealer {
     return null;
   }
 
-  /** When the partition's end will next be worth knowing. */
+  /**
+   * When the next batch's grace ends, so that it is worth asking whether the partition has ended.
+   */
   long nextQuietMs() {
     return nextCloseMs() + graceMs();
   }
 
-  /** When a further record could first let a batch be cut. A rival's seal may wait for one now. */
+  /**
+   * When a further record could first let a batch be cut. That is now if another reader's seal is
+   * ahead of the fetched records.
+   */
   long nextNeedMs() {
     return ahead.isEmpty() ? nextCloseMs() : 0;
   }

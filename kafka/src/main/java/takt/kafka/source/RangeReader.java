@@ -7,8 +7,8 @@ import takt.api.connector.RecordSink;
 import takt.api.connector.SourceReader;
 
 /**
- * Reads a {@link TopicRange} flat out. Records go in the batches that their timestamps name, so
- * that state which follows the batch clock is what a live job had.
+ * Reads a {@link TopicRange} as fast as it can. Records go into the batches that their timestamps
+ * name, so that state which depends on the batch's time comes out as in a live job.
  */
 final class RangeReader implements SourceReader {
   private final TopicRange range;

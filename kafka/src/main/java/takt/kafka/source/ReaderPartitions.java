@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 import takt.api.connector.Position;
 
 /**
- * What a reader holds of its partitions. Here the threads meet that fetch records, that store and
- * fetch seals, and that cut batches. Thread-safe.
+ * What a reader holds of its partitions. Three threads share it: one fetches records, one stores
+ * and fetches seals, and one cuts batches. Thread-safe.
  */
 final class ReaderPartitions {
   /** How much all partitions together fetch beyond the next batch. */
@@ -119,10 +119,10 @@ final class ReaderPartitions {
 
   private boolean awaited;
 
-  /** How many have been cut for that batch. */
+  /** How many partitions have been cut for that batch. */
   private int cutPartitions;
 
-  /** Of this job, and of all whose seals it has read. */
+  /** The shortest grace of this job and of all jobs whose seals it has read. */
   private long leastGraceMs;
 
   private @Nullable IOException failure;

@@ -11,8 +11,8 @@ import takt.api.connector.RecordSink;
 import takt.kafka.BrokerRequests;
 
 /**
- * Reads past cuts again. A replay asks for many small ranges, partition by partition, so what a
- * fetch brings beyond one range is kept for the next. For one thread.
+ * Reads the records between earlier cuts again. A replay asks for many small ranges, partition by
+ * partition, so what a fetch brings beyond one range is kept for the next. For one thread.
  */
 final class Replayer {
   /** The records of a partition from one offset up to its cursor. */

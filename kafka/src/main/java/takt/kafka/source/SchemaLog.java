@@ -17,15 +17,17 @@ import takt.connectors.registry.SchemaRulings;
 import takt.kafka.BrokerRequests;
 
 /**
- * Keeps a registry's answers in a topic beside the cuts, where whoever comes first decides. So
- * every run reads a record with the same schema, or rejects it for the lack of one, whatever the
- * registry has gained or lost since. Thread-safe.
+ * Keeps a schema registry's answers in a topic beside the cuts, where the first stored answer is
+ * final. So every run reads a record with the same schema, or rejects it for the lack of one,
+ * whatever the registry has gained or lost since. Thread-safe.
  */
 final class SchemaLog implements SchemaRulings, Closeable {
   private static final int VERSION = 1;
   private static final Ruling OPEN = new Ruling(null, Map.of());
 
-  /** A record of the topic: an id's schema, or how far its lack has been seen. */
+  /**
+   * A record of the topic: an id's schema, or the offsets before which the id counts as unknown.
+   */
   record Entry(
       String registry,
       int id,
@@ -93,8 +95,9 @@ final class SchemaLog implements SchemaRulings, Closeable {
     Optional<Registry.Schema> schema = registry.byId(id);
     Map<Integer, Long> unknownBefore = new TreeMap<>();
     if (schema.isEmpty()) {
-      // A producer registers a schema before it writes with it. So a second refusal holds for all
-      // that the partition had before it.
+      // A producer registers a schema before it writes with it. So if the registry still lacks it
+      // after the partition's end has been read, it counts as unknown for all records before that
+      // end.
       unknownBefore.put(partition, Math.max(offset + 1, input.endOffset(partition)));
       schema = registry.byId(id);
     }
@@ -135,7 +138,10 @@ final class SchemaLog implements SchemaRulings, Closeable {
     return reading;
   }
 
-  /** An id's first schema holds for good, and so does every lack before it. */
+  /**
+   * Applies an entry. An id's first schema is final, and so are the offsets before which it was
+   * unknown.
+   */
   private void apply(Entry entry) {
     Key key = new Key(entry.registry, entry.id);
     Ruling before = rulings.getOrDefault(key, OPEN);

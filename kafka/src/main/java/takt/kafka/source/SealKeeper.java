@@ -28,13 +28,13 @@ import takt.kafka.BrokerRequests;
 
 /**
  * Appends some readers' proposals to the topic of cuts, and hands them every seal there in the
- * stored order. Other processes, attempts and jobs append too, and whoever comes first decides. For
- * one thread.
+ * stored order. Other processes, attempts and jobs append too, and the first stored seal decides.
+ * For one thread.
  */
 final class SealKeeper {
   /** What is done next with a log. */
   private enum Task {
-    /** Before the search, so that no seal written during the search is passed over. */
+    /** Comes before the search, so that no seal written during the search is skipped. */
     FIND_END,
     FIND_FIRST,
     CATCH_UP,
@@ -92,7 +92,7 @@ final class SealKeeper {
     delays = new OverduePartitions(wire);
   }
 
-  /** Does a little, with a brief poll of the wire. */
+  /** Makes one step of progress, with a brief poll of the wire. */
   void step() throws IOException {
     incarnation.doubted();
     if (logs.isEmpty()) {

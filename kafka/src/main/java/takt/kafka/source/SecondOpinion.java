@@ -11,7 +11,7 @@ import takt.kafka.Topics;
 
 /**
  * Asks every broker before a job is failed for a missing topic. A broker that is cut off from the
- * others goes on answering clients from what it last knew, so it denies newer topics.
+ * others goes on answering clients from what it last knew, so it reports newer topics as missing.
  */
 final class SecondOpinion {
   private static final Duration PATIENCE = Duration.ofSeconds(5);

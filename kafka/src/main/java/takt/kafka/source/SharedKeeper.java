@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import takt.kafka.BrokerRequests;
 
 /**
- * The one thread and wire that keep the seals for all readers of an attempt in a process.
+ * The one thread and wire that store and fetch seals for all readers of an attempt in a process.
  * Thread-safe.
  */
 final class SharedKeeper {

@@ -16,7 +16,10 @@ import takt.kafka.KafkaConnection;
 import takt.kafka.Topics;
 import takt.kafka.ingest.RequestAppender;
 
-/** The producers' side of a job's topic: how much waits in it, and a way in. Thread-safe. */
+/**
+ * The producers' side of a job's topic. It measures the backlog, slows producers down, and appends
+ * HTTP requests. Thread-safe.
+ */
 public final class TopicIngest implements Closeable {
   /** What a slowed producer may send to each broker. */
   private static final double SLOWED_BYTES_A_SECOND = 128 << 10;

@@ -17,8 +17,9 @@ import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 
 /**
- * Turns Kafka's batches into messages, which share one array for each batch. Kafka's own iterator
- * makes five objects of each record, and a worker would spend its pauses on those. For one thread.
+ * Turns Kafka's record batches into {@link TopicRecord}s, which share one array for each batch.
+ * Kafka's own iterator makes five objects for each record, which would lengthen a worker's garbage
+ * collections. For one thread.
  */
 final class Unpacker {
   private static final int USUAL_BYTES = 64 << 10;

@@ -4,8 +4,9 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * The bound on a backlog for which the user has given none. Any fixed number would be a moment's
- * traffic to a large job, whose producers would then be held back at every hiccup. Thread-safe.
+ * The default bound on a backlog: what the job has done in the last 20 s, and at least 5 million
+ * records. A fixed number would be a moment's traffic to a large job, whose producers would then be
+ * held back at every short delay. Thread-safe.
  */
 final class UsualBacklog {
   /** Stands for this bound in a pinned source. */

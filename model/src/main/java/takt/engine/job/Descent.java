@@ -1,7 +1,8 @@
 package takt.engine.job;
 
 /**
- * Where a job that started from an {@link Export} takes up its ancestor's work.
+ * The point at which a job that started from an {@link Export} continues the exported job, its
+ * ancestor.
  *
  * @param firstId the id of the line's first job, under which all of them fill an outside sink
  * @param checkpointBatch the ancestor's last batch, as the log counts them

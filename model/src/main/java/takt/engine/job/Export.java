@@ -6,8 +6,9 @@ import takt.api.connector.Position;
 import takt.base.StoredFormat;
 
 /**
- * All that is needed to go on from a job's checkpoint elsewhere, but for the bytes of its state and
- * its jar. It holds no pinned address and no option's value, since those may be secrets.
+ * Describes a job's checkpoint so that another job can start from it. The bytes of the state and
+ * the jar are kept apart. It holds no pinned address and no option's value, since those may be
+ * secrets.
  *
  * @param settled whether the job had stopped at the checkpoint, with all its output in its sink
  * @param firstIteration see {@link takt.engine.log.Head#firstIteration}

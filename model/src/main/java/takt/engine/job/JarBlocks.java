@@ -40,7 +40,7 @@ public record JarBlocks(Scope scope, Blocks blocks) {
     } else if (pieces.size() == 1) {
       scope.fetch(blocks, pieces.get(0), bytes -> found.accept(ByteBufUtil.getBytes(bytes)));
     } else {
-      // Even making so large an array would hold up the loop.
+      // Allocates off the loop, because even allocating so large an array would hold it up.
       Strand strand = scope.world().strand("jar");
       strand.execute(
           () -> {

@@ -43,7 +43,10 @@ public record JobRecord(
       new StoredFormat<>("job record", 2, JobRecord.class);
   public static final long NO_ORIGIN = Long.MIN_VALUE;
 
-  /** Every start of an attempt carries the record, so the oldest revisions go beyond this. */
+  /**
+   * The record travels in every attempt's start, so the oldest revisions are dropped beyond this
+   * size.
+   */
   private static final int MAX_EARLIER_CODE_BYTES = 16 << 10;
 
   /**
@@ -137,7 +140,7 @@ public record JobRecord(
         });
   }
 
-  /** The record as the second twin's parts take it, with that twin's fence as the job's. */
+  /** The record as the second twin's workers are given it, with that twin's fence as the job's. */
   public JobRecord asTwin() {
     return withAttempts(Objects.requireNonNull(twin), twin);
   }
@@ -172,7 +175,7 @@ public record JobRecord(
         });
   }
 
-  /** With code that takes over the live state after a batch. */
+  /** The record after a live upgrade, in which the next code takes over the state after a batch. */
   public JobRecord succeededBy(Code next, long lastBatch) {
     return withCode(next, null).withSpec(spec.succeededBy(next, lastBatch));
   }

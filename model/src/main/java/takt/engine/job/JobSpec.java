@@ -48,19 +48,19 @@ public record JobSpec(
     return id >>> RANDOM_BITS;
   }
 
-  /** Another revision has no predecessors: it starts from a checkpoint. */
+  /** With other code. A new revision has no predecessors, since it starts from a checkpoint. */
   public JobSpec with(Code next) {
     return with(next, next.revision() == code.revision() ? predecessors : List.of());
   }
 
-  /** With code that takes over the live state after a batch. */
+  /** The spec after a live upgrade, in which the next code takes over the state after a batch. */
   public JobSpec succeededBy(Code next, long lastBatch) {
     List<Predecessor> all = new ArrayList<>(predecessors);
     all.add(new Predecessor(code.withShape("", List.of()), lastBatch));
     return with(next, List.copyOf(all));
   }
 
-  /** Without the predecessors that a checkpoint after this batch makes needless. */
+  /** Drops the predecessors whose batches are all covered by a checkpoint after this batch. */
   public JobSpec afterCheckpoint(long batch) {
     return with(code, predecessors.stream().filter(one -> one.lastBatch() > batch).toList());
   }

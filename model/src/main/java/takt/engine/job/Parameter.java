@@ -6,9 +6,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** A value that a running job's parameter has from one batch on. Part of the lineage. */
+/** The value that a job's parameter has from one batch on. It is part of the lineage. */
 public record Parameter(String name, String json, long fromBatch) {
-  /** Leaves out the values that no batch from this one on has. */
+  /** Drops the values that were replaced by this batch or earlier. */
   public static List<Parameter> neededFrom(List<Parameter> history, long batch) {
     return history.stream()
         .filter(

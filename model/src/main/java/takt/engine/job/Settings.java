@@ -4,9 +4,10 @@ import java.util.function.Consumer;
 import takt.base.Since;
 
 /**
- * How a job runs. None of this changes its output, but for the interval.
+ * How a job runs. Of these settings, only the interval affects its output.
  *
- * @param group batches in a group plan; {@link #AUTOMATIC} tunes it, and 1 sends no plan ahead
+ * @param group the size of a group of batches, which one plan covers; {@link #AUTOMATIC} tunes it,
+ *     and 1 sends no plan ahead
  * @param keyGroups a power of two; {@link #AUTOMATIC} sizes it to the cluster at submit
  * @param checkpointMs the longest time from one checkpoint's start to the next; {@link #AUTOMATIC}
  *     sets it by the time that a replay would take

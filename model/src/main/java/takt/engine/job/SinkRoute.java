@@ -58,7 +58,10 @@ public record SinkRoute(int index, Endpoint.Member sink, List<OutputSchema> outp
         : MetastorePaths.appended(jobId) + "-" + index;
   }
 
-  /** Those of a job's later sinks lie beside its log, and are deleted with it. */
+  /**
+   * Where a sink's {@link takt.engine.log.Published} is stored. For all but a job's first sink,
+   * that is beside its log, and is deleted with it.
+   */
   public static String publishedPath(long jobId, int index) {
     return index == 0
         ? MetastorePaths.published(jobId)
@@ -69,7 +72,7 @@ public record SinkRoute(int index, Endpoint.Member sink, List<OutputSchema> outp
     return publishedPath(jobId, index);
   }
 
-  /** Makes a text about "the sink" say which one. */
+  /** Adds the output's name to a message about "the sink", if the sink has one. */
   public String about(String text) {
     return sink.name().isEmpty() ? text : text + " (output '" + sink.name() + "')";
   }

@@ -24,8 +24,8 @@ public record Checkpoint(long batch, int revision, long startedAtMs, List<Layer>
   public record Layer(BlockRef index, long sizeBytes) {}
 
   /**
-   * A layer's chunks. A chunk's shelf {@link takt.store.placement.Shelves#groupOf names} its key
-   * group, and a group's chunks are listed in order.
+   * A layer's chunks. A chunk's shelf {@linkplain takt.store.placement.Shelves#groupOf names} its
+   * key group, and each key group's chunks are listed in order.
    */
   @Message(tag = 19)
   public record Index(List<BlockRef> chunks) {
@@ -33,12 +33,15 @@ public record Checkpoint(long batch, int revision, long startedAtMs, List<Layer>
         new StoredFormat<>("checkpoint index", 2, Index.class);
   }
 
-  /** The index of the block that holds a layer's index, which tells the side of its chunks. */
+  /**
+   * The {@link takt.store.BlockId#index} of the block that holds a layer's {@link Index}. It is -1
+   * - side, and so records the side on which the layer's chunks lie.
+   */
   public static int indexBlockOn(int side) {
     return -1 - side;
   }
 
-  /** The side of the key groups' shelves that all its chunks lie on. */
+  /** Which of each key group's two shelves holds its chunks: 0 or 1. */
   public int side() {
     return layers.isEmpty() ? 1 : -1 - layers.get(0).index().id().index();
   }

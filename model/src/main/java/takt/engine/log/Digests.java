@@ -3,8 +3,8 @@ package takt.engine.log;
 import java.util.Arrays;
 
 /**
- * What a replay of a batch must give again. Each is a sum over records, so the parts of any
- * placement add up to the same.
+ * The checksums that a replay of a batch must reproduce. Each is a sum over records, so the
+ * workers' parts add up to the same total on any placement.
  *
  * @param work one for each stage
  */

@@ -51,8 +51,8 @@ public record Head(
   }
 
   /**
-   * The batch that users count as 0, since an iterative job's batches are its iterations. While
-   * such a job loads, it is {@link Long#MAX_VALUE}.
+   * The log's number of the batch that users see as batch 0. For an iterative job that is its first
+   * iteration, or {@link Long#MAX_VALUE} while it loads.
    */
   public long shownZero(JobMode mode) {
     return !mode.iterates() ? 0 : firstIteration < 0 ? Long.MAX_VALUE : firstIteration;
@@ -65,7 +65,8 @@ public record Head(
   }
 
   /**
-   * Whether both have the same checkpoints, pages and oldest batch, whatever they have committed.
+   * Whether both heads have the same checkpoints, pages and oldest batch, whatever they have
+   * committed.
    */
   public boolean hasUpkeepOf(Head other) {
     return checkpoint.equals(other.checkpoint)

@@ -6,8 +6,9 @@ import takt.engine.meta.Scope;
 import takt.store.Blocks;
 
 /**
- * Tells a follower of each change of a log's head. While it waits for one, the job's rows are
- * pushed to its node, so a follower that falls behind is left to fetch them. Used on the loop.
+ * Tells a follower of each change of a log's head. While the follower waits at the head, workers
+ * push the job's rows to its node. One that has fallen behind fetches them instead. Used on the
+ * loop.
  */
 public final class HeadWatch {
   private final Blocks blocks;

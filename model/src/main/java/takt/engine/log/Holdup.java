@@ -1,7 +1,8 @@
 package takt.engine.log;
 
 /**
- * The longest single step on a batch's way to its commit.
+ * The longest single step on a batch's way to its commit, which tells users where a late batch lost
+ * its time.
  *
  * @param seat the worker where it happened
  * @param fromSeat the other end, for a link

@@ -18,8 +18,8 @@ import takt.store.BlockRef;
 import takt.store.Blocks;
 
 /**
- * Reads a job's committed manifests, wherever they are by now. Used on the loop; waits out failures
- * until its scope ends.
+ * Reads a job's committed manifests, from the metastore or from sealed blocks. It retries after
+ * failures until its scope ends. Used on the loop.
  */
 public final class LogReader {
   private static final long RECHECK_MS = 2000;
@@ -52,8 +52,8 @@ public final class LogReader {
   }
 
   /**
-   * Reads from a batch on, as many manifests as come in one go. To follow a log, watch its head and
-   * call this.
+   * Reads the manifests from a batch on, to the end of their page or of the tail. To follow a log,
+   * watch its head and call this.
    */
   public void read(long batch, Consumer<Result> answer) {
     meta.recent(
@@ -202,7 +202,7 @@ public final class LogReader {
             answer.accept(from(head, batch, segment.manifests()));
           }
         });
-    // A block that retention has just removed would be waited for without end.
+    // Retention may have just removed the block, and the fetch would then never end.
     waiting.every(
         RECHECK_MS,
         () ->

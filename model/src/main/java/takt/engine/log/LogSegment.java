@@ -4,8 +4,8 @@ import java.util.List;
 import takt.base.StoredFormat;
 
 /**
- * A stretch of the log: manifests, in a tail entry or a sealed block; or, in a block of a higher
- * level, pages.
+ * A part of the commit log. A tail entry or a page of level 0 holds manifests, and a page of a
+ * higher level lists other pages.
  */
 public record LogSegment(List<Manifest> manifests, List<SegmentRef> pages) {
   public static final StoredFormat<LogSegment> FORMAT =

@@ -57,7 +57,7 @@ public record Manifest(
     return edit(draft -> draft.owners = packed);
   }
 
-  /** The part that a replay needs. */
+  /** A copy with only what a replay needs. */
   public Manifest lineage() {
     return edit(
         draft -> {

@@ -45,7 +45,9 @@ public record Published(long throughBatch) {
         });
   }
 
-  /** Reads the least progress of a job's outside sinks, which is boundless if it has none. */
+  /**
+   * Reads the lowest progress among a job's outside sinks; {@link Long#MAX_VALUE} if it has none.
+   */
   public static void read(MetastoreCalls meta, JobSpec job, LongConsumer throughBatch) {
     readLeast(meta, job.id(), job.sink().outsideParts().size(), Long.MAX_VALUE, throughBatch);
   }

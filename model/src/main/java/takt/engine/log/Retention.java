@@ -7,16 +7,16 @@ import takt.base.Metastore;
 import takt.engine.meta.MetastorePaths;
 
 /**
- * Decides what a job's log may forget: batches that are past their time and published, and that no
- * recovery needs.
+ * Decides which batches may be removed from a job's log: those that have expired, are published,
+ * and are needed by no recovery.
  *
- * @param beforeMs what was committed before this is past its time
+ * @param beforeMs batches that were committed before this have expired
  * @param published the last batch that the sink has
  * @param keepsFallback whether the older checkpoint stays usable, and not only the latest
  */
 public record Retention(long beforeMs, long published, boolean keepsFallback) {
   /**
-   * The head without what may go.
+   * The head without the batches that may be removed.
    *
    * @param tail the manifests of the head's tail, or none if that must stay
    */
@@ -48,7 +48,7 @@ public record Retention(long beforeMs, long published, boolean keepsFallback) {
         : less;
   }
 
-  /** What goes from the metastore when a head is shortened. */
+  /** The deletions of those tail entries that one head has and its shortened form lacks. */
   public static List<Metastore.Change> deletions(long job, Head before, Head after) {
     return Arrays.stream(before.tail())
         .filter(first -> first < after.firstKept())
@@ -56,7 +56,7 @@ public record Retention(long beforeMs, long published, boolean keepsFallback) {
         .toList();
   }
 
-  /** Whether more of this head could go at a later time. */
+  /** Whether only its age keeps the oldest part of this log from being removed. */
   public boolean mayFreeMore(Head head) {
     if (!head.pages().isEmpty()) {
       return isSpare(head, head.pages().get(0).lastBatch());

@@ -1,6 +1,6 @@
 package takt.engine.meta;
 
-/** Joins callbacks on the loop. */
+/** Waits for a number of callbacks on the loop, and then runs a task. */
 public final class Countdown implements Runnable {
   private final Runnable done;
   private int left;

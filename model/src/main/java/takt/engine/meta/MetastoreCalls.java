@@ -69,7 +69,8 @@ public final class MetastoreCalls {
    * Tries until a try is applied or refused. After a refusal, an earlier try may have been applied.
    */
   public void write(Supplier<List<Change>> changes, Consumer<Boolean> done) {
-    // A write's outcome is mostly unknown because its session has moved to a quicker member.
+    // The first retry is immediate, since an unknown outcome mostly means that the session has
+    // moved to a quicker member.
     write(changes, done, 0);
   }
 

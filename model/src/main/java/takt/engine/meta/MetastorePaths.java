@@ -36,7 +36,10 @@ public final class MetastorePaths {
     return head(job) + "/" + firstBatch;
   }
 
-  /** Beside the tail, so that it is deleted with the log. */
+  /**
+   * Where the first sink's progress is stored. It lies beside the tail, so that it is deleted with
+   * the log.
+   */
   public static String appended(long job) {
     return head(job) + "/sink";
   }

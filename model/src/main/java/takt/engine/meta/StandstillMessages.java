@@ -5,7 +5,7 @@ import takt.base.Message;
 
 /** What a client and the leading coordinator say to each other about jobs that do not move. */
 public final class StandstillMessages {
-  /** A wait is told once it has lasted this long. */
+  /** A wait is reported to users once it has lasted this long. */
   public static final long LASTING_MS = 2000;
 
   private StandstillMessages() {}

@@ -1,4 +1,7 @@
-/** The metastore's layout, and patient reads and writes of it. */
+/**
+ * The metastore's entries and their paths, and reads and writes that retry until they know the
+ * answer.
+ */
 @NullMarked
 package takt.engine.meta;
 

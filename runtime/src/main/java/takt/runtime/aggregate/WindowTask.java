@@ -22,7 +22,8 @@ abstract class WindowTask extends AggregateTask {
   abstract void close(long nowMs);
 
   /**
-   * Turns to what a group has to do first, and returns when that is due, or {@link Long#MAX_VALUE}.
+   * Turns to what a key group has to do first, and returns when that is due, or {@link
+   * Long#MAX_VALUE}.
    */
   long seekFirstDue(int group) {
     return firstDueMs(store, group);

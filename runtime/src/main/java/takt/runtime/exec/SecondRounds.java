@@ -40,7 +40,7 @@ final class SecondRounds {
       List<Operator> operators = new ArrayList<>(Collections.nCopies(count, IDLE));
       scans.forEach(each -> operators.set(each.scan().edge().operator(), each));
       Stage round = new Stage(lane, plan, depth, operators);
-      // Records that wait in the lane for a later stage would pass for its own groups' work.
+      // Records that wait in the lane for a later stage would pass for its own key groups' work.
       if (!round.skipsStage) {
         round.firstGate = stages.get(depth).frame.gates.size();
         rounds.put(depth, round);

@@ -234,7 +234,7 @@ public final class Stage {
     workDigest += digest;
   }
 
-  /** Charges a group with a share of the stage's time. */
+  /** Charges a key group with a share of the stage's time. */
   public void charge(int group, int count) {
     recordsByGroup[group] += count;
   }
@@ -430,7 +430,7 @@ public final class Stage {
     outputDigest = 0;
   }
 
-  /** Splits the stage's time by the records that each group had. */
+  /** Splits the stage's time by the records that each key group had. */
   void takeLoad(long[] nanosByGroup) {
     long total = Arrays.stream(recordsByGroup).sum();
     double each = Math.max(LEAST_NANOS_PER_RECORD, (double) busyNanos / Math.max(1, total));

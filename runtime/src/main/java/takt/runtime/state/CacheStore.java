@@ -83,7 +83,7 @@ public final class CacheStore implements Store {
     slice.records.add(value.array, value.at, words);
   }
 
-  /** The records that an iteration takes from a group, if any. Do not change them. */
+  /** The records that an iteration takes from a key group, if any. Do not change them. */
   public @Nullable Words records(int group, long iteration) {
     Group own = groups[group];
     Slice slice = own == null ? null : own.byNumber.get(Math.floorMod(iteration, slices));

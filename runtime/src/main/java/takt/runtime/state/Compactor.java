@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Moves a store's keys and values of variable size into new slabs, a few in each batch, once the
  * old ones are full of holes. Only its entry points to such a piece, since undo and checkpoints
- * take copies, so this may go on at any time between batches, and for any group.
+ * take copies, so this may go on at any time between batches, and for any key group.
  */
 final class Compactor {
   private static final int MIN_ENTRIES_PER_BATCH = 256;
@@ -13,7 +13,7 @@ final class Compactor {
   private final KeyedStore store;
   private final Pieces pieces;
 
-  /** The number of groups between passes. */
+  /** The number of key groups between passes. */
   private int group;
 
   private int scanned;

@@ -7,13 +7,13 @@ enum KeyHash {
   /** A key as it is shuffled. */
   WHOLE,
 
-  /** A shuffled key and then a time. It lies in the group of the shuffled key. */
+  /** A shuffled key and then a time. It lies in the key group of the shuffled key. */
   WITH_TIME,
 
   /** A shuffled key, any words, and last the size of the key. It lies in that key's group. */
   WITH_SUFFIX,
 
-  /** A source partition's number. It lies in the group that reads the partition. */
+  /** A source partition's number. It lies in the key group that reads the partition. */
   PARTITION;
 
   private static final int GROUP_SHIFT = 48;

@@ -81,7 +81,7 @@ public final class KeyLookup {
     return Hashes.group(Hashes.ofKey(key.array, 0, key.size), keyGroups);
   }
 
-  /** Takes the group's chunks, oldest first. */
+  /** Takes the key group's chunks, oldest first. */
   public void accept(int group, ByteBuf chunk) {
     Chunks.Opened opened = Chunks.open(chunk, group);
     if (!opened.shape().name().equals(searched.name())) {

@@ -41,7 +41,7 @@ public final class KeyedStore implements Store {
   final Cell values;
   final @Nullable Table[] tables;
 
-  /** The savers that have not finished, by group. */
+  /** The savers that have not finished, by key group. */
   final @Nullable TableSaver[] savers;
 
   private long batch;

@@ -76,7 +76,7 @@ public final class LaneState {
     return keyGroups;
   }
 
-  /** The groups that batches now run on. Do not change them. */
+  /** The key groups that batches now run on. Do not change them. */
   public BitSet groups() {
     return groups;
   }

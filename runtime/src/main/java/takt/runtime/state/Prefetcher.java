@@ -24,7 +24,7 @@ public final class Prefetcher {
   /** Two reads this far apart leave out no cache line of an entry whose size is even. */
   private static final int MAX_GAP_WORDS = 9;
 
-  /** Sees how many of a block's keys lie in a group, before any is looked up. */
+  /** Sees how many of a block's keys lie in a key group, before any is looked up. */
   public interface Admitter {
     void admit(int group, int keys);
   }

@@ -15,7 +15,7 @@ public interface Store {
   void undoAfter(long batch);
 
   /**
-   * Starts to save what a group's batches after {@code since} and up to {@code batch} changed.
+   * Starts to save what a key group's batches after {@code since} and up to {@code batch} changed.
    * Later batches may run until the saver is done.
    *
    * @param since -1 to save everything
@@ -35,7 +35,7 @@ public interface Store {
 
   long bytes(int group);
 
-  /** Saves one group, a little at a time. */
+  /** Saves one key group, a little at a time. */
   interface Saver {
     /** Does at most some tens of microseconds of work. Returns whether more is left. */
     boolean next(ByteWriter out);

@@ -11,9 +11,9 @@ import takt.runtime.codec.Words;
 /**
  * Reads and writes a keyed store one entry at a time, and finds the entries that are due.
  *
- * <p>Only the entries are state. The heap that orders a group's entries by time is made from them
- * when it is first needed after an undo or a restore, so neither has to know of it. It may name an
- * entry too early, or one that is gone; that is put right when the name comes to the top.
+ * <p>Only the entries are state. The heap that orders a key group's entries by time is made from
+ * them when it is first needed after an undo or a restore, so neither has to know of it. It may
+ * name an entry too early, or one that is gone; that is put right when the name comes to the top.
  */
 public final class StoreCursor {
   private static final int SPARE_HEAP_ENTRIES = 64;
@@ -137,7 +137,7 @@ public final class StoreCursor {
     return dueOf(address);
   }
 
-  /** Turns to the entry of a group that is due first. Returns false if it has none. */
+  /** Turns to the entry of a key group that is due first. Returns false if it has none. */
   public boolean seekFirstDue(int group) {
     Table table = store.tables[group];
     if (table == null) {
@@ -164,7 +164,7 @@ public final class StoreCursor {
     return false;
   }
 
-  /** Turns to each of a group's entries that has a value. */
+  /** Turns to each of a key group's entries that has a value. */
   public void forEach(int group, Runnable visitor) {
     Table table = store.tables[group];
     if (table != null) {

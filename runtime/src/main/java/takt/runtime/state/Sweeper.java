@@ -53,7 +53,7 @@ final class Sweeper {
     }
   }
 
-  /** Leaves a table whose group was taken away in mid-scan, so that it is scanned again. */
+  /** Leaves a table whose key group was taken away in mid-scan, so that it is scanned again. */
   private void giveUp() {
     if (unfinished != null) {
       unfinished.oldestTombstone = -1;

@@ -19,8 +19,8 @@ final class Table {
   private final int entryWords;
 
   /**
-   * The load at which the index doubles, in 256ths: 45 to 65 percent. Groups fill at the same pace,
-   * and with one limit for all they would all grow in the same batch.
+   * The load at which the index doubles, in 256ths: 45 to 65 percent. Key groups fill at the same
+   * pace, and with one limit for all they would all grow in the same batch.
    */
   private final int fullShare;
 

@@ -5,7 +5,7 @@ import takt.runtime.codec.Words;
 
 /**
  * For each batch that is not committed, the stamp and value of every entry as the batch first found
- * it. A copy is led by two words: its group and address, and its stamp and length.
+ * it. A copy is led by two words: its key group and address, and its stamp and length.
  */
 final class UndoLog {
   static final int HEADER_WORDS = 2;

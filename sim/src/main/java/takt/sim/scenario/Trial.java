@@ -97,7 +97,8 @@ public final class Trial {
   }
 
   /**
-   * Runs until every paced job is on schedule again. Groups of one are too slow to promise that.
+   * Runs until every paced job is on schedule again. With one batch in each group of batches, they
+   * are too slow to promise that.
    */
   public void catchUp(long limitMs) {
     Supplier<List<Owner>> late =

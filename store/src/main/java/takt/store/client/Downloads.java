@@ -36,10 +36,10 @@ import takt.store.WorkerRoutes;
 import takt.store.placement.BlockPlacement;
 
 /**
- * A client's gets. Unless its block is pushed here, each tries its own node and then the holders,
- * one after another. Then it searches, in rounds that back off: first around the shelf's home, then
- * among all workers. That a worker lacks a block proves nothing, so a get never gives up. Output
- * that nobody has is asked to be made again.
+ * A client's gets. Unless its block is pushed here, a get tries its own node and then the holders,
+ * one after another. Then it searches in rounds that back off: first around the shelf's home, then
+ * among all workers. A worker that lacks the block may get it later, so a get never gives up. If no
+ * worker has a block of output, one is asked to make it again.
  */
 final class Downloads {
   /** How much is being fetched from holders at once. Further gets wait their turn. */
@@ -195,7 +195,9 @@ final class Downloads {
     private final Consumer<ByteBuf> found;
     private final Deque<Route> sources = new ArrayDeque<>();
 
-    /** Who said in this round that it has the block, and has not taken that back. */
+    /**
+     * The workers that said in this round that they have the block, and have not denied it since.
+     */
     private final Set<String> claims = new HashSet<>();
 
     private @Nullable Route awaited;
@@ -208,7 +210,10 @@ final class Downloads {
     private boolean askedEveryone;
     private boolean isMissing;
 
-    /** Whether a holder has answered. Until then it may be this node that is slow or cut off. */
+    /**
+     * Whether any worker has said that it lacks the block. Until then it may be this node that is
+     * slow or cut off.
+     */
     private boolean isDenied;
 
     private String remaking = "";
@@ -323,7 +328,10 @@ final class Downloads {
       advanceIn(nextRoundMs - loop.millis());
     }
 
-    /** A holder that delivers other blocks is not silent, and asking more would add to the load. */
+    /**
+     * Whether to wait longer for a holder because it is delivering other blocks. Asking another
+     * would only add to the load.
+     */
     private boolean awaitsBusyHolder() {
       Long lastMs = awaited == null ? null : deliveredAtMs.get(awaited.address());
       return lastMs != null
@@ -331,7 +339,7 @@ final class Downloads {
           && loop.millis() - askedAtMs < BUSY_PATIENCE_MS;
     }
 
-    /** How long the holder's word that it has a queue is still good. */
+    /** How much longer to wait for a holder that has said that the fetch is queued. */
     private long queuedForMs() {
       Long untilMs = awaited == null ? null : queuedUntilMs.get(awaited.address());
       return untilMs == null || loop.millis() - askedAtMs > QUEUED_PATIENCE_MS
@@ -376,8 +384,8 @@ final class Downloads {
         messenger.send(routes.to(asked[i], tries), new Seek(ticket, ref));
       }
       askedEveryone = asked.length == placement.answering().length && asked.length > 0;
-      // The first search sends about one message a millisecond at most, and so do all others
-      // together. So a loss is known soon, however many blocks it has taken.
+      // The oldest search sends at most about one message a millisecond, and all others together as
+      // many again. So a loss is known soon, however many blocks are missing.
       long backoffMs = WorkerRoutes.backoffMs(50, rounds, 2000);
       soonestRoundMs = loop.millis() + Math.max(backoffMs, asked.length);
       long sharedMs = searchesFirst() ? 0 : (long) searching.size() * asked.length;

@@ -19,9 +19,9 @@ import takt.store.WorkerRoutes;
 import takt.store.client.Uploads.Upload;
 
 /**
- * The copies that one client owes to one incarnation of a holder. Bytes are sent within a window.
- * When a receipt is late the holder is asked, about many copies at once, and bytes go again only if
- * it says that they never came.
+ * The copies that one client owes to one incarnation of a holder. Only a window of bytes is under
+ * way at a time. When receipts are late, one message asks the holder about many copies, and bytes
+ * are sent again only if it says that they never came.
  */
 final class HolderUploads {
   private static final long OUTPUT_WINDOW_BYTES = 32 << 20;
@@ -41,7 +41,10 @@ final class HolderUploads {
   private enum State {
     QUEUED,
     SENT,
-    /** Not in the window: asked after until the holder can take it, or has it from repair. */
+    /**
+     * Not in the window. The holder is asked about it until it can take the block, or has got it
+     * through repair.
+     */
     WATCHED,
     OVER
   }
@@ -80,7 +83,10 @@ final class HolderUploads {
     unanswered = 0;
   }
 
-  /** Whether copies wait, and the holder has been asked after them for a while, in vain. */
+  /**
+   * Whether copies are waiting, and the holder has left several asks about them unanswered for a
+   * while.
+   */
   boolean isSilent() {
     return !toAsk.isEmpty()
         && unanswered >= SILENT_ASKS
@@ -150,7 +156,10 @@ final class HolderUploads {
     private int asks;
     private int sends;
 
-    /** Whether it was asked after since it was last sent, so that "absent" is news. */
+    /**
+     * Whether the holder was asked about it since it was last sent. Only then does "absent" mean
+     * that it was lost.
+     */
     private boolean isAsked;
 
     private Copy(Upload upload, long ticket) {
@@ -227,7 +236,8 @@ final class HolderUploads {
     private void askLater() {
       toAsk.remove(this);
       boolean isAwaited = state == State.SENT || !upload.isDurable();
-      // A batch waits for its output, and the first detour may be stalled too.
+      // A batch waits for its output, so the first asks about that do not back off. The first
+      // detour may be stalled too.
       int doublings = isOutput && !upload.isDurable() ? Math.max(0, asks - 2) : asks;
       long waitMs = WorkerRoutes.backoffMs(isOutput ? 60 : 250, doublings, isAwaited ? 1000 : 4000);
       if (state == State.SENT) {

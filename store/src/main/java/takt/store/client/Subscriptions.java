@@ -104,7 +104,8 @@ final class Subscriptions {
     if (count.receivedBytes - count.confirmedBytes >= Pushes.WINDOW_BYTES / 2) {
       subscription.remind(from);
     }
-    // The reference is made from what came, so only the very bytes of a manifest's block match it.
+    // The checksum is computed from the bytes that came, so a manifest's reference matches only the
+    // right bytes.
     byte[] bytes = ByteBufUtil.getBytes(pushed.bytes());
     BlockRef ref = new BlockRef(pushed.id(), bytes.length, Checksum.of(pushed.bytes()));
     for (Listener listener : listeners) {

@@ -23,8 +23,8 @@ import takt.store.placement.BlockPlacement;
 /** A client's puts: which holders have confirmed each, and when that is enough. */
 final class Uploads {
   /**
-   * How much is kept of durable blocks for holders that lag. Past it, the missing copies are left
-   * to the servers' repair, and only asked after.
+   * How many bytes of durable blocks are kept for holders that lag. Beyond that the servers' repair
+   * makes the missing copies, and this client only asks whether they have arrived.
    */
   private static final long KEEP_BYTES = 64 << 20;
 

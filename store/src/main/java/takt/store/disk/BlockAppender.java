@@ -35,7 +35,7 @@ final class BlockAppender {
   private static final int OVERHEAD_BYTES = 1 << 10;
 
   /**
-   * A segment stays open for this share of the time that its series is kept. So trimming leaves
+   * A segment stays open for 1 / this of the time that its series is kept. So trimming leaves
    * little behind, and a long retention needs few files.
    */
   private static final int SEGMENTS_PER_RETENTION = 8;
@@ -106,7 +106,9 @@ final class BlockAppender {
     return sinceMs == HEALTHY ? 0 : loop.millis() - sinceMs;
   }
 
-  /** Unless a group is being written, ends the segments that are due and starts the next group. */
+  /**
+   * Unless a write is under way, ends the segments that are due and writes the next queued blocks.
+   */
   void advance() {
     if (writingSinceMs != HEALTHY) {
       return;
@@ -201,7 +203,8 @@ final class BlockAppender {
   }
 
   private Open begin(Series series) {
-    // Random, so that no name comes twice, not even that of a deleted file which a crash revives.
+    // The name is random so that it never repeats, not even that of a deleted file which a crash
+    // brings back.
     String name = SegmentFiles.name(series.job(), series.kind(), world.random().nextLong());
     return new Open(
         new BlockSegment(name, loop.millis()),

@@ -13,7 +13,7 @@ import takt.store.BlockRef;
 
 /** Finds the blocks on one disk. It does no I/O. */
 public final class BlockCatalog {
-  /** The blocks that share segments and a floor. */
+  /** The blocks of one job and kind. They share segments and a trim mark. */
   record Series(long job, BlockId.Kind kind) {}
 
   private final Map<IndexRun.Key, List<IndexRun>> byKey = new HashMap<>();
@@ -42,7 +42,9 @@ public final class BlockCatalog {
     return places;
   }
 
-  /** A substitute is not needed where the original is, or another substitute. */
+  /**
+   * Whether a sound copy is here. For a substitute, the original or another substitute counts too.
+   */
   boolean has(BlockRef ref) {
     BlockId id = ref.id();
     return hasSound(find(id, run -> id.isSubstitute() ? run.findEquivalent(id) : run.find(ref)));

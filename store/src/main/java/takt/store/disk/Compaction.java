@@ -22,7 +22,7 @@ final class Compaction {
   /** By then the commits of a segment's last batches have been heard of. */
   private static final long SETTLED_MS = 3000;
 
-  /** A segment is worth writing again if at least one part in so many is lost. */
+  /** A segment is written again if at least 1 / this of it is losing output. */
   private static final int LEAST_LOST = 8;
 
   private static final long PIECE_BYTES = 1 << 20;

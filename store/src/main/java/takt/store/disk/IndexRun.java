@@ -18,7 +18,10 @@ public final class IndexRun {
 
   private static final int MOST_ROWS = 4096;
 
-  /** How long a block's writer is given to make the other copies itself. */
+  /**
+   * How long a block's writer is given to make the other copies itself. After that the block is
+   * <em>ripe</em>, and repair offers it.
+   */
   public static final long RIPE_MS = 1500;
 
   public record Key(long job, BlockId.Kind kind, Fence fence, int shelf) {
@@ -143,7 +146,8 @@ public final class IndexRun {
     if (!overlaps(batch, batch)) {
       return -1;
     }
-    // The rows are sorted but for the disorder, so the search can rule out all beyond it.
+    // No row is out of order by more than the disorder, so a binary search can rule out all rows
+    // beyond that.
     long offset = batch - firstBatch;
     int end = count;
     for (int low = 0; low < end; ) {
@@ -172,7 +176,10 @@ public final class IndexRun {
     allRipeMs = nowMs + RIPE_MS;
   }
 
-  /** How many rows are known to be {@link #RIPE_MS} old. None takes over twice that to count. */
+  /**
+   * How many rows, from the first, are known to be {@link #RIPE_MS} old. Every row counts after at
+   * most twice that.
+   */
   public int ripe(long nowMs) {
     return nowMs >= allRipeMs ? count : nowMs >= ripeningUntilMs ? ripening : ripe;
   }

@@ -104,7 +104,10 @@ public final class LocalBlocks implements BlockAppender.Owner {
     measure();
   }
 
-  /** Changes when a block that was {@link Status#STORED}, and belongs here, may be so no longer. */
+  /**
+   * A number that changes whenever this worker may have lost a block that it had confirmed and
+   * should hold.
+   */
   public long generation() {
     return generation;
   }
@@ -136,7 +139,7 @@ public final class LocalBlocks implements BlockAppender.Owner {
     if (!wanted.wants(ref.id())) {
       return Status.TRIMMED;
     }
-    // The twin that has lost a batch still waits to hear that its block is stored.
+    // A losing twin's block counts as stored, since that twin still waits for the answer.
     if (catalog.has(ref) || losers.has(ref.id())) {
       return Status.STORED;
     }

@@ -82,7 +82,8 @@ final class SegmentFiles {
     try (Disk.File file = open(name)) {
       segment.sizeBytes = file.size();
       if (index == null) {
-        // A killed process leaves bytes that can be read, and that a power loss would still take.
+        // A killed process may have left bytes that can be read but were never synced, so they are
+        // synced now.
         file.sync();
         scan(file, segment);
         writeIndex(name, segment.seal());

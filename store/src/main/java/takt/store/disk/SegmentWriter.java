@@ -14,7 +14,7 @@ import takt.store.StoreMessages.Block;
 final class SegmentWriter {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentWriter.class);
 
-  /** Smaller blocks are gathered with their headers, so that a group takes few writes. */
+  /** Smaller blocks are gathered with their headers, so that many take only a few writes. */
   private static final int GATHER_BYTES = 64 << 10;
 
   /** Room for more than this is checked first: a failed write would fill the disk with waste. */

@@ -27,7 +27,7 @@ public final class BlockPlacement {
   private final Set<String> addresses;
   private final int[] hostOf;
 
-  /** By seat, itself, or for a spare the worker of its machine that holds its shelves. */
+  /** By seat, the worker that holds its shelves: itself, or for a spare another of its machine. */
   private final int[] standIn;
 
   private final int hostsUp;
@@ -74,7 +74,10 @@ public final class BlockPlacement {
     return standIn[homes.home(shelf)];
   }
 
-  /** A shelf that spells its holders out, if it can, so that a change of the grid moves nothing. */
+  /**
+   * A shelf whose first holder is this seat. Where possible its number encodes all three holders,
+   * so that a change of the grid moves nothing.
+   */
   public int shelfOf(int seat, long turn) {
     int shelf = Shelves.own(seat, turn);
     int[] triple = seat < hostOf.length ? triple(shelf, standIn[seat]) : new int[0];
@@ -146,7 +149,7 @@ public final class BlockPlacement {
     int[] line = line(home, inRow);
     for (int n = 0; n < chosen.length; n++) {
       int seat = n == 0 && isUp(home) ? home : -1;
-      // While a host is left, each copy takes a new one: so one is left exactly if n < hostsUp.
+      // Each copy takes a new host while there is one, so one is left exactly if n < hostsUp.
       boolean newHost = n < hostsUp;
       seat = seat >= 0 ? seat : first(triple, chosen, n, newHost);
       seat = seat >= 0 ? seat : best(shelf, line, chosen, n, newHost);
@@ -158,7 +161,10 @@ public final class BlockPlacement {
     return chosen;
   }
 
-  /** A seat's own shelves take its triples in turn, and key groups at random. */
+  /**
+   * A shelf's preferred holders. A seat's own shelves take its sets in turn, and a key group's
+   * shelf takes one by a hash.
+   */
   private int[] triple(int shelf, int home) {
     if (shelf < 0) {
       return Arrays.stream(Shelves.spelled(shelf))
@@ -187,7 +193,10 @@ public final class BlockPlacement {
     return -1;
   }
 
-  /** Holders in one row or one column are each other's neighbours, so repair opens no links. */
+  /**
+   * The home's neighbours that are up in its row, or in its column. Holders in one line have links
+   * to each other, so repair opens none.
+   */
   private int[] line(int home, boolean isRow) {
     return lines.computeIfAbsent(
         isRow ? home : ~home,

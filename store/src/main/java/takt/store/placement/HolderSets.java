@@ -4,15 +4,16 @@ import java.util.function.IntToLongFunction;
 import takt.base.Grid;
 
 /**
- * The few sets of three seats that share shelves. Data is out of reach only when a whole set is
- * lost, so there are just three for each seat. Each seat lies in nine, with up to 18 others, who
- * can all work at once when it is lost.
+ * The sets of three seats that hold shelves together. Data is out of reach only when a whole set is
+ * lost, so there are few sets: three times as many as seats. Each seat lies in nine, with up to 18
+ * other seats, which can all help with the repair when it is lost.
  *
- * <p>A set is one of three patterns, shifted along a column or a row and wrapped around its end.
- * Standing plays no part, so a set stays the same while its workers come and go.
+ * <p>A set is one of three patterns of distances, shifted along a column or a row and wrapped
+ * around its end. Standing plays no part, so a set stays the same while its workers go down and
+ * come back.
  *
- * <p>The second side has the patterns' mirror images, so that a loss which takes all copies on one
- * side leaves the other whole.
+ * <p>A key group's second side uses the patterns' mirror images, so that a loss which takes all
+ * copies on one side leaves the other whole.
  */
 final class HolderSets {
   /**
@@ -24,7 +25,10 @@ final class HolderSets {
 
   private static final int MARKS = 3;
 
-  /** A column takes a further pattern for each so many rows, and rows take the others. */
+  /**
+   * Pattern i is laid along a column if the grid has more than i times this many rows, and
+   * otherwise along a row.
+   */
   private static final int ROWS_A_PATTERN = 7;
 
   private final Grid grid;
@@ -80,7 +84,7 @@ final class HolderSets {
     return best;
   }
 
-  /** As on a chessboard. */
+  /** 0 or 1, alternating as on a chessboard. */
   private int colour(int seat) {
     return (grid.row(seat) + grid.column(seat)) % 2;
   }

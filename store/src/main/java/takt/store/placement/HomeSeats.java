@@ -4,9 +4,10 @@ import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /**
- * Gives every shelf a home seat. As with a jump consistent hash, a new seat only takes shelves and
- * none move between the old ones. Unlike a hash it deals them evenly, among the first 256 shelves,
- * the first 512 and so on, so that key groups can live where their checkpoints do.
+ * Gives every shelf a home seat. As with a jump consistent hash, a new seat only takes shelves, and
+ * none move between the old seats. Unlike a hash, it deals the first 256 shelves evenly, and also
+ * the first 512, and so on. So whatever a job's number of key groups, each can run where its
+ * checkpoint lies.
  */
 final class HomeSeats {
 

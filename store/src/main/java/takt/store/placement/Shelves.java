@@ -1,8 +1,9 @@
 package takt.store.placement;
 
 /**
- * What a shelf's number says about its holders. The high 16 bits give its kind, and the low 16 a
- * key group or a seat. A negative number spells out three seats.
+ * What a shelf's number says about its holders. A shelf is the part of a block's name that, with
+ * the roster, decides where its copies go. The high 16 bits give its kind, and the low 16 a key
+ * group or a seat. A negative number encodes three seats.
  */
 public final class Shelves {
   /** A key group has a shelf on each side. The sides share few sets of holders, or none. */

@@ -17,9 +17,9 @@ import takt.store.disk.LocalBlocks;
 import takt.store.placement.BlockPlacement;
 
 /**
- * Which of this worker's blocks their other holders have yet to confirm. Blocks that all have
- * confirmed take no memory here. A confirmation is forgotten when the peer restarts, stops being a
- * holder, or reports a loss.
+ * Tracks which of this worker's blocks their other holders have yet to confirm. Blocks that all
+ * have confirmed take no memory here. A confirmation is forgotten when the peer restarts, stops
+ * being a holder, or reports a loss.
  */
 public final class PendingReplicas implements LocalBlocks.Listener {
   /** How long a holder that went down may take to return before its stand-in gets copies. */
@@ -119,7 +119,10 @@ public final class PendingReplicas implements LocalBlocks.Listener {
     debts(run).forEach(debt -> debt.peer.mustHear = true);
   }
 
-  /** Takes note of a peer's generation. Returns false if that voids what it has confirmed. */
+  /**
+   * Notes a peer's generation. If that has changed, all that the peer has confirmed is owed again,
+   * and this returns false.
+   */
   public boolean vouches(RepairPeer peer, long generation) {
     boolean isSame = peer.generation == null || peer.generation == generation;
     peer.generation = generation;

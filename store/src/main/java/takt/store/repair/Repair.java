@@ -35,7 +35,8 @@ public final class Repair {
   private static final long IDLE_GAP_MS = 250;
 
   /**
-   * In the routine round, a peer with blocks to confirm goes before one that waited this longer.
+   * In the routine round, a peer with blocks to confirm is treated as if it had waited this much
+   * longer.
    */
   private static final long HEAD_START_MS = 30_000;
 

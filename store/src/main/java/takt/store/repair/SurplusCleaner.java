@@ -11,11 +11,11 @@ import takt.store.disk.IndexRun;
 import takt.store.disk.LocalBlocks;
 
 /**
- * Drops segments that hold only blocks of which this worker is no holder.
+ * Drops segments that hold only blocks of which this worker is no longer a holder.
  *
  * <p>Old confirmations are not enough for that. Every holder must confirm every block again, within
- * a short time, and under the very roster that this worker has. Two workers can then never drop a
- * block each on the other's word: a holder that confirmed under one roster drops only under a later
+ * a short time, and under the same roster as this worker has. So two workers can never each drop a
+ * block because the other has it: a holder that confirmed under one roster drops only under a later
  * one, and only after that one's holders have confirmed.
  */
 final class SurplusCleaner {
@@ -48,7 +48,8 @@ final class SurplusCleaner {
 
   void rosterChanged() {
     leaving.clear();
-    // A peer that missed the rosters in between still counts on what was dropped.
+    // This worker holds a shelf again that it had dropped. A peer that missed the rosters in
+    // between would still count on its old confirmations.
     if (droppedShelves.stream().anyMatch(ledger::holds)) {
       droppedShelves.clear();
       storage.nextGeneration();

@@ -36,7 +36,7 @@ final class FaultInjector {
   /**
    * When to strike.
    *
-   * @param placeInGroup how many of a group's batches have been seen; null for any
+   * @param placeInGroup how many of a group of batches have been seen; null for any
    * @param beforeCheckpoint whether to wait until the last checkpoint is nearly as old as one gets
    */
   record Moment(@Nullable Integer placeInGroup, boolean beforeCheckpoint) {

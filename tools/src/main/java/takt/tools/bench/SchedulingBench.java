@@ -14,8 +14,8 @@ import takt.engine.job.Submission;
 import takt.engine.log.Head;
 
 /**
- * What scheduling costs a batch, at several group sizes. Real workers run empty, dependent
- * iterations with two shuffles. Stand-ins follow the main job's 100 ms schedule.
+ * What scheduling costs a batch, at several sizes of a group of batches. Real workers run empty,
+ * dependent iterations with two shuffles. Stand-ins follow the main job's 100 ms schedule.
  */
 record SchedulingBench(BenchCluster rig, int workers, boolean standIns, int seconds) {
   private static final List<Integer> GROUPS = List.of(1, 10, 50, Settings.AUTOMATIC);
@@ -24,7 +24,7 @@ record SchedulingBench(BenchCluster rig, int workers, boolean standIns, int seco
   /**
    * The cost of one batch.
    *
-   * @param group 0 for automatic
+   * @param group the size of a group of batches; 0 for automatic
    * @param coordinatorMessages sent and received by the leader, heartbeats included
    */
   record Row(

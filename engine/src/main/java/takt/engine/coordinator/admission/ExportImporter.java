@@ -25,9 +25,9 @@ import takt.store.BlockRef;
 import takt.store.placement.Shelves;
 
 /**
- * Makes the log of a job that goes on from an export: one manifest without output, which has the
- * ancestor's last cuts and carry, and a checkpoint after it. The submitter stores the chunks, and
- * the job's first attempt is then an ordinary rebuild of everything.
+ * Makes the commit log of a job that starts from an export. The log has one manifest without
+ * output, with the exported job's last cuts and carry, and a checkpoint after it. The client stores
+ * the chunks, and the job's first attempt is then an ordinary rebuild of everything.
  */
 record ExportImporter(Export from) {
   /** No code has this revision, so the job's own first checkpoint is a full one. */

@@ -42,14 +42,17 @@ import takt.runtime.Program;
 import takt.store.BlockId;
 import takt.store.placement.Shelves;
 
-/** Tries out submitted code, stores its jar, and only then lets a job have it. */
+/**
+ * Admits a submitted job or an upgrade. It tries the code out, stores its jar, and only then writes
+ * the job's record.
+ */
 public record JobAdmission(LeaderTerm term) {
   private record Tried(JobSpec spec, JobRecord.Traits traits, OptionalInt lanes) {
     Tried with(JobSpec next) {
       return new Tried(next, traits, lanes);
     }
 
-    /** With no more key groups than the lanes that it needs call for. */
+    /** Lowers the number of key groups to what the lanes that the job needs can use. */
     Tried sized() {
       int most = lanes.isEmpty() ? Settings.MAX_KEY_GROUPS : JobSizing.keyGroups(lanes.getAsInt());
       Settings settings = spec.settings();
@@ -60,7 +63,8 @@ public record JobAdmission(LeaderTerm term) {
   public void submit(Submission submission, CompletableFuture<Void> done) {
     String name = submission.name();
     if (term.reserved().containsValue(name)) {
-      // This may be a repeat of the submission under way, which may also yet be refused.
+      // Waits for the submission under way, since this may be a repeat of it, and it may yet be
+      // refused.
       term.scope().after(Intervals.QUICK_LOOK_MS, () -> submit(submission, done));
       return;
     }
@@ -231,8 +235,8 @@ public record JobAdmission(LeaderTerm term) {
           if (record.state() == JobState.RUNNING) {
             return wider.withCode(record.spec().code(), code).withState(JobState.STOPPING, "");
           }
-          // Otherwise the old code has batches to replay, which it does when the job is
-          // resumed.
+          // Unless it is settled, the old code still has batches to replay, which it does when the
+          // job is resumed.
           boolean settled =
               record.state() == JobState.STOPPED || record.originMs() == JobRecord.NO_ORIGIN;
           return settled ? wider.withCode(code, null) : wider.withCode(record.spec().code(), code);
@@ -240,7 +244,10 @@ public record JobAdmission(LeaderTerm term) {
         done);
   }
 
-  /** Publishers that are under way can take no other columns. */
+  /**
+   * Whether the sinks stay as they are. Only then can the upgrade be live, since running publishers
+   * cannot take other columns.
+   */
   private static boolean keepsSink(JobRecord old, Tried tried) {
     return !old.spec().sink().isOutside()
         || (tried.spec().sink().equals(old.spec().sink())

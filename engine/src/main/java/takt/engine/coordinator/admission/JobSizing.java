@@ -22,14 +22,17 @@ public final class JobSizing {
         .findAny();
   }
 
-  /** Enough for the lanes of all workers that are no spares, and a few for each of the others. */
+  /**
+   * Enough key groups for the lanes of all workers that are not spares, and for at least an eighth
+   * of all lanes.
+   */
   static int keyGroups(Roster roster) {
     return keyGroups(Math.max(placedLanes(roster), placedLanes(roster.withoutSpares()) / 8));
   }
 
   /**
-   * For a job that comes to many others, and will likely have one worker. Each group is a block in
-   * every checkpoint.
+   * The key groups of a job that joins many others, and so will probably run on one worker. It gets
+   * fewer, since each is a block in every checkpoint.
    */
   static int keyGroupsAmongMany(Roster roster) {
     int wanted = Math.max(SpreadTuning.MIN_KEY_GROUPS_AMONG_MANY, 4 * placedLanes(roster));
@@ -40,7 +43,10 @@ public final class JobSizing {
     return Arrays.stream(roster.placed()).map(seat -> roster.member(seat).lanes()).sum();
   }
 
-  /** At least 16 for each lane, so that load can be evened out. Each costs every batch a little. */
+  /**
+   * 32 key groups for each lane, or 16 above 64 lanes, rounded up to a power of two. More would
+   * even the load out better, but each costs every batch a little.
+   */
   static int keyGroups(int lanes) {
     int wanted = Math.max(SpreadTuning.MIN_KEY_GROUPS, lanes * (lanes <= 64 ? 32 : 16));
     return Math.min(Settings.MAX_KEY_GROUPS, Integer.highestOneBit(2 * wanted - 1));

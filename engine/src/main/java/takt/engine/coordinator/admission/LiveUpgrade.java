@@ -21,10 +21,10 @@ import takt.engine.protocol.Heartbeat;
 import takt.engine.protocol.Hold;
 
 /**
- * Gives a running job other code with no new attempt, where that code can work on the live state.
- * It picks a batch a moment ahead, and has every worker of every attempt promise to stop there.
- * Only then is the record changed, and its news lets the workers go on with the new code. So no
- * batch runs both, and a batch's code follows from the record alone.
+ * Upgrades a running job without a new attempt, where the new code can work on the live state. It
+ * picks a batch shortly ahead, and has every worker of every attempt promise to stop after it. Only
+ * then does it change the record, after which the workers go on with the new code. So no batch runs
+ * both revisions, and a batch's code follows from the record alone.
  */
 public final class LiveUpgrade {
   /**
@@ -142,7 +142,10 @@ public final class LiveUpgrade {
     }
   }
 
-  /** Any attempt that the record names can commit, even one that this leader has given up. */
+  /**
+   * Whether all workers of all attempts have promised to stop. Every attempt that the record names
+   * must have, since it can commit even if this leader has given it up.
+   */
   private boolean allHold(Proposal now, JobRecord job) {
     List<AttemptSupervisor> all = attempts.get();
     return all.size() == (job.twin() == null ? 1 : 2)

@@ -46,7 +46,7 @@ final class UpgradeTrial {
   private Errors errors = Errors.NONE;
   private long records;
 
-  /** Those that state has no say in. */
+  /** The rejects of the first stage, which do not depend on the trial's empty state. */
   private long firstStageRejects;
 
   UpgradeTrial(LeaderTerm term, JobRecord job, RecentInput input) {
@@ -98,7 +98,10 @@ final class UpgradeTrial {
     }
   }
 
-  /** Steps begin small, so that slow code too is done in time. */
+  /**
+   * Runs the samples in batches that start small and grow, so that even slow code stops near the
+   * time limit.
+   */
   private void runAll(Program program, Lane lane, List<RecentInput.Sample> samples)
       throws IOException {
     lane.discardRows();

@@ -12,8 +12,8 @@ import takt.engine.job.SinkRoute;
 import takt.runtime.OutputSchema;
 
 /**
- * A job's outputs and sinks as an upgrade leaves them. An outside sink keeps its outputs and their
- * order for life, so it can only get more columns, and a new output stays in the store.
+ * A job's outputs and sinks after an upgrade. An outside sink keeps its outputs and their order for
+ * life, so it can only get more columns. A new output goes to the store.
  */
 record UpgradedOutputs(List<OutputSchema> outputs, Endpoint sink) {
   /** Blocks, and prepares the sinks. */

@@ -21,8 +21,9 @@ import takt.engine.protocol.Heartbeat;
 import takt.runtime.input.PartitionSet;
 
 /**
- * Looks at a running job's workers and their load, and finds what a new attempt could do better:
- * take a worker in, see one out, or move key groups. {@link PausePrice} says when that is worth it.
+ * Looks at a running job's workers and their load, and finds what a new attempt could improve:
+ * adding a worker, removing one, or moving key groups. {@link PausePrice} says when that is worth
+ * the pause.
  */
 public final class Balancer {
 
@@ -54,14 +55,16 @@ public final class Balancer {
   /** The key groups that read the source. */
   private BitSet reading = new BitSet();
 
-  /** Whether some lanes had far too few groups, and do not have their share yet. */
+  /** Whether some lanes had far too few key groups, and do not have their share yet. */
   private boolean filling;
 
   private MovePartners pairs;
   private long[] weights;
   private @Nullable Asked asked;
 
-  /** Why the attempt began, if in it starved workers gave their groups away. */
+  /**
+   * The request that began this attempt, if it made sidelined workers give their key groups away.
+   */
   private @Nullable RestartRequest handover;
 
   /** The batch that the last move followed. */
@@ -90,7 +93,7 @@ public final class Balancer {
     starvedSinceMs = reviewedAtMs;
   }
 
-  /** Takes in the workers that are ready and have no part yet, whatever it costs. */
+  /** Asks to add the ready workers that have no part yet, without weighing the cost. */
   public @Nullable RestartRequest admit(AttemptLayout layout) {
     int[] comers = comers(layout, sidelined(layout));
     return comers.length == 0 ? null : new RestartRequest(arrivalOf(comers));
@@ -119,7 +122,8 @@ public final class Balancer {
 
   public @Nullable RestartRequest review(AttemptLayout layout, Moment moment) {
     Roster roster = term.roster();
-    // Loads come with heartbeats, and adding them up takes time for every key group.
+    // Reviews only twice for each heartbeat, since loads change no sooner, and adding them up takes
+    // time for every key group.
     if (moment.nowMs() - reviewedAtMs < Heartbeat.intervalMs(roster.members().size()) / 2) {
       return null;
     }
@@ -151,7 +155,10 @@ public final class Balancer {
         : relieveBusiestLane(layout, loads.hasMoves() ? measured.get() : loads, moment);
   }
 
-  /** What each group cost at the last review, and at least 1. A lost worker no longer tells. */
+  /**
+   * What each key group cost at the last review, and at least 1. It is remembered because a lost
+   * worker no longer reports.
+   */
   public long[] weights() {
     return weights;
   }
@@ -179,7 +186,10 @@ public final class Balancer {
     }
   }
 
-  /** Says when an attempt's first batch could have begun at the soonest, and was committed. */
+  /**
+   * Measures the pause of an attempt that was asked for here: from the request, or from when its
+   * first batch was due if that is later, until that batch's commit.
+   */
   public void resumed(long dueAtMs, long committedAtMs) {
     if (asked != null) {
       pauses.took(asked.why(), committedAtMs - Math.max(asked.atMs(), dueAtMs));
@@ -193,7 +203,10 @@ public final class Balancer {
     }
   }
 
-  /** Tells those who choose the job's workers how it fares, once its load is measured. */
+  /**
+   * Passes the job's load to {@link Spread} and {@link TwinHalves}, once the attempt has run long
+   * enough to measure it.
+   */
   public void measure(AttemptLayout layout, Moment moment) {
     long measuredMs =
         moment.calmMs()
@@ -241,8 +254,8 @@ public final class Balancer {
   }
 
   /**
-   * It takes two attempts, since a worker hands its groups over in the first. The second is not
-   * weighed again.
+   * Asks to remove sidelined workers. That takes two attempts: they hand their key groups over in
+   * the first, and have no part in the second. The cost of the second is not weighed again.
    */
   private @Nullable RestartRequest sideline(
       AttemptLayout layout, BitSet sidelined, LaneLoads loads, Moment moment) {
@@ -265,7 +278,8 @@ public final class Balancer {
             .map(seat -> term.context().heartbeatTable().stolenPercent(term.roster().member(seat)))
             .max()
             .orElseThrow();
-    // The slowest worker sets the pace, but a job that is on time gains only a little latency.
+    // The slowest worker sets the pace, so the gain is its stolen share. For a job that is on time
+    // a tenth of that counts, since it gains only a little latency.
     double gain =
         starved
             ? stolen / (pauses.isPromised(moment.timing()) ? 1000.0 : 100.0)
@@ -300,12 +314,13 @@ public final class Balancer {
             new PausePrice.Case(gain, lastedMs, workers, 0, urgent), moment.timing())) {
       return null;
     }
-    // A worker's first attempt and its first groups each meet cold code. Where attempts are cheap,
-    // two short pauses are better than one long one.
+    // A worker meets cold code in its first attempt, and again with its first key groups. On few
+    // workers attempts are cheap, so it joins without any, and gets them in a second short pause.
     boolean behind = onSchedule && !pauses.isPromised(moment.timing());
     if (comers.length == 0 || workers > Grid.DIRECT_LIMIT || behind) {
       if (!onSchedule) {
-        // No batch is late by a long pause, and each further step would throw work away.
+        // Evens out fully in one step. Without a schedule a long pause makes no batch late, and
+        // each further attempt would throw work away.
         loads.even(0);
       }
       Haste haste = behind ? Haste.FLAT_OUT : onSchedule ? Haste.GENTLE : Haste.USUAL;

@@ -20,7 +20,10 @@ final class DelayEvidence {
    * @param pausedSeconds in how many of those it stood still, which no load explains
    */
   record Charge(int seat, int seconds, int pausedSeconds, long sumMs) {
-    /** A very slow worker reports seldom, since each of its stages takes seconds. */
+    /**
+     * Counts the harm once for each second that it lasted. A very slow worker reports seldom, since
+     * each of its stages takes seconds.
+     */
     private Charge lasting(long ms) {
       return new Charge(seat, seconds * (int) Math.max(1, ms / 1000), pausedSeconds, sumMs);
     }
@@ -85,7 +88,8 @@ final class DelayEvidence {
         }
       }
     }
-    // It takes a second witness to tell a slow sender from one slow link.
+    // A sender is charged with what its second-worst receiver saw, since one receiver alone may
+    // have a slow link.
     for (Map<Integer, Charge> byWitness : bySenderAndWitness.values()) {
       byWitness.values().stream()
           .sorted(WORST_FIRST)
@@ -108,7 +112,10 @@ final class DelayEvidence {
     return new Charge(seat, ms >= harmfulMs ? 1 : 0, pausedMs >= harmfulMs ? 1 : 0, ms);
   }
 
-  /** A worker and its peers may have seen the same delays. */
+  /**
+   * The larger of each count. They are not added, since a worker and its peers may have seen the
+   * same delays.
+   */
   private static Charge graver(Charge one, Charge other) {
     return new Charge(
         one.seat(),

@@ -33,7 +33,7 @@ final class LaneLoads {
     FLAT_OUT
   }
 
-  /** One lane and its groups. */
+  /** One lane and its key groups. */
   private static final class Share {
     final int lane;
     final boolean leaving;
@@ -58,14 +58,14 @@ final class LaneLoads {
   private final Map<Integer, Integer> moves = new TreeMap<>();
 
   /**
-   * What any group weighs beside its measured load, so that groups are spread even when they are
-   * idle.
+   * What every key group weighs beside its measured load, so that idle ones are spread too. It is
+   * an eighth of the mean load.
    */
   private final long baseMicros;
 
   /**
    * @param comers seats that are about to join the layout
-   * @param leavers seats that should give up all their groups
+   * @param leavers seats that should give up all their key groups
    */
   LaneLoads(
       Roster roster,
@@ -101,7 +101,7 @@ final class LaneLoads {
     baseMicros = 1 + Arrays.stream(micros).sum() / micros.length / 8;
   }
 
-  /** With those of the planned moves. */
+  /** The partners, including those of the planned moves. */
   MovePartners pairs() {
     return pairs;
   }
@@ -131,7 +131,7 @@ final class LaneLoads {
     return share == null ? 0 : share.micros;
   }
 
-  /** The lane that each group of the planned moves goes to. */
+  /** The lane that each key group of the planned moves goes to. */
   Map<Integer, Integer> moves() {
     return moves;
   }
@@ -140,14 +140,14 @@ final class LaneLoads {
     return !moves.isEmpty();
   }
 
-  /** The most state that one lane gives or takes in them. */
+  /** The most state that one lane gives or takes in the planned moves. */
   long movedBytes() {
     return shares.values().stream().mapToLong(share -> share.movedBytes).max().orElse(0);
   }
 
   /**
-   * The share of all lanes' room that goes unused on those with less than this part of the mean,
-   * both in groups and in weight.
+   * The share of all key groups that underused lanes lack. A lane is underused if it has less than
+   * {@code part} of the mean, both in key groups and in weight.
    */
   double idleShare(double part) {
     return lanesBelow(part).stream()
@@ -156,11 +156,11 @@ final class LaneLoads {
   }
 
   /**
-   * Has each such lane take half the gap to the fullest lane that it may trade with, and first the
-   * groups whose checkpoints are near.
+   * Has each underused lane take key groups from the fullest lane that it may trade with, until the
+   * two have about as many. It prefers those whose checkpoint its worker holds.
    *
-   * @param reading the groups that read the source. They are evened out by worker, since much of
-   *     their cost is not on the lanes.
+   * @param reading the key groups that read the source. They are evened out by worker, since much
+   *     of their cost is not on the lanes.
    */
   void fillLanesBelow(double part, Haste haste, BitSet reading, IntFunction<int[]> holdersOf) {
     long gentleBytes =
@@ -187,7 +187,10 @@ final class LaneLoads {
     }
   }
 
-  /** Gives these lanes such groups in turn, from the workers that have most for each lane. */
+  /**
+   * Gives these lanes, in turn, key groups that read the source. They come from the workers that
+   * have most of those for each lane.
+   */
   private void evenReaders(List<Share> idle, BitSet reading) {
     int[] lanes = new int[movedBytesBySeat.length];
     int[] readers = new int[lanes.length];
@@ -258,10 +261,10 @@ final class LaneLoads {
   }
 
   /**
-   * Moves groups from the heaviest lanes to the lightest while that narrows the gap. A hot group is
-   * left alone on its lane.
+   * Moves key groups from the heaviest lanes to the lightest while that narrows the gap. A hot key
+   * group ends up alone on its lane.
    *
-   * @param calmMicros a weight that is no burden, even above the mean
+   * @param calmMicros a lane that weighs no more than this is left alone, even above the mean
    */
   Map<Integer, Integer> even(long calmMicros) {
     List<Share> open = new ArrayList<>(takers);

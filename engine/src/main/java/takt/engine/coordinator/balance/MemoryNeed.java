@@ -16,8 +16,8 @@ import takt.engine.protocol.Heartbeat;
 import takt.engine.protocol.Machine;
 
 /**
- * Knows how much memory a job's state takes. Workers come back one by one after an outage, and a
- * job that was rebuilt on the first few would fail for lack of it.
+ * Keeps a job from starting on workers that have too little memory for its state. Workers come back
+ * one by one after an outage, and a job that was rebuilt on the first few would fail.
  */
 public final class MemoryNeed {
   private final LeaderTerm term;
@@ -26,7 +26,7 @@ public final class MemoryNeed {
   /** As last measured, or -1 if this leader has not seen the job run. */
   private long measuredBytes = -1;
 
-  /** What {@link #roomOn} gave for the workers on which the state did fit. */
+  /** The sum of {@link #roomOn} for workers on which the state is known to have fitted. */
   private double provenRoomBytes = Double.MAX_VALUE;
 
   private long checkpointBytes;
@@ -87,7 +87,7 @@ public final class MemoryNeed {
             "Start the workers that are down, or add others."));
   }
 
-  /** By key group. */
+  /** The size of the job's state on a worker, by key group. */
   private long[] stateOn(int seat) {
     Heartbeat heartbeat = heartbeatOf(seat);
     Heartbeat.Job state = heartbeat == null ? null : heartbeat.job(job);

@@ -4,10 +4,10 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Who may trade key groups with whom. A worker's kept parcels can be reused only as a whole, so
- * until a later checkpoint counts, losing one party to a move rebuilds the other, and all that the
- * other has traded with. Each worker therefore has one partner between checkpoints, and a loss
- * rebuilds two workers' groups at most.
+ * Limits who may trade key groups with whom. A worker's kept parcels can be reused only as a whole.
+ * So until a later checkpoint counts, losing one party to a move also rebuilds the other, and
+ * everyone that the other has traded with. Each worker therefore has one partner between
+ * checkpoints, and a loss rebuilds two workers' key groups at most.
  */
 final class MovePartners {
   private final boolean limited;

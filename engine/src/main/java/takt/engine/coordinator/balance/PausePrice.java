@@ -4,12 +4,13 @@ import takt.engine.policy.BalanceTuning;
 import takt.engine.protocol.Heartbeat;
 
 /**
- * Says whether an attempt that a job could do without is worth its pause. The rule is that of
- * renting or buying: a flaw is mended once it has cost a few times what mending it would. The part
- * of a pause that would make a punctual job late is very dear.
+ * Says whether an optional new attempt is worth the pause that it causes. It is once gain × time ≥
+ * PRICE × pause + LATE_PRICE × (the part of the pause that would make a batch late), where time is
+ * how long the gain has been on offer. This is the rent-or-buy rule: a flaw is mended once it has
+ * cost a few times what mending it would. After {@link BalanceTuning#LONGEST_WAIT_MS} any flaw is
+ * mended.
  */
 final class PausePrice {
-  // The first guess, from one-core machines. The coordinator has three messages for each worker.
 
   /**
    * What a new attempt would mend.
@@ -29,7 +30,7 @@ final class PausePrice {
 
   private final boolean onSchedule;
 
-  /** How much longer than their guess pauses have lately been. */
+  /** How much longer than {@link Case#guessMs} pauses have lately been. */
   private long excessMs;
 
   PausePrice(boolean onSchedule) {
@@ -50,7 +51,10 @@ final class PausePrice {
     return onSchedule && timing.lateForMs() < BalanceTuning.CATCH_UP_MS;
   }
 
-  /** A long pause is believed at once, and a short one by halves. */
+  /**
+   * Learns from a pause: excess = max(new, (excess + new) / 2). So the estimate rises at once, and
+   * falls as a moving average.
+   */
   void took(Case move, long pauseMs) {
     long itsMs = pauseMs - move.guessMs();
     excessMs = Math.max(itsMs, (excessMs + itsMs) / 2);

@@ -82,15 +82,15 @@ public final class SlowWorkers {
   }
 
   /**
-   * Slowness that comes back on another worker has moved there with the key groups, and would go on
-   * moving.
+   * Whether the evidence is enough to leave a worker out. Right after an exclusion only pauses
+   * count, since slowness that reappears elsewhere has probably moved with the key groups.
    */
   private boolean isProved(Charge charge, boolean cold) {
     if (charge.pausedSeconds()
         >= (cold || onTrial ? StragglerTuning.DOUBTFUL_SECONDS : StragglerTuning.PAUSED_SECONDS)) {
       return true;
     }
-    // By then a heartbeat has told the load.
+    // Waits a heartbeat's interval longer, so that the worker's load is known by then.
     long heardSeconds = Heartbeat.intervalMs(term.roster().members().size()) / 1000;
     long needed =
         cold
@@ -115,7 +115,7 @@ public final class SlowWorkers {
             > Math.min(
                 BalanceTuning.BUSY_MICROS_A_SECOND,
                 StragglerTuning.TIMES_THE_USUAL_COST * usualLoad);
-    // A slow machine is slow at all its key groups, and a hot key's only at one.
+    // A slow machine is slow at all its key groups, while a hot key slows only one.
     boolean slowAtAll =
         own.length >= StragglerTuning.FEWEST_GROUPS_TO_TELL
             && median(Arrays.stream(own)) > StragglerTuning.TIMES_THE_USUAL_COST * usualGroup;
@@ -127,7 +127,9 @@ public final class SlowWorkers {
     return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
   }
 
-  /** With more, the cause is likely one that all share. */
+  /**
+   * The most workers that may be out. If more are slow, the cause is probably one that all share.
+   */
   private int mostOut() {
     int workers = readyWorkers.sessions().size() + out.size();
     return Math.min(workers / 2, 2 + workers / 25);
@@ -151,7 +153,8 @@ public final class SlowWorkers {
   }
 
   /**
-   * Keeps a worker out while it is slow to answer, since taking it back would make batches late.
+   * Pings a worker that is out, and keeps it out while it is slow to answer, since taking it back
+   * would make batches late.
    */
   private void probe(int seat) {
     Roster.Member member = term.roster().member(seat);

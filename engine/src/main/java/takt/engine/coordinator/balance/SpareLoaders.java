@@ -7,7 +7,10 @@ import takt.engine.coordinator.job.Exclusions;
 import takt.engine.policy.SpreadTuning;
 import takt.engine.protocol.Heartbeat;
 
-/** The workers that are up and need not load a job, because others have their machine's cores. */
+/**
+ * The workers that are up and need not load a job, because other workers have their machine's cores
+ * or the job needs only a few.
+ */
 public final class SpareLoaders {
   private final LeaderTerm term;
   private final long job;

@@ -20,7 +20,7 @@ import takt.engine.protocol.Heartbeat;
 /**
  * Chooses the workers that compute a job. Every hop of a batch waits for each of them, and each
  * costs messages and wake-ups before it has done any work, so more are not always quicker. The
- * others store blocks, and are spares.
+ * others only store blocks.
  */
 public final class Spread {
   private static final int ALL = Integer.MAX_VALUE;
@@ -50,7 +50,7 @@ public final class Spread {
   }
 
   /**
-   * The same for one of two twins.
+   * Like {@link #choose(BitSet, BitSet)}, for one of two twins.
    *
    * @param sharesHost whether the other twin needs half of the same host's cores
    */
@@ -59,9 +59,9 @@ public final class Spread {
   }
 
   /**
-   * Those of the workers that should load the job. One without a core of its own would only take
-   * time from the others by it, and loads it once a core comes free. Among many jobs, only those
-   * load it that compute it.
+   * Those of the workers that should load the job. One without a core of its own waits until a core
+   * comes free, since loading would take time from the others. Among many jobs, only the workers
+   * that compute it load it.
    *
    * @param loaded those that have it, and keep it
    */
@@ -152,9 +152,10 @@ public final class Spread {
   }
 
   /**
-   * On n workers an iteration takes W / n + c n, of which the lanes are busy for the part b. That
-   * is least on n sqrt(b / (1 - b)) workers. Each widening waits longer, so that a wrong c cannot
-   * keep the job moving.
+   * Finds the best number of workers for an iterative job. On n workers an iteration takes W / n +
+   * c × n, for work W and a cost c for each worker. If the lanes are busy for the part b of that
+   * time, the minimum is at n × sqrt(b / (1 - b)) workers. The wait doubles with each widening, so
+   * that a wrong c cannot keep the job moving.
    */
   private void reviewIterations(int workers, double busy, long calmMs) {
     double factor = Math.sqrt(busy / Math.max(1e-9, 1 - busy));
@@ -260,8 +261,9 @@ public final class Spread {
   }
 
   /**
-   * Holders come first, and then the others as the grid has them, so that the chosen ones have
-   * their links. Jobs of a few workers each begin at different places.
+   * Orders seats by preference: holders first, and then the others in the grid's order, so that the
+   * chosen ones already have links to each other. Jobs that take only a few workers each begin at
+   * different places.
    */
   private int[] inOrder(BitSet seats, BitSet holders, int count) {
     Roster roster = term.roster();

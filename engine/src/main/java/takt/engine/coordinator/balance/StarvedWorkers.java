@@ -9,9 +9,9 @@ import takt.engine.coordinator.membership.HeartbeatTable;
 import takt.engine.policy.StragglerTuning;
 
 /**
- * Finds the few workers that a job is quicker without: those whose hosts keep much of their CPU
- * time from them. Every hop of a shuffle waits for each worker, so taking only their load away
- * would not help. They still store blocks.
+ * Finds the few workers that a job is quicker without, because their hypervisors withhold much of
+ * their CPU time. Every hop of a shuffle waits for each worker, so it would not help to take only
+ * their load away. They still store blocks.
  */
 public final class StarvedWorkers {
   private StarvedWorkers() {}

@@ -65,7 +65,7 @@ public final class TwinHalves {
     return choose(candidates, isOdd(holders), holders);
   }
 
-  /** Those that should compute the other. */
+  /** The candidates that should compute the other twin. */
   public BitSet other(BitSet candidates, BitSet holders) {
     return choose(candidates, !isOdd(holders), new BitSet());
   }

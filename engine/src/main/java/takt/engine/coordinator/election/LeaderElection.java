@@ -21,10 +21,10 @@ import takt.engine.policy.FailureTuning;
 import takt.engine.protocol.ClusterClock;
 
 /**
- * Elects the leader. It rewrites the lease several times a second, and a standby that sees no
- * change for a while takes the next epoch. So does a standby that hears far more workers than the
- * leader says it reaches. Safety does not rest on that timing: whoever loses the epoch can write
- * nothing more, whatever it believes.
+ * Elects the leader. The leader rewrites the lease several times a second, and a standby that sees
+ * no change for a while takes the next epoch. So does a standby that hears over twice as many
+ * workers as the leader says it reaches. Safety does not rest on that timing: every write checks
+ * the epoch, so a deposed leader can write nothing, whatever it believes.
  */
 public final class LeaderElection {
   private final Scope scope;
@@ -75,7 +75,10 @@ public final class LeaderElection {
     onStandBy.run();
   }
 
-  /** A leader whose port is closed need not be waited for. */
+  /**
+   * Hears of a broken link. If the leader's port is closed, a standby need not wait for the lease
+   * to lapse.
+   */
   public void linkBroke(String address, boolean refused) {
     if (!address.equals(leaderAddress)) {
       return;
@@ -186,8 +189,9 @@ public final class LeaderElection {
   }
 
   /**
-   * A link that broke and is then refused shows that the leader has died. A refusal alone may be a
-   * firewall's, and coordinators behind one would depose each other without end.
+   * How many looks must find the lease unchanged before a takeover. None, if the link broke and was
+   * then refused, which shows that the leader has died. One after a refusal alone, since that may
+   * be a firewall's, and coordinators behind one would otherwise depose each other without end.
    */
   private int quietLooksNeeded(boolean ownEarlierProcess) {
     if (refusedEpoch == seenEpoch) {
@@ -200,7 +204,7 @@ public final class LeaderElection {
     return LeaseRecord.FORMAT.encode(new LeaseRecord(leader, reach.getAsInt()));
   }
 
-  /** The next look shows what became of a write. */
+  /** Writes without checking the result, since the next look shows it. */
   private void write(long pauseMs, List<Change> changes) {
     scope
         .world()

@@ -30,7 +30,7 @@ record AttemptEnding(Scope scope, JobRecord job, Consumer<UnaryOperator<JobRecor
     }
   }
 
-  /** Unless something else has happened to the job meanwhile. */
+  /** Applies the change, unless this attempt has been fenced meanwhile. */
   private void endAs(UnaryOperator<JobRecord> end) {
     change.accept(now -> now.names(job.fence()) ? end.apply(now) : now);
   }

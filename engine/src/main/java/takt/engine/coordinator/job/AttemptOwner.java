@@ -16,7 +16,10 @@ public interface AttemptOwner {
   /** Whether an attempt may ask to be replaced only for a better placement. */
   boolean mayRearrange();
 
-  /** Whether a twin would go on meanwhile, so that no batch would be late by it. */
+  /**
+   * Whether the job has a twin, which would go on during a pause of this attempt so that no batch
+   * is late.
+   */
   boolean hasTwin();
 
   void change(UnaryOperator<JobRecord> change);

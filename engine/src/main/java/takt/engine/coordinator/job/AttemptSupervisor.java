@@ -31,8 +31,8 @@ import takt.engine.protocol.Heartbeat;
 import takt.store.TrimMarks;
 
 /**
- * The coordinator's side of one attempt: it has the {@link Recovery} run, starts the workers, keeps
- * their plans ahead, and watches for a reason to end it.
+ * The coordinator's side of one attempt. It runs the {@link Recovery}, starts the workers, keeps
+ * sending them plans, and watches for a reason to end the attempt.
  */
 public final class AttemptSupervisor {
   private final LeaderTerm term;
@@ -57,7 +57,9 @@ public final class AttemptSupervisor {
   private final long begunAtMs;
   private boolean second;
 
-  /** Attempts below this fence are over, and have committed no batch after that one. */
+  /**
+   * Attempts below this fence are over, and have committed no batch after {@link #othersThrough}.
+   */
   private Fence othersBelow;
 
   private long othersThrough = Long.MAX_VALUE;
@@ -232,7 +234,7 @@ public final class AttemptSupervisor {
     return hasOwnBatches() && lateForMs() < TwinTuning.IN_STEP_MS;
   }
 
-  /** Whether it has run about as far as its twin, though something may hold both up. */
+  /** Whether it has run about as far as its twin, even if both are late. */
   boolean isLevelWith(AttemptSupervisor twin) {
     long behindMs = (twin.committed() - committed()) * job.spec().settings().intervalMs();
     return hasOwnBatches() && behindMs < TwinTuning.IN_STEP_MS;
@@ -251,7 +253,10 @@ public final class AttemptSupervisor {
     return commits == null ? startedAfter : commits.committed();
   }
 
-  /** By its committer's last word. One that has none yet has been late since it began. */
+  /**
+   * How long it has been late, by its committer's last heartbeat. Before the first, that is the
+   * time since it began.
+   */
   long lateForMs() {
     return commits == null ? scope.millis() - begunAtMs : commits.timing().lateForMs();
   }
@@ -274,8 +279,10 @@ public final class AttemptSupervisor {
   }
 
   /**
-   * Hears that its twin is fenced, with a new fence above that twin's, and where the log stood
-   * then.
+   * Hears that its twin has been fenced.
+   *
+   * @param above a fence that is higher than that twin's
+   * @param committed the last committed batch at that time
    */
   void outlives(Fence above, long committed) {
     othersBelow = above;
@@ -337,8 +344,9 @@ public final class AttemptSupervisor {
   }
 
   /**
-   * Ends the earlier attempt that a returned worker still runs, since it may wait long for its next
-   * and would go on asking its peers. Its state is of no use once this attempt has committed.
+   * Stops an earlier attempt that a returned worker still runs. The worker may not get a new one
+   * for long, and would go on asking its former peers for frames. Its state is of no use once this
+   * attempt has committed.
    */
   private void dismiss(int seat) {
     if (commits != null && hasOutlivedOthers()) {
@@ -495,8 +503,9 @@ public final class AttemptSupervisor {
   }
 
   /**
-   * A move would not help an attempt that commits nothing, and would restart the search for the
-   * cause. But it may be short of the very worker that waits to take part.
+   * Whether the attempt has committed nothing, although it should have. A move would not help it,
+   * and would restart the search for the cause. Adding a worker may, since that one may be what it
+   * lacks.
    */
   private boolean isStuck(Heartbeat.Commits latest) {
     return latest.committed() == startedAfter

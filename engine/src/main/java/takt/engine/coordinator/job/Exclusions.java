@@ -36,7 +36,7 @@ public final class Exclusions {
     exclusion.out = true;
   }
 
-  /** Keeps a worker that is out so until then at least. */
+  /** Keeps a worker that is out from returning before this time. */
   public void extend(int seat, long untilMs) {
     Exclusion exclusion = bySeat.get(seat);
     if (exclusion != null) {

@@ -8,8 +8,8 @@ import takt.engine.protocol.ClusterClock;
 import takt.engine.protocol.Control;
 
 /**
- * Decides how far a running attempt may go. It plans once a group, and far enough ahead that
- * workers never wait for a plan, even while another coordinator takes over.
+ * Decides how far a running attempt may go. It plans once for each group of batches, and far enough
+ * ahead that workers never wait for a plan, even while another coordinator takes over.
  */
 final class GroupPlanner {
   private final JobRecord job;

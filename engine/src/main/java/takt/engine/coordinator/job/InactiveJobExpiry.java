@@ -45,15 +45,16 @@ final class InactiveJobExpiry {
     scope.every(Intervals.UPKEEP_MS, this::review);
   }
 
-  /** Frees what is past its time now, even of a job that would otherwise keep it. */
+  /** Applies the retention once, even to a job that would otherwise keep its output. */
   void ask() {
     asked = true;
     seen = null;
   }
 
   /**
-   * A finished job's output is its result. One of semantics V1 was stopped by a release that kept
-   * all of a stopped job's output.
+   * Whether to apply the retention. Unless a user asks, it is not applied to a finished job, whose
+   * output is its result, nor to one of semantics V1, whose release promised to keep a stopped
+   * job's output.
    */
   private boolean applies(JobRecord record) {
     return switch (record.state()) {
@@ -63,7 +64,9 @@ final class InactiveJobExpiry {
     };
   }
 
-  @SuppressWarnings("ReferenceEquality") // Every write makes a new record.
+  @SuppressWarnings(
+      "ReferenceEquality") // Every write makes a new record, so identity shows whether it has
+  // changed.
   private void review() {
     JobRecord record = job.record();
     if (record == seen && scope.millis() < dueAtMs) {
@@ -100,7 +103,7 @@ final class InactiveJobExpiry {
   private void expire(Scope look, JobRecord record, Metastore.Found found, long published) {
     Head head = Head.FORMAT.decode(found.data());
     long retainMs = record.spec().settings().retainMs();
-    // A job may have failed because of its latest checkpoint.
+    // A failed job keeps its older checkpoint, since the latest may be why it failed.
     boolean keepsFallback = record.state() == JobState.FAILED && !asked;
     Retention retention =
         new Retention(term.context().clock().millis() - retainMs, published, keepsFallback);

@@ -79,8 +79,8 @@ final class JobEntry {
   }
 
   /**
-   * Reads the log's head, which is final for the attempts that the record named before its last
-   * write and no longer does.
+   * Reads the log's head after a write of the record. Attempts that {@code before} names and the
+   * new record does not can no longer change it, and are noted as spent.
    */
   void readHead(JobRecord before, ObjIntConsumer<Head> withVersion) {
     new MetastoreCalls(scope)
@@ -117,7 +117,7 @@ final class JobEntry {
   }
 
   private void spend(Fence over, Head head) {
-    // A later attempt may finish the checkpoint of any batch that is committed.
+    // Checkpoints up to the committed batch stay, since a later attempt may finish one.
     spent.add(new TrimMarks.Spent(over, head.committed(), head.committed()));
     if (spent.size() > RecoveryTuning.SPENT_KEPT) {
       spent.remove();

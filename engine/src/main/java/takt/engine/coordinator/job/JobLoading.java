@@ -18,8 +18,8 @@ import takt.runtime.Program;
 import takt.runtime.input.PartitionSet;
 
 /**
- * Has an active job's code loaded, here and on the workers, and puts what its source says into its
- * record.
+ * Has an active job's code loaded on this coordinator and on the workers, and stores the source's
+ * origin and partitions in the job's record.
  */
 final class JobLoading implements SourceWatch.Job {
   private final LeaderTerm term;
@@ -75,8 +75,8 @@ final class JobLoading implements SourceWatch.Job {
   /** Answers the heartbeat of a worker that does not have the job. */
   void lacksJob(int seat, boolean hasRun) {
     if (readyWorkers.spares().has(seat)) {
-      // One that has other jobs would hear this from each job that it lacks, and does not rehearse
-      // anyway.
+      // Only a worker without any job is told. One with other jobs does not rehearse anyway, and
+      // would be told once for each job that it lacks.
       Heartbeat latest = term.context().heartbeatTable().of(term.roster().member(seat));
       if (latest != null && latest.jobs().isEmpty()) {
         term.send(seat, new Control.StandBy(term.epoch()));
@@ -91,8 +91,8 @@ final class JobLoading implements SourceWatch.Job {
   }
 
   /**
-   * Whether the job's code is new to most workers, whose cores then go to the compiler. That ends
-   * when it is first on time.
+   * Whether the job's code is new to most workers, whose cores are then busy compiling it. That
+   * ends when the job is first on time.
    */
   boolean isCold() {
     return cold && record().state().isActive() && scope.millis() - sinceMs < FailureTuning.COLD_MS;
@@ -117,7 +117,7 @@ final class JobLoading implements SourceWatch.Job {
     return Optional.ofNullable(source).flatMap(SourceWatch::cause);
   }
 
-  /** What a job waits for that has no attempt. */
+  /** What the job waits for while it has no attempt. */
   WaitCause cause() {
     if (record().originMs() == JobRecord.NO_ORIGIN && workersReady()) {
       return WaitCause.FIRST_RECORD;

@@ -31,9 +31,10 @@ import takt.engine.protocol.Heartbeat;
 import takt.runtime.JobFailedException;
 
 /**
- * Leads one job. Whatever happens to it, a lost worker, a new leader, a move or an operator's
- * request, the answer is the same: write its record under a higher fence, read where its log
- * stands, and start a new attempt from there.
+ * Leads one job. A lost worker, a move or an operator's request all get the same answer: write the
+ * job's record with a higher fence, read where its log stands, and start a new attempt from there.
+ * There are three exceptions: a twin can go on in place of the other, a new leader can adopt a
+ * running attempt, and a {@link LiveUpgrade} needs no new attempt.
  */
 public final class JobSupervisor implements AttemptOwner, InactiveJobExpiry.Job {
   public static final int MAX_RECORD_BYTES = 600_000;
@@ -168,7 +169,9 @@ public final class JobSupervisor implements AttemptOwner, InactiveJobExpiry.Job 
         });
   }
 
-  /** A pause is an attempt that runs no batch. */
+  /**
+   * Pauses or resumes the job as the disks' room changes. A pause is an attempt that runs no batch.
+   */
   public void roomChanged() {
     if (record().state() == JobState.RUNNING) {
       restart(DiskRoomWatch.request(term.room().pausesJobs()));
@@ -283,7 +286,8 @@ public final class JobSupervisor implements AttemptOwner, InactiveJobExpiry.Job 
   }
 
   /**
-   * The second twin comes first, so that it is not made the first just before its own loss shows.
+   * The attempts that run. The second twin comes first, so that if both have lost a worker, it is
+   * dropped before it could be promoted.
    */
   private List<AttemptSupervisor> running() {
     return Stream.of(twins.second(), attempt).filter(Objects::nonNull).toList();
@@ -367,7 +371,10 @@ public final class JobSupervisor implements AttemptOwner, InactiveJobExpiry.Job 
     }
   }
 
-  /** Once this is stored, no earlier attempt can commit, so the head that is read next is final. */
+  /**
+   * Stores the record with a new fence. After that no earlier attempt can commit, so the head that
+   * is read next is final.
+   */
   private void raiseFence(JobRecord next, Runnable stored) {
     writing = true;
     JobRecord before = record();
@@ -417,7 +424,8 @@ public final class JobSupervisor implements AttemptOwner, InactiveJobExpiry.Job 
   }
 
   /**
-   * Has the record name the twins that run, or one that is to start. The other goes on meanwhile.
+   * Updates the twins' fences in the record, after one has ended or for one that is to start. The
+   * first twin goes on meanwhile.
    */
   private void maybeRenameTwins(AttemptSupervisor first) {
     AttemptSupervisor second = twins.second();

@@ -30,7 +30,7 @@ final class ParameterChanges {
     return waiting.isEmpty();
   }
 
-  /** A parameter applies from the first batch that no attempt has committed. */
+  /** Stores the waiting values. They apply from the first batch that no attempt has committed. */
   void store(Head head, Runnable done) {
     List<Change> taken = List.copyOf(waiting);
     waiting.clear();

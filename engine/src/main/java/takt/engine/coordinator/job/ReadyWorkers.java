@@ -55,7 +55,9 @@ public record ReadyWorkers(
         new MemoryNeed(term, job.get().id()));
   }
 
-  /** What a worker last said of the job, unless its code is of no use any more. */
+  /**
+   * What a worker last said of the job; null if it does not answer, or has outdated code or logins.
+   */
   public Heartbeat.@Nullable Job stateOn(int seat) {
     Roster.Member member = term.roster().member(seat);
     Heartbeat heartbeat =
@@ -135,15 +137,19 @@ public record ReadyWorkers(
     return StarvedWorkers.of(term.roster(), term.context().heartbeatTable(), holders);
   }
 
-  /** Whether the job can do without the others for a while. */
+  /**
+   * Whether at least half of the workers can take part, so that the job can do without the others
+   * for a while.
+   */
   boolean mostTakePart() {
     return 2 * sessions().size()
         >= term.roster().seats(Roster.Standing::answers).length - spares.count();
   }
 
   /**
-   * Whether to start with those who can take part now. The more load they would bear for workers
-   * that are loading the job or may be starting, the longer it waits for those.
+   * Whether to start an attempt on the workers that are ready now. A job that has been under way
+   * waits only for enough memory. Another waits for the workers that are loading it or may be
+   * starting, for a time in proportion to missing / ready.
    *
    * @param running whether the job has been under way, so that every moment is a delay
    */
@@ -265,7 +271,10 @@ public record ReadyWorkers(
     return missing(term.context().blocks().missing()).or(() -> lackOfMemory(sessions().keySet()));
   }
 
-  /** A job that is too large for all its workers is left to fail, which says so. */
+  /**
+   * Why the job waits for more memory, if it does. It waits only while more workers may come. One
+   * that is too large for all of them is left to fail, with a message that says so.
+   */
   private Optional<WaitCause> lackOfMemory(Set<Integer> ready) {
     boolean othersMayCome =
         Arrays.stream(term.roster().seats(standing -> standing != Roster.Standing.GONE))

@@ -6,7 +6,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import takt.engine.job.JobRecord;
 
-/** The changes to a job's record that wait for the write before them. They then share one write. */
+/**
+ * Changes to a job's record that wait while an earlier write is under way. They then share the next
+ * write.
+ */
 final class RecordEdits {
   private record Edit(UnaryOperator<JobRecord> change, CompletableFuture<Void> done) {}
 

@@ -31,7 +31,9 @@ final class SourceWatch {
   interface Job {
     JobRecord record();
 
-    /** Whether the workers could start now. A paced source's time must not run before that. */
+    /**
+     * Whether the workers could start now. A paced source's clock must not be started before that.
+     */
     boolean workersReady();
 
     /** How long it takes from now to get a first attempt going. */

@@ -21,8 +21,9 @@ import takt.engine.protocol.WaitReason;
 import takt.engine.protocol.WaitReasons;
 
 /**
- * Notices that a job or its sink does not move, and says why in a sentence. A reason that a node
- * gives comes first. Progress is also watched from here, so a part that stops in silence shows too.
+ * Notices that a job or its sink makes no progress, and says why in a sentence. It prefers a reason
+ * that a node has given. It also watches progress itself, so that a part which stops silently is
+ * noticed too.
  */
 final class StandstillWatch {
   static final WaitCause SINK =
@@ -75,7 +76,7 @@ final class StandstillWatch {
         .formatted(finding.subject(), finding.what(), since, finding.remedy());
   }
 
-  /** Says how far the log is. The first word only tells where the job stands. */
+  /** Hears the last committed batch. The first call does not count as progress. */
   void committed(long batch) {
     if (batch > committed) {
       movedAtMs = committed == Long.MIN_VALUE ? movedAtMs : nowMs();
@@ -114,7 +115,7 @@ final class StandstillWatch {
 
   private @Nullable Finding watch(JobRecord record) {
     long stillSinceMs = Math.max(movedAtMs, dueAtMs(record));
-    // The committer's word may be as old as its last heartbeat.
+    // Allows for the age of the committer's last heartbeat.
     if (nowMs() - stillSinceMs
         >= WaitReasons.LASTING_MS + Heartbeat.intervalMs(term.roster().members().size())) {
       return seen(cause.get(), stillSinceMs);
@@ -128,7 +129,7 @@ final class StandstillWatch {
     return new Finding("The job waits", cause.what(), sinceMs, cause.remedy());
   }
 
-  /** The oldest reason is the likeliest to have caused the others. */
+  /** The oldest reason that a node has given, which is the likeliest to have caused the others. */
   private @Nullable Finding given() {
     Map<String, List<WaitReason>> all = readyWorkers.reasons();
     Map.Entry<String, WaitReason> oldest =
@@ -149,7 +150,10 @@ final class StandstillWatch {
     return new Finding(subject, reason.what(), reason.sinceMs(), reason.remedy());
   }
 
-  /** A job that runs by the clock does not wait before its next batch has closed. */
+  /**
+   * When the next batch closes. Before that, a job that runs by the clock does not count as
+   * waiting.
+   */
   private long dueAtMs(JobRecord record) {
     boolean scheduled =
         record.hasSchedule() && record.state() == JobState.RUNNING && committed != Long.MIN_VALUE;

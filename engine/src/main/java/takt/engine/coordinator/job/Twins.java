@@ -18,9 +18,9 @@ import takt.engine.policy.TwinTuning;
 import takt.store.TrimMarks;
 
 /**
- * A job's second attempt, which runs the same batches on the other half of the workers. Either may
- * commit a batch. A twin that loses a worker, or should be rearranged, is not repaired: the other
- * goes on as the first, and a new second one starts from the checkpoint.
+ * Manages a job's second attempt, which runs the same batches on the other half of the workers.
+ * Either twin may commit a batch. One that loses a worker, or should be rearranged, is not
+ * repaired: the other goes on as the first, and a new second one starts from the checkpoint.
  */
 final class Twins {
   private final LeaderTerm term;
@@ -104,7 +104,9 @@ final class Twins {
     return heir;
   }
 
-  /** Looks for a twin that is of no use any more. */
+  /**
+   * Replaces a twin that stays behind, and ends the second if the job should no longer have twins.
+   */
   void review(AttemptSupervisor first) {
     AttemptSupervisor now = second;
     if (now == null) {

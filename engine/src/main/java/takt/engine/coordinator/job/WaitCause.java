@@ -26,7 +26,7 @@ public record WaitCause(String what, String remedy) {
       new WaitCause("the source's first record", "It starts by itself when one comes.");
 
   /**
-   * What a running attempt waits for, by its committer's word.
+   * What a running attempt waits for, by its committer's last heartbeat.
    *
    * @param ending whether it has nothing left to run
    */

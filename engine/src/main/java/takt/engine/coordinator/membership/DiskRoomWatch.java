@@ -21,7 +21,8 @@ import takt.engine.protocol.WaitReason;
  * Watches the room on the cluster's disks. New jobs are refused when it gets tight, and running
  * jobs pause while there is still enough left to recover. Their input then waits in its source.
  *
- * <p>A few workers whose disks are full decide nothing, since the others go on without them.
+ * <p>Full disks on up to a third of the workers have no effect here, since the others go on without
+ * them.
  */
 public final class DiskRoomWatch {
   private static final String TOPIC = "disks";
@@ -36,7 +37,7 @@ public final class DiskRoomWatch {
     TIGHT(1),
     SHORT(0);
 
-    /** How many margins above its need a disk has this level. */
+    /** A disk is at this level once its free room is no more than its need plus so many margins. */
     final int margins;
 
     Level(int margins) {
@@ -156,8 +157,8 @@ public final class DiskRoomWatch {
   }
 
   /**
-   * Beside its margin, a worker needs room for what comes until a pause takes hold, for one more
-   * checkpoint, and for its share of a lost worker's copies.
+   * The workers' disks. Beside its margin, each needs room for what is written until a pause takes
+   * hold, for one more checkpoint, and for its share of a lost worker's copies.
    */
   private List<Volume> workers() {
     Roster roster = term.roster();

@@ -22,12 +22,12 @@ import takt.engine.protocol.Control;
 import takt.engine.protocol.Heartbeat;
 
 /**
- * Decides whether a suspected worker is lost. A wrong decision costs only time, so it errs toward
- * speed, but grows patient where it has been wrong, while a job starts cold, and where so many are
- * silent that the fault may be its own.
+ * Decides whether a suspected worker is lost, by pinging it in rounds. A wrong verdict costs only
+ * time, so it decides quickly. It allows more rounds after it has been wrong, while a job's code is
+ * cold, and when most workers are silent, since the fault may then be this coordinator's.
  */
 final class FailureDetector {
-  /** Peers cannot reach a worker that the coordinator can. */
+  /** Reports that a worker is silent to its peers, although it may answer the coordinator. */
   private static final class Accusation {
     final Set<Integer> reporters = new TreeSet<>();
     final long firstMs;
@@ -54,7 +54,10 @@ final class FailureDetector {
   private final Map<Integer, Long> evictedAtMs = new HashMap<>();
   private final Map<Integer, Quarantine> quarantines = new HashMap<>();
 
-  /** The parties to the last accusations. One that is party to the next too is likely the cause. */
+  /**
+   * The workers that were party to the last accusations. One that is party to the next too is
+   * probably the cause.
+   */
   private Set<Integer> spared = Set.of();
 
   private long pings;
@@ -75,7 +78,10 @@ final class FailureDetector {
     doubt(seat);
   }
 
-  /** Opens an inquiry, now and then, into whether a worker's peers can reach it. */
+  /**
+   * Pings a worker through its peers, to find out whether they can reach it. Does nothing if that
+   * was done lately.
+   */
   void doubtPeers(int seat) {
     if (!rounds.containsKey(seat)
         && scope.millis() >= nextPeerCheckMs.getOrDefault(seat, Long.MIN_VALUE)) {
@@ -85,7 +91,7 @@ final class FailureDetector {
     }
   }
 
-  /** Opens an inquiry whose first ping waits for the next round. */
+  /** Starts to ping a worker with the next round. */
   void doubt(int seat) {
     rounds.putIfAbsent(seat, 0);
     owed.putIfAbsent(seat, pings + 1);
@@ -96,8 +102,8 @@ final class FailureDetector {
   }
 
   /**
-   * A heartbeat shows only that the worker can speak. One that echoes a recent ping shows that it
-   * hears too.
+   * Clears a worker once a heartbeat echoes a recent ping. A heartbeat alone shows that it can
+   * send, and not that it can receive.
    */
   void heard(int seat, Heartbeat heartbeat) {
     if (heartbeat.epoch() == term.epoch()
@@ -119,8 +125,9 @@ final class FailureDetector {
   }
 
   /**
-   * A worker that is cut off from its peers accuses them as they accuse it, so the one in most
-   * accusations goes, and one at a time.
+   * Hears that a reporter cannot reach a worker. A worker that is cut off from its peers accuses
+   * them just as they accuse it. So only one is marked down at a time: the one that is party to
+   * most accusations.
    */
   void accused(int seat, int reporter) {
     long nowMs = scope.millis();
@@ -141,7 +148,8 @@ final class FailureDetector {
       if (peersOf(worst).length >= 2) {
         quarantine(worst, why);
       } else {
-        // Between two it is a guess, which must not keep a sound worker out once a third is up.
+        // With only two workers this is a guess, so there is no quarantine that could keep the
+        // healthy one out once a third is up.
         awaitEcho(worst);
         markDown.accept(worst, why);
       }
@@ -149,8 +157,8 @@ final class FailureDetector {
   }
 
   /**
-   * Patience adds as much here as it does for an accused worker that is silent. Multiplied by it,
-   * this wait alone would use up the 10 s that a job has to catch up.
+   * How long accusations must last. Patience adds to it and does not multiply it, or this wait
+   * alone would use up the 10 s that a job has to catch up.
    */
   private long accusedMs() {
     return FailureTuning.ACCUSED_MS
@@ -158,8 +166,9 @@ final class FailureDetector {
   }
 
   /**
-   * While code is being loaded and compiled, a sound worker can stall for seconds: the slowest of
-   * many, or one that starts many jobs at once.
+   * The factor on the number of pings. It rises with wrong verdicts and with cold jobs, since a
+   * healthy worker can stall for seconds while it compiles: the slowest of many workers, or one
+   * that starts many jobs at once.
    */
   private int patience() {
     int cold = (int) term.jobs().stream().filter(JobSupervisor::isCold).count();
@@ -167,7 +176,10 @@ final class FailureDetector {
     return Math.max(patience, Math.min(FailureTuning.MAX_PATIENCE, forCold));
   }
 
-  /** Marks a worker down that still answers, and keeps it out for longer each time. */
+  /**
+   * Marks a worker down although it answers. The time for which it stays down doubles with each
+   * repeat.
+   */
   void quarantine(int seat, String why) {
     long nowMs = scope.millis();
     Quarantine last = quarantines.get(seat);
@@ -205,7 +217,8 @@ final class FailureDetector {
     if (owed.containsKey(seat)) {
       ping(seat, true);
       if (needed) {
-        // Stalled jobs get no plans, so nothing else would show that this coordinator is mute.
+        // Pings the others too. Stalled jobs get no plans, so nothing else would show that this
+        // coordinator's messages do not get through.
         Arrays.stream(peers).forEach(this::doubt);
       }
       return false;
@@ -214,7 +227,10 @@ final class FailureDetector {
     return last == null || scope.millis() >= last.untilMs() || needed || isAnyBlockMissing();
   }
 
-  /** A job that waits for a block loses less by a poor worker than by the wait. */
+  /**
+   * Whether any node waits for a block. A quarantined worker may have it, and waiting would cost
+   * more than taking that worker back.
+   */
   private boolean isAnyBlockMissing() {
     Roster roster = term.roster();
     return !term.context().blocks().missing().isEmpty()
@@ -226,7 +242,8 @@ final class FailureDetector {
   private void ping(int seat, boolean throughPeer) {
     Roster roster = term.roster();
     int[] peers = throughPeer ? peersOf(seat) : new int[0];
-    // A peer that is up alone may be the one that is cut off.
+    // With only one other worker up the ping goes directly, since that one may be the one that is
+    // cut off.
     String via =
         peers.length < 2
             ? null
@@ -291,14 +308,17 @@ final class FailureDetector {
         accusation != null
             && scope.millis() - accusation.lastMs <= FailureTuning.ACCUSATION_LAPSES_MS;
     int patience = Math.max(patience(), isOnlyLoading(seat) ? FailureTuning.LOADING_PATIENCE : 1);
-    // The first rounds pass while the peers still ask. A patient inquiry does not count those.
+    // The first rounds overlap with the peers' own asks, so a patient inquiry gets that many more.
     int accusedRounds = FailureTuning.ACCUSED_ROUNDS * (patience == 1 ? 1 : patience + 1);
     return Math.max(
         mostSilent ? FailureTuning.MOST_SILENT_ROUNDS : 0,
         accused ? accusedRounds : patience * FailureTuning.SILENT_ROUNDS);
   }
 
-  /** A worker that fills its heap can stall for a second, and no batch waits for a new twin. */
+  /**
+   * Whether a worker only loads new twins. It then gets more patience: filling its heap can stall
+   * it for a second, and no batch waits for it.
+   */
   private boolean isOnlyLoading(int seat) {
     List<JobSupervisor> jobs = term.jobs().stream().filter(job -> job.mayNeed(seat)).toList();
     return !jobs.isEmpty() && jobs.stream().allMatch(job -> job.isLoadingTwinOn(seat));

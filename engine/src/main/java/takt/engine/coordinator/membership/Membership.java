@@ -24,8 +24,8 @@ import takt.engine.protocol.Control;
 import takt.engine.protocol.Heartbeat;
 
 /**
- * Keeps the roster: admits workers, marks them down, and sees them out. A change counts once it is
- * stored.
+ * Keeps the roster: admits workers, marks them down, and removes those that leave. A change takes
+ * effect once it is stored.
  */
 public final class Membership {
   private final LeaderTerm term;
@@ -167,7 +167,7 @@ public final class Membership {
 
   public void reported(Control.Suspect report) {
     inquire(report.seat());
-    // Reports go on until a loss is stored, and must not be tried as a new case.
+    // Reports keep coming until a loss is stored, and must not start a new accusation.
     if (report.silent() && answers(report.seat()) && answers(report.reporterSeat())) {
       failureDetector.accused(report.seat(), report.reporterSeat());
     }
@@ -179,14 +179,14 @@ public final class Membership {
     }
   }
 
-  /** The worker sends heartbeats, but has not acted on what it was told a while ago. */
+  /** Pings a worker that sends heartbeats, but has not acted on what it was told a while ago. */
   public void doubt(int seat) {
     if (answers(seat)) {
       failureDetector.doubt(seat);
     }
   }
 
-  /** The worker stands still so often that it is no good as a holder of blocks either. */
+  /** Quarantines a worker that pauses so often that it should hold no blocks either. */
   public void keepsPausing(int seat) {
     if (answers(seat)) {
       failureDetector.quarantine(seat, "it keeps pausing");
@@ -275,7 +275,10 @@ public final class Membership {
     }
   }
 
-  /** When many disks stall they share a cause, and doing without one would not help. */
+  /**
+   * Whether at most a third of the disks stall. If more do they share a cause, and doing without
+   * one would not help.
+   */
   private boolean isAloneInStalling() {
     List<Member> up = wanted.stream().filter(member -> member.standing() == Standing.UP).toList();
     long stalling =
@@ -312,7 +315,8 @@ public final class Membership {
     term.context().events().add(ClusterView.Kind.WORKER, "", member.id() + " " + what);
     if (!writing) {
       writing = true;
-      // Each change goes to every worker, so arrivals wait for company. A loss cannot.
+      // Each change is sent to every worker, so an arrival waits for others to share its write. A
+      // loss is stored at once.
       scope.after(member.standing() == Standing.UP ? Math.min(wanted.size(), 500) : 0, this::store);
     }
   }
@@ -337,8 +341,8 @@ public final class Membership {
           roster = next;
           changedAtMs = scope.millis();
           if (!wanted.equals(next.members())) {
-            // Workers that fail together are found a moment apart, and one recovery serves them
-            // all.
+            // Stores the further changes at once. Workers that fail together are found a moment
+            // apart, and one recovery can then serve them all.
             scope.execute(this::store);
           } else {
             writing = false;
@@ -349,7 +353,8 @@ public final class Membership {
           if (wanted.size() <= Grid.DIRECT_LIMIT) {
             announce();
           } else {
-            // A round of messages to so many takes long, so it waits to share a recovery's packets.
+            // A message to each of so many workers takes long, so the roster waits to share packets
+            // with a recovery's messages.
             scope.after(FailureTuning.ANNOUNCE_WITHIN_MS, this::announce);
           }
         });

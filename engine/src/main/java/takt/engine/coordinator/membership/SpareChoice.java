@@ -13,9 +13,10 @@ import takt.base.Roster.Standing;
 import takt.engine.policy.SpreadTuning;
 
 /**
- * Chooses a roster's spares. Where a machine has more lanes than cores, its workers get half of the
- * cores' worth of places, since each also has a loop, writes blocks and compiles. A spare takes the
- * place of a worker of its machine that goes down, so the grid keeps its shape.
+ * Chooses a roster's spares. Where a machine has more lanes than cores, its workers get places
+ * until their lanes cover half of the cores, since each also runs a loop, writes blocks and
+ * compiles. The rest are spares. A spare takes the place of a worker of its machine that goes down,
+ * so the grid keeps its shape.
  */
 final class SpareChoice {
   private final Roster before;

@@ -31,12 +31,13 @@ import takt.store.BlockRef;
 import takt.store.placement.Shelves;
 
 /**
- * Chooses the state that a job's lost key groups are rebuilt from: its checkpoint, or if a block of
- * that has no copy in reach, an older one or its start. The log's head is left as it is, and the
- * search for the block goes on, so a wrong verdict costs only time.
+ * Chooses the state from which a job's lost key groups are rebuilt. That is its checkpoint, or if a
+ * block of that has no copy in reach, an older checkpoint or the job's start. The log's head is
+ * left as it is, and the search for the block goes on, so a wrong verdict costs only time.
  *
- * <p>An attempt replays with one revision of the code, and gets all its lineage at its start. Where
- * that fails, the workers are asked to make the lost checkpoint again, which has neither limit.
+ * <p>An attempt replays with one revision of the code, and is sent all its lineage at its start. A
+ * fallback that fails for either reason is replaced by a remake of the lost checkpoint, which has
+ * neither limit.
  */
 public final class CheckpointFallback {
   /** The choice for one attempt, until it commits. */
@@ -83,12 +84,15 @@ public final class CheckpointFallback {
   private @Nullable Choice choice;
   private boolean hasChosen;
 
-  /** Stands in for the head's checkpoint, though the head never names it. */
+  /**
+   * A checkpoint that a remake has made. It is used in the place of the head's, but the head never
+   * names it.
+   */
   private @Nullable Checkpoint remade;
 
   private int remakerSeat = -1;
 
-  /** Why the workers cannot make it; empty unless they have said so. */
+  /** Why the workers cannot remake the checkpoint; empty unless they have said so. */
   private String refusal = "";
 
   /** The batch of the latest checkpoint that is known to be damaged. */
@@ -137,7 +141,10 @@ public final class CheckpointFallback {
     damagedBatch = Math.max(damagedBatch, checkpointBatch);
   }
 
-  /** One worker's word is not enough, since it may be the one that is cut off. */
+  /**
+   * Searches from here for the blocks that a worker misses. Its word alone is not enough, since it
+   * may be the one that is cut off.
+   */
   public void heard(Heartbeat heartbeat) {
     Heartbeat.Job state = heartbeat.job(job);
     if (state != null && state.committer() != null && state.committer().checkpointLost()) {
@@ -155,8 +162,8 @@ public final class CheckpointFallback {
   }
 
   /**
-   * Hears that a rebuild has failed, and returns whether the job is spared because that was a
-   * fallback. Old input may be gone for good reason.
+   * Hears that a rebuild has failed. Returns true if it was a fallback, in which case the job does
+   * not fail and another base is tried, since input that old may rightly be gone.
    */
   public boolean excuses(String failure) {
     Choice now = choice;
@@ -179,7 +186,10 @@ public final class CheckpointFallback {
     }
   }
 
-  /** With no batch to replay, only a commit shows that the workers have their state. */
+  /**
+   * Follows the rebuild. It counts as over only at a new commit, since with no batch to replay
+   * nothing else shows that the workers have their state.
+   */
   public void committerSays(Heartbeat.Commits commits) {
     Choice now = choice;
     if (now != null && commits.committed() > now.head.committed()) {
@@ -325,7 +335,10 @@ public final class CheckpointFallback {
     return full.layers().get(0).index().id().fence();
   }
 
-  /** The same worker for as long as it is up, since another would begin anew. */
+  /**
+   * Asks a worker to remake a checkpoint. It keeps to the same one while that is up, since another
+   * would begin anew.
+   */
   private void askForState(Checkpoint wanted) {
     RemakeMessages.StateIs answer = term.takeStateAnswer(job);
     if (answer != null && answer.batch() == wanted.batch()) {
@@ -346,7 +359,10 @@ public final class CheckpointFallback {
     }
   }
 
-  /** A fallback that cannot read its lineage would otherwise pass for one that is under way. */
+  /**
+   * Gives a fallback up if a page of its lineage stays missing. It would otherwise seem to be under
+   * way for ever.
+   */
   private void reviewLineage(Choice now, List<BlockId> missing, long nowMs) {
     Optional<SegmentRef> gone =
         now.head.pages().stream()

@@ -11,14 +11,15 @@ import takt.engine.protocol.CheckpointOrder;
 import takt.engine.protocol.Control;
 
 /**
- * Decides whether a new attempt goes on with the checkpoint that was under way. Survivors have
- * their part of it, and a replay passes its batch, so rebuilt groups can do theirs anew.
+ * Decides whether a new attempt goes on with the checkpoint that was under way. Survivors still
+ * have their part of it, and rebuilt key groups can be saved again as the replay passes its batch.
  */
 final class CheckpointResumption {
   private CheckpointResumption() {}
 
   /**
-   * The order, if every group that is not rebuilt is held once and saved once.
+   * The checkpoint's order if it can go on, and otherwise null. Every key group that is not rebuilt
+   * must be held by exactly one worker, and saved by exactly one.
    *
    * @param workers the answers of those in the layout
    */

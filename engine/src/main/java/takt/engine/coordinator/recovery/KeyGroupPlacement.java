@@ -27,9 +27,9 @@ import takt.store.Blocks;
 import takt.store.placement.Shelves;
 
 /**
- * Lays an attempt out. A key group stays where it is unless it is to be moved. Groups that nobody
- * holds are spread over all lanes by their load, where possible on workers that have a copy of
- * their checkpoint, or a link to one.
+ * Makes an attempt's layout. A key group stays where it is unless it is to be moved. Those that
+ * nobody holds are spread over all lanes by their load, where possible on workers that have a copy
+ * of their checkpoint, or a link to one.
  */
 final class KeyGroupPlacement {
   private final Roster roster;
@@ -40,9 +40,9 @@ final class KeyGroupPlacement {
   private final AttemptLayout layout;
 
   /**
-   * @param sidelined the seats that should take no groups
+   * @param sidelined the seats that should take no key groups
    * @param side of the shelves that the checkpoint lies on
-   * @param weights what each group lately cost, and at least 1
+   * @param weights what each key group lately cost, and at least 1
    */
   KeyGroupPlacement(
       LeaderTerm term,
@@ -113,8 +113,8 @@ final class KeyGroupPlacement {
   }
 
   /**
-   * Groups with source partitions are the heavier ones, so they are evened out first, by
-   * themselves.
+   * Places the key groups that nobody holds. Those with source partitions are the heavier ones, so
+   * they are spread first, by themselves.
    */
   private void spread(
       List<Integer> groups,
@@ -152,7 +152,10 @@ final class KeyGroupPlacement {
     }
   }
 
-  /** With fewer partitions than lanes, even lanes would still let one worker read them all. */
+  /**
+   * Whether a worker has less than its share of the load. With fewer partitions than lanes, evening
+   * out only the lanes could still let one worker read them all.
+   */
   private boolean isBelowShare(int seat, long[] taken, long total, int allLanes) {
     long own = Arrays.stream(taken, seat * laneStride, (seat + 1) * laneStride).sum();
     return own * allLanes < total * roster.member(seat).lanes();
@@ -175,7 +178,10 @@ final class KeyGroupPlacement {
     return Arrays.stream(seats).filter(seat -> Arrays.binarySearch(takers, seat) >= 0).toArray();
   }
 
-  /** A hot group's replay is one lane's work, and the best guide is what its own groups cost it. */
+  /**
+   * Orders lanes by the mean cost of their key groups, which is the best guide to their speed. A
+   * hot key group's replay is one lane's work, so it should get a fast one.
+   */
   private int[] fastestFirst(int[] lanes, List<Integer> homeless, long[] weights) {
     Set<Integer> unplaced = Set.copyOf(homeless);
     Map<Integer, Double> meanWeights =
@@ -210,7 +216,7 @@ final class KeyGroupPlacement {
     }
   }
 
-  /** The committer stays where it was if it can, since its code is warm there. */
+  /** Chooses the committer. It stays where it was if it can, since its code is warm there. */
   private static int committerSeat(
       int[] takers, long job, int avoidSeat, @Nullable AttemptLayout earlier) {
     int[] fit = orElse(Arrays.stream(takers).filter(seat -> seat != avoidSeat).toArray(), takers);

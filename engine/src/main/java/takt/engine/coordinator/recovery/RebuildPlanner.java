@@ -15,13 +15,13 @@ import takt.engine.protocol.Control;
 /**
  * Works out, from what the workers hold, which key groups must be rebuilt.
  *
- * <p>Those are the groups that nobody holds, and then every group whose shuffled records since the
- * checkpoint are not all kept, since the others' rebuild needs them. A kept run that overlaps a
- * rebuilt group is of no use, as that group makes its records again; so the set may grow, at worst
- * to everything.
+ * <p>It starts with those that nobody holds. Their replay needs all that the other key groups have
+ * shuffled since the checkpoint, so it adds each key group whose parcels are not all kept. A kept
+ * run that includes a rebuilt key group cannot be used, since that one makes its records again. So
+ * the set may grow, at worst to all key groups.
  */
 final class RebuildPlanner {
-  /** Where a group's state is. */
+  /** Where a key group's state is. */
   record Holder(int seat, int lane) {}
 
   private record Offer(int seat, Control.KeptRun run) {}
@@ -63,14 +63,14 @@ final class RebuildPlanner {
     return rebuilt;
   }
 
-  /** The seats that hold any group. */
+  /** The seats that hold any key group. */
   BitSet holders() {
     BitSet seats = new BitSet();
     answers.stream().filter(a -> a.groups().length > 0).forEach(a -> seats.set(a.seat()));
     return seats;
   }
 
-  /** Null for a group that nobody holds. One that is held may still be rebuilt. */
+  /** Null for a key group that nobody holds. One that is held may still be rebuilt. */
   @Nullable Holder holderOf(int group) {
     return holders[group];
   }
@@ -81,8 +81,8 @@ final class RebuildPlanner {
   }
 
   /**
-   * Takes runs that cover each other group's batches exactly once, and returns whether any group
-   * was left short.
+   * Picks kept runs that cover the batches of each key group that is not rebuilt exactly once. Key
+   * groups that they do not cover become rebuilt. Returns whether there were any.
    */
   private boolean growByWhatIsNotKept(List<Offer> offers, long checkpoint, long committed) {
     keptRuns.clear();

@@ -28,9 +28,9 @@ import takt.engine.protocol.CheckpointOrder;
 import takt.engine.protocol.Control;
 
 /**
- * The one procedure that starts an attempt. The fence is raised and the committed batch known. It
- * has every worker return to that batch and say what it holds, works out what must be rebuilt and
- * where, reads the lineage for that, and writes each worker's start.
+ * Prepares every new attempt, once the fence is raised and the committed batch is known. It has
+ * each worker return to that batch and say what it holds. It then works out what must be rebuilt
+ * and where, reads the lineage for that, and writes each worker's {@link AttemptStart}.
  */
 public final class Recovery {
   /** The last attempt that this coordinator started. */
@@ -55,7 +55,7 @@ public final class Recovery {
   private @Nullable Manifest last;
 
   /**
-   * @param sidelined gives the seats that should take no groups, for those that hold some
+   * @param sidelined given the seats that hold key groups, gives those that should take none
    */
   public Recovery(
       LeaderTerm term,

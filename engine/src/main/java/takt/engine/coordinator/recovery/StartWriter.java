@@ -74,7 +74,7 @@ final class StartWriter {
   }
 
   /**
-   * Adds the way from the checkpoint.
+   * Adds what the rebuild needs: the checkpoint's chunks, and the batches since in stretches.
    *
    * @param manifests from the one that covers the checkpoint's batch, if there is a checkpoint
    */

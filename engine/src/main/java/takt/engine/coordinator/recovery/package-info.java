@@ -1,4 +1,4 @@
-/** The one procedure that starts an attempt: what to rebuild, from which checkpoint, and where. */
+/** Prepares a new attempt: what to rebuild, from which checkpoint, and where. */
 @NullMarked
 package takt.engine.coordinator.recovery;
 

@@ -38,8 +38,9 @@ import takt.engine.worker.replay.StatePreparation;
 import takt.store.TrimMarks;
 
 /**
- * A job's run under one fence and one layout, on one worker. It wires the parts together and acts
- * on the committer's news.
+ * One worker's part in an attempt, which is a job's run under one fence and one layout. It loads
+ * any missing state, has it replayed, starts the {@link BatchSchedule}, and acts on the committer's
+ * news.
  */
 public final class Attempt implements Committer.Host {
   private static final Logger LOG = LoggerFactory.getLogger(Attempt.class);
@@ -91,7 +92,8 @@ public final class Attempt implements Committer.Host {
       seatOfPeer.put(
           node.coordinators().roster().member(routes.seat(rank)).address(), routes.seat(rank));
     }
-    // A holder may have no part in the attempt, and so be missed by nobody else.
+    // Reports silent holders of blocks. A holder may have no part in the attempt, and then no
+    // shuffle would miss it.
     failing.every(
         Intervals.HOLDERS_MS,
         () -> Arrays.stream(node.blocks().silentHolders()).forEach(seat -> suspect(seat, true)));
@@ -133,9 +135,7 @@ public final class Attempt implements Committer.Host {
     context.scope.run(() -> schedule.plan(plan.throughBatch()));
   }
 
-  /**
-   * Starts no batch after this one, unless it has already, and returns whether it keeps to that.
-   */
+  /** Promises to start no batch after this one. Returns false if it already has. */
   public boolean holdAfter(long batch) {
     return schedule.holdAfter(batch);
   }
@@ -209,7 +209,8 @@ public final class Attempt implements Committer.Host {
       newsSequence = news.sequence();
       context.tree.spreadNews(news);
       if (ready) {
-        // In a turn of its own, since at the root it comes from inside the batch that it ends.
+        // Deferred, because at the root the news arrives in a call from the very batch that it
+        // releases.
         context.scope.execute(() -> actOn(news));
       } else {
         newsBeforeReady = news;
@@ -325,8 +326,9 @@ public final class Attempt implements Committer.Host {
     if (done >= base) {
       context.localState.confirm();
     }
-    // Before the schedule hears the new limit, so that no lane runs past the checkpoint unawares.
-    // A replay writes one as soon as it has passed its batch, or repeated losses would starve it.
+    // This comes before the schedule hears the new limit, so that no lane runs past the
+    // checkpoint's batch before it has begun the checkpoint. A replay also writes one as soon as it
+    // has passed that batch, or repeated losses could keep any checkpoint from finishing.
     maybeTakeCheckpoint(news);
     schedule.progress(news);
     if (isBehind(CommitTuning.REPAIR_BEHIND_MS)) {

@@ -32,7 +32,10 @@ public final class AttemptContext {
   public final LocalJobState localState;
   public final Lanes lanes;
 
-  /** What the engine asks of it is the same for all of the attempt's revisions. */
+  /**
+   * The latest revision's program. The engine asks it only for what all of the attempt's revisions
+   * have in common.
+   */
   public final Program program;
 
   public final PendingPuts puts;
@@ -115,7 +118,7 @@ public final class AttemptContext {
     return local(layout.laneOfGroup()[group]);
   }
 
-  /** By lane, those of this worker's groups that are rebuilt. */
+  /** By lane, those of this worker's key groups that are rebuilt. */
   public BitSet[] rebuiltGroups() {
     BitSet[] rebuilt = new BitSet[groups.length];
     for (int lane = 0; lane < groups.length; lane++) {
@@ -153,7 +156,7 @@ public final class AttemptContext {
     return new Step(batch, job.spec().settings().intervalMs(), carry, parameters, job.originMs());
   }
 
-  /** Whether the job is one of many, or so light, that one of the cluster's workers is enough. */
+  /** Whether this worker computes the job alone, although the cluster has others. */
   boolean computesAlone() {
     return layout.seats().length == 1 && node.coordinators().roster().members().size() > 1;
   }
@@ -162,7 +165,10 @@ public final class AttemptContext {
     return openBytes > CommitTuning.OPEN_BYTES_A_LANE * lanes.count();
   }
 
-  /** A job that runs flat out has no deadline to recover by, and would keep gigabytes a second. */
+  /**
+   * Keeps a batch's parcels for a recovery, where the job allows that. An unpaced job keeps none:
+   * it has no deadline to recover by, and would keep gigabytes a second.
+   */
   public void keep(ShuffleBackup.Run run, Step step, BatchParcels made) {
     if (job.mode().paced()
         && program.readsSource(step.carry())
@@ -183,8 +189,8 @@ public final class AttemptContext {
   }
 
   /**
-   * The shelf for a batch's rows. One of the other copies goes to a worker of this attempt if it
-   * can, since the rest may all be busy, as when a twin is being rebuilt.
+   * The shelf for a batch's rows. It prefers one with a second holder in this attempt, since all
+   * other workers may be busy, as when a twin is being rebuilt.
    */
   int outputShelf(long batch) {
     Blocks blocks = node.blocks();

@@ -8,9 +8,10 @@ import takt.runtime.Parcel;
 import takt.runtime.StageResult;
 
 /**
- * The parcels and digests of one batch on this worker, sorted into what its own key groups made and
- * what it made as a helper. A helper's work belongs to the groups that own the split keys. Their
- * workers keep nothing of the batch, so every recovery replays them, and the helpers' work too.
+ * The parcels and digests of one batch on this worker. What its own key groups made is held apart
+ * from what it made as a helper with other workers' hot keys, and only the former is kept for a
+ * recovery. The owners of split keys keep nothing of the batch, so every recovery replays them, and
+ * that repeats the helpers' work.
  */
 public final class BatchParcels {
   /** One stage's results. */

@@ -28,7 +28,7 @@ import takt.store.BlockRef;
  * then.
  */
 final class BatchRun {
-  /** What a batch tells its attempt. */
+  /** What a batch tells its {@link BatchSchedule}. */
   interface Listener {
     /** Something has happened that may let a stage or a batch start. */
     void advanced();
@@ -71,7 +71,10 @@ final class BatchRun {
   /** Whether the stage under way has a second round to come, for hot keys that are split. */
   private boolean splits;
 
-  /** The batch before, while it is being computed. A second round may make it end after this. */
+  /**
+   * The batch before, while it is being computed. This one waits for it to finish first, since a
+   * second round may have delayed it.
+   */
   private @Nullable BatchRun earlier;
 
   private boolean awaitsEarlier;

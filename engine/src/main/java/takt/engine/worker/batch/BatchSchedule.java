@@ -15,8 +15,8 @@ import takt.engine.commit.Receipt;
 import takt.engine.policy.CommitTuning;
 
 /**
- * Expands group plans into batches, and starts each one when it may, as it closes. This is all the
- * scheduling that a batch gets.
+ * Starts each planned batch on this worker once it has closed and there is room, and passes the
+ * stages of the batches under way to the lanes in order. Batches get no other scheduling.
  */
 final class BatchSchedule implements BatchRun.Listener {
   private final AttemptContext context;
@@ -34,10 +34,13 @@ final class BatchSchedule implements BatchRun.Listener {
   private boolean ended;
   private long timerFor = -1;
 
-  /** A lane's partitions that were not ready for the next batch when it was last due to start. */
+  /** The input of a lane that did not have the next batch ready when that was last due to start. */
   private @Nullable LaneInput unready;
 
-  /** What the lanes made of the last batch that they finished, or -1 before the first. */
+  /**
+   * The size of the parcels and rows of the last batch that the lanes finished, or -1 before the
+   * first.
+   */
   private long lastSizeBytes = -1;
 
   private boolean proceeding;
@@ -148,7 +151,7 @@ final class BatchSchedule implements BatchRun.Listener {
 
   /**
    * Whether frames should wait for those of the next batches, so that they share packets. That pays
-   * in a grid with a backlog, where the cost of messages decides how soon it is gone.
+   * off when a grid has a backlog, since the cost of messages then limits how fast it catches up.
    */
   private boolean travelsInConvoy() {
     return context.transport.routes().isRouted()
@@ -247,7 +250,10 @@ final class BatchSchedule implements BatchRun.Listener {
     }
   }
 
-  /** In a deep backlog, the committer widens the window as far as batches are light. */
+  /**
+   * How many batches may be computed at once. In a deep backlog that grows with the window, which
+   * the committer widens if batches are light.
+   */
   private long overlap() {
     int usual = travelsInConvoy() ? CommitTuning.CONVOY_OVERLAP : CommitTuning.LIVE_OVERLAP;
     return context.job.isBehind(
@@ -257,8 +263,9 @@ final class BatchSchedule implements BatchRun.Listener {
   }
 
   /**
-   * With later batches queued, a lane has work while it waits for a slower one. A paced job would
-   * rather finish its oldest batch first.
+   * Whether a batch may be queued on the lanes before they have all read the one before it, which
+   * gives a fast lane work while it waits for a slow one. A paced job does not, so that its oldest
+   * batch finishes first.
    */
   private boolean mayReadAhead() {
     return !context.job.mode().paced()
@@ -267,8 +274,8 @@ final class BatchSchedule implements BatchRun.Listener {
   }
 
   /**
-   * The oldest batch may always run, or nothing would ever be committed. One that is not read yet
-   * counts like the last.
+   * Whether the uncommitted batches take too much memory to start another. One that has not been
+   * read yet is assumed to be as large as the last.
    */
   private boolean isFull() {
     long sizeBytes = 0;
@@ -278,7 +285,10 @@ final class BatchSchedule implements BatchRun.Listener {
     return context.isTooMuch(sizeBytes);
   }
 
-  /** Looks again at least every second, since the cluster's clock may be corrected meanwhile. */
+  /**
+   * Sets a timer for the next batch's close. It fires after a second at most, since the cluster's
+   * clock may be corrected meanwhile.
+   */
   private void wakeIn(long micros) {
     if (timerFor != next) {
       timerFor = next;

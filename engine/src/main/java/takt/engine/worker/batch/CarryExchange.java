@@ -12,12 +12,13 @@ import takt.runtime.Advance;
 import takt.runtime.Step;
 
 /**
- * Takes a batch's partials up the tree, and brings the next batch's carry down. Neither the commit
- * nor the coordinator is waited for.
+ * Merges a batch's partials up the tree, and brings the next batch's carry down. It waits for
+ * neither the commit nor the coordinator.
  *
- * <p>While an iterative job loads, the carry only says whether the load goes on. A worker that has
- * input for the next batch knows that already, so it need not wait, and tells the others how far it
- * has seen ahead. The load's batches then overlap like those of any other job.
+ * <p>While an iterative job loads its input, the carry only says whether the load goes on. A worker
+ * that has input for the next batch knows that already, so it need not wait for the carry. It also
+ * tells the others how far it knows the load to last. The load's batches then overlap like those of
+ * any other job.
  */
 final class CarryExchange {
   /**
@@ -42,7 +43,10 @@ final class CarryExchange {
   private final AttemptContext context;
   private final @Nullable Committer committer;
 
-  /** No batch from the running ones up to this is an iteration, or will be leapt over. */
+  /**
+   * The load is known to last through this batch: none up to it is an iteration, or will be skipped
+   * as empty.
+   */
   private long loadsThrough = -1;
 
   CarryExchange(AttemptContext context, @Nullable Committer committer) {
@@ -90,7 +94,10 @@ final class CarryExchange {
     }
   }
 
-  /** An iteration's reduce and update are the user's, so they must not hold up the loop. */
+  /**
+   * Whether merging would call the job's own reduce or update, which must run on a lane and not on
+   * the loop.
+   */
   private boolean runsUserCode(Step step, List<Up> parts) {
     return !context.program.readsSource(step.carry())
         && (committer != null

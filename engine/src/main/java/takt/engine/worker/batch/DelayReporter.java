@@ -9,8 +9,8 @@ import takt.engine.policy.StragglerTuning;
 import takt.engine.protocol.Control;
 
 /**
- * Tells the coordinator, at most once a second, of long delays that batches met at this worker. A
- * wait for another worker is no such delay. A sound worker has none, and sends nothing.
+ * Tells the coordinator, at most once a second, of long delays that batches met at this worker.
+ * Time spent waiting for another worker does not count. A healthy worker sends nothing.
  */
 final class DelayReporter {
   private final Scope scope;
@@ -33,11 +33,15 @@ final class DelayReporter {
     this.seat = seat;
     this.workers = workers;
     this.send = send;
-    // Shorter ones than those that count show whether the others are nearly as badly off.
+    // Delays of half the harmful length are reported too, to show whether other workers are nearly
+    // as slow.
     leastMs = Control.HeldUp.harmfulMs(job) / 2;
   }
 
-  /** Loading state and catching up make a sound worker collect garbage and lag. */
+  /**
+   * Stops reporting, because even a healthy worker lags and collects garbage while it loads state
+   * and catches up.
+   */
   void rebuildBegins() {
     quietUntilMs = Long.MAX_VALUE;
   }
@@ -100,7 +104,10 @@ final class DelayReporter {
     }
   }
 
-  /** Late frames from several senders are this worker's fault, and those from one the sender's. */
+  /**
+   * Sends the report. Late frames from several senders are blamed on this worker, and those from a
+   * single sender on that sender.
+   */
   private void report() {
     long linkMs = lateSenders.values().stream().mapToLong(ms -> ms).max().orElse(0);
     int sender = lateSenders.size() == 1 ? lateSenders.keySet().iterator().next() : -1;

@@ -144,8 +144,9 @@ public final class LaneInput {
   }
 
   /**
-   * Input that came later is no backlog even if it is there already. Otherwise a delay or a
-   * backfill would change the watermark, and so the output.
+   * What is left of a partition after a batch, for the watermark. Only input from before the
+   * source's {@link Source#backlogEndMs} counts as backlog, even if later input has arrived too.
+   * Otherwise a delay or a backfill would change the watermark, and so the output.
    */
   private Remainder remainder(int partition, long nextBatch) {
     if (nextBatch == Cut.ENDED) {
@@ -157,7 +158,9 @@ public final class LaneInput {
     return backlog ? Remainder.BACKLOG : Remainder.LIVE;
   }
 
-  /** Called on the loop, like the next four. */
+  /**
+   * What the reader says that it waits for. This and the next four methods are called on the loop.
+   */
   String waitingFor() {
     SourceReader open = reader;
     return open == null ? "" : open.waitingFor();

@@ -4,7 +4,8 @@ import java.util.stream.IntStream;
 import takt.engine.worker.replay.ShuffleBackup;
 
 /**
- * An attempt's live batches on one worker.
+ * What all of an attempt's live batches on one worker share. Making it switches the lanes from
+ * replaying to running new batches.
  *
  * @param lanes the lanes that have any key groups
  * @param kept where their parcels are kept

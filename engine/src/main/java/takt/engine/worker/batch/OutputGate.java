@@ -11,9 +11,9 @@ import takt.engine.policy.TwinTuning;
 import takt.engine.protocol.ClusterClock;
 
 /**
- * Decides whether a batch's rows are stored. An attempt that runs alone stores all at once. A twin
- * that trails stores only those that the other has not committed by the time that its committer
- * gives.
+ * Decides whether a batch's rows are stored. An attempt without a twin always stores them at once.
+ * The twin that trails first waits as long as its committer says, and stores them only if the other
+ * twin has not committed the batch by then.
  */
 final class OutputGate {
   private final Scope scope;

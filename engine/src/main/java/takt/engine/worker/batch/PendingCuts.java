@@ -10,9 +10,9 @@ import takt.engine.meta.Scope;
 import takt.engine.worker.host.Lanes;
 
 /**
- * The cuts of one batch that the source has yet to {@link Cut#confirmed confirm}. The batch's
- * receipt waits for them. Without it this attempt commits nothing from that batch on, so no later
- * attempt keeps what was computed from a wrong cut.
+ * The cuts of one batch that the source has yet to {@linkplain Cut#confirmed confirm}. The batch's
+ * receipt waits for them. If one fails, this attempt commits nothing from that batch on, so
+ * whatever was computed from the wrong cut is undone.
  */
 final class PendingCuts {
   private final AttemptContext context;
@@ -42,7 +42,7 @@ final class PendingCuts {
     }
   }
 
-  /** It is thrown on a lane, like any failure of a read. */
+  /** Throws the failure on a lane, so that it is handled like any failed read. */
   private @Nullable Void failAttempt(Throwable cause) {
     IOException failure = cause instanceof IOException known ? known : new IOException(cause);
     Lanes.Task<Boolean> read =

@@ -5,14 +5,17 @@ import java.util.Comparator;
 import java.util.List;
 import takt.engine.worker.host.SourceAccess;
 
-/** Looks at one attempt's reading of the source, and tells the worker's {@link SourceAccess}. */
+/**
+ * Watches whether one attempt's reads of the source make progress, and tells the worker's {@link
+ * SourceAccess}.
+ */
 public final class ReadWatch {
   private static final String OPENING = "the source to open";
 
   private final AttemptContext context;
   private final BatchSchedule schedule;
 
-  /** The feeds that have partitions. */
+  /** The inputs of the lanes that have partitions. */
   private final List<LaneInput> feeds;
 
   private long readThrough;
@@ -51,7 +54,7 @@ public final class ReadWatch {
     }
   }
 
-  /** Tells of a failure that ends the attempt, and may pass. */
+  /** Reports a failure of the source that ends the attempt, but may be temporary. */
   public void failed(SourceAccess access, String message) {
     if (isActive()) {
       noteProgress(access);
@@ -59,7 +62,10 @@ public final class ReadWatch {
     }
   }
 
-  /** An attempt that runs no batch makes no read that could end an earlier attempt's wait. */
+  /**
+   * Notes that all readers are open. An attempt that runs no batch reads nothing, so {@link
+   * SourceAccess} must then test the source by itself.
+   */
   private void allOpen(SourceAccess access) {
     access.passed(OPENING);
     if (context.start.runsNoBatch()) {

@@ -34,8 +34,9 @@ import takt.store.Blocks;
 import takt.store.placement.Shelves;
 
 /**
- * Takes this worker's part of one checkpoint beside the work: a slice on a lane at a time, paced so
- * that its writes leave the disks free for output. It outlasts attempts, and rests between them.
+ * Writes this worker's part of one checkpoint while batches run. Each lane saves its state in short
+ * slices, which are paced so that the disks stay free for output. A checkpoint can outlast an
+ * attempt: it pauses between attempts, and goes on in the next.
  */
 public final class CheckpointTaker {
   private record Slice(List<Parcel> chunks, boolean last) {}
@@ -51,7 +52,7 @@ public final class CheckpointTaker {
   private final CheckpointOrder order;
   private final long lastDeltaBytes;
 
-  /** Those whose chunks are this worker's to store. */
+  /** The key groups whose chunks this worker is to store. */
   private final BitSet groups = new BitSet();
 
   private final Deque<Integer> idleLanes = new ArrayDeque<>();
@@ -61,7 +62,7 @@ public final class CheckpointTaker {
   private int lanesLeft;
   private int chunks;
 
-  /** How often it has begun. Each replay begins the rebuilt groups anew. */
+  /** How often {@link #begin} has been called. Each recovery begins the rebuilt key groups anew. */
   private int beginnings;
 
   private long writtenBytes;
@@ -69,10 +70,10 @@ public final class CheckpointTaker {
   /** When the pace allows the next slice. */
   private double dueMs;
 
-  /** The same for as long as the job is behind. */
+  /** When the slower pace that applies while the job is behind allows the next slice. */
   private long givingWayDueMs;
 
-  /** When the grace ends, and the time that was left of it when this turn began. */
+  /** When the checkpoint becomes overdue, and how far away that was when this turn began. */
   private long overdueAtMs;
 
   private long slowestSpreadMs;
@@ -80,7 +81,7 @@ public final class CheckpointTaker {
   private EventLoop.Timer rest = EventLoop.Timer.NONE;
 
   /**
-   * @param before this worker's last, whose size tells that of a delta
+   * @param before this worker's previous checkpoint, from which the size of a delta is estimated
    */
   public CheckpointTaker(
       Scope scope, Lanes lanes, CheckpointOrder order, @Nullable CheckpointTaker before) {
@@ -99,14 +100,17 @@ public final class CheckpointTaker {
     return new Control.Saving(order, groups.stream().toArray());
   }
 
-  /** Takes on the groups that the lanes are assigned, before they run a later batch. */
+  /**
+   * Begins the checkpoint of these key groups. Call it before they run a batch after the
+   * checkpoint's.
+   */
   public void begin(BitSet[] groupsByLane) {
     beginnings++;
     Arrays.stream(groupsByLane).forEach(groups::or);
     lanes.changeAll(lane -> lane.beginCheckpoint(order.batch(), order.sinceBatch()));
   }
 
-  /** Gives up on groups that are dropped, or rebuilt. */
+  /** Forgets the chunks of key groups that are dropped or rebuilt. */
   public void forget(BitSet some) {
     groups.andNot(some);
     stored.values().removeIf(block -> some.get(Shelves.groupOf(block.id().shelf())));
@@ -116,7 +120,7 @@ public final class CheckpointTaker {
     }
   }
 
-  /** Stores the rest of a group at once, since it is about to leave its lane. */
+  /** Stores the rest of a key group at once, since it is about to leave its lane. */
   public void finish(AttemptContext context, int index, int group) {
     lanes.run(
         index,
@@ -139,8 +143,8 @@ public final class CheckpointTaker {
   }
 
   /**
-   * Writes for as long as an attempt lasts. All of its groups must have run the batch, and that
-   * must be committed.
+   * Writes until the checkpoint is done or the attempt ends. All its key groups must have run the
+   * checkpoint's batch, and that must be committed.
    */
   public void write(AttemptContext context, BooleanSupplier behind, Consumer<IndexParts> atRoot) {
     turn = new Turn(context, behind, atRoot);
@@ -178,7 +182,8 @@ public final class CheckpointTaker {
   }
 
   private void sliceIfDue(Turn now) {
-    // Losses that come faster than a paced checkpoint is written would never let it end.
+    // After two recoveries it is written flat out, or frequent losses could keep it from ever
+    // finishing.
     if (order.spreadMs() == 0 || scope.millis() >= overdueAtMs || beginnings > 2) {
       sliceIdleLanes(now, CheckpointTuning.MAX_STEPS, true);
       return;
@@ -259,7 +264,10 @@ public final class CheckpointTaker {
     }
   }
 
-  /** Asked again for each slice, since groups that were just rebuilt are not measured yet. */
+  /**
+   * The expected size of this worker's part. It is worked out again for each slice, since key
+   * groups that were just rebuilt have not been measured yet.
+   */
   private long expectedBytes(AttemptContext context) {
     // Stored state takes about a third of the room of its tables.
     long wholeBytes = Arrays.stream(context.localState.load().stateBytes()).sum() / 3;

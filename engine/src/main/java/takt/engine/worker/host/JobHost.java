@@ -35,8 +35,8 @@ import takt.runtime.JobFailedException;
 import takt.runtime.UserIoException;
 
 /**
- * A job on a worker, through all its attempts. It loads the code, keeps the highest fence that it
- * has seen, and refuses all that comes with another.
+ * A job on a worker, through all its attempts. It loads the code, starts and stops attempts, and
+ * ignores every message whose fence is not the highest that it has been stopped with.
  */
 public final class JobHost {
   private static final Logger LOG = LoggerFactory.getLogger(JobHost.class);
@@ -143,7 +143,8 @@ public final class JobHost {
       return false;
     }
     if (attempt == null) {
-      // A worker that takes no part hears of checkpoints only by what the record no longer lists.
+      // A worker outside the attempt gets no news. It can tell that a checkpoint has passed a
+      // revision only from the record's no longer listing it.
       revisions.all().stream()
           .filter(one -> one.number() == before.get(0).code().revision())
           .forEach(oldest -> revisions.checkpointCounted(oldest.afterBatch(), held.lanes()));
@@ -279,7 +280,7 @@ public final class JobHost {
     return localState == null ? 0 : Arrays.stream(localState.load().stateBytes()).sum();
   }
 
-  /** The least long while the job is open. */
+  /** When the job was closed here, or {@link Long#MIN_VALUE} while it is open. */
   public long closedAtMs() {
     return closedAtMs;
   }
@@ -298,8 +299,8 @@ public final class JobHost {
   }
 
   /**
-   * Frees all that the job has here, and has it stopped whatever attempt it has come to: it would
-   * only fill the next worker.
+   * Frees all the job's memory here, and has the coordinator fail the job in whatever attempt it
+   * is. Moving it would only exhaust the next worker.
    */
   public void giveUp(String why) {
     String message =
@@ -393,7 +394,10 @@ public final class JobHost {
     node.coordinators().report();
   }
 
-  /** Only an I/O failure may pass, since all else would happen again in the same way. */
+  /**
+   * Reports a failure. Only an I/O failure is retried, since any other would happen again in the
+   * same way.
+   */
   private void fail(Exception cause) {
     if (trouble != null) {
       return;

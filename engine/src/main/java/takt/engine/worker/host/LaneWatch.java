@@ -8,9 +8,9 @@ import takt.engine.protocol.WaitReasons;
 import takt.runtime.JobFailedException;
 
 /**
- * Says where a job's code fails at I/O, or does not return, on its lanes. The job waits for it as
- * long as its attempt runs, since it may only be slow. Once the attempt has ended, the lane is
- * taken back.
+ * Reports where a job's code meets I/O failures or does not return on its lanes. While the attempt
+ * runs the job waits, since the code may only be slow. Once the attempt has ended, the lane's
+ * thread is interrupted.
  */
 final class LaneWatch {
   private static final String TOPIC = "a call of the job's code";
@@ -35,8 +35,9 @@ final class LaneWatch {
   }
 
   /**
-   * Hears whether the next attempt only takes a checkpoint. Any other would meet the same record
-   * again, and so restart one worker after another.
+   * Hears whether the next attempt only takes a checkpoint. Only then may stuck code be ended by
+   * restarting the worker. Any other attempt would meet the same record again, and so restart one
+   * worker after another.
    */
   void nextAttemptStops(boolean stops) {
     stopping = stops;

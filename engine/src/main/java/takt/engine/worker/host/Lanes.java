@@ -80,7 +80,7 @@ public final class Lanes {
     return lane;
   }
 
-  /** Has the batches after the revision before run this one, on the same state. */
+  /** Has this revision run the batches after the last of its predecessor, on the same state. */
   void switchTo(Revisions.Revision next) {
     LoadedJob code = next.job();
     for (int i = 0; i < lanes.length; i++) {

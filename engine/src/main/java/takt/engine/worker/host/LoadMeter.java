@@ -7,7 +7,10 @@ import takt.engine.meta.Scope;
 import takt.engine.protocol.Heartbeat;
 import takt.runtime.Lane;
 
-/** Smooths what each key group has lately cost its lane, for the coordinator's balancing. */
+/**
+ * Measures the lane time that each key group costs, for the coordinator's balancing. At each
+ * measurement, rate = (previous rate + new rate) / 2.
+ */
 final class LoadMeter {
   private final Scope scope;
   private final Lanes lanes;

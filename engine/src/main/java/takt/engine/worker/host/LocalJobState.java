@@ -17,8 +17,8 @@ import takt.engine.worker.checkpoint.CheckpointTaker;
 import takt.engine.worker.replay.ShuffleBackup;
 
 /**
- * What a worker has of a job between attempts: its lanes, which key groups' state in them is right,
- * its kept parcels, and its part in a checkpoint under way.
+ * What a worker keeps of a job from one attempt to the next: its lanes, the list of key groups
+ * whose state in them is valid, its kept parcels, and its part in a checkpoint under way.
  */
 public final class LocalJobState {
   private final Scope scope;
@@ -27,10 +27,10 @@ public final class LocalJobState {
   private final ShuffleBackup kept;
   private final LoadMeter meter;
 
-  /** By lane, the groups that it has anything of. */
+  /** By lane, the key groups of which it has any state. */
   private final BitSet[] present;
 
-  /** Those groups whose state may be incomplete, or not yet confirmed by a replay. */
+  /** The key groups whose state may be incomplete, or has not passed a replay's check yet. */
   private final BitSet doubtful = new BitSet();
 
   private @Nullable CheckpointTaker checkpoint;
@@ -105,7 +105,7 @@ public final class LocalJobState {
     }
   }
 
-  /** The lane that holds a group. */
+  /** The lane that holds a key group. */
   public int laneOf(int group) {
     return IntStream.range(0, present.length)
         .filter(lane -> present[lane].get(group))
@@ -114,8 +114,8 @@ public final class LocalJobState {
   }
 
   /**
-   * Takes on an attempt's groups. Groups that are given away must have been queued for their
-   * handover.
+   * Takes on an attempt's key groups, and drops all others. The handover of those that move away
+   * must have been queued on their lanes already.
    *
    * @param groups by lane
    * @param arriving those of them whose state is still to come
@@ -138,15 +138,16 @@ public final class LocalJobState {
     doubtful.or(arriving);
   }
 
-  /** Says that every arriving group's state is right. */
+  /** Marks the state of all key groups that were rebuilt or moved here as valid. */
   public void confirm() {
     doubtful.clear();
     kept.confirm();
   }
 
   /**
-   * Undoes all after the committed batch. What this worker ran is the committed history only if its
-   * own attempt did the committing; a worker that others went on without keeps nothing.
+   * Undoes all batches after the committed one. What this worker ran is the committed history only
+   * if its own attempt made the commits. If the job went on without this worker, it drops all its
+   * state.
    */
   void returnTo(Control.Stop stop, Runnable done) {
     long committed = stop.committed();

@@ -11,8 +11,8 @@ import takt.engine.protocol.WaitReasons;
 import takt.store.Blocks;
 
 /**
- * Work that follows a job's commit log from the side, such as publishing. Called on the loop, so it
- * must not block.
+ * Work that follows a job's commit log beside the batches, such as publishing. Called on the loop,
+ * so it must not block.
  */
 public interface LogFollowers {
   LogFollowers NONE =
@@ -51,8 +51,8 @@ public interface LogFollowers {
   void join(Host host);
 
   /**
-   * Tells this worker's place in an attempt, at the start of each. A worker that has been cut off
-   * may go on with an old place, so followers must be safe beside each other.
+   * Tells this worker's place at the start of each attempt. A worker that has been cut off may go
+   * on with an old place, so it must be safe for two followers to do the same work.
    */
   void follow(JobRecord job, LoadedJob code, Place place);
 

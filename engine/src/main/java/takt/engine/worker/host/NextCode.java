@@ -39,7 +39,7 @@ public final class NextCode {
     return order.spec();
   }
 
-  /** Whether waiting longer would gain nothing. */
+  /** Whether the loading and the warm-up have ended, with success or not. */
   boolean isSettled() {
     return settled;
   }

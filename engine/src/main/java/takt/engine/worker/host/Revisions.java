@@ -62,7 +62,10 @@ public final class Revisions {
     return requireNonNull(first).job();
   }
 
-  /** All revisions from this one on keep their state alike. */
+  /**
+   * The oldest revision that was loaded here. It and all later ones store their state in the same
+   * form.
+   */
   public int firstNumber() {
     return requireNonNull(first).number();
   }
@@ -93,7 +96,10 @@ public final class Revisions {
     return added;
   }
 
-  /** Lets go of the code that no batch after a checkpoint runs, once the lanes have. */
+  /**
+   * Closes the revisions whose batches are all covered by a checkpoint, once the lanes no longer
+   * use them.
+   */
   public void checkpointCounted(long batch, Lanes lanes) {
     lanes.changeAll(lane -> lane.checkpointCounted(batch));
     while (running.size() > 1 && running.get(1).afterBatch() <= batch) {

@@ -15,9 +15,9 @@ import takt.engine.meta.Scope;
 import takt.engine.worker.WorkerContext;
 
 /**
- * Whether this worker can read a job's source. While it cannot, it says so, and the job may go on
- * without it. It then keeps trying the read that it was stuck on, so that it takes part again only
- * once that works.
+ * Tracks whether this worker can read a job's source. While it cannot, it reports that, and the job
+ * may go on without it. It then keeps retrying the read that it was stuck on, so that it takes part
+ * again only once that works.
  */
 public final class SourceAccess {
   private static final Logger LOG = LoggerFactory.getLogger(SourceAccess.class);
@@ -48,7 +48,10 @@ public final class SourceAccess {
     this.source = source;
   }
 
-  /** Called now and then while no attempt here reads, and so shows by itself what works. */
+  /**
+   * Called now and then while no attempt reads the source here. It then retries the stuck read
+   * itself.
+   */
   public void isUnused() {
     if (stuck == null) {
       works();
@@ -63,12 +66,18 @@ public final class SourceAccess {
     node.reasons().cannotReach(job, TOPIC, what, REMEDY);
   }
 
-  /** A source without a schedule may simply have nothing new. */
+  /**
+   * Reports a wait that is not held against this worker, since a source without a schedule may
+   * simply have nothing new.
+   */
   public void isIdle(String what) {
     node.reasons().waitsFor(job, TOPIC, what, REMEDY);
   }
 
-  /** Ends the wait if it has been for this alone. After a failure, only a read can end it. */
+  /**
+   * Ends the wait if it has only ever been for {@code what}. After any other trouble, only a
+   * successful read ends it.
+   */
   public void passed(String what) {
     if (stuck != null && what.equals(onlyFor)) {
       works();
@@ -130,7 +139,7 @@ public final class SourceAccess {
       return true;
     } catch (IOException | RuntimeException | LinkageError e) {
       closeReader();
-      // A source that says the input has expired meanwhile has answered.
+      // If the input has expired meanwhile, the source has still answered, so it is in reach.
       return e instanceof InputLostException;
     }
   }

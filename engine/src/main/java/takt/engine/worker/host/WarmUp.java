@@ -35,9 +35,9 @@ import takt.runtime.Step;
 import takt.runtime.input.PartitionSet;
 
 /**
- * Gets a job's code compiled on a worker, before every batch has to wait for that worker. It runs
- * some {@link WarmUpSamples} through a lane of its own, with checkpoints and moves, and throws all
- * of it away. Any failure only ends it early.
+ * Gets a job's code compiled on a worker before that worker takes part, since every batch would
+ * wait for its cold code. It runs some {@link WarmUpSamples} through a lane of its own, with
+ * checkpoints and moves, and throws all of it away. A failure ends the warm-up, and not the job.
  *
  * <p>It takes place only where it delays no record: while others run the job, or before a new job's
  * clock is started.
@@ -96,7 +96,10 @@ final class WarmUp {
     }
   }
 
-  /** Whether a job that is loaded so may wait for one. */
+  /**
+   * Whether a warm-up would delay no record: others run the job, or it is new and its clock has not
+   * started.
+   */
   static boolean suits(Control.Load load, LoadedJob code) {
     return load.warmUp() || (isNew(load) && code.source().paced() && code.source().bounded());
   }
@@ -181,7 +184,10 @@ final class WarmUp {
     return part;
   }
 
-  /** A rehearsal would also take cores from other workers of this machine. */
+  /**
+   * Whether this worker may finish a rehearsal before it joins. The job must have many others, and
+   * none on this machine, whose cores the rehearsal would take.
+   */
   private boolean isDispensable() {
     String own = node.coordinators().self().machine();
     return members().count() >= WarmUpTuning.MANY_WORKERS
@@ -216,7 +222,10 @@ final class WarmUp {
     }
   }
 
-  /** Rests as long as it works, so that the compiler gets its share of a single core. */
+  /**
+   * Runs one batch, and then rests for as long as that took, so that the compiler gets its share of
+   * a single core.
+   */
   private void run(WarmUpSamples samples, boolean thorough, int turn) {
     long startedMs = scope.millis();
     lanes.run(
@@ -247,7 +256,10 @@ final class WarmUp {
         || (thorough && (records < WarmUpTuning.ENOUGH_RECORDS || scope.world().isCompiling()));
   }
 
-  /** Every other batch is of one partition alone, since most lanes get few records. */
+  /**
+   * Runs a sample. Every other batch reads only one partition, since real lanes often get few
+   * records.
+   */
   private void runBatch(WarmUpSamples.Batch sample, long batch) throws IOException {
     Map<Integer, Position> from =
         sample.from().stream().collect(Collectors.toMap(Position::partition, start -> start));
@@ -286,7 +298,10 @@ final class WarmUp {
     saveOrMove(lane, batch);
   }
 
-  /** In each cycle, batches run beside a checkpoint, and then some groups leave and come back. */
+  /**
+   * Exercises the code for state. In each cycle of 8 batches, 4 run beside a checkpoint, and in the
+   * other 4 some key groups are handed over and restored.
+   */
   private void saveOrMove(Lane on, long batch) {
     long place = batch % 8;
     if (place == 0) {

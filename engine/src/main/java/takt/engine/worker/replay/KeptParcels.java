@@ -12,9 +12,9 @@ import takt.engine.shuffle.Parcels;
 import takt.runtime.Parcel;
 
 /**
- * What one stage of one batch sent, held in few objects. On a large cluster that is hundreds of
- * tiny parcels. The collector would copy their objects in pauses that all workers wait for, so they
- * are joined in a {@link BufferSeries} whose keys are lanes.
+ * The parcels that one stage of one batch sent. On a large cluster they are hundreds of tiny
+ * buffers, which the garbage collector would copy in pauses that all workers wait for. So small
+ * ones are joined in one {@link BufferSeries} whose keys are lanes.
  */
 final class KeptParcels {
   /** What a buffer costs beside its bytes. */
@@ -23,7 +23,10 @@ final class KeptParcels {
   private final List<Parcel> large;
   private final ByteBuf joined;
 
-  /** Copies or retains the parcels: all alike, since they are slices of the same buffers. */
+  /**
+   * Copies all the parcels or retains them all. They are slices of the same buffers, so retaining
+   * one would hold the memory of the others too.
+   */
   KeptParcels(List<Parcel> parcels, ByteBufAllocator allocator) {
     long bytes = Parcels.sizeBytes(parcels);
     if (bytes >= (long) RecoveryTuning.JOIN_BELOW_MEAN_BYTES * parcels.size()) {

@@ -13,9 +13,9 @@ import takt.runtime.Parcel;
 import takt.runtime.Routing;
 
 /**
- * What a replay takes from this worker's kept parcels: those for lanes that had a group which is
- * now rebuilt, and all that were set aside. It holds its own references, so that the cap cannot
- * take them away midway.
+ * The kept parcels that this worker sends again in a replay: those for lanes that had a key group
+ * which is now rebuilt, and all that were set aside for hot keys. It retains them, so that {@link
+ * ShuffleBackup} cannot free them midway when it reaches its cap.
  */
 final class ParcelResend {
   /** The parcels that one run made in one stage of a batch. */
@@ -43,7 +43,7 @@ final class ParcelResend {
     }
   }
 
-  /** The lanes that any of these groups are routed to. */
+  /** The lanes that any of these key groups are routed to. */
   private static BitSet lanesOf(Routing routing, BitSet groups) {
     BitSet lanes = new BitSet();
     groups.stream().forEach(group -> lanes.set(routing.laneOfGroup()[group]));
@@ -63,7 +63,9 @@ final class ParcelResend {
     return items;
   }
 
-  /** The share of the batches' digests that is not made again. */
+  /**
+   * The digests of the work whose parcels are resent. The replay's own digests are added to them.
+   */
   List<ReplayDigests.Batch> digests(long firstBatch, long lastBatch) {
     List<ReplayDigests.Batch> shares = new ArrayList<>();
     forEach(

@@ -14,22 +14,24 @@ import takt.runtime.Routing;
 import takt.runtime.Step;
 
 /**
- * Takes the rebuilt key groups from the checkpoint to the committed batch, in stretches of many
- * batches. Every worker takes part, since all have kept parcels for those groups.
+ * Brings the rebuilt key groups from the checkpoint to the committed batch, in stretches of many
+ * batches. Every worker takes part, even one that rebuilds nothing, since it has kept parcels for
+ * those key groups.
  */
 public final class Replay {
   final AttemptContext context;
   final ParcelResend resend;
 
   /**
-   * Gives the rebuilt groups lanes of their own; see {@link takt.engine.protocol.AttemptLayout}.
+   * Routes the rebuilt key groups' records apart from the others; see {@link
+   * takt.engine.protocol.AttemptLayout#replayRouting}.
    */
   final Routing routing;
 
-  /** The same, but drops all other groups' records. */
+  /** Like {@link #routing}, but drops the records of key groups that are not rebuilt. */
   final Routing sifting;
 
-  /** By lane, the groups that this worker rebuilds. */
+  /** By lane, the key groups that this worker rebuilds. */
   public final BitSet[] groups;
 
   final ShuffleBackup.Run kept;
@@ -70,7 +72,7 @@ public final class Replay {
     context.assign(groups, routing, true);
   }
 
-  /** Starts whatever may start. */
+  /** Starts every stage and stretch that is ready. */
   public void proceed() {
     StretchRun before = null;
     long sizeBytes = 0;
@@ -94,7 +96,7 @@ public final class Replay {
     }
   }
 
-  /** Hears that the committer has found all right up to this batch. */
+  /** Hears that the replay has passed the committer's check up to this batch. */
   public void confirmed(long batch) {
     while (!unconfirmed.isEmpty() && unconfirmed.element().lastBatch() <= batch) {
       unconfirmed.remove().release();

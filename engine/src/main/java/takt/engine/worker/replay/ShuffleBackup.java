@@ -18,8 +18,9 @@ import takt.runtime.Routing;
  * The parcels that this worker's lanes have made since the checkpoint. With them, a lost worker's
  * key groups can be rebuilt while the survivors replay nothing.
  *
- * <p>A part of the time since the checkpoint is of no use, so at the cap all goes up to the
- * checkpoint under way. If that is not enough, everything goes until the next is ordered.
+ * <p>They are useful only if they cover all batches since a checkpoint. So at the cap, it drops all
+ * batches up to that of the checkpoint under way. If that is not enough it drops everything, and
+ * keeps nothing until the next checkpoint is ordered.
  */
 public final class ShuffleBackup {
   /**
@@ -42,8 +43,8 @@ public final class ShuffleBackup {
   }
 
   /**
-   * The batches that one set of groups ran under one routing. Batches that are not listed were
-   * leapt over.
+   * The batches that one set of key groups ran under one routing. Batches that are not listed were
+   * skipped as empty.
    */
   public static final class Run {
     final long id;
@@ -86,7 +87,10 @@ public final class ShuffleBackup {
     return capBytes > 0 && (sizeBytes > capBytes / 2 || keepAfter == Long.MAX_VALUE);
   }
 
-  /** Starts a run for a replay, which counts only once it is confirmed. */
+  /**
+   * Starts a run for a replay. It is offered to a later recovery only once {@link #confirm} has
+   * been called.
+   */
   Run openReplay(int[] groups, Routing routing, long firstBatch, long lastBatch) {
     Run run = new Run(nextId++, groups, routing, firstBatch, lastBatch);
     runs.add(run);
@@ -154,7 +158,10 @@ public final class ShuffleBackup {
     removeIf(run -> run.lastBatch <= batch);
   }
 
-  /** Ends every run at the committed batch, or drops it if it may not be the committed history. */
+  /**
+   * Cuts every run back to the committed batch, and drops those that may not be the committed
+   * history.
+   */
   public void returnTo(long committed, boolean right) {
     for (Run run : runs) {
       run.lastBatch = Math.min(run.lastBatch, committed);

@@ -22,8 +22,8 @@ import takt.store.BlockRef;
 import takt.store.placement.Shelves;
 
 /**
- * Brings a worker's lanes to the state that an attempt starts from: hands groups over, takes others
- * in, and loads checkpoints.
+ * Brings a worker's lanes to the state that an attempt starts from. It hands over the key groups
+ * that move away, takes in those that move here, and loads rebuilt ones from the checkpoint.
  */
 public final class StatePreparation {
   private final AttemptContext context;
@@ -69,7 +69,10 @@ public final class StatePreparation {
     given.clear();
   }
 
-  /** A handover travels as one frame, whose parcels are chunks under their group's number. */
+  /**
+   * Sends each taker its key groups in one frame. Its parcels are chunks of state, with the key
+   * group in the place of the lane.
+   */
   private void give() {
     Map<Integer, List<AttemptStart.Move>> byTaker =
         context.start.moves().stream()
@@ -151,7 +154,7 @@ public final class StatePreparation {
     }
   }
 
-  /** Loads a group's chunks in order, and then takes on another group. */
+  /** Loads a key group's chunks in order, and then goes on to another key group. */
   private void loadNext(Deque<BlockRef> chunks, Runnable done) {
     Deque<BlockRef> rest = chunks.isEmpty() ? toLoad.poll() : chunks;
     if (rest == null) {

@@ -28,9 +28,9 @@ import takt.runtime.StageResult;
 import takt.runtime.Step;
 
 /**
- * Some batches of a replay on one worker. A stage runs on all of them, and one shuffle takes all
- * that the rebuilt groups need next, both made anew and kept. Its frames have the keys of its last
- * batch.
+ * One stretch of a replay on one worker: some consecutive batches that are run together. A stage
+ * runs on all of them, and one shuffle then carries all that the rebuilt key groups need next, both
+ * newly made and kept parcels. Its frames have the keys of its last batch.
  */
 final class StretchRun {
   /**
@@ -146,7 +146,10 @@ final class StretchRun {
     parts.forEach(stage -> stage.forEach(Part::release));
   }
 
-  /** All lanes share the sifting of kept parcels. */
+  /**
+   * The kept parcels that a lane is to filter for the rebuilt key groups' records. The lanes take
+   * the batches in turn.
+   */
   private List<ParcelResend.Item> keptShare(int stage, int lane) {
     return replay.resend.parcels(stretch.firstBatch(), lastBatch(), stage).stream()
         .filter(item -> item.batch() % context.lanes.count() == lane)
@@ -210,7 +213,10 @@ final class StretchRun {
     return replay.groups[lane].isEmpty() ? List.of() : steps;
   }
 
-  /** A helper that rebuilds nothing has no lineage, unless the job has a carry. */
+  /**
+   * The steps for a second round. A helper that rebuilds nothing is sent no lineage unless the job
+   * has a watermark, so it makes them from the batches' numbers.
+   */
   private List<Step> stepsOf(Set<Long> batches) {
     return steps.isEmpty()
         ? batches.stream().sorted().map(b -> context.step(b, context.program.firstCarry())).toList()
