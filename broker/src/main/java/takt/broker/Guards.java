@@ -19,7 +19,7 @@ import takt.broker.KafkaSegment.Batch;
 /** What Kafka calls as it reads or appends to a log; see {@link Patches}. */
 public final class Guards {
   /** One broker's part in this. */
-  record Owner(RoomWatch room, SegmentScrubber patrol, LogEndsFile ledger) {}
+  record Owner(RoomWatch room, SegmentScrubber scrubber, LogEndsFile ledger) {}
 
   /** By log folder, since tests run several brokers in a process. */
   static final Map<String, Owner> OWNERS = new ConcurrentHashMap<>();
@@ -67,7 +67,7 @@ public final class Guards {
     try {
       FetchDataInfo read = log.read(offset, maxBytes, atLeastOne, limit, withAborts);
       served = read.fetchOffsetMetadata.segmentBaseOffset;
-      if (read.records.sizeInBytes() == 0 || isSound(log, offset, read, owner.patrol)) {
+      if (read.records.sizeInBytes() == 0 || isSound(log, offset, read, owner.scrubber)) {
         return read;
       }
     } catch (CorruptRecordException e) {
@@ -76,13 +76,15 @@ public final class Guards {
       throw new KafkaStorageException("cannot read " + log.dir(), e);
     }
     for (long each : new long[] {offset, served}) {
-      log.segments().floorSegment(each).ifPresent(segment -> owner.patrol.suspect(pathOf(segment)));
+      log.segments()
+          .floorSegment(each)
+          .ifPresent(segment -> owner.scrubber.suspect(pathOf(segment)));
     }
     throw new KafkaStorageException(log.dir() + " is damaged near offset " + offset);
   }
 
   private static boolean isSound(
-      LocalLog log, long offset, FetchDataInfo read, SegmentScrubber patrol) throws IOException {
+      LocalLog log, long offset, FetchDataInfo read, SegmentScrubber scrubber) throws IOException {
     LogSegment found = log.segments().get(read.fetchOffsetMetadata.segmentBaseOffset).orElse(null);
     if (found == null) {
       throw new IOException("a segment was dropped while it was read");
@@ -94,7 +96,7 @@ public final class Guards {
     // Kafka has just checked what it appended, so readers at the end need only the heads checked.
     boolean fresh =
         found.baseOffset() == log.segments().activeSegment().baseOffset()
-            && patrol.isFresh(log.dir().toPath(), found.baseOffset(), position);
+            && scrubber.isFresh(log.dir().toPath(), found.baseOffset(), position);
     KafkaSegment segment = open(found, sizeBytes);
     Batch batch = segment.at(position);
     if (batch == null || (batch.offset() > offset && skips(log, offset, batch.offset()))) {

@@ -30,7 +30,7 @@ final class RunningKafka implements AutoCloseable {
   private final KafkaRaftServer kafka;
   private final BrokerServer broker;
   private final RoomWatch room = new RoomWatch();
-  private final SegmentScrubber patrol;
+  private final SegmentScrubber scrubber;
   private final Leaders leaders;
 
   /**
@@ -47,9 +47,9 @@ final class RunningKafka implements AutoCloseable {
     var settings = BrokerSettings.of(options, folder.root());
     settings.putAll(overrides);
     List<PeerBroker> peers = PeerBroker.of(options);
-    patrol = new SegmentScrubber(folder, peers, this::segments, restart);
+    scrubber = new SegmentScrubber(folder, peers, this::segments, restart);
     leaders = new Leaders(options);
-    Guards.OWNERS.put(folder.root().toString(), new Guards.Owner(room, patrol, folder.ledger()));
+    Guards.OWNERS.put(folder.root().toString(), new Guards.Owner(room, scrubber, folder.ledger()));
     room.start(options.index(), folder, peers, () -> restart.accept("its disk is full"));
     try {
       kafka = new KafkaRaftServer(KafkaConfig.fromProps(settings, false), Time.SYSTEM);
@@ -65,14 +65,14 @@ final class RunningKafka implements AutoCloseable {
               .formatted(folder, e.getMessage()),
           e);
     }
-    patrol.start();
+    scrubber.start();
     leaders.start();
   }
 
   /** Left to itself, Kafka waits minutes for a quorum that has stopped too. */
   @Override
   public void close() {
-    patrol.close();
+    scrubber.close();
     leaders.close();
     broker.shutdown(HANDOVER);
     kafka.shutdown();

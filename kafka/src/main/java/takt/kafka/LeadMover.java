@@ -39,7 +39,7 @@ final class LeadMover {
     ELECT
   }
 
-  private record Next(Step step, int heir, long atNanos) {}
+  private record Next(Step step, int newLeader, long atNanos) {}
 
   private final BrokerRequests wire;
   private final Map<Integer, Next> moves = new HashMap<>();
@@ -50,23 +50,24 @@ final class LeadMover {
   }
 
   /** Takes the move's next step, if it is time for one. */
-  void move(int partition, Node heir) {
+  void move(int partition, Node newLeader) {
     Next next = moves.get(partition);
     long overdueNanos = next == null ? 0 : System.nanoTime() - next.atNanos();
-    if (overdueNanos < 0 || !wire.isReady(heir)) {
+    if (overdueNanos < 0 || !wire.isReady(newLeader)) {
       return;
     }
-    boolean goesOn = next != null && next.heir() == heir.id() && overdueNanos < PAUSE.toNanos();
+    boolean goesOn =
+        next != null && next.newLeader() == newLeader.id() && overdueNanos < PAUSE.toNanos();
     Step step = (next != null && goesOn) ? next.step() : Step.CHECK;
-    moves.put(partition, new Next(Step.CHECK, heir.id(), System.nanoTime() + PAUSE.toNanos()));
+    moves.put(partition, new Next(Step.CHECK, newLeader.id(), System.nanoTime() + PAUSE.toNanos()));
     wire.send(
-        heir,
-        request(step, partition, heir),
+        newLeader,
+        request(step, partition, newLeader),
         0,
         AbstractResponse.class,
         answer -> {
           if (answer != null && succeeded(answer)) {
-            done(step, partition, heir);
+            done(step, partition, newLeader);
           }
         });
   }
@@ -76,17 +77,17 @@ final class LeadMover {
     return refusal;
   }
 
-  private void done(Step step, int partition, Node heir) {
+  private void done(Step step, int partition, Node newLeader) {
     if (step == Step.ELECT) {
       LOG.warn(
           "Broker {} now leads partition {} of {}, whose leader was out of reach",
-          heir.id(),
+          newLeader.id(),
           partition,
           wire);
       wire.refresh();
     } else {
       Step then = step == Step.CHECK ? Step.REORDER : Step.ELECT;
-      moves.put(partition, new Next(then, heir.id(), System.nanoTime()));
+      moves.put(partition, new Next(then, newLeader.id(), System.nanoTime()));
     }
   }
 
@@ -101,7 +102,7 @@ final class LeadMover {
             && !list.data().topics().isEmpty());
   }
 
-  private AbstractRequest.Builder<?> request(Step step, int partition, Node heir) {
+  private AbstractRequest.Builder<?> request(Step step, int partition, Node newLeader) {
     return switch (step) {
       case CHECK -> {
         var topic =
@@ -115,7 +116,7 @@ final class LeadMover {
         List<Integer> copies =
             wire.copies(partition).stream()
                 .map(Node::id)
-                .sorted(Comparator.comparing(id -> id != heir.id()))
+                .sorted(Comparator.comparing(id -> id != newLeader.id()))
                 .toList();
         var order = new ReassignablePartition().setPartitionIndex(partition).setReplicas(copies);
         var topic = new ReassignableTopic().setName(wire.topic()).setPartitions(List.of(order));

@@ -67,11 +67,11 @@ public final class BlockServer {
   private final EventLoop loop;
   private final Messenger messenger;
   private final String workerId;
-  private final PendingReplicas ledger;
+  private final PendingReplicas pendingReplicas;
   private final LocalBlocks storage;
   private final RepairPace pace;
   private final Repair repair;
-  private final RepairReceiver intake;
+  private final RepairReceiver repairReceiver;
   private final FetchQueue readers;
 
   /**
@@ -91,11 +91,11 @@ public final class BlockServer {
     this.loop = world.loop();
     this.messenger = messenger;
     this.workerId = workerId;
-    ledger = new PendingReplicas(loop, workerId);
+    pendingReplicas = new PendingReplicas(loop, workerId);
     pace = new RepairPace(loop);
-    storage = new LocalBlocks(world, pace, ledger);
-    repair = new Repair(world, messenger, workerId, storage, ledger, pace);
-    intake = new RepairReceiver(loop, workerId, storage, pace);
+    storage = new LocalBlocks(world, pace, pendingReplicas);
+    repair = new Repair(world, messenger, workerId, storage, pendingReplicas, pace);
+    repairReceiver = new RepairReceiver(loop, workerId, storage, pace);
     readers = new FetchQueue(loop, messenger, pace, this::serve);
     recent = new EarlyBlocks(loop);
     on(Put.class, this::put);
@@ -103,7 +103,7 @@ public final class BlockServer {
     on(Fetch.class, this::fetch);
     on(Seek.class, this::seek);
     on(Offer.class, this::offer);
-    on(Copies.class, (from, copies) -> intake.take(copies));
+    on(Copies.class, (from, copies) -> repairReceiver.take(copies));
     long firstTickMs = world.random().nextLong(TICK_MS);
     storage.open(
         () -> {
@@ -117,7 +117,7 @@ public final class BlockServer {
 
   /** Tells of a newer roster. An older one is ignored. */
   public void use(Roster roster) {
-    if (ledger.placement().isBefore(roster)) {
+    if (pendingReplicas.placement().isBefore(roster)) {
       repair.use(new BlockPlacement(roster));
       repair.hurry();
     }
@@ -151,7 +151,7 @@ public final class BlockServer {
         storage.storedBytes(),
         storage.space(),
         storage.stalledMs(),
-        ledger.blocksShort() + storage.blocksWriting());
+        pendingReplicas.blocksShort() + storage.blocksWriting());
   }
 
   private <M extends Record> void on(Class<M> type, BiConsumer<Route, M> handler) {
@@ -209,7 +209,7 @@ public final class BlockServer {
    */
   private void fetch(Route from, Fetch fetch) {
     if (fetch.ref().id().kind() == BlockId.Kind.OUTPUT
-        && !ledger.placement().isWorker(from.address())) {
+        && !pendingReplicas.placement().isWorker(from.address())) {
       readers.add(from, fetch);
     } else {
       serve(from, fetch, () -> {});
@@ -275,9 +275,10 @@ public final class BlockServer {
 
   private void offer(Route from, Offer offer) {
     if (offer.worker().equals(workerId)) {
-      messenger.send(from, intake.answer(offer, ledger.placement().roster().version()));
-      RepairPeer peer = ledger.peer(offer.from());
-      if (peer != null && !ledger.vouches(peer, offer.generation())) {
+      messenger.send(
+          from, repairReceiver.answer(offer, pendingReplicas.placement().roster().version()));
+      RepairPeer peer = pendingReplicas.peer(offer.from());
+      if (peer != null && !pendingReplicas.vouches(peer, offer.generation())) {
         repair.hurry();
       }
     }

@@ -54,7 +54,7 @@ public final class Committer {
     /**
      * The last batch of the current group of batches. The coordinator is told when it is committed.
      */
-    long groupEnd();
+    long batchGroupEnd();
 
     /** The cluster's time before which stored blocks may have lost all their copies. */
     long copiesDoubtedBeforeMs();
@@ -86,7 +86,7 @@ public final class Committer {
   private final LogWriter log;
   private final CommitterBlocks blocks;
   private final LogReader reader;
-  private final TwinStoreDelay hedge;
+  private final TwinStoreDelay storeDelay;
   private final RecentWinners winners = new RecentWinners();
   private final CheckpointPolicy policy;
   private final OwnerNotes owners;
@@ -142,7 +142,7 @@ public final class Committer {
     errors = new ErrorLedger(root.head(), host::revisionAt);
     owners = new OwnerNotes(layout, start.committed().batch());
     reader = new LogReader(scope, puts.blocks(), job.id());
-    hedge = new TwinStoreDelay(job);
+    storeDelay = new TwinStoreDelay(job);
     empty = new EmptyBatches(job, clock);
     owesFirstReport = layout.seats().length > Grid.DIRECT_LIMIT;
     checkpointed = start.firstDone();
@@ -350,7 +350,7 @@ public final class Committer {
     }
     if (log.role() != TwinRole.ALONE) {
       hasTwin = true;
-      logged.forEach(manifest -> hedge.seen(manifest, clock.millis()));
+      logged.forEach(manifest -> storeDelay.seen(manifest, clock.millis()));
       logged.forEach(winners::committed);
     } else if (hasTwin) {
       hasTwin = false;
@@ -379,9 +379,9 @@ public final class Committer {
     owesFirstReport &= !first;
     if (first
         || hasEnded()
-        || (done >= host.groupEnd() && reportedThrough < host.groupEnd())
+        || (done >= host.batchGroupEnd() && reportedThrough < host.batchGroupEnd())
         || done >= host.plannedThrough()) {
-      reportedThrough = host.groupEnd();
+      reportedThrough = host.batchGroupEnd();
       host.report();
     }
   }
@@ -455,7 +455,7 @@ public final class Committer {
             head.trimMarks(job.id(), start.spent()),
             new CommitNews.Twin(
                 head.committed(),
-                log.leads() ? 0 : hedge.waitMs(),
+                log.leads() ? 0 : storeDelay.waitMs(),
                 sealer != null,
                 winners.latest())));
   }

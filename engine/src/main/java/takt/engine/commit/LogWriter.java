@@ -131,7 +131,7 @@ final class LogWriter {
     ModeTuning tuning = ModeTuning.of(job.mode());
     return job.spec().settings().group() == Settings.AUTOMATIC
         ? tuning.writePauseMs()
-        : tuning.fixedGroupWritePauseMs();
+        : tuning.fixedBatchGroupWritePauseMs();
   }
 
   Head head() {

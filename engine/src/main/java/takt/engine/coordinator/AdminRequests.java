@@ -173,24 +173,24 @@ public final class AdminRequests implements Admin {
 
   private static void set(
       LeaderTerm term, String job, String name, String value, CompletableFuture<Long> done) {
-    JobSupervisor driver = settable(term, job);
-    if (driver.record().state() == JobState.RUNNING) {
-      driver.setParameter(name, value, done);
+    JobSupervisor supervisor = settable(term, job);
+    if (supervisor.record().state() == JobState.RUNNING) {
+      supervisor.setParameter(name, value, done);
     } else {
-      new InactiveParameterChange(term, driver, name, value, done).apply();
+      new InactiveParameterChange(term, supervisor, name, value, done).apply();
     }
   }
 
   private static JobSupervisor settable(LeaderTerm term, String job) {
-    JobSupervisor driver = find(term, job);
+    JobSupervisor supervisor = find(term, job);
     requireState(
-        driver.record(),
+        supervisor.record(),
         JobState.RUNNING,
         JobState.STOPPED,
         JobState.FAILED,
         JobState.CANCELLED,
         JobState.IMPORTING);
-    return driver;
+    return supervisor;
   }
 
   @Override

@@ -38,7 +38,7 @@ import takt.store.client.BlockClient;
  */
 public final class Coordinator {
   private final CoordinatorContext context;
-  private final LeaderElection lease;
+  private final LeaderElection election;
   private final Admin admin;
   private @Nullable LeaderTerm term;
 
@@ -60,7 +60,7 @@ public final class Coordinator {
             new WaitReasons(clock::millis),
             new TreeMap<>(),
             new TreeMap<>());
-    lease =
+    election =
         new LeaderElection(
             scope,
             new Coordinators.Entry(config.id(), messenger.address(), config.http()),
@@ -103,7 +103,7 @@ public final class Coordinator {
                         new StandstillMessages.StandstillsAre(m.question(), now.standstills()))));
     messenger.onBroken(
         (address, refused) -> {
-          lease.linkBroke(address, refused);
+          election.linkBroke(address, refused);
           inTerm(now -> now.membership().linkBroke(address, refused));
         });
     // Loads these codecs and formats now, so that the first recovery does not wait for that.
@@ -143,7 +143,7 @@ public final class Coordinator {
     context
         .events()
         .add(ClusterView.Kind.LEADER, "", context.config().id() + " leads epoch " + epoch);
-    term = new LeaderTerm(context, epoch, lease::resign);
+    term = new LeaderTerm(context, epoch, election::resign);
   }
 
   private int reach() {

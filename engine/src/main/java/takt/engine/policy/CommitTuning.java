@@ -38,7 +38,7 @@ public final class CommitTuning {
    * The time that a group of batches spans unless the user sets its size. Each costs the
    * coordinator a message a worker.
    */
-  public static final long GROUP_MS = 5000;
+  public static final long BATCH_GROUP_MS = 5000;
 
   /** Plans reach this far, which is well over what a takeover lasts. */
   public static final long PLANNED_AHEAD_MS = 10_000;

@@ -10,8 +10,8 @@ import takt.engine.job.JobMode;
  * @param writePauseMs the least time between writes to the log. Nobody waits on a clock for an
  *     unpaced batch, so fewer and larger writes serve it better, and each write delays an
  *     iteration.
- * @param fixedGroupWritePauseMs the same where the user has set the size of a group of batches,
- *     since the next group may wait for the last commit of this one
+ * @param fixedBatchGroupWritePauseMs the same where the user has set the size of a group of
+ *     batches, since the next group may wait for the last commit of this one
  * @param writesAhead how many writes' worth of batches may run ahead. Iterations cannot overlap, so
  *     the time that they wait for a slow write is never made up.
  * @param stretchBatches how many batches a replay or a remake runs with one shuffle. An iteration
@@ -22,7 +22,7 @@ import takt.engine.job.JobMode;
 public record ModeTuning(
     long checkpointGapMs,
     long writePauseMs,
-    long fixedGroupWritePauseMs,
+    long fixedBatchGroupWritePauseMs,
     int writesAhead,
     int stretchBatches,
     double leastGain) {

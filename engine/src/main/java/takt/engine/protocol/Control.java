@@ -91,12 +91,12 @@ public final class Control {
    * The plan for a group of batches. Workers work out each batch's tasks from the attempt's layout
    * and the job's schedule.
    *
-   * @param groupEnd the batch after whose commit the coordinator wants to plan again
+   * @param batchGroupEnd the batch after whose commit the coordinator wants to plan again
    * @param throughBatch the last batch that may run, which is usually some groups of batches beyond
    *     that
    */
   @Message(tag = 107)
-  public record Plan(long epoch, long job, Fence fence, long groupEnd, long throughBatch) {}
+  public record Plan(long epoch, long job, Fence fence, long batchGroupEnd, long throughBatch) {}
 
   /**
    * A new leader asks a committer for the layout of its attempt, to lead that without stopping it.

@@ -29,9 +29,9 @@ import takt.store.Blocks;
  */
 final class BatchPass {
   /** What every pass of a publisher has in common. */
-  record Site(Scope scope, Blocks blocks, OpenLogs shop, Consumer<Throwable> failed) {}
+  record Context(Scope scope, Blocks blocks, OpenLogs openLogs, Consumer<Throwable> failed) {}
 
-  private final Site context;
+  private final Context context;
   private final CommittedBatch output;
   private final IntPredicate isOwn;
   private final Consumer<PreparedAppend> done;
@@ -45,7 +45,7 @@ final class BatchPass {
   private long movedAtMs;
 
   BatchPass(
-      Site context,
+      Context context,
       CommittedBatch output,
       IntPredicate isOwn,
       @Nullable RowOrder after,
@@ -54,15 +54,16 @@ final class BatchPass {
     this.output = output;
     this.isOwn = isOwn;
     this.done = done;
-    OpenLogs shop = context.shop();
+    OpenLogs openLogs = context.openLogs();
     waiting.addAll(output.pieces());
     benches =
-        shop.benches(
+        openLogs.benches(
             Math.max(
                 1, Math.min(waiting.size(), output.sizeBytes() / PublishTuning.BYTES_A_BENCH)));
     benches.forEach(
         bench ->
-            piles.add(new LowestRows(shop.logCount, after, shop.memoryBytes / benches.size())));
+            piles.add(
+                new LowestRows(openLogs.logCount, after, openLogs.memoryBytes / benches.size())));
     movedAtMs = context.scope().millis();
     fetch();
   }
@@ -124,7 +125,7 @@ final class BatchPass {
   private void pack() {
     List<LowestRows> all = List.copyOf(piles);
     piles.clear();
-    long[] counts = new long[context.shop().logCount];
+    long[] counts = new long[context.openLogs().logCount];
     Arrays.setAll(counts, log -> all.stream().mapToLong(pile -> pile.counts[log]).sum());
     boolean mayShare = Arrays.stream(counts).filter(count -> count > 0).count() == 1;
     RowOrder through = LowestRows.through(all);
@@ -164,7 +165,7 @@ final class BatchPass {
     }
     return mayShare && entries.size() < PublishTuning.ROWS_A_WRITE
         ? List.of(new Logs.Loose(entries))
-        : context.shop().logs.pack(log, entries);
+        : context.openLogs().logs.pack(log, entries);
   }
 
   private record Packed(List<Chunk> chunks, long sizeBytes) {

@@ -69,7 +69,7 @@ final class LogAppender {
 
   private final Scope scope;
   private final ClusterClock clock;
-  private final OpenLogs shop;
+  private final OpenLogs openLogs;
   private final Trouble trouble;
   private final Runnable moved;
   private final IntConsumer shrank;
@@ -81,7 +81,7 @@ final class LogAppender {
   LogAppender(
       Scope scope,
       ClusterClock clock,
-      OpenLogs shop,
+      OpenLogs openLogs,
       AppendProgress from,
       IntPredicate isOwn,
       Trouble trouble,
@@ -89,7 +89,7 @@ final class LogAppender {
       IntConsumer shrank) {
     this.scope = scope;
     this.clock = clock;
-    this.shop = shop;
+    this.openLogs = openLogs;
     this.trouble = trouble;
     this.moved = moved;
     this.shrank = shrank;
@@ -148,9 +148,9 @@ final class LogAppender {
       if (!tail.confirmed || Math.abs(nowMs - tail.confirmedAtMs) > limitMs) {
         tail.busy = true;
         Tip known = tail.tip;
-        shop.sender.run(
+        openLogs.sender.run(
             scope,
-            () -> shop.logs.find(tail.log, known),
+            () -> openLogs.logs.find(tail.log, known),
             found -> await(tail, found, nowMs, false),
             cause -> failed(tail, cause, false));
       } else if (!tail.pending.isEmpty()) {
@@ -160,7 +160,7 @@ final class LogAppender {
       }
     }
     if (!appends.isEmpty()) {
-      shop.sender.run(
+      openLogs.sender.run(
           scope,
           () -> appendUnlessStale(appends, nowMs),
           answers -> {
@@ -181,7 +181,7 @@ final class LogAppender {
     if (clock.millis() - askedAtMs > PublishTuning.LOOK_EVERY_MS) {
       throw new IOException("a write has waited too long to be sent");
     }
-    return shop.logs.append(appends, askedAtMs);
+    return openLogs.logs.append(appends, askedAtMs);
   }
 
   private void await(Tail tail, CompletableFuture<Tip> answer, long askedAtMs, boolean wrote) {

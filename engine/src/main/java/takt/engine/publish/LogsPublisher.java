@@ -56,12 +56,12 @@ final class LogsPublisher {
 
   private final Scope scope;
   private final Owner owner;
-  private final PublisherSlot seat;
-  private final OpenLogs shop;
+  private final PublisherSlot slot;
+  private final OpenLogs openLogs;
   private final ProgressStore store;
   private final PreparedAppends steps;
-  private final LogAppender tails;
-  private final PublisherPeers partners;
+  private final LogAppender appender;
+  private final PublisherPeers peers;
   private final AppendProgress from;
   private final List<Tip> tips;
   private final Deque<Released> released = new ArrayDeque<>();
@@ -78,40 +78,45 @@ final class LogsPublisher {
 
   LogsPublisher(
       Host host,
-      BatchPass.Site context,
+      BatchPass.Context context,
       JobRecord job,
       CommittedBatches log,
-      PublisherSlot seat,
+      PublisherSlot slot,
       AppendProgress from,
       Owner owner) {
     this.owner = owner;
-    this.seat = seat;
+    this.slot = slot;
     this.from = from;
     scope = context.scope();
-    shop = context.shop();
-    store = new ProgressStore(scope, job, shop.route);
+    openLogs = context.openLogs();
+    store = new ProgressStore(scope, job, openLogs.route);
     mark = from.mark();
     listed = mark;
     tips = new ArrayList<>(from.tips());
-    tails =
+    appender =
         new LogAppender(
-            scope, host.clock(), shop, from, seat::owns, owner, this::advance, this::shrank);
-    partners =
+            scope, host.clock(), openLogs, from, slot::owns, owner, this::advance, this::shrank);
+    peers =
         new PublisherPeers(
-            scope, host.messenger(), shop.route.idOf(job.id()), seat, owner::workers, tails::tips);
-    partners.reached(mark.nextBatch());
-    steps = new PreparedAppends(context, log, mark.nextBatch(), seat::owns, this::advance);
+            scope,
+            host.messenger(),
+            openLogs.route.idOf(job.id()),
+            slot,
+            owner::workers,
+            appender::tips);
+    peers.reached(mark.nextBatch());
+    steps = new PreparedAppends(context, log, mark.nextBatch(), slot::owns, this::advance);
     movedAtMs = scope.millis();
     scope.every(Intervals.QUICK_LOOK_MS, this::lookForHoldups);
-    scope.every(PublishTuning.TELL_EVERY_MS, partners::tellAll);
-    if (seat.share() == 0) {
+    scope.every(PublishTuning.TELL_EVERY_MS, peers::tellAll);
+    if (slot.share() == 0) {
       owner.wholeBefore(mark.nextBatch());
       storeProgress();
     }
   }
 
   void heard(Route route, PublisherPeers.News news) {
-    if (partners.heard(route, news)) {
+    if (peers.heard(route, news)) {
       news.tips().forEach(end -> tips.set(end.log(), end.tip()));
       advance();
     }
@@ -122,7 +127,7 @@ final class LogsPublisher {
     Set<Integer> shares = new TreeSet<>();
     Arrays.stream(awaitedFor(PublishTuning.HELD_UP_MS)).forEach(shares::add);
     if (steps.missingFor(PublishTuning.HELD_UP_MS) != null) {
-      shares.add(seat.share());
+      shares.add(slot.share());
     }
     return shares;
   }
@@ -142,7 +147,7 @@ final class LogsPublisher {
         step != null;
         step = steps.get(released.size())) {
       BitSet logs = new BitSet();
-      for (int log = 0; log < seat.logs(); log++) {
+      for (int log = 0; log < slot.logs(); log++) {
         logs.set(log, step.counts()[log] > 0);
       }
       open.or(logs);
@@ -150,7 +155,7 @@ final class LogsPublisher {
         return;
       }
       Map<Integer, Long> ends = new TreeMap<>();
-      step.chunks().forEach((log, chunks) -> ends.put(log, tails.release(log, chunks)));
+      step.chunks().forEach((log, chunks) -> ends.put(log, appender.release(log, chunks)));
       released.add(new Released(step, logs, ends));
     }
   }
@@ -161,13 +166,13 @@ final class LogsPublisher {
       if (!isDurableHere(each)) {
         break;
       }
-      if (each.step().endsBatch() && each.step().nextBatch() > partners.nextBatch(seat.share())) {
-        partners.reached(each.step().nextBatch());
-        awaited |= each.logs().stream().anyMatch(seat::owns);
+      if (each.step().endsBatch() && each.step().nextBatch() > peers.nextBatch(slot.share())) {
+        peers.reached(each.step().nextBatch());
+        awaited |= each.logs().stream().anyMatch(slot::owns);
       }
     }
     if (awaited) {
-      partners.tellAll();
+      peers.tellAll();
     }
   }
 
@@ -186,9 +191,10 @@ final class LogsPublisher {
     PreparedAppend step = first.step();
     if (step.endsBatch()) {
       mark = mark.after(step);
-      if (seat.share() == 0) {
-        tails.release(
-            seat.listLog(), List.of(new Loose(List.of(shop.logs.encode(step.output().whole())))));
+      if (slot.share() == 0) {
+        appender.release(
+            slot.listLog(),
+            List.of(new Loose(List.of(openLogs.logs.encode(step.output().whole())))));
         unlisted.add(mark);
       }
     }
@@ -197,26 +203,27 @@ final class LogsPublisher {
 
   private void noteListed() {
     while (!unlisted.isEmpty()
-        && tails.has(seat.listLog(), unlisted.getFirst().entries()[seat.listLog()])) {
+        && appender.has(slot.listLog(), unlisted.getFirst().entries()[slot.listLog()])) {
       listed = unlisted.removeFirst();
       owner.wholeBefore(listed.nextBatch());
     }
   }
 
   private boolean isDurableHere(Released step) {
-    return step.ends().entrySet().stream().allMatch(end -> tails.has(end.getKey(), end.getValue()));
+    return step.ends().entrySet().stream()
+        .allMatch(end -> appender.has(end.getKey(), end.getValue()));
   }
 
   /** The other publishers that have rows in a batch, and have not said that those are durable. */
   private int[] awaitedShares(Released batch) {
     return batch.logs().stream()
-        .map(seat::shareOf)
+        .map(slot::shareOf)
         .distinct()
         .filter(
             share ->
                 batch.step().endsBatch()
-                    && share != seat.share()
-                    && partners.nextBatch(share) < batch.step().nextBatch())
+                    && share != slot.share()
+                    && peers.nextBatch(share) < batch.step().nextBatch())
         .toArray();
   }
 
@@ -229,7 +236,7 @@ final class LogsPublisher {
 
   private void lookForHoldups() {
     for (int share : awaitedFor(Intervals.QUICK_LOOK_MS)) {
-      partners.ask(share);
+      peers.ask(share);
     }
     BlockRef missing = steps.missingFor(PublishTuning.BLOCK_PATIENCE_MS);
     if (missing != null) {
@@ -252,11 +259,11 @@ final class LogsPublisher {
   }
 
   private void shrank(int log) {
-    owner.shrank(from.with(seat.share() == 0 ? listed : mark, allTips()), log);
+    owner.shrank(from.with(slot.share() == 0 ? listed : mark, allTips()), log);
   }
 
   private List<Tip> allTips() {
-    tails.tips().forEach(end -> tips.set(end.log(), end.tip()));
+    appender.tips().forEach(end -> tips.set(end.log(), end.tip()));
     return List.copyOf(tips);
   }
 }

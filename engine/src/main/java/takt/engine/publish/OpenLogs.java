@@ -25,7 +25,8 @@ final class OpenLogs {
 
     private Bench(Strand strand) {
       this.strand = strand;
-      cursors = outlet.route().outputs().stream().map(outlet.cursors()).toList();
+      cursors =
+          publisherContext.route().outputs().stream().map(publisherContext.cursors()).toList();
     }
 
     /** Runs a task here. What a sink's code throws must not stop the worker. */
@@ -71,21 +72,21 @@ final class OpenLogs {
   final Bench sender;
 
   private final JobRecord job;
-  private final PublisherContext outlet;
+  private final PublisherContext publisherContext;
   private final List<SinkContext.Output> shapes;
   private final List<Bench> benches = new ArrayList<>();
   private int turn;
 
-  OpenLogs(World world, JobRecord job, PublisherContext outlet, Logs logs, int logCount) {
+  OpenLogs(World world, JobRecord job, PublisherContext publisherContext, Logs logs, int logCount) {
     this.job = job;
-    this.outlet = outlet;
-    route = outlet.route();
+    this.publisherContext = publisherContext;
+    route = publisherContext.route();
     this.logs = logs;
-    shapes = outlet.route().outputs().stream().map(OutputSchema::forSink).toList();
+    shapes = publisherContext.route().outputs().stream().map(OutputSchema::forSink).toList();
     this.logCount = logCount;
-    memoryBytes = outlet.memoryBytes();
+    memoryBytes = publisherContext.memoryBytes();
     sender = new Bench(world.strand("send-" + job.spec().name()));
-    for (int i = 0; i < outlet.threads(); i++) {
+    for (int i = 0; i < publisherContext.threads(); i++) {
       benches.add(new Bench(world.strand("encode-" + job.spec().name() + "-" + i)));
     }
   }

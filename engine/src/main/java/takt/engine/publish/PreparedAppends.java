@@ -26,7 +26,7 @@ final class PreparedAppends {
     }
   }
 
-  private final BatchPass.Site context;
+  private final BatchPass.Context context;
   private final CommittedBatches log;
   private final IntPredicate isOwn;
   private final Runnable changed;
@@ -35,7 +35,7 @@ final class PreparedAppends {
   private boolean reading;
 
   PreparedAppends(
-      BatchPass.Site context,
+      BatchPass.Context context,
       CommittedBatches log,
       long fromBatch,
       IntPredicate isOwn,
@@ -70,7 +70,7 @@ final class PreparedAppends {
     long openBytes = 0;
     for (int i = 0;
         i < Math.min(PublishTuning.MOST_STEPS, slots.size())
-            && bytes < context.shop().memoryBytes
+            && bytes < context.openLogs().memoryBytes
             && passes < PublishTuning.MOST_PASSES
             && openBytes < PublishTuning.OPEN_BYTES;
         i++) {

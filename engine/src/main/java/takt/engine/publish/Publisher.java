@@ -33,7 +33,7 @@ public final class Publisher {
   private final World world;
   private final Host host;
   private final JobRecord job;
-  private final PublisherContext outlet;
+  private final PublisherContext publisherContext;
   private final String topic;
   private final Scope scope;
 
@@ -49,24 +49,30 @@ public final class Publisher {
   private Scope run;
 
   private @Nullable RollCall rollCall;
-  private @Nullable OpenLogs shop;
+  private @Nullable OpenLogs openLogs;
   private @Nullable CommittedBatches log;
-  private @Nullable PublisherSlot seat;
+  private @Nullable PublisherSlot slot;
   private @Nullable LogsPublisher share;
 
-  Publisher(World world, Host host, JobRecord job, PublisherContext outlet, Place place) {
+  Publisher(World world, Host host, JobRecord job, PublisherContext publisherContext, Place place) {
     this.world = world;
     this.host = host;
     this.job = job;
-    this.outlet = outlet;
-    topic = outlet.route().about("publishing");
+    this.publisherContext = publisherContext;
+    topic = publisherContext.route().about("publishing");
     this.place = place;
     scope = new Scope(world);
     attempt = scope.child();
     run = scope.child();
     strand = world.strand("sink-" + job.spec().name());
     reach =
-        new SinkAccess(scope, host, job, outlet.route(), shard -> outlet.sink().reach(), strand);
+        new SinkAccess(
+            scope,
+            host,
+            job,
+            publisherContext.route(),
+            shard -> publisherContext.sink().reach(),
+            strand);
     relays = new Relays(scope, host.messenger());
     place(place);
   }
@@ -83,20 +89,20 @@ public final class Publisher {
     attempt.every(
         Intervals.SLOW_LOOK_MS,
         () -> {
-          if (shop == null
+          if (openLogs == null
               ? place.rank() < PublishTuning.MOST_SHARES
-              : place.rank() < seatIn(shop).shares()) {
+              : place.rank() < slotIn(openLogs).shares()) {
             reach.checkMetastore();
           }
         });
-    if (shop == null || seat == null || !seat.equals(seatIn(shop))) {
+    if (openLogs == null || slot == null || !slot.equals(slotIn(openLogs))) {
       startAfter(0);
     }
   }
 
   /** What its messages are addressed to. */
   long sinkId() {
-    return outlet.route().idOf(job.id());
+    return publisherContext.route().idOf(job.id());
   }
 
   void heard(Route from, PublisherPeers.News news) {
@@ -128,10 +134,10 @@ public final class Publisher {
                   strand.execute(done);
                   strand.close();
                 });
-    if (shop == null) {
+    if (openLogs == null) {
       leave.run();
     } else {
-      shop.close(() -> scope.execute(leave));
+      openLogs.close(() -> scope.execute(leave));
     }
   }
 
@@ -141,7 +147,7 @@ public final class Publisher {
       log.close();
     }
     log = null;
-    seat = null;
+    slot = null;
     share = null;
   }
 
@@ -149,7 +155,8 @@ public final class Publisher {
     endRun();
     run = scope.child();
     if (place.rank() < PublishTuning.MOST_SHARES) {
-      run.after(delayMs, () -> new ProgressStore(run, job, outlet.route()).read(this::found));
+      run.after(
+          delayMs, () -> new ProgressStore(run, job, publisherContext.route()).read(this::found));
     } else {
       standBy();
     }
@@ -160,14 +167,18 @@ public final class Publisher {
       begin();
     } else if (stored == null) {
       startAfter(Intervals.QUICK_LOOK_MS);
-    } else if (shop != null) {
-      start(shop, stored);
+    } else if (openLogs != null) {
+      start(openLogs, stored);
     } else {
       try {
-        shop =
+        openLogs =
             new OpenLogs(
-                world, job, outlet, outlet.sink().open(stored.plan()), stored.tips().size());
-        start(shop, stored);
+                world,
+                job,
+                publisherContext,
+                publisherContext.sink().open(stored.plan()),
+                stored.tips().size());
+        start(openLogs, stored);
       } catch (IOException | RuntimeException e) {
         fail(e);
       }
@@ -175,7 +186,7 @@ public final class Publisher {
   }
 
   private void begin() {
-    LogSink sink = outlet.sink();
+    LogSink sink = publisherContext.sink();
     reach.waitsFor(
         "the sink, which has not answered yet", "Check that this worker reaches it.", true);
     call(
@@ -193,7 +204,7 @@ public final class Publisher {
   private void store(LogSink.Opening opening) {
     long first = Math.max(opening.firstBatch(), job.spec().firstBatch());
     AppendProgress.Mark mark = new AppendProgress.Mark(first, new long[opening.tips().size()]);
-    new ProgressStore(run, job, outlet.route())
+    new ProgressStore(run, job, publisherContext.route())
         .raise(
             new AppendProgress(opening.plan(), first, mark, opening.tips()),
             stored -> startAfter(stored ? 0 : Intervals.QUICK_LOOK_MS));
@@ -204,7 +215,7 @@ public final class Publisher {
   }
 
   private void start(OpenLogs at, AppendProgress from) {
-    PublisherSlot own = seatIn(at);
+    PublisherSlot own = slotIn(at);
     if (own.share() >= own.shares()) {
       standBy();
       return;
@@ -215,7 +226,7 @@ public final class Publisher {
         job.spec().name(),
         from.mark().nextBatch());
     CommittedBatches outputs = openLog(from);
-    seat = own;
+    slot = own;
     share = new LogsPublisher(host, context(at), job, outputs, own, from, new Owner(at));
   }
 
@@ -224,7 +235,7 @@ public final class Publisher {
     host.reasons().clear(job.id(), topic);
   }
 
-  private PublisherSlot seatIn(OpenLogs at) {
+  private PublisherSlot slotIn(OpenLogs at) {
     int shares =
         Math.min(PublishTuning.MOST_SHARES, Math.min(at.logs.width(), place.workers().size()));
     return new PublisherSlot(place.rank(), shares, at.logCount);
@@ -237,14 +248,14 @@ public final class Publisher {
     return log;
   }
 
-  private BatchPass.Site context(OpenLogs at) {
-    return new BatchPass.Site(run, host.blocks(), at, this::fail);
+  private BatchPass.Context context(OpenLogs at) {
+    return new BatchPass.Context(run, host.blocks(), at, this::fail);
   }
 
   /** Starts again from what is stored. */
   private void fail(Throwable cause) {
     LOG.debug("Publishing job '{}' starts again", job.spec().name(), cause);
-    if (cause instanceof LogException || shop == null) {
+    if (cause instanceof LogException || openLogs == null) {
       reach.failed(cause);
     } else {
       host.reasons()
@@ -267,7 +278,7 @@ public final class Publisher {
 
     @Override
     public void wholeBefore(long batch) {
-      outlet.wholeBefore().accept(batch);
+      publisherContext.wholeBefore().accept(batch);
     }
 
     @Override

@@ -41,7 +41,7 @@ final class PublisherPeers {
       Scope scope,
       Messenger messenger,
       long sink,
-      PublisherSlot seat,
+      PublisherSlot slot,
       Supplier<List<String>> workers,
       Supplier<List<LogAppender.End>> ownTips) {
     this.scope = scope;
@@ -50,8 +50,8 @@ final class PublisherPeers {
     this.workers = workers;
     this.ownTips = ownTips;
     relays = new Relays(scope, messenger);
-    self = seat.share();
-    nextBatches = new long[seat.shares()];
+    self = slot.share();
+    nextBatches = new long[slot.shares()];
   }
 
   long nextBatch(int share) {

@@ -28,8 +28,8 @@ public final class Publishing {
     host.messenger().on(RollCall.Call.class, this::called);
   }
 
-  public Publisher start(JobRecord job, PublisherContext outlet, Place place) {
-    Publisher publisher = new Publisher(world, host, job, outlet, place);
+  public Publisher start(JobRecord job, PublisherContext publisherContext, Place place) {
+    Publisher publisher = new Publisher(world, host, job, publisherContext, place);
     publishers.add(publisher);
     return publisher;
   }

@@ -15,7 +15,7 @@ final class RewindSearch {
   private RewindSearch() {}
 
   static void run(
-      BatchPass.Site context,
+      BatchPass.Context context,
       CommittedBatches outputs,
       AppendProgress from,
       int log,

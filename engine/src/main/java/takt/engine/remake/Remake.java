@@ -49,7 +49,7 @@ final class Remake {
   /** Why a range of batches cannot be made, as a clause, and what would help, as a sentence. */
   record Failure(long firstBatch, long lastBatch, String why, String remedy) {}
 
-  private final RemakeContext bench;
+  private final RemakeContext remakeContext;
   private final RemakeParts parts;
   private final JobRecord job;
   private final Head head;
@@ -97,21 +97,21 @@ final class Remake {
   private @Nullable Checkpoint state;
 
   Remake(
-      RemakeContext bench,
+      RemakeContext remakeContext,
       RemakeParts parts,
       JobRecord job,
       Head head,
       long firstBatch,
       boolean makesState) {
-    this.bench = bench;
+    this.remakeContext = remakeContext;
     this.parts = parts;
     this.job = job;
     this.head = head;
     this.firstBatch = firstBatch;
     this.makesState = makesState;
-    takers = new RemakeTakers(bench);
-    puts = new PendingPuts(bench.blocks());
-    trying = new Scope(bench.world());
+    takers = new RemakeTakers(remakeContext);
+    puts = new PendingPuts(remakeContext.blocks());
+    trying = new Scope(remakeContext.world());
     allBases = head.bases(job.spec().descent() == null);
     long before = makesState ? firstBatch - 1 : firstBatch;
     bases = new ArrayDeque<>(allBases.stream().filter(base -> base.batch() < before).toList());
@@ -196,7 +196,7 @@ final class Remake {
   /** Starts a try from the nearest base. */
   private void begin(String otherwise) {
     close();
-    trying = new Scope(bench.world());
+    trying = new Scope(remakeContext.world());
     Checkpoint base = bases.peek();
     if (base == null) {
       fail(new Trouble(Trouble.Kind.DISKS, otherwise, 0));
@@ -219,7 +219,7 @@ final class Remake {
     awaited.clear();
     new LossWatch(
         trying,
-        bench.blocks(),
+        remakeContext.blocks(),
         id -> awaited.contains(id) || (id.job() == job.id() && id.kind() == BlockId.Kind.LINEAGE),
         trouble -> troubled(trouble, -1));
     withPoint(
@@ -248,7 +248,7 @@ final class Remake {
       return;
     }
     awaited.add(layers.get(0).index().id());
-    new LogReader(trying, bench.blocks(), job.id())
+    new LogReader(trying, remakeContext.blocks(), job.id())
         .fetch(
             layers.get(0).index(),
             Checkpoint.Index.FORMAT,
@@ -271,7 +271,7 @@ final class Remake {
         new RemakeTeam.Origin(point, manifests.element().revision(), chunks, owners);
     team =
         new RemakeTeam(
-            bench,
+            remakeContext,
             parts,
             job,
             takers.seatsOf(job.spec().settings().keyGroups()),
@@ -421,7 +421,7 @@ final class Remake {
   private void storeIndex(IndexParts chunks) {
     Checkpoint lost = head.checkpoint();
     JobRecord own = job.withAttempts(requireNonNull(team).fence(), null);
-    new CommitterBlocks(trying, puts, own, bench.seat())
+    new CommitterBlocks(trying, puts, own, remakeContext.seat())
         .put(
             BlockId.Kind.CHECKPOINT,
             wantedThrough,
@@ -445,7 +445,7 @@ final class Remake {
   }
 
   private void read(long batch, Consumer<List<Manifest>> found) {
-    new LogReader(trying, bench.blocks(), job.id())
+    new LogReader(trying, remakeContext.blocks(), job.id())
         .read(
             batch,
             result -> {

@@ -49,7 +49,7 @@ import takt.store.placement.Shelves;
 final class RemakePart {
   private record Silence(long sinceMs, long lastMs) {}
 
-  private final RemakeContext bench;
+  private final RemakeContext remakeContext;
   private final Scope scope;
   private final JobRecord job;
   private final FrameTransport transport;
@@ -76,16 +76,16 @@ final class RemakePart {
    * @param hasRoomFor hears how many bytes the state takes here
    */
   RemakePart(
-      RemakeContext bench,
+      RemakeContext remakeContext,
       Invite invite,
       int seat,
       LongPredicate hasRoomFor,
       Consumer<Trouble> onTrouble) {
-    this.bench = bench;
+    this.remakeContext = remakeContext;
     this.onTrouble = onTrouble;
     job = invite.job();
     scope =
-        new Scope(bench.world())
+        new Scope(remakeContext.world())
             .catching(
                 e ->
                     onTrouble.accept(
@@ -94,15 +94,23 @@ final class RemakePart {
     ShuffleRoutes routes = new ShuffleRoutes(layout, seat);
     transport =
         new FrameTransport(
-            scope, bench.messenger(), bench.clock(), job, bench.roster(), routes, this::doubt);
+            scope,
+            remakeContext.messenger(),
+            remakeContext.clock(),
+            job,
+            remakeContext.roster(),
+            routes,
+            this::doubt);
     tree = new MergeTree(transport);
-    puts = new RemakePuts(scope, bench.blocks());
+    puts = new RemakePuts(scope, remakeContext.blocks());
     RemakeLanes lanes =
-        new RemakeLanes(invite, layout, seat, bench.world().allocator(), bench.clock()::millis);
-    thread = new RemakeThread(scope, bench, job.spec().name(), lanes, hasRoomFor, onTrouble);
+        new RemakeLanes(
+            invite, layout, seat, remakeContext.world().allocator(), remakeContext.clock()::millis);
+    thread =
+        new RemakeThread(scope, remakeContext, job.spec().name(), lanes, hasRoomFor, onTrouble);
     new LossWatch(
         scope,
-        bench.blocks(),
+        remakeContext.blocks(),
         id -> awaited.contains(id) || (id.job() == job.id() && id.kind() == BlockId.Kind.CODE),
         onTrouble);
     scope.execute(
@@ -157,7 +165,7 @@ final class RemakePart {
               : before.sinceMs();
       silences.put(seat, new Silence(sinceMs, nowMs));
       if (nowMs - sinceMs >= RemakeTuning.SILENT_MS) {
-        String why = bench.roster().get().member(seat).id() + " does not answer";
+        String why = remakeContext.roster().get().member(seat).id() + " does not answer";
         scope.execute(() -> onTrouble.accept(new Trouble(Trouble.Kind.OTHER_WORKERS, why, seat)));
       }
     }
@@ -183,8 +191,8 @@ final class RemakePart {
     codes.add(
         new CodeLoading(
             codeScope,
-            bench.blocks(),
-            bench.loader(),
+            remakeContext.blocks(),
+            remakeContext.loader(),
             job.spec().with(code),
             loaded -> switchTo(loaded, afterBatch, then),
             why -> onTrouble.accept(new Trouble(Trouble.Kind.OTHER_WORKERS, why, -1))));
@@ -226,7 +234,7 @@ final class RemakePart {
     }
     awaited.add(chunk.id());
     scope.fetch(
-        bench.blocks(),
+        remakeContext.blocks(),
         chunk,
         bytes -> {
           awaited.remove(chunk.id());

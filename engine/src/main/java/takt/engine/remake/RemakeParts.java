@@ -36,13 +36,13 @@ public final class RemakeParts {
     }
   }
 
-  private final RemakeContext bench;
+  private final RemakeContext remakeContext;
   private final Map<Fence, Entry> entries = new LinkedHashMap<>();
 
-  RemakeParts(RemakeContext bench) {
-    this.bench = bench;
-    bench.messenger().on(Invite.class, this::join);
-    bench.messenger().on(Dismiss.class, (from, message) -> dismiss(message.fence()));
+  RemakeParts(RemakeContext remakeContext) {
+    this.remakeContext = remakeContext;
+    remakeContext.messenger().on(Invite.class, this::join);
+    remakeContext.messenger().on(Dismiss.class, (from, message) -> dismiss(message.fence()));
   }
 
   public static boolean isRemake(Fence fence) {
@@ -60,7 +60,9 @@ public final class RemakeParts {
   public void receive(Messenger.Route from, ShuffleFrame.Ask ask) {
     withPart(ask.fence(), part -> part.transport().receive(from, ask));
     if (ask.needsAnswer() && entries.containsKey(ask.fence())) {
-      bench.messenger().send(from, new ShuffleFrame.NotYet(ask.job(), ask.fence(), bench.seat()));
+      remakeContext
+          .messenger()
+          .send(from, new ShuffleFrame.NotYet(ask.job(), ask.fence(), remakeContext.seat()));
     }
   }
 
@@ -71,25 +73,27 @@ public final class RemakeParts {
   /** Frees the memory of all parts, and returns whether there were any. */
   public boolean shed() {
     boolean any = entries.values().stream().anyMatch(entry -> entry.trouble == null);
-    List.copyOf(entries.keySet()).forEach(fence -> giveUp(fence, RemakeThread.outOfMemory(bench)));
+    List.copyOf(entries.keySet())
+        .forEach(fence -> giveUp(fence, RemakeThread.outOfMemory(remakeContext)));
     return any;
   }
 
   /** Null while this worker's roster is too old. The leader then invites it again. */
   @Nullable RemakePart join(Messenger.Route leader, Invite invite) {
     Fence fence = invite.job().fence();
-    if (bench.roster().get().version() < invite.rosterVersion()) {
+    if (remakeContext.roster().get().version() < invite.rosterVersion()) {
       return null;
     }
     Entry entry =
-        entries.computeIfAbsent(fence, unused -> new Entry(new Scope(bench.world()), leader));
+        entries.computeIfAbsent(
+            fence, unused -> new Entry(new Scope(remakeContext.world()), leader));
     entry.leader = leader;
     if (entry.part == null && entry.trouble == null) {
       entry.part =
           new RemakePart(
-              bench,
+              remakeContext,
               invite,
-              bench.seat(),
+              remakeContext.seat(),
               stateBytes -> hasRoom(entry, stateBytes),
               trouble -> giveUp(fence, trouble));
     }
@@ -112,9 +116,9 @@ public final class RemakeParts {
   }
 
   private long roomBytes() {
-    long heapBytes = bench.world().heapBytes();
+    long heapBytes = remakeContext.world().heapBytes();
     return (long) Math.min(RemakeTuning.HEAP_SHARE * heapBytes, Machine.roomForState(heapBytes))
-        - bench.liveStateBytes().getAsLong();
+        - remakeContext.liveStateBytes().getAsLong();
   }
 
   private void giveUp(Fence fence, Trouble trouble) {
@@ -137,9 +141,9 @@ public final class RemakeParts {
   }
 
   private void answer(Fence fence, Entry entry) {
-    bench
+    remakeContext
         .messenger()
-        .send(entry.leader, new Answer(fence, bench.seat(), roomBytes(), entry.trouble));
+        .send(entry.leader, new Answer(fence, remakeContext.seat(), roomBytes(), entry.trouble));
   }
 
   private void withPart(Fence fence, Consumer<RemakePart> action) {

@@ -11,7 +11,7 @@ import takt.engine.remake.RemakeMessages.Trouble;
 
 /** Chooses the workers that get key groups in each try of one remake. */
 final class RemakeTakers {
-  private final RemakeContext bench;
+  private final RemakeContext remakeContext;
   private final Set<Integer> shunned = new HashSet<>();
   private final Map<Integer, Long> roomBytes = new HashMap<>();
 
@@ -22,8 +22,8 @@ final class RemakeTakers {
 
   private int tries;
 
-  RemakeTakers(RemakeContext bench) {
-    this.bench = bench;
+  RemakeTakers(RemakeContext remakeContext) {
+    this.remakeContext = remakeContext;
   }
 
   /** The seat of each of so many key groups, in rising order. At first all get alike. */
@@ -50,13 +50,13 @@ final class RemakeTakers {
   }
 
   private int[] seats() {
-    Roster roster = bench.roster().get();
+    Roster roster = remakeContext.roster().get();
     int[] up = roster.seats(standing -> standing == Roster.Standing.UP);
     int[] fit =
         Arrays.stream(up)
             .filter(seat -> !shunned.contains(seat) && (isTight || !roster.isSpare(seat)))
             .toArray();
-    return fit.length > 0 ? fit : up.length > 0 ? up : new int[] {bench.seat()};
+    return fit.length > 0 ? fit : up.length > 0 ? up : new int[] {remakeContext.seat()};
   }
 
   /**
@@ -65,7 +65,7 @@ final class RemakeTakers {
    * @param seat the one that had the trouble, or -1
    */
   boolean mayMend(Trouble trouble, int seat) {
-    Roster roster = bench.roster().get();
+    Roster roster = remakeContext.roster().get();
     if (trouble.kind() == Trouble.Kind.MEMORY && !isTight) {
       isTight = true;
       return true;

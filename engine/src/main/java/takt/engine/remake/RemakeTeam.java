@@ -46,7 +46,7 @@ final class RemakeTeam {
     void troubled(Trouble trouble, int seat);
   }
 
-  private final RemakeContext bench;
+  private final RemakeContext remakeContext;
   private final RemakeParts parts;
   private final Scope scope;
   private final Roster roster;
@@ -62,20 +62,20 @@ final class RemakeTeam {
    * @param takers a seat for each key group, in rising order
    */
   RemakeTeam(
-      RemakeContext bench,
+      RemakeContext remakeContext,
       RemakeParts parts,
       JobRecord job,
       int[] takers,
       Origin origin,
       Consumer<RemakeMessages.Outcome> onOutcome,
       Listener listener) {
-    this.bench = bench;
+    this.remakeContext = remakeContext;
     this.parts = parts;
     this.listener = listener;
-    scope = new Scope(bench.world());
+    scope = new Scope(remakeContext.world());
     begunAtMs = scope.millis();
-    roster = bench.roster().get();
-    fence = RemakeParts.newFence(bench.world().random());
+    roster = remakeContext.roster().get();
+    fence = RemakeParts.newFence(remakeContext.world().random());
     layout = layOut(job, takers, origin.owners());
     byte[] packed = MessageCodec.pack(layout);
     Map<Integer, List<BlockRef>> chunks =
@@ -97,8 +97,9 @@ final class RemakeTeam {
           seat,
           new Invite(own, roster.version(), packed, origin.revision(), base, its, origin.owners()));
     }
-    Invite here = requireNonNull(unanswered.remove(bench.seat()));
-    root = requireNonNull(parts.join(Messenger.Route.to(bench.messenger().address()), here));
+    Invite here = requireNonNull(unanswered.remove(remakeContext.seat()));
+    root =
+        requireNonNull(parts.join(Messenger.Route.to(remakeContext.messenger().address()), here));
     root.atRoot(scope.guarded(onOutcome));
     invite();
     scope.every(Intervals.SLOW_LOOK_MS, this::review);
@@ -129,7 +130,7 @@ final class RemakeTeam {
     scope.close();
     parts.dismiss(fence);
     for (int seat : layout.seats()) {
-      bench.messenger().send(roster.member(seat).address(), new Dismiss(fence));
+      remakeContext.messenger().send(roster.member(seat).address(), new Dismiss(fence));
     }
   }
 
@@ -144,7 +145,7 @@ final class RemakeTeam {
         IntStream.range(0, keyGroups).boxed().sorted(Comparator.comparing(g -> ranOn[g])).toList();
     int[] laneOfGroup = new int[keyGroups];
     BitSet seats = new BitSet();
-    seats.set(bench.seat());
+    seats.set(remakeContext.seat());
     for (int i = 0; i < keyGroups; i++) {
       int seat = takers[i];
       laneOfGroup[groups.get(i)] = seat * keyGroups + groups.get(i);
@@ -152,7 +153,7 @@ final class RemakeTeam {
     }
     int[] ranked = seats.stream().toArray();
     RoutePlaces places = RoutePlaces.of(roster, ranked, job.spec().settings().shuffling());
-    int leader = Arrays.binarySearch(ranked, bench.seat());
+    int leader = Arrays.binarySearch(ranked, remakeContext.seat());
     return new AttemptLayout(
         ranked, places.places(), places.columns(), leader, keyGroups, laneOfGroup, new BitSet());
   }
@@ -163,7 +164,7 @@ final class RemakeTeam {
     String third = roster.member(seats[reviews / 2 % seats.length]).address();
     unanswered.forEach(
         (seat, invite) ->
-            bench
+            remakeContext
                 .messenger()
                 .send(
                     new Messenger.Route(
@@ -173,7 +174,7 @@ final class RemakeTeam {
 
   private void review() {
     reviews++;
-    Roster now = bench.roster().get();
+    Roster now = remakeContext.roster().get();
     boolean isOverdue = scope.millis() - begunAtMs >= RemakeTuning.SILENT_MS;
     for (int seat : layout.seats()) {
       Roster.Member member = roster.member(seat);

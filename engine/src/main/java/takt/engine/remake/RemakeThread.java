@@ -25,7 +25,7 @@ final class RemakeThread {
   }
 
   private final Scope scope;
-  private final RemakeContext bench;
+  private final RemakeContext remakeContext;
   private final Strand strand;
   private final RemakeLanes lanes;
   private final LongPredicate hasRoomFor;
@@ -36,21 +36,22 @@ final class RemakeThread {
    */
   RemakeThread(
       Scope scope,
-      RemakeContext bench,
+      RemakeContext remakeContext,
       String job,
       RemakeLanes lanes,
       LongPredicate hasRoomFor,
       Consumer<Trouble> onTrouble) {
     this.scope = scope;
-    this.bench = bench;
+    this.remakeContext = remakeContext;
     this.lanes = lanes;
     this.hasRoomFor = hasRoomFor;
     this.onTrouble = onTrouble;
-    strand = bench.world().strand("remake-" + job);
+    strand = remakeContext.world().strand("remake-" + job);
   }
 
-  static Trouble outOfMemory(RemakeContext bench) {
-    String why = "its share of the job's state does not fit beside the work of " + bench.workerId();
+  static Trouble outOfMemory(RemakeContext remakeContext) {
+    String why =
+        "its share of the job's state does not fit beside the work of " + remakeContext.workerId();
     return new Trouble(Trouble.Kind.MEMORY, why, 0);
   }
 
@@ -73,7 +74,7 @@ final class RemakeThread {
             if (scope.isOpen()) {
               T result = task.run(lanes);
               long stateBytes = lanes.state.sizeBytes();
-              bench.world().loop().execute(() -> hand(result, stateBytes, done, discard));
+              remakeContext.world().loop().execute(() -> hand(result, stateBytes, done, discard));
             }
           } catch (Exception | LinkageError | VirtualMachineError e) {
             closeLanes();
@@ -92,12 +93,12 @@ final class RemakeThread {
     strand.execute(this::closeLanes);
     strand.execute(last);
     strand.close();
-    new StuckCodeWatchdog(strand, () -> null).reclaim(bench.world());
+    new StuckCodeWatchdog(strand, () -> null).reclaim(remakeContext.world());
   }
 
   private <T> void hand(T result, long stateBytes, Consumer<T> done, Consumer<T> discard) {
     if (scope.isOpen() && !hasRoomFor.test(stateBytes)) {
-      onTrouble.accept(outOfMemory(bench));
+      onTrouble.accept(outOfMemory(remakeContext));
     }
     (scope.isOpen() ? scope.guarded(done) : discard).accept(result);
   }
@@ -105,7 +106,7 @@ final class RemakeThread {
   /** A source that this worker cannot read may serve the others. */
   private Trouble troubleOf(Throwable thrown) {
     if (thrown instanceof OutOfMemoryError || thrown.getCause() instanceof OutOfMemoryError) {
-      return outOfMemory(bench);
+      return outOfMemory(remakeContext);
     }
     String why =
         "its replay fails: " + (thrown.getMessage() != null ? thrown.getMessage() : thrown);

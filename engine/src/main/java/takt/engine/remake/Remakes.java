@@ -40,7 +40,7 @@ public final class Remakes {
   private record Refusal(
       long job, long firstBatch, long lastBatch, String sentence, long untilMs) {}
 
-  private final RemakeContext bench;
+  private final RemakeContext remakeContext;
   private final Scope scope;
   private final RemakeParts parts;
 
@@ -59,11 +59,11 @@ public final class Remakes {
   private boolean reviewing;
   private long usedAtMs;
 
-  public Remakes(RemakeContext bench) {
-    this.bench = bench;
-    scope = new Scope(bench.world());
-    parts = new RemakeParts(bench);
-    Messenger messenger = bench.messenger();
+  public Remakes(RemakeContext remakeContext) {
+    this.remakeContext = remakeContext;
+    scope = new Scope(remakeContext.world());
+    parts = new RemakeParts(remakeContext);
+    Messenger messenger = remakeContext.messenger();
     messenger.on(
         RemakeRequests.Lost.class,
         (from, lost) ->
@@ -105,7 +105,9 @@ public final class Remakes {
       wanted.computeIfAbsent(job, unused -> new TreeMap<>()).put(batch, scope.millis());
       reviewSoon();
     }
-    return "It is being made again from the input, under the lead of " + bench.workerId() + ".";
+    return "It is being made again from the input, under the lead of "
+        + remakeContext.workerId()
+        + ".";
   }
 
   /** The pause also lets a reader's other requests arrive, so that the lowest is known. */
@@ -122,7 +124,7 @@ public final class Remakes {
     for (Refusal refusal : List.copyOf(refusals)) {
       if (nowMs >= refusal.untilMs()) {
         refusals.remove(refusal);
-        bench.reasons().clear(refusal.job(), TOPIC);
+        remakeContext.reasons().clear(refusal.job(), TOPIC);
       }
     }
     wanted
@@ -135,7 +137,7 @@ public final class Remakes {
       steer(running, nowMs);
     }
     wanted.values().removeIf(Map::isEmpty);
-    if (running == null && !starting && bench.seat() >= 0) {
+    if (running == null && !starting && remakeContext.seat() >= 0) {
       Stream.concat(wantedStates.keySet().stream().map(StateAsked::job), wanted.keySet().stream())
           .findFirst()
           .ifPresent(this::start);
@@ -220,7 +222,7 @@ public final class Remakes {
             String what =
                 "output of batch %d for the sink, which is lost and cannot be made again, as %s"
                     .formatted(failure.firstBatch(), failure.why());
-            bench.reasons().waitsFor(job.id(), TOPIC, what, failure.remedy());
+            remakeContext.reasons().waitsFor(job.id(), TOPIC, what, failure.remedy());
           }
         });
   }
@@ -264,7 +266,7 @@ public final class Remakes {
         .keySet()
         .removeIf(ask -> ask.job() == job.id() && ask.batch() != head.checkpoint().batch());
     if (wantedStates.containsKey(new StateAsked(job.id(), head.checkpoint().batch()))) {
-      running = new Remake(bench, parts, job, head, head.checkpoint().batch() + 1, true);
+      running = new Remake(remakeContext, parts, job, head, head.checkpoint().batch() + 1, true);
       return;
     }
     NavigableMap<Long, Long> batches = wanted.getOrDefault(job.id(), new TreeMap<>());
@@ -272,7 +274,7 @@ public final class Remakes {
     batches.keySet().removeIf(batch -> batch < head.firstKept() || batch > head.committed());
     if (!batches.isEmpty()) {
       usedAtMs = scope.millis();
-      running = new Remake(bench, parts, job, head, batches.firstKey(), false);
+      running = new Remake(remakeContext, parts, job, head, batches.firstKey(), false);
     }
   }
 }

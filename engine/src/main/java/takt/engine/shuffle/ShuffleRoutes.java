@@ -11,7 +11,7 @@ import takt.engine.protocol.AttemptLayout;
  */
 public final class ShuffleRoutes {
   private final AttemptLayout layout;
-  private final ShuffleGrid lattice;
+  private final ShuffleGrid shuffleGrid;
   private final int self;
   private final int[] rankOfSeat;
   private final int[][] targets;
@@ -21,22 +21,22 @@ public final class ShuffleRoutes {
 
   public ShuffleRoutes(AttemptLayout layout, int seat) {
     this.layout = layout;
-    lattice = new ShuffleGrid(layout.places(), layout.columns());
+    shuffleGrid = new ShuffleGrid(layout.places(), layout.columns());
     rankOfSeat = ShuffleGrid.indexesOf(layout.seats());
     self = rankOfSeat[seat];
-    targets = new int[lattice.hops()][];
-    sources = new int[lattice.hops()][];
+    targets = new int[shuffleGrid.hops()][];
+    sources = new int[shuffleGrid.hops()][];
     Arrays.setAll(
         targets,
         hop ->
             inStep(hop)
-                .map(to -> lattice.next(hop, self, to))
+                .map(to -> shuffleGrid.next(hop, self, to))
                 .filter(to -> to != self)
                 .distinct()
                 .toArray());
     Arrays.setAll(
         sources,
-        hop -> inStep(hop).filter(from -> lattice.next(hop, from, self) == self).toArray());
+        hop -> inStep(hop).filter(from -> shuffleGrid.next(hop, from, self) == self).toArray());
     peers =
         Stream.concat(Arrays.stream(targets), Arrays.stream(sources))
             .flatMapToInt(Arrays::stream)
@@ -80,7 +80,7 @@ public final class ShuffleRoutes {
   }
 
   int hops() {
-    return lattice.hops();
+    return shuffleGrid.hops();
   }
 
   int[] targets(int hop) {
@@ -93,7 +93,7 @@ public final class ShuffleRoutes {
 
   /** Where a parcel for a lane goes from here, which may be this worker. */
   int nextToLane(int hop, int lane) {
-    return lattice.next(hop, self, rankOfSeat[layout.seatOfLane(lane)]);
+    return shuffleGrid.next(hop, self, rankOfSeat[layout.seatOfLane(lane)]);
   }
 
   int[] children() {
@@ -108,21 +108,24 @@ public final class ShuffleRoutes {
   int[] between(int peer) {
     return others()
         .filter(
-            rank -> rank != peer && lattice.areLinked(rank, self) && lattice.areLinked(rank, peer))
+            rank ->
+                rank != peer
+                    && shuffleGrid.areLinked(rank, self)
+                    && shuffleGrid.areLinked(rank, peer))
         .toArray();
   }
 
   private int parentOf(int rank) {
     int parent = rank;
-    for (int hop = 0; hop < lattice.hops() && parent == rank; hop++) {
-      parent = lattice.next(hop, rank, layout.committer());
+    for (int hop = 0; hop < shuffleGrid.hops() && parent == rank; hop++) {
+      parent = shuffleGrid.next(hop, rank, layout.committer());
     }
     return parent;
   }
 
   /** The others that, before a hop, hold parcels for the same workers as this one. */
   private IntStream inStep(int hop) {
-    return others().filter(rank -> lattice.agreeBefore(hop, rank, self));
+    return others().filter(rank -> shuffleGrid.agreeBefore(hop, rank, self));
   }
 
   private IntStream others() {

@@ -45,7 +45,7 @@ public final class CoordinatorLink {
   private final Supplier<List<Heartbeat.Job>> jobs;
   private final WaitReasons reasons;
   private final DiskDoubts doubts = new DiskDoubts();
-  private final SpareStatus standby;
+  private final SpareStatus spareStatus;
   private List<WaitReason> toldReasons = List.of();
   private List<BlockId> toldMissing = List.of();
   private List<Coordinators.Entry> coordinators = List.of();
@@ -83,7 +83,7 @@ public final class CoordinatorLink {
             world.random().nextLong(),
             Roster.Standing.UP);
     store = new BlockServer(world, messenger, config.id(), () -> scope.execute(this::storeOpened));
-    standby = new SpareStatus(scope, this);
+    spareStatus = new SpareStatus(scope, this);
     on(Control.RosterIs.class, Control.RosterIs::epoch, this::use);
     on(Control.Ping.class, Control.Ping::epoch, this::answer);
     world.metastore().watch(MetastorePaths.COORDINATORS, this::findCoordinators);
@@ -95,8 +95,8 @@ public final class CoordinatorLink {
     return reasons;
   }
 
-  SpareStatus standby() {
-    return standby;
+  SpareStatus spareStatus() {
+    return spareStatus;
   }
 
   BlockServer store() {

@@ -102,7 +102,8 @@ public final class StandInWorker {
     plan = next;
     if (start != null && start.root() != null) {
       scope.after(
-          Math.max(0, start.job().closesAtMs(next.groupEnd()) - clock.millis()) + 1, link::report);
+          Math.max(0, start.job().closesAtMs(next.batchGroupEnd()) - clock.millis()) + 1,
+          link::report);
     }
   }
 

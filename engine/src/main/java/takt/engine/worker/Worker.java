@@ -125,13 +125,13 @@ public final class Worker {
 
   /** Whether any job is loaded here, or has this worker as a spare. */
   public boolean hasJobs() {
-    return !jobs.isEmpty() || node.coordinators().standby().isOrdered();
+    return !jobs.isEmpty() || node.coordinators().spareStatus().isOrdered();
   }
 
   /** Whether other workers of its machine need all the cores. */
   public boolean isSpare() {
-    SpareStatus standby = node.coordinators().standby();
-    return standby.isOrdered() || standby.isLikely();
+    SpareStatus spareStatus = node.coordinators().spareStatus();
+    return spareStatus.isOrdered() || spareStatus.isLikely();
   }
 
   /** Whether it offers to take part in any job. */

@@ -12,7 +12,7 @@ import takt.kafka.BrokerRequests;
  * Thread-safe.
  */
 final class SharedKeeper {
-  private final FetchThread pump;
+  private final FetchThread fetchThread;
   private final CutLog.Writer writer;
   private final LongSupplier clockMs;
   private volatile List<ReaderPartitions> readers = List.of();
@@ -21,7 +21,7 @@ final class SharedKeeper {
   SharedKeeper(Links links, CutLog.Writer writer, LongSupplier clockMs) {
     this.writer = writer;
     this.clockMs = clockMs;
-    pump = new FetchThread("kafka-seal", links, Shifts::new, this::fail);
+    fetchThread = new FetchThread("kafka-seal", links, Shifts::new, this::fail);
   }
 
   synchronized void join(ReaderPartitions reader) {
@@ -30,9 +30,9 @@ final class SharedKeeper {
     if (failure != null) {
       reader.fail(failure);
     } else if (first) {
-      pump.start();
+      fetchThread.start();
     } else {
-      pump.wake();
+      fetchThread.wake();
     }
   }
 
@@ -43,15 +43,15 @@ final class SharedKeeper {
   }
 
   void wake() {
-    pump.wake();
+    fetchThread.wake();
   }
 
   void stop() {
-    pump.stop();
+    fetchThread.stop();
   }
 
   String waitingFor() {
-    return pump.waitingFor();
+    return fetchThread.waitingFor();
   }
 
   private synchronized void fail(IOException cause) {

@@ -123,14 +123,14 @@ public final class JobLane implements Lane {
 
   /** See {@link takt.runtime.Program#newLaneAfter}. */
   public Lane followedBy(Plan next, Source source, long lastBatch) {
-    JobLane heir = new JobLane(next, state, source, allocator, nanoClock);
-    heir.routing = routing;
-    heir.addresses = addresses;
-    heir.keepsRows = keepsRows;
-    heir.allow(splitting);
-    heir.lastEarlierBatch = lastBatch;
-    heir.earlier = this;
-    return heir;
+    JobLane successor = new JobLane(next, state, source, allocator, nanoClock);
+    successor.routing = routing;
+    successor.addresses = addresses;
+    successor.keepsRows = keepsRows;
+    successor.allow(splitting);
+    successor.lastEarlierBatch = lastBatch;
+    successor.earlier = this;
+    return successor;
   }
 
   /** The lane whose code runs a batch. */

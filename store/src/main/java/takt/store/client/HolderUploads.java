@@ -169,7 +169,7 @@ final class HolderUploads {
       window = isOutput ? output : bulk;
     }
 
-    HolderUploads feed() {
+    HolderUploads holderUploads() {
       return HolderUploads.this;
     }
 

@@ -33,7 +33,7 @@ final class Uploads {
   private final WorkerRoutes routes;
   private final Set<Upload> uploads = new LinkedHashSet<>();
   private final Map<Long, HolderUploads.Copy> byTicket = new HashMap<>();
-  private final Map<Integer, HolderUploads> feeds = new TreeMap<>();
+  private final Map<Integer, HolderUploads> byHolder = new TreeMap<>();
   private BlockPlacement placement;
   private long nextTicket;
   private long keptBytes;
@@ -56,10 +56,10 @@ final class Uploads {
 
   void use(BlockPlacement next) {
     placement = next;
-    for (HolderUploads feed : List.copyOf(feeds.values())) {
-      if (!next.isSameProcess(feed.seat, feed.holder)) {
-        feed.close();
-        feeds.remove(feed.seat);
+    for (HolderUploads holderUploads : List.copyOf(byHolder.values())) {
+      if (!next.isSameProcess(holderUploads.seat, holderUploads.holder)) {
+        holderUploads.close();
+        byHolder.remove(holderUploads.seat);
       }
     }
     List<Upload> moved = List.copyOf(uploads);
@@ -68,9 +68,9 @@ final class Uploads {
   }
 
   int[] silentHolders() {
-    return feeds.values().stream()
+    return byHolder.values().stream()
         .filter(HolderUploads::isSilent)
-        .mapToInt(feed -> feed.seat)
+        .mapToInt(holderUploads -> holderUploads.seat)
         .toArray();
   }
 
@@ -81,7 +81,7 @@ final class Uploads {
       if (copy == null) {
         continue;
       }
-      copy.feed().heard();
+      copy.holderUploads().heard();
       if (status == Status.WRITING) {
         continue;
       }
@@ -133,16 +133,19 @@ final class Uploads {
       List<HolderUploads.Copy> stale = new ArrayList<>(copies);
       copies.clear();
       for (int seat : placement.holders(ref.id().shelf())) {
-        HolderUploads feed =
-            feeds.computeIfAbsent(
+        HolderUploads holderUploads =
+            byHolder.computeIfAbsent(
                 seat,
                 s ->
                     new HolderUploads(
                         world.loop(), messenger, routes, s, placement.roster().member(s)));
         HolderUploads.Copy copy =
-            stale.stream().filter(old -> old.feed() == feed).findAny().orElse(null);
+            stale.stream()
+                .filter(old -> old.holderUploads() == holderUploads)
+                .findAny()
+                .orElse(null);
         if (copy == null) {
-          copy = feed.add(this, nextTicket++);
+          copy = holderUploads.add(this, nextTicket++);
           byTicket.put(copy.ticket, copy);
         }
         stale.remove(copy);
@@ -167,7 +170,7 @@ final class Uploads {
       int[] confirmed =
           copies.stream()
               .filter(HolderUploads.Copy::isOver)
-              .mapToInt(copy -> copy.feed().seat)
+              .mapToInt(copy -> copy.holderUploads().seat)
               .toArray();
       if (!isDurable && placement.isDurable(ref.id().shelf(), confirmed)) {
         isDurable = true;

@@ -70,7 +70,7 @@ final class BlockAppender {
   private final Owner owner;
   private final Strand strand;
   private final int pieceBytes;
-  private final long groupBytes;
+  private final long writeBytes;
   private final Deque<Write> queue = new ArrayDeque<>();
   private final Map<Series, Open> open = new LinkedHashMap<>();
   private long queuedBytes;
@@ -87,7 +87,7 @@ final class BlockAppender {
     this.owner = owner;
     this.strand = world.strand(name);
     this.pieceBytes = pieceBytes;
-    groupBytes = 2L * pieceBytes;
+    writeBytes = 2L * pieceBytes;
   }
 
   boolean accepts() {
@@ -121,7 +121,7 @@ final class BlockAppender {
     }
     writingSinceMs = queue.element().queuedMs;
     Map<Series, Part> parts = new LinkedHashMap<>();
-    for (long takenBytes = 0; !queue.isEmpty() && takenBytes < groupBytes; ) {
+    for (long takenBytes = 0; !queue.isEmpty() && takenBytes < writeBytes; ) {
       Block block = queue.remove().block;
       Series series = new Series(block.ref().id().job(), block.ref().id().kind());
       parts

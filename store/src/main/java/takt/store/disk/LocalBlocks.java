@@ -182,16 +182,16 @@ public final class LocalBlocks implements BlockAppender.Owner {
    * damaged. The others are only lent to it.
    */
   public void read(List<Place> places, boolean isChore, Consumer<List<@Nullable ByteBuf>> done) {
-    List<Read> wishes = new ArrayList<>();
+    List<Read> requests = new ArrayList<>();
     for (Place place : places) {
       place.run().segment.pins++;
-      wishes.add(new Read(place.run().segment.name, place.position(), place.ref()));
+      requests.add(new Read(place.run().segment.name, place.position(), place.ref()));
     }
     Strand strand = isChore ? chores : reads;
     strand.execute(
         () -> {
           List<SegmentFiles.Found> results = new ArrayList<>();
-          wishes.forEach(
+          requests.forEach(
               request -> results.add(files.read(request.file, request.position, request.ref)));
           loop.execute(() -> finishRead(places, results, done));
         });

@@ -20,7 +20,7 @@ public final class BlockPlacement {
   private final Roster roster;
   private final Grid grid;
   private final HomeSeats homes;
-  private final HolderSets triples;
+  private final HolderSets holderSets;
   private final int[] up;
   private final int[] leaving;
   private final int[] answering;
@@ -51,7 +51,7 @@ public final class BlockPlacement {
       hostOf[seat] = hosts.computeIfAbsent(roster.member(seat).host(), unused -> next);
     }
     standIn = standIns();
-    triples = new HolderSets(grid, hostOf);
+    holderSets = new HolderSets(grid, hostOf);
     hostsUp = hosts(up);
     int seated = roster.seats(s -> s != Standing.GONE).length;
     quorum = Math.max(1, Math.min(2, Math.min(roster.copies(), seated)));
@@ -176,11 +176,11 @@ public final class BlockPlacement {
     }
     long choice = weight(Shelves.groupOf(shelf), 0) >>> 32;
     if (!Shelves.isOfGroup(shelf)) {
-      return triples.of(home, choice + Shelves.kind(shelf), 0);
+      return holderSets.of(home, choice + Shelves.kind(shelf), 0);
     }
     int side = Shelves.side(shelf);
-    int[] triple = triples.of(home, choice, side);
-    return triple.length > 0 ? triple : triples.hashed(home, side, seat -> weight(shelf, seat));
+    int[] triple = holderSets.of(home, choice, side);
+    return triple.length > 0 ? triple : holderSets.hashed(home, side, seat -> weight(shelf, seat));
   }
 
   /** The first of a triple that is up and not among the first n chosen, or -1. */

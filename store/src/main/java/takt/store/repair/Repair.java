@@ -51,7 +51,7 @@ public final class Repair {
   private final RepairPace pace;
   private final String workerId;
   private final LocalBlocks storage;
-  private final PendingReplicas ledger;
+  private final PendingReplicas pendingReplicas;
   private final SurplusCleaner surplus;
   private final WorkerRoutes routes;
   private long nextTicket;
@@ -64,15 +64,15 @@ public final class Repair {
       Messenger messenger,
       String workerId,
       LocalBlocks storage,
-      PendingReplicas ledger,
+      PendingReplicas pendingReplicas,
       RepairPace pace) {
     this.pace = pace;
     this.loop = world.loop();
     this.messenger = messenger;
     this.workerId = workerId;
     this.storage = storage;
-    this.ledger = ledger;
-    surplus = new SurplusCleaner(loop, storage, ledger);
+    this.pendingReplicas = pendingReplicas;
+    surplus = new SurplusCleaner(loop, storage, pendingReplicas);
     routes = new WorkerRoutes(world);
     nextTicket = world.random().nextLong();
     messenger.on(Reply.class, this::receive);
@@ -80,14 +80,14 @@ public final class Repair {
 
   public void use(BlockPlacement placement) {
     routes.use(placement);
-    ledger.use(placement);
+    pendingReplicas.use(placement);
     surplus.rosterChanged();
   }
 
   /** Called about once a second. An empty offer still finds out whether a peer has lost blocks. */
   public void tick() {
     surplus.tick();
-    ledger.peers().stream()
+    pendingReplicas.peers().stream()
         .filter(peer -> !peer.debts.isEmpty() && !isUrgent(peer) && mayOffer(peer))
         .min(Comparator.comparingLong(p -> p.lastOfferMs - (p.isOwed() ? HEAD_START_MS : 0)))
         .ifPresent(peer -> offer(peer, true));
@@ -96,7 +96,7 @@ public final class Repair {
 
   /** Works through what cannot wait for the routine round, if there is any. */
   public void hurry() {
-    if (isHurrying || ledger.peers().stream().noneMatch(this::isUrgent)) {
+    if (isHurrying || pendingReplicas.peers().stream().noneMatch(this::isUrgent)) {
       return;
     }
     isHurrying = true;
@@ -105,7 +105,7 @@ public final class Repair {
         () -> {
           isHurrying = false;
           List<RepairPeer> due =
-              ledger.peers().stream()
+              pendingReplicas.peers().stream()
                   .filter(peer -> isUrgent(peer) && mayOffer(peer))
                   .sorted(Comparator.comparingLong(peer -> peer.lastOfferMs))
                   .toList();
@@ -122,7 +122,7 @@ public final class Repair {
     return peer.mustHear
         || peer.hasBacklog
         || loop.millis() < peer.hurryUntilMs
-        || (ledger.is(Standing.LEAVING) && peer.isOwed());
+        || (pendingReplicas.is(Standing.LEAVING) && peer.isOwed());
   }
 
   private boolean mayOffer(RepairPeer peer) {
@@ -171,7 +171,7 @@ public final class Repair {
 
   private void receive(Route from, Reply reply) {
     reply.trimMarks().forEach(storage::trim);
-    RepairPeer peer = ledger.peer(reply.from());
+    RepairPeer peer = pendingReplicas.peer(reply.from());
     Pending pending = peer == null ? null : peer.pending;
     if (peer == null
         || pending == null
@@ -184,7 +184,7 @@ public final class Repair {
     peer.unanswered = 0;
     peer.mustHear &= !pending.toldOfLoss;
     peer.nextOfferMs = loop.millis();
-    if (ledger.vouches(peer, reply.generation())) {
+    if (pendingReplicas.vouches(peer, reply.generation())) {
       settle(from, peer, pending, reply);
     }
     hurry();

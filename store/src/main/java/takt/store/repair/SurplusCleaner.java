@@ -29,7 +29,7 @@ final class SurplusCleaner {
 
   private final EventLoop loop;
   private final LocalBlocks storage;
-  private final PendingReplicas ledger;
+  private final PendingReplicas pendingReplicas;
 
   /** The segments that are being confirmed for the last time, and by when that must end. */
   private final Map<BlockSegment, Long> leaving = new LinkedHashMap<>();
@@ -40,17 +40,17 @@ final class SurplusCleaner {
   private final Set<Integer> droppedShelves = new HashSet<>();
   private long nextLookMs = Long.MIN_VALUE;
 
-  SurplusCleaner(EventLoop loop, LocalBlocks storage, PendingReplicas ledger) {
+  SurplusCleaner(EventLoop loop, LocalBlocks storage, PendingReplicas pendingReplicas) {
     this.loop = loop;
     this.storage = storage;
-    this.ledger = ledger;
+    this.pendingReplicas = pendingReplicas;
   }
 
   void rosterChanged() {
     leaving.clear();
     // This worker holds a shelf again that it had dropped. A peer that missed the rosters in
     // between would still count on its old confirmations.
-    if (droppedShelves.stream().anyMatch(ledger::holds)) {
+    if (droppedShelves.stream().anyMatch(pendingReplicas::holds)) {
       droppedShelves.clear();
       storage.nextGeneration();
     }
@@ -59,7 +59,7 @@ final class SurplusCleaner {
   /** Whether a confirmation by a peer with this roster counts. */
   boolean mayCount(IndexRun run, long rosterVersion) {
     return !leaving.containsKey(run.segment)
-        || rosterVersion == ledger.placement().roster().version();
+        || rosterVersion == pendingReplicas.placement().roster().version();
   }
 
   void keep(BlockSegment segment) {
@@ -77,11 +77,11 @@ final class SurplusCleaner {
     nextLookMs = nowMs + LOOK_EVERY_MS;
     int blocks = 0;
     for (BlockSegment segment :
-        ledger.surplusRuns().stream().map(r -> r.segment).distinct().toList()) {
+        pendingReplicas.surplusRuns().stream().map(r -> r.segment).distinct().toList()) {
       if (blocks < MOST_BLOCKS_AT_ONCE && mayLeave(segment)) {
         leaving.put(segment, nowMs + FRESH_MS);
         for (IndexRun run : segment.runs) {
-          ledger.gained(run, 0);
+          pendingReplicas.gained(run, 0);
           blocks += run.count();
         }
       }
@@ -102,6 +102,7 @@ final class SurplusCleaner {
   private boolean mayLeave(BlockSegment segment) {
     return segment.isSealed()
         && !kept.containsKey(segment)
-        && segment.runs.stream().allMatch(run -> ledger.isSurplus(run) && ledger.isConfirmed(run));
+        && segment.runs.stream()
+            .allMatch(run -> pendingReplicas.isSurplus(run) && pendingReplicas.isConfirmed(run));
   }
 }

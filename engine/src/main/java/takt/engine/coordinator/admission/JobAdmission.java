@@ -83,22 +83,24 @@ public record JobAdmission(LeaderTerm term) {
       return;
     }
     long id = JobSpec.newId(term.epoch(), term.scope().world().random());
-    ExportImporter heir = submission.from() == null ? null : new ExportImporter(submission.from());
-    Descent descent = heir == null ? null : heir.from().descent();
+    ExportImporter importer =
+        submission.from() == null ? null : new ExportImporter(submission.from());
+    Descent descent = importer == null ? null : importer.from().descent();
     boolean amongMany = Spread.activeJobs(term).size() >= SpreadTuning.FEW_JOBS;
     int keyGroups =
         amongMany
             ? JobSizing.keyGroupsAmongMany(term.roster())
             : JobSizing.keyGroups(term.roster());
     Code code =
-        heir == null
+        importer == null
             ? Code.untried(submission.code(), submission.options(), 0)
             : Code.following(
-                heir.from().code().shape(), submission.code(), submission.options(), 0);
+                importer.from().code().shape(), submission.code(), submission.options(), 0);
     term.reserved().put(id, name);
     Callable<Tried> trial =
         () -> {
-          Settings asked = heir == null ? submission.settings() : heir.fit(submission.settings());
+          Settings asked =
+              importer == null ? submission.settings() : importer.fit(submission.settings());
           Settings settings =
               asked.keyGroups() == Settings.AUTOMATIC ? asked.withKeyGroups(keyGroups) : asked;
           JobLoader.Pinned pinned = term.context().loader().pin(id, submission);
@@ -108,11 +110,12 @@ public record JobAdmission(LeaderTerm term) {
                   submission.jar(),
                   submission.token(),
                   job -> {
-                    if (heir != null) {
-                      heir.check(job, pinned.source());
+                    if (importer != null) {
+                      importer.check(job, pinned.source());
                     }
                     try {
-                      job.source().checkStart(heir == null ? List.of() : heir.from().cuts());
+                      job.source()
+                          .checkStart(importer == null ? List.of() : importer.from().cuts());
                     } catch (IOException e) {
                       throw new IllegalArgumentException(e.getMessage(), e);
                     }
@@ -123,7 +126,7 @@ public record JobAdmission(LeaderTerm term) {
         trial,
         () -> null,
         submission.jar(),
-        tried -> create(tried, heir, done),
+        tried -> create(tried, importer, done),
         failure -> {
           term.reserved().remove(id);
           done.completeExceptionally(failure);
@@ -336,24 +339,25 @@ public record JobAdmission(LeaderTerm term) {
             jar, id, blocks -> ready.accept(tried.with(tried.spec().with(code.withJar(blocks)))));
   }
 
-  private void create(Tried tried, @Nullable ExportImporter heir, CompletableFuture<Void> done) {
+  private void create(
+      Tried tried, @Nullable ExportImporter importer, CompletableFuture<Void> done) {
     JobSpec spec = tried.spec();
     JobRecord record =
         new JobRecord(
             spec,
             tried.traits(),
             new Fence(term.epoch(), 0),
-            heir == null ? JobState.RUNNING : JobState.IMPORTING,
+            importer == null ? JobState.RUNNING : JobState.IMPORTING,
             "",
             null,
             JobRecord.NO_ORIGIN,
             0,
-            heir == null ? List.of() : heir.from().parameters(),
+            importer == null ? List.of() : importer.from().parameters(),
             List.of(),
             null,
             List.of());
     byte[] bytes = JobRecord.FORMAT.encode(record);
-    int sizeBytes = bytes.length + (heir == null ? 0 : heir.lineage(0).length);
+    int sizeBytes = bytes.length + (importer == null ? 0 : importer.lineage(0).length);
     if (sizeBytes > JobSupervisor.MAX_RECORD_BYTES / 2) {
       term.reserved().remove(spec.id());
       done.completeExceptionally(
@@ -364,14 +368,14 @@ public record JobAdmission(LeaderTerm term) {
                   + JobSupervisor.MAX_RECORD_BYTES / 2));
       return;
     }
-    if (heir == null) {
+    if (importer == null) {
       store(
           record,
           List.of(
               new Metastore.Create(MetastorePaths.head(spec.id()), Head.FORMAT.encode(Head.EMPTY))),
           done);
     } else {
-      heir.found(term, record, log -> store(record, log, done));
+      importer.found(term, record, log -> store(record, log, done));
     }
   }
 

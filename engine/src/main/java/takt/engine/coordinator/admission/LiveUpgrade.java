@@ -43,7 +43,7 @@ public final class LiveUpgrade {
   private final LeaderTerm term;
   private final Scope scope;
   private final ReadyWorkers readyWorkers;
-  private final AttemptOwner driver;
+  private final AttemptOwner owner;
   private final Supplier<List<AttemptSupervisor>> attempts;
   private @Nullable Proposal proposal;
   private long checkpointed = -1;
@@ -52,17 +52,17 @@ public final class LiveUpgrade {
       LeaderTerm term,
       Scope scope,
       ReadyWorkers readyWorkers,
-      AttemptOwner driver,
+      AttemptOwner owner,
       Supplier<List<AttemptSupervisor>> attempts) {
     this.term = term;
     this.scope = scope;
     this.readyWorkers = readyWorkers;
-    this.driver = driver;
+    this.owner = owner;
     this.attempts = attempts;
   }
 
   void begin(Request request) {
-    JobRecord job = driver.record();
+    JobRecord job = owner.record();
     if (proposal != null
         || !job.mode().onSchedule()
         || job.spec().predecessors().size() >= WarmUpTuning.MAX_PREDECESSORS
@@ -91,7 +91,7 @@ public final class LiveUpgrade {
   }
 
   public void heard(int seat, Heartbeat.Job state) {
-    JobRecord job = driver.record();
+    JobRecord job = owner.record();
     Hold hold = state.hold();
     if (state.committer() != null) {
       checkpointed = Math.max(checkpointed, state.committer().checkpointed());
@@ -102,7 +102,7 @@ public final class LiveUpgrade {
       attempts.get().stream()
           .filter(attempt -> attempt.fence().equals(hold.fence()))
           .findFirst()
-          .ifPresent(held -> driver.replace(held, new RestartRequest("an upgrade was broken off")));
+          .ifPresent(held -> owner.replace(held, new RestartRequest("an upgrade was broken off")));
     }
   }
 
@@ -169,6 +169,6 @@ public final class LiveUpgrade {
 
   private Hold holdOf(Proposal now, Fence fence) {
     return new Hold(
-        term.epoch(), driver.record().id(), fence, now.request().to().revision(), now.lastBatch());
+        term.epoch(), owner.record().id(), fence, now.request().to().revision(), now.lastBatch());
   }
 }

@@ -129,17 +129,17 @@ public final class LeaderElection {
                 0,
                 List.of(
                     new Metastore.Create(MetastorePaths.LEADER, Leader.FORMAT.encode(first)),
-                    new Metastore.Create(MetastorePaths.LEASE, tenure(first)),
+                    new Metastore.Create(MetastorePaths.LEASE, leaseRecord(first)),
                     new Metastore.Create(MetastorePaths.JOBS, new byte[0]),
                     new Metastore.Create(MetastorePaths.LOGS, new byte[0]),
                     new Metastore.Create(MetastorePaths.PUBLISHED, new byte[0])));
             return;
           }
-          LeaseRecord tenure = LeaseRecord.FORMAT.decode(found.data());
-          if (tenure.leader().token() == token) {
-            hold(tenure.leader(), found);
+          LeaseRecord leaseRecord = LeaseRecord.FORMAT.decode(found.data());
+          if (leaseRecord.leader().token() == token) {
+            hold(leaseRecord.leader(), found);
           } else {
-            watch(tenure, found);
+            watch(leaseRecord, found);
           }
         });
   }
@@ -154,11 +154,11 @@ public final class LeaderElection {
     }
     write(
         FailureTuning.LEASE_TICK_MS,
-        List.of(MetastoreCalls.put(MetastorePaths.LEASE, lease, tenure(holder))));
+        List.of(MetastoreCalls.put(MetastorePaths.LEASE, lease, leaseRecord(holder))));
   }
 
-  private void watch(LeaseRecord tenure, Found lease) {
-    Leader holder = tenure.leader();
+  private void watch(LeaseRecord leaseRecord, Found lease) {
+    Leader holder = leaseRecord.leader();
     if (leadingEpoch != 0) {
       resign();
     }
@@ -171,7 +171,7 @@ public final class LeaderElection {
     quietLooks = lease.version() == seenVersion ? quietLooks + 1 : Math.min(0, quietLooks + 1);
     seenVersion = lease.version();
     seenEpoch = holder.epoch();
-    strandedLooks = heartbeatTable.heard() > 2L * tenure.reach() ? strandedLooks + 1 : 0;
+    strandedLooks = heartbeatTable.heard() > 2L * leaseRecord.reach() ? strandedLooks + 1 : 0;
     if (quietLooks < quietLooksNeeded(ownEarlierProcess)
         && strandedLooks < FailureTuning.STRANDED_LOOKS) {
       nextLook = scope.after(FailureTuning.LEASE_TICK_MS, this::look);
@@ -185,7 +185,7 @@ public final class LeaderElection {
                 MetastorePaths.LEADER,
                 LeaderTerm.leaderVersion(holder.epoch()),
                 Leader.FORMAT.encode(next)),
-            MetastoreCalls.put(MetastorePaths.LEASE, lease, tenure(next))));
+            MetastoreCalls.put(MetastorePaths.LEASE, lease, leaseRecord(next))));
   }
 
   /**
@@ -200,7 +200,7 @@ public final class LeaderElection {
     return ownEarlierProcess ? 1 : FailureTuning.QUIET_LOOKS;
   }
 
-  private byte[] tenure(Leader leader) {
+  private byte[] leaseRecord(Leader leader) {
     return LeaseRecord.FORMAT.encode(new LeaseRecord(leader, reach.getAsInt()));
   }
 

@@ -37,7 +37,7 @@ import takt.store.TrimMarks;
 public final class AttemptSupervisor {
   private final LeaderTerm term;
   private final Scope scope;
-  private final AttemptOwner driver;
+  private final AttemptOwner owner;
   private final ReadyWorkers readyWorkers;
   private final JobRecord job;
   private final Map<Integer, Long> sessions;
@@ -68,24 +68,24 @@ public final class AttemptSupervisor {
   AttemptSupervisor(
       LeaderTerm term,
       Scope scope,
-      AttemptOwner driver,
+      AttemptOwner owner,
       ReadyWorkers readyWorkers,
       JobRecord job,
       @Nullable AttemptSupervisor previous) {
-    this(term, scope, driver, readyWorkers, job, readyWorkers.sessions(), previous);
+    this(term, scope, owner, readyWorkers, job, readyWorkers.sessions(), previous);
   }
 
   private AttemptSupervisor(
       LeaderTerm term,
       Scope scope,
-      AttemptOwner driver,
+      AttemptOwner owner,
       ReadyWorkers readyWorkers,
       JobRecord job,
       Map<Integer, Long> sessions,
       @Nullable AttemptSupervisor previous) {
     this.term = term;
     this.scope = scope;
-    this.driver = driver;
+    this.owner = owner;
     this.readyWorkers = readyWorkers;
     this.job = job;
     this.sessions = sessions;
@@ -101,13 +101,13 @@ public final class AttemptSupervisor {
   static AttemptSupervisor second(
       LeaderTerm term,
       Scope scope,
-      AttemptOwner driver,
+      AttemptOwner owner,
       ReadyWorkers readyWorkers,
       JobRecord record,
       Map<Integer, Long> sessions,
       @Nullable AttemptSupervisor first) {
     AttemptSupervisor made =
-        new AttemptSupervisor(term, scope, driver, readyWorkers, record.asTwin(), sessions, null);
+        new AttemptSupervisor(term, scope, owner, readyWorkers, record.asTwin(), sessions, null);
     made.second = true;
     if (first != null) {
       made.balancer.learnFrom(first.balancer);
@@ -150,13 +150,13 @@ public final class AttemptSupervisor {
             RecoveryTuning.ADOPT_MS,
             () -> {
               if (running == null) {
-                driver.replace(this, otherwise);
+                owner.replace(this, otherwise);
               }
             });
         return;
       }
     }
-    driver.replace(this, otherwise);
+    owner.replace(this, otherwise);
   }
 
   void layoutIs(Control.LayoutIs answer) {
@@ -176,7 +176,7 @@ public final class AttemptSupervisor {
     Heartbeat.Commits latest = requireNonNull(root.committer());
     if (job.state() == JobState.RUNNING
         && term.room().pausesJobs() != (root.plannedThrough() <= latest.committed())) {
-      driver.restart(DiskRoomWatch.request(term.room().pausesJobs()));
+      owner.restart(DiskRoomWatch.request(term.room().pausesJobs()));
       return;
     }
     checkpointed = latest.checkpointed();
@@ -372,7 +372,7 @@ public final class AttemptSupervisor {
   }
 
   private void restartWithout(int seat) {
-    driver.replace(this, new RestartRequest(term.roster().member(seat).id() + " is lost"));
+    owner.replace(this, new RestartRequest(term.roster().member(seat).id() + " is lost"));
   }
 
   private void start(StartedAttempt started) {
@@ -385,16 +385,15 @@ public final class AttemptSupervisor {
 
   private void troubled(Heartbeat.Trouble trouble) {
     if (second && trouble.inputLost()) {
-      driver.replace(this, new RestartRequest("the twin's input is gone: " + trouble.message()));
+      owner.replace(this, new RestartRequest("the twin's input is gone: " + trouble.message()));
     } else if (trouble.fatal()) {
       if (fallback == null || !fallback.excuses(trouble.message())) {
-        driver.fail(trouble.message());
+        owner.fail(trouble.message());
       }
     } else {
       scope.after(
           RecoveryTuning.RETRY_SOURCE_MS,
-          () ->
-              driver.replace(this, new RestartRequest("the source failed: " + trouble.message())));
+          () -> owner.replace(this, new RestartRequest("the source failed: " + trouble.message())));
     }
   }
 
@@ -425,7 +424,7 @@ public final class AttemptSupervisor {
         // No other worker of the attempt could commit instead.
         readyWorkers.exclusions().add(now.committerSeat(), term.context().clock().millis());
       }
-      driver.replace(
+      owner.replace(
           this,
           new RestartRequest(
               "the committer cannot reach the metastore", Map.of(), now.committerSeat()));
@@ -455,7 +454,7 @@ public final class AttemptSupervisor {
       return;
     }
     ending = true;
-    new AttemptEnding(scope, job, driver::change).begin(last);
+    new AttemptEnding(scope, job, owner::change).begin(last);
   }
 
   private void review() {
@@ -473,7 +472,7 @@ public final class AttemptSupervisor {
     if (latest != null && latest.rebuilding() && latest.checkpointLost()) {
       balancer
           .widenReplay(now.layout(), calmMs, latest.replayedPermille())
-          .ifPresent(driver::restart);
+          .ifPresent(owner::restart);
     }
     if (latest == null
         || latest.rebuilding()
@@ -487,10 +486,10 @@ public final class AttemptSupervisor {
       balancer.measure(now.layout(), new Balancer.Moment(nowMs, calmMs, timing));
       readyWorkers.memory().measure(now.layout().holders());
     }
-    if (!driver.mayRearrange()) {
+    if (!owner.mayRearrange()) {
       return;
     }
-    if (driver.hasTwin()) {
+    if (owner.hasTwin()) {
       timing = new Heartbeat.Timing(timing.resumedAtMs(), Long.MAX_VALUE, timing.lateForMs());
     }
     RestartRequest request =
@@ -498,7 +497,7 @@ public final class AttemptSupervisor {
             ? balancer.admit(now.layout())
             : balancer.review(now.layout(), new Balancer.Moment(nowMs, calmMs, timing));
     if (request != null) {
-      driver.replace(this, request);
+      owner.replace(this, request);
     }
   }
 

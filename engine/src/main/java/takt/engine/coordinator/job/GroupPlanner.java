@@ -55,7 +55,7 @@ final class GroupPlanner {
 
   /** Hears how far the job has come, and returns whether there is a new plan. */
   boolean committed(long batch) {
-    if (batch < plan.groupEnd() || !goesOn) {
+    if (batch < plan.batchGroupEnd() || !goesOn) {
       return false;
     }
     if (!job.mode().onSchedule()) {
@@ -71,20 +71,26 @@ final class GroupPlanner {
     Settings settings = job.spec().settings();
     boolean fixed = settings.group() != Settings.AUTOMATIC;
     groupSize =
-        fixed ? settings.group() : Math.max(2, Math.round(batchesAMs * CommitTuning.GROUP_MS));
+        fixed
+            ? settings.group()
+            : Math.max(2, Math.round(batchesAMs * CommitTuning.BATCH_GROUP_MS));
     groupStart =
         fixed || job.mode().onSchedule() ? (committed + 1) / groupSize * groupSize : committed + 1;
-    long groupEnd = groupStart + groupSize - 1;
-    long through = groupEnd;
+    long batchGroupEnd = groupStart + groupSize - 1;
+    long through = batchGroupEnd;
     if (settings.group() != 1) {
       // A job with a backlog may run flat out through all that is due.
       long due =
           job.mode().onSchedule() ? (clock.millis() - job.originMs()) / settings.intervalMs() : 0;
       long groupsAhead = (long) Math.ceil(batchesAMs * CommitTuning.PLANNED_AHEAD_MS / groupSize);
-      through = Math.max(groupEnd, due) + Math.max(1, groupsAhead) * groupSize;
+      through = Math.max(batchGroupEnd, due) + Math.max(1, groupsAhead) * groupSize;
     }
     plan =
         new Control.Plan(
-            plan.epoch(), job.id(), job.fence(), groupEnd, Math.max(plan.throughBatch(), through));
+            plan.epoch(),
+            job.id(),
+            job.fence(),
+            batchGroupEnd,
+            Math.max(plan.throughBatch(), through));
   }
 }

@@ -26,7 +26,7 @@ final class Twins {
   private final LeaderTerm term;
   private final Scope scope;
   private final ReadyWorkers readyWorkers;
-  private final AttemptOwner driver;
+  private final AttemptOwner owner;
   private final CheckpointFallback firstFallback;
   private @Nullable AttemptSupervisor second;
   private RestartRequest request = new RestartRequest("a twin starts");
@@ -39,13 +39,13 @@ final class Twins {
       LeaderTerm term,
       Scope scope,
       ReadyWorkers readyWorkers,
-      AttemptOwner driver,
+      AttemptOwner owner,
       CheckpointFallback firstFallback) {
     this.firstFallback = firstFallback;
     this.term = term;
     this.scope = scope;
     this.readyWorkers = readyWorkers;
-    this.driver = driver;
+    this.owner = owner;
   }
 
   @Nullable AttemptSupervisor second() {
@@ -81,7 +81,7 @@ final class Twins {
       startedAtMs = scope.millis();
       AttemptSupervisor adopted =
           AttemptSupervisor.second(
-              term, scope.child(), driver, readyWorkers, record, readyWorkers.sessions(), null);
+              term, scope.child(), owner, readyWorkers, record, readyWorkers.sessions(), null);
       second = adopted;
       adopted.adopt(new RestartRequest("epoch " + term.epoch() + " cannot take the twin on"));
     }
@@ -97,11 +97,11 @@ final class Twins {
 
   /** Ends the first twin, and returns the second, which takes its place. */
   AttemptSupervisor promote(AttemptSupervisor first, RestartRequest why) {
-    AttemptSupervisor heir = Objects.requireNonNull(second);
+    AttemptSupervisor promoted = Objects.requireNonNull(second);
     first.close();
-    heir.becomeFirst();
+    promoted.becomeFirst();
     ended(first, why);
-    return heir;
+    return promoted;
   }
 
   /**
@@ -114,11 +114,11 @@ final class Twins {
     }
     wasInStep |= now.isInStep();
     if (!readyWorkers.wantsTwins(first.holders())) {
-      driver.replace(now, new RestartRequest("there is no room for twins"));
+      owner.replace(now, new RestartRequest("there is no room for twins"));
     } else if (first.isInStep() && now.lateForMs() > TwinTuning.SECOND_LATE_MS) {
-      driver.replace(now, new RestartRequest("the second twin stays behind"));
+      owner.replace(now, new RestartRequest("the second twin stays behind"));
     } else if (now.isInStep() && first.lateForMs() > TwinTuning.FIRST_LATE_MS) {
-      driver.replace(first, new RestartRequest("the first twin stays behind"));
+      owner.replace(first, new RestartRequest("the first twin stays behind"));
     }
   }
 
@@ -158,7 +158,7 @@ final class Twins {
     }
     Scope its = scope.child();
     AttemptSupervisor started =
-        AttemptSupervisor.second(term, its, driver, readyWorkers, record, team, first);
+        AttemptSupervisor.second(term, its, owner, readyWorkers, record, team, first);
     second = started;
     startedAtMs = scope.millis();
     // A twin does not fall back. The first has the state, and its next attempt saves all of it.
@@ -169,7 +169,7 @@ final class Twins {
             record.id(),
             why -> {
               firstFallback.noteDamage(head.checkpoint().batch());
-              driver.restart(why);
+              owner.restart(why);
             });
     started.recover(
         new FencedJob(

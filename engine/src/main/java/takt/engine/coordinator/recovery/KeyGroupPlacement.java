@@ -47,7 +47,7 @@ final class KeyGroupPlacement {
   KeyGroupPlacement(
       LeaderTerm term,
       JobRecord job,
-      RebuildPlanner survivors,
+      RebuildPlanner rebuildPlanner,
       BitSet sidelined,
       int side,
       long[] weights,
@@ -57,14 +57,14 @@ final class KeyGroupPlacement {
     links = Grid.of(roster);
     laneStride = roster.members().stream().mapToInt(Roster.Member::lanes).max().orElseThrow();
     laneOfGroup = new int[job.spec().settings().keyGroups()];
-    int[] answering = survivors.answers().stream().mapToInt(Control.Stopped::seat).toArray();
+    int[] answering = rebuildPlanner.answers().stream().mapToInt(Control.Stopped::seat).toArray();
     int[] takers =
         orElse(
             Arrays.stream(answering).filter(seat -> isUp(seat) && !sidelined.get(seat)).toArray(),
             answering);
     List<Integer> homeless = new ArrayList<>();
     for (int group = 0; group < laneOfGroup.length; group++) {
-      RebuildPlanner.Holder holder = survivors.holderOf(group);
+      RebuildPlanner.Holder holder = rebuildPlanner.holderOf(group);
       if (holder == null) {
         homeless.add(group);
       } else {
@@ -78,16 +78,18 @@ final class KeyGroupPlacement {
         takers,
         group -> blocks.holders(Shelves.ofGroup(group, side)),
         job.partitionSet());
-    if (survivors.rebuilt().isEmpty() && earlier != null && earlier.laneStride() == laneStride) {
+    if (rebuildPlanner.rebuilt().isEmpty()
+        && earlier != null
+        && earlier.laneStride() == laneStride) {
       request.moves().forEach((group, lane) -> move(group, lane, takers));
     }
     int[] seats =
-        survivors.answers().stream()
+        rebuildPlanner.answers().stream()
             .filter(
                 answer ->
                     Arrays.binarySearch(takers, answer.seat()) >= 0
                         || answer.groups().length > 0
-                        || survivors.keptRunsOf(answer.seat()).length > 0)
+                        || rebuildPlanner.keptRunsOf(answer.seat()).length > 0)
             .mapToInt(Control.Stopped::seat)
             .toArray();
     RoutePlaces places = RoutePlaces.of(roster, seats, job.spec().settings().shuffling());
@@ -101,7 +103,7 @@ final class KeyGroupPlacement {
             committer,
             laneStride,
             laneOfGroup,
-            survivors.rebuilt());
+            rebuildPlanner.rebuilt());
   }
 
   AttemptLayout layout() {

@@ -48,7 +48,7 @@ public final class Recovery {
   private final @Nullable Earlier earlier;
   private final Control.Plan plan;
   private final BiConsumer<AttemptLayout, Map<Integer, AttemptStart>> done;
-  private final RebuildLineage history;
+  private final RebuildLineage rebuildLineage;
   private final NavigableMap<Integer, Control.Stopped> answers = new TreeMap<>();
   private final Runnable arrived;
   private final long begunAtMs;
@@ -82,7 +82,7 @@ public final class Recovery {
     head = fenced.head();
     begunAtMs = scope.millis();
     LogReader log = new LogReader(scope, term.context().blocks(), job.id());
-    history = new RebuildLineage(log, fenced, sessions.size());
+    rebuildLineage = new RebuildLineage(log, fenced, sessions.size());
     arrived = Countdown.of(sessions.size() + 1, this::place);
     sendStops();
     scope.every(
@@ -101,7 +101,7 @@ public final class Recovery {
         });
     if (earlier != null
         && !Arrays.stream(earlier.layout().seats()).allMatch(sessions::containsKey)) {
-      history.read();
+      rebuildLineage.read();
     }
   }
 
@@ -141,7 +141,7 @@ public final class Recovery {
   }
 
   private void place() {
-    RebuildPlanner survivors =
+    RebuildPlanner rebuildPlanner =
         new RebuildPlanner(
             answers.values(),
             job.spec().settings().keyGroups(),
@@ -151,8 +151,8 @@ public final class Recovery {
         new KeyGroupPlacement(
             term,
             job,
-            survivors,
-            sidelined.apply(survivors.holders()),
+            rebuildPlanner,
+            sidelined.apply(rebuildPlanner.holders()),
             fenced.base().side(),
             weights,
             request,
@@ -166,14 +166,14 @@ public final class Recovery {
             plan,
             earlier,
             last);
-    if (head.ended() || survivors.rebuilt().isEmpty()) {
+    if (head.ended() || rebuildPlanner.rebuilt().isEmpty()) {
       finish(placement, starts);
       return;
     }
-    history.whenRead(
+    rebuildLineage.whenRead(
         (indexes, manifests) -> {
           fenced.fallback().loads(indexes);
-          starts.rebuildFrom(indexes, manifests, survivors);
+          starts.rebuildFrom(indexes, manifests, rebuildPlanner);
           finish(placement, starts);
         });
   }

@@ -42,7 +42,7 @@ final class StartWriter {
       Lineage checkpoint,
       List<List<Lineage>> stretches,
       Map<Integer, List<BlockRef>> chunks,
-      RebuildPlanner survivors) {}
+      RebuildPlanner rebuildPlanner) {}
 
   private final FencedJob fenced;
   private final long rosterVersion;
@@ -79,7 +79,7 @@ final class StartWriter {
    * @param manifests from the one that covers the checkpoint's batch, if there is a checkpoint
    */
   void rebuildFrom(
-      List<Checkpoint.Index> layers, List<Manifest> manifests, RebuildPlanner survivors) {
+      List<Checkpoint.Index> layers, List<Manifest> manifests, RebuildPlanner rebuildPlanner) {
     long from = fenced.base().batch();
     IntPredicate rebuilt = layout.rebuilt()::get;
     Map<Integer, List<BlockRef>> chunks =
@@ -112,7 +112,7 @@ final class StartWriter {
             lineage(from, from < 0 ? null : manifests.get(0), rebuilt),
             stretches,
             chunks,
-            survivors);
+            rebuildPlanner);
   }
 
   AttemptStart startOf(Control.Stopped worker, @Nullable CheckpointOrder unfinished) {
@@ -176,7 +176,7 @@ final class StartWriter {
         all.checkpoint().point(seat, withLineage),
         all.chunks().getOrDefault(seat, List.of()),
         stretches,
-        all.survivors().keptRunsOf(seat));
+        all.rebuildPlanner().keptRunsOf(seat));
   }
 
   private Lineage lineage(long batch, @Nullable Manifest manifest, IntPredicate groups) {

@@ -53,7 +53,7 @@ public final class Attempt implements Committer.Host {
   private final Consumer<Exception> onFailure;
   private final long startedMs;
   private final ReadWatch reads;
-  private long groupEnd;
+  private long batchGroupEnd;
   private long newsSequence;
   private long done;
   private long checkpointed = Long.MIN_VALUE;
@@ -84,7 +84,7 @@ public final class Attempt implements Committer.Host {
                 failing, node.clock(), puts, start, layout, routes, context.program, this)
             : null;
     schedule = new BatchSchedule(context, committer);
-    groupEnd = start.plan().groupEnd();
+    batchGroupEnd = start.plan().batchGroupEnd();
     done = start.firstDone();
     startedMs = scope.millis();
     reads = new ReadWatch(context, schedule);
@@ -131,7 +131,7 @@ public final class Attempt implements Committer.Host {
   }
 
   public void plan(Control.Plan plan) {
-    groupEnd = Math.max(groupEnd, plan.groupEnd());
+    batchGroupEnd = Math.max(batchGroupEnd, plan.batchGroupEnd());
     context.scope.run(() -> schedule.plan(plan.throughBatch()));
   }
 
@@ -167,9 +167,9 @@ public final class Attempt implements Committer.Host {
     }
     context.transport.close();
     preparation.release();
-    for (int index = 0; index < context.feeds.length; index++) {
-      LaneInput feed = context.feeds[index];
-      context.lanes.change(index, lane -> feed.close());
+    for (int index = 0; index < context.laneInputs.length; index++) {
+      LaneInput laneInput = context.laneInputs[index];
+      context.lanes.change(index, lane -> laneInput.close());
     }
   }
 
@@ -194,8 +194,8 @@ public final class Attempt implements Committer.Host {
   }
 
   @Override
-  public long groupEnd() {
-    return groupEnd;
+  public long batchGroupEnd() {
+    return batchGroupEnd;
   }
 
   @Override
@@ -248,7 +248,7 @@ public final class Attempt implements Committer.Host {
             () -> context.scope.execute(schedule::advanced));
     Runnable one =
         Countdown.of(
-            context.feeds.length + 1,
+            context.laneInputs.length + 1,
             () -> {
               ready = true;
               begin();
@@ -259,13 +259,13 @@ public final class Attempt implements Committer.Host {
               }
             });
     preparation.run(checkpoint, one);
-    for (int index = 0; index < context.feeds.length; index++) {
-      LaneInput feed = context.feeds[index];
+    for (int index = 0; index < context.laneInputs.length; index++) {
+      LaneInput laneInput = context.laneInputs[index];
       context.lanes.run(
           index,
           context.scope,
           List.of(),
-          lane -> feed.open(readerContext),
+          lane -> laneInput.open(readerContext),
           opened -> one.run(),
           opened -> {});
     }
@@ -348,7 +348,7 @@ public final class Attempt implements Committer.Host {
   private void checkpointCounted(long counted) {
     if (counted > checkpointed) {
       checkpointed = counted;
-      context.localState.kept().checkpointCounted(counted);
+      context.localState.shuffleBackup().checkpointCounted(counted);
       if (counted >= 0) {
         context.localState.revisions().checkpointCounted(counted, context.lanes);
         context.transport.forgetThrough(FrameKeys.checkpoint(counted));

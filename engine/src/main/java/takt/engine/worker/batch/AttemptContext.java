@@ -52,7 +52,7 @@ public final class AttemptContext {
   /** This worker's key groups, by lane. */
   public final BitSet[] groups;
 
-  public final LaneInput[] feeds;
+  public final LaneInput[] laneInputs;
   private Map<String, String> parameters = Map.of();
 
   AttemptContext(
@@ -96,9 +96,9 @@ public final class AttemptContext {
         groups[laneOfGroup(group)].set(group);
       }
     }
-    feeds = new LaneInput[lanes.count()];
+    laneInputs = new LaneInput[lanes.count()];
     Arrays.setAll(
-        feeds,
+        laneInputs,
         lane ->
             new LaneInput(
                 localState.code().source(),
@@ -174,9 +174,9 @@ public final class AttemptContext {
         && program.readsSource(step.carry())
         && program.replaysInPart()
         && made.canBeKept()) {
-      localState.kept().add(run, step.batch(), made.toKeep());
+      localState.shuffleBackup().add(run, step.batch(), made.toKeep());
     } else {
-      localState.kept().skip(run, step.batch());
+      localState.shuffleBackup().skip(run, step.batch());
     }
   }
 

@@ -54,7 +54,7 @@ final class BatchRun {
 
   private final AttemptContext context;
   private final Scope scope;
-  private final LiveBatches phase;
+  private final LiveBatches liveBatches;
   private final Step step;
   private final int stages;
   private final Listener listener;
@@ -81,13 +81,13 @@ final class BatchRun {
 
   BatchRun(
       AttemptContext context,
-      LiveBatches phase,
+      LiveBatches liveBatches,
       Step step,
       int stages,
       long lateMs,
       Listener listener) {
     this.context = context;
-    this.phase = phase;
+    this.liveBatches = liveBatches;
     this.step = step;
     this.stages = stages;
     this.lateMs = lateMs;
@@ -136,9 +136,9 @@ final class BatchRun {
   private void runRound(int stage, boolean second, List<Parcel> parcels) {
     onLanes = true;
     long startedMs = scope.millis();
-    Runnable one = Countdown.of(phase.lanes().length + 1, () -> roundDone(stage, startedMs));
+    Runnable one = Countdown.of(liveBatches.lanes().length + 1, () -> roundDone(stage, startedMs));
     List<List<Parcel>> byLane = byLane(parcels);
-    for (int index : phase.lanes()) {
+    for (int index : liveBatches.lanes()) {
       List<Parcel> its = byLane.get(index);
       context.lanes.run(
           index,
@@ -152,7 +152,7 @@ final class BatchRun {
           },
           BatchSums.Part::release);
     }
-    if (phase.lanes().length == 0) {
+    if (liveBatches.lanes().length == 0) {
       scope.execute(one);
     } else {
       one.run();
@@ -185,7 +185,7 @@ final class BatchRun {
           second ? lane.runSplit(step, stage, parcels) : lane.run(step, stage, parcels);
       return new BatchSums.Part(result, LaneInput.Cuts.NONE, loop.nanos() - startedNanos);
     }
-    LaneInput.Reading input = context.feeds[index].new Reading(step.batch());
+    LaneInput.Reading input = context.laneInputs[index].new Reading(step.batch());
     StageResult result = lane.runFirst(step, input);
     return new BatchSums.Part(result, input.cuts, loop.nanos() - startedNanos);
   }
@@ -256,7 +256,7 @@ final class BatchRun {
   }
 
   private void finish() {
-    context.keep(phase.kept(), step, sums.made);
+    context.keep(liveBatches.kept(), step, sums.made);
     listener.computed(this, sums.partials(inputEnded()));
     if (context.job.spec().sink().equals(Endpoint.DISCARD)) {
       store(false);
@@ -299,7 +299,8 @@ final class BatchRun {
 
   private void report(List<BlockRef> blocks, byte[] rows) {
     Receipt own =
-        sums.receipt(blocks, rows, inputEnded(), cutAtMs, context.localState.kept().isHalfFull());
+        sums.receipt(
+            blocks, rows, inputEnded(), cutAtMs, context.localState.shuffleBackup().isHalfFull());
     pendingCuts.onceConfirmed(() -> send(own));
   }
 

@@ -21,10 +21,10 @@ import takt.engine.policy.CommitTuning;
 final class BatchSchedule implements BatchRun.Listener {
   private final AttemptContext context;
   private final @Nullable Committer committer;
-  private final CarryExchange feedback;
+  private final CarryExchange carryExchange;
   private final NavigableMap<Long, BatchRun> uncommitted = new TreeMap<>();
   private final List<BatchRun> computing = new ArrayList<>();
-  private @Nullable LiveBatches phase;
+  private @Nullable LiveBatches liveBatches;
   private long next;
   private byte @Nullable [] carry;
   private long limit;
@@ -49,7 +49,7 @@ final class BatchSchedule implements BatchRun.Listener {
   BatchSchedule(AttemptContext context, @Nullable Committer committer) {
     this.context = context;
     this.committer = committer;
-    feedback = new CarryExchange(context, committer);
+    carryExchange = new CarryExchange(context, committer);
     if (context.start.rebuild() != null && context.start.committed().batch() >= 0) {
       context.delays.rebuildBegins();
     }
@@ -61,7 +61,7 @@ final class BatchSchedule implements BatchRun.Listener {
   /** Starts the first batch, now that the lanes have their state. */
   void begin() {
     context.delays.rebuildEnds();
-    phase = LiveBatches.live(context);
+    liveBatches = LiveBatches.live(context);
     carry = context.carryAfter(context.start.committed());
     advanced();
   }
@@ -74,7 +74,7 @@ final class BatchSchedule implements BatchRun.Listener {
     return next;
   }
 
-  @Nullable LaneInput unreadyFeed() {
+  @Nullable LaneInput unreadyInput() {
     return unready;
   }
 
@@ -164,7 +164,7 @@ final class BatchSchedule implements BatchRun.Listener {
 
   @Override
   public void read(BatchRun batch, long nextInput) {
-    feedback.read(batch.step(), nextInput);
+    carryExchange.read(batch.step(), nextInput);
   }
 
   @Override
@@ -178,7 +178,7 @@ final class BatchSchedule implements BatchRun.Listener {
   public void computed(BatchRun batch, List<CarryExchange.Partial> partials) {
     lastSizeBytes = batch.sizeBytes();
     if (context.program.feedsBack()) {
-      feedback.exchange(
+      carryExchange.exchange(
           batch.step(),
           partials,
           following -> {
@@ -199,8 +199,8 @@ final class BatchSchedule implements BatchRun.Listener {
 
   private void maybeStartBatch() {
     unready = null;
-    LiveBatches live = phase;
-    byte[] its = carry != null ? carry : feedback.foreseenCarry(next);
+    LiveBatches live = liveBatches;
+    byte[] its = carry != null ? carry : carryExchange.foreseenCarry(next);
     boolean lastHasRead =
         computing.isEmpty() || computing.get(computing.size() - 1).hasReadSource();
     if (live == null
@@ -225,8 +225,8 @@ final class BatchSchedule implements BatchRun.Listener {
       }
       unready =
           lastHasRead
-              ? Arrays.stream(context.feeds)
-                  .filter(feed -> !feed.ready(next))
+              ? Arrays.stream(context.laneInputs)
+                  .filter(laneInput -> !laneInput.ready(next))
                   .findFirst()
                   .orElse(null)
               : null;
@@ -270,7 +270,7 @@ final class BatchSchedule implements BatchRun.Listener {
   private boolean mayReadAhead() {
     return !context.job.mode().paced()
         && lastSizeBytes >= 0
-        && Arrays.stream(context.feeds).allMatch(LaneInput::isAlwaysReady);
+        && Arrays.stream(context.laneInputs).allMatch(LaneInput::isAlwaysReady);
   }
 
   /**

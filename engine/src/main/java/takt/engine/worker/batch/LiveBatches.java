@@ -19,7 +19,7 @@ record LiveBatches(int[] lanes, ShuffleBackup.Run kept) {
             .toArray(),
         context
             .localState
-            .kept()
+            .shuffleBackup()
             .openLive(
                 AttemptContext.numbers(context.groups),
                 context.routing,

@@ -16,31 +16,32 @@ public final class ReadWatch {
   private final BatchSchedule schedule;
 
   /** The inputs of the lanes that have partitions. */
-  private final List<LaneInput> feeds;
+  private final List<LaneInput> laneInputs;
 
   private long readThrough;
 
   ReadWatch(AttemptContext context, BatchSchedule schedule) {
     this.context = context;
     this.schedule = schedule;
-    feeds = Arrays.stream(context.feeds).filter(LaneInput::hasPartitions).toList();
+    laneInputs = Arrays.stream(context.laneInputs).filter(LaneInput::hasPartitions).toList();
     readThrough = context.start.committed().batch();
   }
 
   /** Whether the attempt has partitions here, and still runs. */
   public boolean isActive() {
-    return !feeds.isEmpty() && context.scope.isOpen() && !context.start.ended();
+    return !laneInputs.isEmpty() && context.scope.isOpen() && !context.start.ended();
   }
 
   /** Call only while {@link #isActive}. */
   public void review(SourceAccess access) {
     noteProgress(access);
-    LaneInput unready = schedule.unreadyFeed();
+    LaneInput unready = schedule.unreadyInput();
     if (unready == null) {
-      feeds.stream()
+      laneInputs.stream()
           .filter(LaneInput::isOpening)
           .findFirst()
-          .ifPresentOrElse(feed -> access.isStuck(nextRead(feed), OPENING), () -> allOpen(access));
+          .ifPresentOrElse(
+              laneInput -> access.isStuck(nextRead(laneInput), OPENING), () -> allOpen(access));
       return;
     }
     long batch = schedule.nextBatch();
@@ -81,10 +82,11 @@ public final class ReadWatch {
   }
 
   private LaneInput slowest() {
-    return feeds.stream().min(Comparator.comparingLong(LaneInput::lastBatch)).orElseThrow();
+    return laneInputs.stream().min(Comparator.comparingLong(LaneInput::lastBatch)).orElseThrow();
   }
 
-  private SourceAccess.Read nextRead(LaneInput feed) {
-    return new SourceAccess.Read(context.job.originMs(), feed.lastBatch() + 1, feed.positions());
+  private SourceAccess.Read nextRead(LaneInput laneInput) {
+    return new SourceAccess.Read(
+        context.job.originMs(), laneInput.lastBatch() + 1, laneInput.positions());
   }
 }

@@ -24,7 +24,7 @@ public final class LocalJobState {
   private final Scope scope;
   private final Revisions revisions;
   private final Lanes lanes;
-  private final ShuffleBackup kept;
+  private final ShuffleBackup shuffleBackup;
   private final LoadMeter meter;
 
   /** By lane, the key groups of which it has any state. */
@@ -47,7 +47,7 @@ public final class LocalJobState {
     this.revisions = revisions;
     lanes = new Lanes(node.world(), spec, code(), node.config().lanes(), onFailure);
     revisions.all().stream().skip(1).forEach(lanes::switchTo);
-    kept =
+    shuffleBackup =
         new ShuffleBackup(
             spec.settings().partialRecovery() ? node.config().keptBytes() : -1,
             node.world().allocator());
@@ -73,8 +73,8 @@ public final class LocalJobState {
     return lanes;
   }
 
-  public ShuffleBackup kept() {
-    return kept;
+  public ShuffleBackup shuffleBackup() {
+    return shuffleBackup;
   }
 
   /** The batch that the last attempt started from, or that its stop returned to. */
@@ -83,7 +83,7 @@ public final class LocalJobState {
   }
 
   public Heartbeat.Load load() {
-    return meter.load(kept.sizeBytes());
+    return meter.load(shuffleBackup.sizeBytes());
   }
 
   /** Goes on with this checkpoint if it is the one under way, and else starts it in its place. */
@@ -93,7 +93,7 @@ public final class LocalJobState {
       abandonCheckpoint();
       taker = new CheckpointTaker(scope.child(), lanes, order, taker);
       checkpoint = taker;
-      kept.checkpointOrdered(order.batch());
+      shuffleBackup.checkpointOrdered(order.batch());
     }
     return taker;
   }
@@ -141,7 +141,7 @@ public final class LocalJobState {
   /** Marks the state of all key groups that were rebuilt or moved here as valid. */
   public void confirm() {
     doubtful.clear();
-    kept.confirm();
+    shuffleBackup.confirm();
   }
 
   /**
@@ -174,7 +174,7 @@ public final class LocalJobState {
       drop(lane, wrong);
     }
     doubtful.clear();
-    kept.returnTo(committed, right);
+    shuffleBackup.returnTo(committed, right);
     batch = committed;
     lanes.afterAll(scope.guard(done));
   }
@@ -193,13 +193,13 @@ public final class LocalJobState {
         layoutOf,
         groups,
         laneOfEach,
-        kept.describe(),
+        shuffleBackup.describe(),
         checkpoint == null ? null : checkpoint.describe());
   }
 
   void close(Runnable done) {
     abandonCheckpoint();
-    kept.returnTo(-1, false);
+    shuffleBackup.returnTo(-1, false);
     lanes.close(done);
   }
 

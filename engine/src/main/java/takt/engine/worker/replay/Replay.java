@@ -60,7 +60,7 @@ public final class Replay {
     routing = context.layout.replayRouting(true);
     sifting = context.layout.replayRouting(false);
     groups = context.rebuiltGroups();
-    ShuffleBackup all = context.localState.kept();
+    ShuffleBackup all = context.localState.shuffleBackup();
     resend =
         new ParcelResend(all.keepOnly(rebuild.keptRuns()), context.layout.rebuilt(), last.batch());
     kept =

@@ -229,7 +229,7 @@ final class StretchRun {
       return lane.run(step, stage, parcels);
     }
     List<Position> cuts = stretch.batches().get(steps.indexOf(step)).cuts();
-    return lane.runFirst(step, sinks -> context.feeds[index].reread(cuts, sinks));
+    return lane.runFirst(step, sinks -> context.laneInputs[index].reread(cuts, sinks));
   }
 
   private static void addAll(long batch, List<Parcel> parcels, Bundles into) {
