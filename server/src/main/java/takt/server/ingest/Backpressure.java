@@ -135,7 +135,9 @@ final class Backpressure implements AutoCloseable {
       if (!backlog.hasEnded()) {
         start("Measuring the backlog of " + backlog.title(), backlog::measure);
       }
-      byCluster.computeIfAbsent(backlog.inlet.ownCluster(), id -> new ArrayList<>()).add(backlog);
+      byCluster
+          .computeIfAbsent(backlog.topicIngest.ownCluster(), id -> new ArrayList<>())
+          .add(backlog);
     }
     byCluster.remove("");
     byCluster.forEach(
@@ -148,9 +150,9 @@ final class Backpressure implements AutoCloseable {
   }
 
   private void slow(SourceBacklog through, boolean slow) throws IOException {
-    Boolean before = slowed.remove(through.inlet.ownCluster());
-    through.inlet.slowProducers(slow);
-    slowed.put(through.inlet.ownCluster(), slow);
+    Boolean before = slowed.remove(through.topicIngest.ownCluster());
+    through.topicIngest.slowProducers(slow);
+    slowed.put(through.topicIngest.ownCluster(), slow);
     if (slow) {
       LOG.warn("A job's backlog is over its bound: Kafka producers are slowed");
     } else if (before != null) {
@@ -162,7 +164,7 @@ final class Backpressure implements AutoCloseable {
   private void retire(SourceBacklog replaced) {
     threads.execute(
         () -> {
-          try (var unused = replaced.inlet) {
+          try (var unused = replaced.topicIngest) {
             do {
               Thread.sleep(PERIOD_MS);
             } while (replaced.requests.get() > 0);
@@ -176,17 +178,17 @@ final class Backpressure implements AutoCloseable {
     start(
         "Removing the consumer groups of deleted " + deleted.title(),
         () -> {
-          try (var inlet = deleted.inlet) {
-            if (slowed.getOrDefault(inlet.ownCluster(), false)) {
+          try (var topicIngest = deleted.topicIngest) {
+            if (slowed.getOrDefault(topicIngest.ownCluster(), false)) {
               slow(deleted, false);
             }
-            inlet.forgetJob();
+            topicIngest.forgetJob();
           }
         });
   }
 
   private synchronized void standBy() {
-    backlogs.values().forEach(backlog -> backlog.inlet.close());
+    backlogs.values().forEach(backlog -> backlog.topicIngest.close());
     backlogs.clear();
     slowed.clear();
   }

@@ -89,8 +89,8 @@ public final class Ingest implements AutoCloseable {
 
   private Receipt append(
       Request request, SourceBacklog backlog, Optional<String> key, byte[] body) {
-    TopicIngest inlet = backlog.inlet;
-    RequestAppender appender = inlet.appender();
+    TopicIngest topicIngest = backlog.topicIngest;
+    RequestAppender appender = topicIngest.appender();
     try {
       // A request that was begun is finished and answered, whatever has become of the job since.
       Optional<HttpError> refusal = refusal(backlog);
@@ -99,11 +99,11 @@ public final class Ingest implements AutoCloseable {
       }
       boolean upgraded = backlog.job().spec().code().revision() > 0;
       List<byte[]> records =
-          Bodies.split(isCsv(request), body, inlet.format(), inlet.fields(), upgraded);
+          Bodies.split(isCsv(request), body, topicIngest.format(), topicIngest.fields(), upgraded);
       checkSizes(records, appender.maxRecordBytes());
       backlog.admit(records.size());
       int route = request.query("key").map(String::hashCode).orElseGet(turn::getAndIncrement);
-      int partition = Math.floorMod(route, inlet.partitions());
+      int partition = Math.floorMod(route, topicIngest.partitions());
       AppendedRecords at =
           key.isPresent()
               ? appender.append(key.get(), records, partition)
@@ -132,13 +132,13 @@ public final class Ingest implements AutoCloseable {
       return Optional.of(
           new HttpError(
               409,
-              backlog.inlet.isRange()
+              backlog.topicIngest.isRange()
                   ? "job '" + name + "' reads a fixed range of its topic, so it takes no input"
                   : "job '" + name + "' has ended; resume it to have it take input"));
     }
     try {
       long waiting = backlog.records();
-      long bound = backlog.inlet.bound();
+      long bound = backlog.topicIngest.bound();
       return waiting < bound
           ? Optional.empty()
           : Optional.of(notNow(waiting + " records wait for the job, whose bound is " + bound));

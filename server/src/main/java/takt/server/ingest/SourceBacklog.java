@@ -15,7 +15,7 @@ final class SourceBacklog {
   /** Empty if the source has no name. */
   final String source;
 
-  final TopicIngest inlet;
+  final TopicIngest topicIngest;
   final String pinned;
 
   /** How many requests for the job are under way. */
@@ -34,7 +34,8 @@ final class SourceBacklog {
     source = part.name();
     pinned = part.pinned();
     this.job = job;
-    inlet = new TopicIngest(part.pinned(), Endpoint.partName(job.spec().name(), source), job.id());
+    topicIngest =
+        new TopicIngest(part.pinned(), Endpoint.partName(job.spec().name(), source), job.id());
   }
 
   /** Tells this source from all others, for messages and tasks. */
@@ -52,16 +53,18 @@ final class SourceBacklog {
 
   /** Whether the job will read no new input, unless it is resumed. */
   boolean hasEnded() {
-    return inlet.isRange() || job.state() == JobState.CANCELLED || job.state() == JobState.FINISHED;
+    return topicIngest.isRange()
+        || job.state() == JobState.CANCELLED
+        || job.state() == JobState.FINISHED;
   }
 
   void measure() throws IOException {
     long before = admitted.get();
-    long records = inlet.backlog();
+    long records = topicIngest.backlog();
     base = records - before;
     measured = true;
     // Producers are let go only well below the bound, since each change costs a metadata write.
-    over = records > (over ? inlet.bound() - inlet.bound() / 4 : inlet.bound());
+    over = records > (over ? topicIngest.bound() - topicIngest.bound() / 4 : topicIngest.bound());
   }
 
   /** Whether plain producers should be slowed for this job. */

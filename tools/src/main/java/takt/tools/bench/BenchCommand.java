@@ -111,27 +111,28 @@ public final class BenchCommand extends TrialCommand {
   boolean standIns;
 
   @Override
-  protected Verdict run(BenchCluster rig) throws IOException {
+  protected Verdict run(BenchCluster benchCluster) throws IOException {
     if (scheduling) {
       int count = workers == null ? 4 : workers;
       require("--workers", count, 1, MAX_STAND_INS);
-      return new SchedulingBench(rig, count, standIns, standIns ? 20 : 6).run();
+      return new SchedulingBench(benchCluster, count, standIns, standIns ? 20 : 6).run();
     }
     if (standIns) {
       throw new IllegalArgumentException("--stand-ins needs --scheduling");
     }
-    Recording recording = check != null ? Recording.read(check) : record(rig);
+    Recording recording = check != null ? Recording.read(check) : record(benchCluster);
     if (recordTo != null) {
       recording.write(recordTo);
     } else {
-      rig.tell("checking " + recording.batches().size() + " batches against the plain loop");
+      benchCluster.tell(
+          "checking " + recording.batches().size() + " batches against the plain loop");
     }
     List<Event> outside =
         faultsAtMs.stream().map(ms -> new Event(ms * 1000, "outside fault", "at " + ms)).toList();
     return Report.of(recording.with(outside), recordTo == null, Reread.Result.NONE);
   }
 
-  private Recording record(BenchCluster rig) throws IOException {
+  private Recording record(BenchCluster benchCluster) throws IOException {
     boolean openEnd = !faults.isEmpty() && options.isOpenEnded();
     Settings settings = settingsOptions.settings();
     BenchWorkload workload = options.workload(seed(), settings.intervalMs(), openEnd);
@@ -141,21 +142,22 @@ public final class BenchCommand extends TrialCommand {
       Files.newOutputStream(recordTo, StandardOpenOption.CREATE).close();
     }
     if (cluster != null) {
-      rig.borrow(cluster);
+      benchCluster.borrow(cluster);
     } else {
       int count = workers == null ? 4 : workers;
-      rig.start(
+      benchCluster.start(
           folder, LocalCluster.Options.workers(count).withReplicas(replicas).withCores(cores));
     }
     if (!faults.isEmpty()) {
-      rig.awaitWhole();
+      benchCluster.awaitWhole();
     }
     String name = "bench-" + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
-    rig.tell("job " + name + " reads synthetic:" + workload.profile());
-    try (BenchRun run = new BenchRun(rig, name, workload, options.sink, settings, readsRows())) {
+    benchCluster.tell("job " + name + " reads synthetic:" + workload.profile());
+    try (BenchRun run =
+        new BenchRun(benchCluster, name, workload, options.sink, settings, readsRows())) {
       run.watch(PROGRESS_MS);
       try {
-        strikeAll(rig, run);
+        strikeAll(benchCluster, run);
         if (!openEnd) {
           run.awaitEnd();
         }
@@ -163,24 +165,24 @@ public final class BenchCommand extends TrialCommand {
         run.problem(String.valueOf(e.getMessage()));
       }
       Recording recording = run.finish(!openEnd);
-      rig.stop();
+      benchCluster.stop();
       return recording;
     }
   }
 
-  private void strikeAll(BenchCluster rig, BenchRun run) {
-    FaultInjector striker = new FaultInjector(rig, run);
+  private void strikeAll(BenchCluster benchCluster, BenchRun run) {
+    FaultInjector faultInjector = new FaultInjector(benchCluster, run);
     FaultInjector.Moment moment = new FaultInjector.Moment(placeInGroup, beforeCheckpoint);
     int all = faults.size() * times;
     for (int done = 0; done < all; done++) {
-      if (!run.await(run::isWarm) || !striker.cycle(faults.get(done / times), moment)) {
+      if (!run.await(run::isWarm) || !faultInjector.cycle(faults.get(done / times), moment)) {
         throw new TaktException(
             "the job ended after %d of %d faults; leave --seconds out, or lengthen the log"
                 .formatted(done, all));
       }
     }
     if (all > 0) {
-      striker.settle();
+      faultInjector.settle();
     }
   }
 

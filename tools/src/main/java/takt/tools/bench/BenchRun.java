@@ -29,7 +29,7 @@ public final class BenchRun implements WatchedNode, AutoCloseable {
   private static final long LOAD_RECORDS_PER_MS = 50;
   private static final long POLL_MS = 2;
 
-  private final BenchCluster rig;
+  private final BenchCluster benchCluster;
   private final TaktClient client;
   private final String name;
   private final BenchWorkload workload;
@@ -67,31 +67,31 @@ public final class BenchRun implements WatchedNode, AutoCloseable {
    *     its digest
    */
   public BenchRun(
-      BenchCluster rig,
+      BenchCluster benchCluster,
       String name,
       BenchWorkload workload,
       String sink,
       Settings settings,
       boolean rows) {
-    this.rig = rig;
+    this.benchCluster = benchCluster;
     this.name = name;
     this.workload = workload;
-    client = rig.client();
+    client = benchCluster.client();
     time = new ClusterTime(client);
     setup =
         "%s, its clock within %d ms; sink %s, batch %d ms; the reader %s"
             .formatted(
-                rig.describe(),
+                benchCluster.describe(),
                 time.doubtMicros() / 1000 + 1,
                 sink,
                 workload.intervalMs(),
                 rows ? "decodes every row" : "reads no rows");
     stallMicros = 1000 * (STALL_MS + longestSilenceMs(workload));
     submittedAtMicros = time.micros();
-    rig.submit(workload.submission(name, sink, settings));
+    benchCluster.submit(workload.submission(name, sink, settings));
     lastSeenMicros = time.micros();
     toldAtMicros = lastSeenMicros;
-    Reading reading = Reading.from(0).following(true).noticing(rig::tell);
+    Reading reading = Reading.from(0).following(true).noticing(benchCluster::tell);
     reader = client.read(name, rows ? reading : reading.withoutRows());
     follower = Daemons.start("bench", () -> follow(rows));
   }
@@ -144,7 +144,7 @@ public final class BenchRun implements WatchedNode, AutoCloseable {
         500,
         () -> {
           if (isWarm()) {
-            meter.sampleProcesses(rig.pidsByRole());
+            meter.sampleProcesses(benchCluster.pidsByRole());
           }
         });
     every(
@@ -155,7 +155,7 @@ public final class BenchRun implements WatchedNode, AutoCloseable {
               meter.sampleOverview(client.overview());
             }
           } catch (TaktException leaderless) {
-            rig.tell("no sample of the cluster's state: " + leaderless.getMessage());
+            benchCluster.tell("no sample of the cluster's state: " + leaderless.getMessage());
           }
         });
   }
@@ -176,7 +176,7 @@ public final class BenchRun implements WatchedNode, AutoCloseable {
                 Locale.ROOT,
                 "  worst latency %,6d ms",
                 fresh.stream().mapToLong(paced::worstMicros).max().orElse(0) / 1000);
-    rig.tell(
+    benchCluster.tell(
         String.format(
             Locale.ROOT,
             "%4d s  %s %6d  %,11.0f events/s%s%s",
@@ -242,7 +242,7 @@ public final class BenchRun implements WatchedNode, AutoCloseable {
   /** Notes that something is about to be done to the cluster. */
   public void event(String kind, String detail) {
     events.add(new Event(time.micros(), kind, detail));
-    rig.tell("        " + kind + ": " + detail);
+    benchCluster.tell("        " + kind + ": " + detail);
   }
 
   @Override

@@ -27,7 +27,7 @@ public final class DemoCommand extends TrialCommand {
   int seconds = 20;
 
   @Override
-  protected Report run(BenchCluster rig) throws IOException {
+  protected Report run(BenchCluster benchCluster) throws IOException {
     require("--seconds", seconds, 1, 3600);
     int cores = Runtime.getRuntime().availableProcessors();
     int workers = cores < 4 ? 3 : 4;
@@ -40,14 +40,15 @@ public final class DemoCommand extends TrialCommand {
     BenchWorkload workload =
         BenchWorkload.fraud(traffic.profile(), true, intervalMs, WARM_UP_SECONDS * 1000);
     int lanes = Math.max(1, Math.min(2, cores / workers));
-    rig.start(null, LocalCluster.Options.workers(workers).withCores(lanes));
-    rig.tell(String.format(Locale.ROOT, "scoring %,d card transactions a second", rate));
-    try (BenchRun run = new BenchRun(rig, "demo", workload, "store", Settings.DEFAULT, true)) {
+    benchCluster.start(null, LocalCluster.Options.workers(workers).withCores(lanes));
+    benchCluster.tell(String.format(Locale.ROOT, "scoring %,d card transactions a second", rate));
+    try (BenchRun run =
+        new BenchRun(benchCluster, "demo", workload, "store", Settings.DEFAULT, true)) {
       run.watch(PROGRESS_MS);
       long midway = (workload.warmUpBatches() + workload.batches()) / 2;
       boolean struck =
           run.await(() -> run.lastBatch() + 1 >= midway)
-              && new FaultInjector(rig, run)
+              && new FaultInjector(benchCluster, run)
                       .strike(FaultInjector.Fault.KILL_WORKER, FaultInjector.Moment.NOW)
                   != null;
       run.awaitEnd();
@@ -55,7 +56,7 @@ public final class DemoCommand extends TrialCommand {
       if (!struck && recording.problems().isEmpty()) {
         throw new TaktException("the job ended before a worker was killed; raise --seconds");
       }
-      return Report.of(recording, false, Reread.of(rig, run.name(), recording));
+      return Report.of(recording, false, Reread.of(benchCluster, run.name(), recording));
     }
   }
 }

@@ -43,7 +43,7 @@ final class FaultInjector {
     static final Moment NOW = new Moment(null, false);
   }
 
-  private final BenchCluster rig;
+  private final BenchCluster benchCluster;
   private final BenchRun run;
 
   /** The age, in batches, at which a checkpoint was last seen to be replaced; -1 if none was. */
@@ -51,8 +51,8 @@ final class FaultInjector {
 
   private boolean hadTwin;
 
-  FaultInjector(BenchCluster rig, BenchRun run) {
-    this.rig = rig;
+  FaultInjector(BenchCluster benchCluster, BenchRun run) {
+    this.benchCluster = benchCluster;
     this.run = run;
   }
 
@@ -66,8 +66,8 @@ final class FaultInjector {
     if (running) {
       run.event("back after " + fault, node);
     }
-    rig.revive(node);
-    rig.awaitWhole();
+    benchCluster.revive(node);
+    benchCluster.awaitWhole();
     return running;
   }
 
@@ -81,12 +81,12 @@ final class FaultInjector {
     if (moment.beforeCheckpoint() && !awaitOldCheckpoint(moment.placeInGroup() != null)) {
       return null;
     }
-    JsonNode overview = rig.client().overview();
+    JsonNode overview = benchCluster.client().overview();
     String node =
         switch (fault) {
           case KILL_WORKER, FREEZE_WORKER, STUTTER_WORKER -> busiestWorker(overview);
-          case KILL_COORDINATOR, FREEZE_COORDINATOR -> rig.leadingCoordinator();
-          case KILL_METASTORE, FREEZE_METASTORE -> rig.metastoreLeader();
+          case KILL_COORDINATOR, FREEZE_COORDINATOR -> benchCluster.leadingCoordinator();
+          case KILL_METASTORE, FREEZE_METASTORE -> benchCluster.metastoreLeader();
         };
     long groupStart = job(overview).path("group_start").asLong();
     long groupSize = Math.max(1, job(overview).path("group_size").asLong());
@@ -107,8 +107,8 @@ final class FaultInjector {
                 groupSize,
                 seen - checkpoint));
     switch (fault) {
-      case KILL_WORKER, KILL_COORDINATOR, KILL_METASTORE -> rig.kill(node);
-      case FREEZE_WORKER, FREEZE_COORDINATOR, FREEZE_METASTORE -> rig.freeze(node);
+      case KILL_WORKER, KILL_COORDINATOR, KILL_METASTORE -> benchCluster.kill(node);
+      case FREEZE_WORKER, FREEZE_COORDINATOR, FREEZE_METASTORE -> benchCluster.freeze(node);
       case STUTTER_WORKER -> stutter(node);
     }
     return node;
@@ -116,9 +116,9 @@ final class FaultInjector {
 
   private void stutter(String node) {
     for (int pause = 0; pause < STUTTER_PAUSES; pause++) {
-      rig.freeze(node);
+      benchCluster.freeze(node);
       BenchCluster.sleep(STUTTER_FROZEN_MS);
-      rig.revive(node);
+      benchCluster.revive(node);
       BenchCluster.sleep(STUTTER_AWAKE_MS);
     }
   }
@@ -126,7 +126,7 @@ final class FaultInjector {
   /** A job that has just lost a twin cannot hide another fault. False if the job ended first. */
   private boolean awaitTwin() {
     for (long waitedMs = 0; waitedMs < CALM_LIMIT_MS; waitedMs += TWIN_POLL_MS) {
-      JsonNode job = job(rig.client().overview());
+      JsonNode job = job(benchCluster.client().overview());
       hadTwin |= job.path("twin_workers").asInt() > 0;
       if (!hadTwin || job.path("twin_in_step").asBoolean()) {
         break;
@@ -138,7 +138,8 @@ final class FaultInjector {
 
   /** The checkpoint that counts is oldest just before the next one does; the past tells when. */
   private boolean awaitOldCheckpoint(boolean leaveAGroup) {
-    long slack = leaveAGroup ? job(rig.client().overview()).path("group_size").asLong() : 0;
+    long slack =
+        leaveAGroup ? job(benchCluster.client().overview()).path("group_size").asLong() : 0;
     long checkpoint = checkpointBatch();
     while (fullAge < 0 || run.lastBatch() - checkpoint < fullAge * 9 / 10 - slack) {
       BenchCluster.sleep(CHECKPOINT_POLL_MS);
@@ -153,7 +154,7 @@ final class FaultInjector {
   }
 
   private long checkpointBatch() {
-    var catalog = rig.client().catalog();
+    var catalog = benchCluster.client().catalog();
     return catalog.job(run.name()).map(job -> catalog.head(job).checkpoint().batch()).orElse(-1L);
   }
 

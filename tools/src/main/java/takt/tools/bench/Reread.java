@@ -50,10 +50,10 @@ public final class Reread {
     rejects = new RowReader(reader.output("rejects"));
   }
 
-  public static Result of(BenchCluster rig, String job, Recording recording) {
-    rig.tell("reading all output again, and checking every row");
-    try (TaktClient client = new TaktClient(rig.client().access());
-        JobReader reader = client.read(job, Reading.from(0).noticing(rig::tell))) {
+  public static Result of(BenchCluster benchCluster, String job, Recording recording) {
+    benchCluster.tell("reading all output again, and checking every row");
+    try (TaktClient client = new TaktClient(benchCluster.client().access());
+        JobReader reader = client.read(job, Reading.from(0).noticing(benchCluster::tell))) {
       Reread reread = new Reread(recording, reader);
       Thread checker = Daemons.start("reread", () -> reread.check(recording.batches()));
       // A reader waits for a missing block forever, so another thread has to give up.

@@ -17,7 +17,7 @@ import takt.engine.log.Head;
  * What scheduling costs a batch, at several sizes of a group of batches. Real workers run empty,
  * dependent iterations with two shuffles. Stand-ins follow the main job's 100 ms schedule.
  */
-record SchedulingBench(BenchCluster rig, int workers, boolean standIns, int seconds) {
+record SchedulingBench(BenchCluster benchCluster, int workers, boolean standIns, int seconds) {
   private static final List<Integer> GROUPS = List.of(1, 10, 50, Settings.AUTOMATIC);
   private static final int SHUFFLES = 2;
 
@@ -62,32 +62,32 @@ record SchedulingBench(BenchCluster rig, int workers, boolean standIns, int seco
       long nanos, long batch, long cpuNanos, long messages, long frames, String attempt) {}
 
   Result run() throws IOException {
-    rig.start(null, LocalCluster.Options.workers(standIns ? 1 : workers));
+    benchCluster.start(null, LocalCluster.Options.workers(standIns ? 1 : workers));
     List<Row> rows = new ArrayList<>();
     List<String> problems = new ArrayList<>();
     try (StandIns others = new StandIns()) {
       if (standIns) {
-        others.start(rig, workers);
+        others.start(benchCluster, workers);
       }
       // Not reported: it warms the compilers, which would count against whichever size came first.
       measure("warm-up", 1, others, new ArrayList<>());
       for (int group : GROUPS) {
         rows.add(measure("group-" + group, group, others, problems));
       }
-      rig.stop();
+      benchCluster.stop();
     }
     return new Result(workers, standIns, rows, problems);
   }
 
   private Row measure(String name, int group, StandIns others, List<String> problems) {
-    rig.tell("measuring " + name);
-    rig.submit(submission(name, group));
-    BenchCluster.await("the job to start", () -> rig.client().job(name).partitions() > 0);
+    benchCluster.tell("measuring " + name);
+    benchCluster.submit(submission(name, group));
+    BenchCluster.await("the job to start", () -> benchCluster.client().job(name).partitions() > 0);
     BenchCluster.sleep(seconds * 500L);
     Sample from = sample(name);
     BenchCluster.sleep(seconds * 1000L);
     Sample to = sample(name);
-    rig.client().cancel(name);
+    benchCluster.client().cancel(name);
     if (!from.attempt().equals(to.attempt()) || to.batch() <= from.batch()) {
       problems.add(
           name
@@ -135,11 +135,11 @@ record SchedulingBench(BenchCluster rig, int workers, boolean standIns, int seco
 
   /** Stand-ins commit nothing, so their batches are counted by the clock. */
   private Sample sample(String name) {
-    long leader = rig.local().pid(rig.leadingCoordinator()).orElseThrow();
+    long leader = benchCluster.local().pid(benchCluster.leadingCoordinator()).orElseThrow();
     long cpuNanos = Meter.cpuNanos(leader).orElseThrow();
-    JsonNode overview = rig.client().overview();
-    JobRecord record = rig.client().catalog().latestJob(name).orElseThrow();
-    Head head = rig.client().catalog().head(record);
+    JsonNode overview = benchCluster.client().overview();
+    JobRecord record = benchCluster.client().catalog().latestJob(name).orElseThrow();
+    Head head = benchCluster.client().catalog().head(record);
     long nanos = System.nanoTime();
     long closed =
         (System.currentTimeMillis() - record.originMs()) / record.spec().settings().intervalMs()

@@ -17,24 +17,28 @@ final class StandIns implements AutoCloseable {
   private final List<StandInWorker> all = new ArrayList<>();
 
   /** Replaces the cluster's one real worker. */
-  void start(BenchCluster rig, int count) throws IOException {
-    String real = rig.client().catalog().roster().member(0).id();
-    rig.kill(real);
-    BenchCluster.await("the real worker to be down", () -> up(rig) == 0);
-    rig.client().retire(real);
-    Path folder = rig.scratch().resolve("stand-ins");
+  void start(BenchCluster benchCluster, int count) throws IOException {
+    String real = benchCluster.client().catalog().roster().member(0).id();
+    benchCluster.kill(real);
+    BenchCluster.await("the real worker to be down", () -> up(benchCluster) == 0);
+    benchCluster.client().retire(real);
+    Path folder = benchCluster.scratch().resolve("stand-ins");
     try (Ports ports = new Ports(Set.of())) {
       for (int i = 0; i < count; i++) {
         String id = "stand-in-" + i;
         HostAndPort address = HostAndPort.loopback(ports.take(1));
         RealWorld world =
             RealWorld.node(
-                rig.client().access(), folder.resolve(id), address, address, RealWorld::halt);
+                benchCluster.client().access(),
+                folder.resolve(id),
+                address,
+                address,
+                RealWorld::halt);
         worlds.add(world);
         all.add(world.call(() -> new StandInWorker(world, id)));
       }
     }
-    BenchCluster.await("the stand-ins to join", () -> up(rig) == count);
+    BenchCluster.await("the stand-ins to join", () -> up(benchCluster) == count);
   }
 
   long framesAShuffle() {
@@ -46,7 +50,7 @@ final class StandIns implements AutoCloseable {
     worlds.forEach(RealWorld::close);
   }
 
-  private static int up(BenchCluster rig) {
-    return rig.client().catalog().roster().seats(Roster.Standing::answers).length;
+  private static int up(BenchCluster benchCluster) {
+    return benchCluster.client().catalog().roster().seats(Roster.Standing::answers).length;
   }
 }

@@ -15,15 +15,15 @@ public abstract class TrialCommand extends Subcommand {
   @Nullable Long seed;
 
   /** Does the run. It may {@link BenchCluster#stop} the rig, to free its memory for the check. */
-  protected abstract Verdict run(BenchCluster rig) throws IOException;
+  protected abstract Verdict run(BenchCluster benchCluster) throws IOException;
 
   @Override
   public final Integer call() throws IOException {
     Verdict report;
-    try (BenchCluster rig = new BenchCluster(this::tell)) {
-      rig.keepLogs(true);
-      report = run(rig);
-      rig.keepLogs(!report.problems().isEmpty());
+    try (BenchCluster benchCluster = new BenchCluster(this::tell)) {
+      benchCluster.keepLogs(true);
+      report = run(benchCluster);
+      benchCluster.keepLogs(!report.problems().isEmpty());
     }
     write(report.shown(json));
     report.requirePassed();

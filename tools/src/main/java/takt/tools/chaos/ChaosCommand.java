@@ -70,26 +70,27 @@ public final class ChaosCommand extends TrialCommand {
   @Nullable Path recordTo;
 
   @Override
-  protected Verdict run(BenchCluster rig) throws IOException {
+  protected Verdict run(BenchCluster benchCluster) throws IOException {
     require("--seconds", seconds, 10, 86_400);
     require("--rate", rate, 1, 10_000_000);
     require("--workers", workers, 3, 100);
-    rig.tell("seed " + seed() + ": --seed " + seed() + " repeats the traffic and the faults");
+    benchCluster.tell(
+        "seed " + seed() + ": --seed " + seed() + " repeats the traffic and the faults");
     int lanes = Math.max(1, Math.min(2, Runtime.getRuntime().availableProcessors() / workers));
     if (kafka && (refit || recordTo != null)) {
       throw new IllegalArgumentException("--kafka goes with neither --refit nor --record");
     }
-    rig.start(
+    benchCluster.start(
         folder, LocalCluster.Options.workers(workers).withCores(lanes).withKafka(kafka ? 3 : 0));
     if (kafka) {
-      return KafkaChaos.run(rig, traffic(), settings(), shards, seed());
+      return KafkaChaos.run(benchCluster, traffic(), settings(), shards, seed());
     }
     BenchWorkload workload =
         BenchWorkload.fraud(traffic(), true, settings().intervalMs(), WARM_UP_MS);
-    try (BenchRun run = new BenchRun(rig, "chaos", workload, "store", settings(), true)) {
+    try (BenchRun run = new BenchRun(benchCluster, "chaos", workload, "store", settings(), true)) {
       run.watch(PROGRESS_MS);
       List<BenchRun> refits = new ArrayList<>();
-      boolean survived = torment(rig, run, refits);
+      boolean survived = torment(benchCluster, run, refits);
       for (BenchRun one : refits) {
         Report report = Report.of(one.finish(survived), true, Reread.Result.NONE);
         report.problems().forEach(problem -> run.problem(one.name() + ": " + problem));
@@ -99,25 +100,29 @@ public final class ChaosCommand extends TrialCommand {
         recording.write(recordTo);
       }
       return Report.of(
-          recording, true, survived ? Reread.of(rig, run.name(), recording) : Reread.Result.NONE);
+          recording,
+          true,
+          survived ? Reread.of(benchCluster, run.name(), recording) : Reread.Result.NONE);
     }
   }
 
   /** False if the cluster did not get over a round. */
-  private boolean torment(BenchCluster rig, BenchRun run, List<BenchRun> refits)
+  private boolean torment(BenchCluster benchCluster, BenchRun run, List<BenchRun> refits)
       throws IOException {
     try {
       run.await(run::isWarm);
-      RandomFaults havoc = new RandomFaults(rig, run, seed());
+      RandomFaults randomFaults = new RandomFaults(benchCluster, run, seed());
       for (int round = 1; !run.hasEnded(); round++) {
         if (refit && refits.stream().allMatch(BenchRun::hasEnded)) {
-          refits.add(new BenchRun(rig, "refit-" + round, refit(round), "store", settings(), true));
+          refits.add(
+              new BenchRun(
+                  benchCluster, "refit-" + round, refit(round), "store", settings(), true));
         }
-        rig.tell("round " + round);
-        havoc.playRound();
+        benchCluster.tell("round " + round);
+        randomFaults.playRound();
       }
       refits.forEach(BenchRun::awaitEnd);
-      havoc.playLastRound();
+      randomFaults.playLastRound();
       return true;
     } catch (TaktException | SetupException e) {
       run.problem(String.valueOf(e.getMessage()));

@@ -16,29 +16,29 @@ import takt.tools.bench.BenchCluster;
 final class Disks {
   private static final String[] BLOCKS_ENDINGS = {"seg"};
 
-  private final BenchCluster rig;
+  private final BenchCluster benchCluster;
 
-  Disks(BenchCluster rig) {
-    this.rig = rig;
+  Disks(BenchCluster benchCluster) {
+    this.benchCluster = benchCluster;
   }
 
   /** Copies a running node's folder, as a snapshot of its disk would. */
   void snapshot(String node) throws IOException {
-    rig.freeze(node);
+    benchCluster.freeze(node);
     FileUtils.deleteDirectory(snapshotOf(node).toFile());
-    FileUtils.copyDirectory(rig.local().dir(node).toFile(), snapshotOf(node).toFile());
-    rig.revive(node);
+    FileUtils.copyDirectory(benchCluster.local().dir(node).toFile(), snapshotOf(node).toFile());
+    benchCluster.revive(node);
   }
 
   void rollBack(String node) throws IOException {
     wipe(node);
-    FileUtils.copyDirectory(snapshotOf(node).toFile(), rig.local().dir(node).toFile());
-    Files.deleteIfExists(rig.local().dir(node).resolve(Logging.FILE));
+    FileUtils.copyDirectory(snapshotOf(node).toFile(), benchCluster.local().dir(node).toFile());
+    Files.deleteIfExists(benchCluster.local().dir(node).resolve(Logging.FILE));
   }
 
   /** The node's log is saved beside its folder, for whoever has to explain a failure. */
   void wipe(String node) throws IOException {
-    Path folder = rig.local().dir(node);
+    Path folder = benchCluster.local().dir(node);
     if (Files.exists(folder.resolve(Logging.FILE))) {
       Files.write(
           folder.resolveSibling(node + "-earlier.log"),
@@ -52,7 +52,7 @@ final class Disks {
   /** Cuts a quarter of the files of blocks short, and flips bits in half of them. */
   void damage(String node, long lot) throws IOException {
     SplittableRandom random = new SplittableRandom(lot);
-    File folder = rig.local().dir(node).toFile();
+    File folder = benchCluster.local().dir(node).toFile();
     for (File blocks : new TreeSet<>(FileUtils.listFiles(folder, BLOCKS_ENDINGS, true))) {
       if (blocks.length() == 0) {
         continue;
@@ -78,6 +78,6 @@ final class Disks {
   }
 
   private Path snapshotOf(String node) throws IOException {
-    return rig.scratch().resolve("snapshots").resolve(node);
+    return benchCluster.scratch().resolve("snapshots").resolve(node);
   }
 }

@@ -24,29 +24,31 @@ final class KafkaChaos implements WatchedNode {
   }
 
   /** Checks that each acknowledged record gets one answer, and that it is the plain loop's. */
-  static LoadReport run(BenchCluster rig, Profile traffic, Settings settings, int shards, long seed)
+  static LoadReport run(
+      BenchCluster benchCluster, Profile traffic, Settings settings, int shards, long seed)
       throws IOException {
-    String brokers = "kafka://" + rig.local().kafka();
+    String brokers = "kafka://" + benchCluster.local().kafka();
     String input = brokers + "/transactions?partitions=" + traffic.partitions();
     String output = brokers + "/decisions";
     TopicFeed feed = TopicFeed.prepare(input, traffic);
     // Input is trimmed right behind the checkpoints, so a recovery that needs more shows.
     String source = input + "&keep_hours=0";
     String sink = output + "?shards=" + shards;
-    rig.client()
+    benchCluster
+        .client()
         .submit(new Submission("chaos", "fraud", new byte[0], Map.of(), source, sink, settings));
     try (Listener listener = new Listener(output, feed);
         Load load = new Load(feed, listener, 0)) {
       try {
         BenchCluster.await("the first answer", () -> listener.answered() > 0);
-        RandomFaults havoc = new RandomFaults(rig, new KafkaChaos(listener), seed);
+        RandomFaults randomFaults = new RandomFaults(benchCluster, new KafkaChaos(listener), seed);
         for (int round = 1; !load.isOver(); round++) {
-          rig.tell(
+          benchCluster.tell(
               "round %d: %d acknowledged, %d answered"
                   .formatted(round, load.acknowledged(), listener.answered()));
-          havoc.playRound();
+          randomFaults.playRound();
         }
-        load.await(rig::tell);
+        load.await(benchCluster::tell);
       } catch (TaktException | SetupException e) {
         listener.problem(String.valueOf(e.getMessage()));
       }

@@ -20,7 +20,7 @@ final class RandomFaults {
   /** Longer than a worker takes to find out what another has lost. */
   private static final long COPIES_QUIET_MS = 8000;
 
-  private final BenchCluster rig;
+  private final BenchCluster benchCluster;
   private final WatchedNode run;
   private final Disks disks;
   private final Random random;
@@ -28,13 +28,13 @@ final class RandomFaults {
   private Leader leader;
 
   /** Takes the first snapshots, so it needs every node running. */
-  RandomFaults(BenchCluster rig, WatchedNode run, long seed) throws IOException {
-    this.rig = rig;
+  RandomFaults(BenchCluster benchCluster, WatchedNode run, long seed) throws IOException {
+    this.benchCluster = benchCluster;
     this.run = run;
-    disks = new Disks(rig);
+    disks = new Disks(benchCluster);
     random = new Random(seed);
     weakWorker = pick("worker", random.nextLong());
-    leader = rig.client().catalog().leader().orElseThrow();
+    leader = benchCluster.client().catalog().leader().orElseThrow();
     for (String node : nodes("")) {
       if (node.equals(weakWorker) || !node.startsWith("worker")) {
         disks.snapshot(node);
@@ -54,7 +54,7 @@ final class RandomFaults {
       Blow blow = round.blows().get(i);
       BenchCluster.sleep(blow.afterMs());
       if (down.addAll(victims.get(i)) || blow.harm() != Harm.FREEZE) {
-        rig.tell("        " + blow.harm() + " " + String.join(" ", victims.get(i)));
+        benchCluster.tell("        " + blow.harm() + " " + String.join(" ", victims.get(i)));
         for (String node : victims.get(i)) {
           hit(node, blow);
         }
@@ -64,11 +64,11 @@ final class RandomFaults {
     List<String> order = new ArrayList<>(down);
     Collections.shuffle(order, new Random(round.downMs()));
     for (String node : order) {
-      rig.revive(node);
+      benchCluster.revive(node);
       BenchCluster.sleep(round.healGapMs() / order.size());
     }
     long stuckAt = run.lastBatch();
-    rig.awaitWhole();
+    benchCluster.awaitWhole();
     run.await(() -> run.lastBatch() > stuckAt);
     checkLeader();
     // Now and then a disk gets a newer past to fall back to.
@@ -83,11 +83,11 @@ final class RandomFaults {
    * away two disks at once.
    */
   void playLastRound() throws IOException {
-    rig.tell("restarting every node, " + weakWorker + " on an empty disk");
-    nodes("").forEach(rig::kill);
+    benchCluster.tell("restarting every node, " + weakWorker + " on an empty disk");
+    nodes("").forEach(benchCluster::kill);
     disks.wipe(weakWorker);
-    nodes("").forEach(rig::revive);
-    rig.awaitWhole();
+    nodes("").forEach(benchCluster::revive);
+    benchCluster.awaitWhole();
     checkLeader();
     long[] shortAtNanos = {System.nanoTime()};
     BenchCluster.await(
@@ -102,21 +102,21 @@ final class RandomFaults {
     others.remove(weakWorker);
     Collections.shuffle(others, random);
     List<String> lost = others.subList(0, 2);
-    rig.tell("all copies are made; wiping " + String.join(" and ", lost));
-    lost.forEach(rig::kill);
+    benchCluster.tell("all copies are made; wiping " + String.join(" and ", lost));
+    lost.forEach(benchCluster::kill);
     for (String node : lost) {
       disks.wipe(node);
-      rig.revive(node);
+      benchCluster.revive(node);
     }
-    rig.awaitWhole();
+    benchCluster.awaitWhole();
   }
 
   private void hit(String node, Blow blow) throws IOException {
     if (blow.harm() == Harm.FREEZE) {
-      rig.freeze(node);
+      benchCluster.freeze(node);
       return;
     }
-    rig.kill(node);
+    benchCluster.kill(node);
     switch (blow.harm()) {
       case WIPE -> disks.wipe(node);
       case ROLL_BACK -> disks.rollBack(node);
@@ -126,7 +126,7 @@ final class RandomFaults {
   }
 
   private void checkLeader() {
-    Leader now = rig.client().catalog().leader().orElseThrow();
+    Leader now = benchCluster.client().catalog().leader().orElseThrow();
     boolean same = now.coordinator().id().equals(leader.coordinator().id());
     if (now.epoch() < leader.epoch() + (same ? 0 : 1)) {
       run.problem(
@@ -139,7 +139,7 @@ final class RandomFaults {
 
   private long blocksShort() {
     long count = 0;
-    for (JsonNode worker : rig.client().overview().path("workers")) {
+    for (JsonNode worker : benchCluster.client().overview().path("workers")) {
       count += worker.path("disk").path("blocks_short").asLong();
     }
     return count;
@@ -149,9 +149,9 @@ final class RandomFaults {
     return switch (blow.target()) {
       case ANY_WORKER -> List.of(pick("worker", blow.lot()));
       case WEAK_WORKER -> List.of(weakWorker);
-      case LEADING_COORDINATOR -> List.of(rig.leadingCoordinator());
+      case LEADING_COORDINATOR -> List.of(benchCluster.leadingCoordinator());
       case ANY_COORDINATOR -> List.of(pick("coordinator", blow.lot()));
-      case METASTORE_LEADER -> List.of(rig.metastoreLeader());
+      case METASTORE_LEADER -> List.of(benchCluster.metastoreLeader());
       case ANY_MEMBER -> List.of(pick("metastore", blow.lot()));
       case ANY_BROKER -> List.of(pick("kafka", blow.lot()));
       case WEAK_BROKER -> List.of(pick("kafka", weakWorker.hashCode()));
@@ -165,7 +165,7 @@ final class RandomFaults {
   }
 
   private List<String> nodes(String rolePrefix) {
-    return rig.local().nodes().stream()
+    return benchCluster.local().nodes().stream()
         .map(LocalNode::id)
         .filter(id -> id.startsWith(rolePrefix))
         .toList();
