@@ -99,7 +99,7 @@ final class CheckpointPolicy {
     return lastIsDamaged || replacesDoubted || (isOld && nowMs >= notBeforeMs);
   }
 
-  /** Whether a rebuild has found that a block of it has no copy. */
+  /** Whether a rebuild has found that one of a checkpoint's blocks has no copy. */
   boolean isLost(Checkpoint checkpoint) {
     return checkpoint.baseBatch() == lostBaseBatch;
   }
@@ -166,7 +166,10 @@ final class CheckpointPolicy {
     return lifeMs() / 7 * (last.layers().isEmpty() || canBuildOn(last) ? 3 : 5);
   }
 
-  /** Whether it was begun before several workers were lost, perhaps with their disks. */
+  /**
+   * Whether the last checkpoint was begun before several workers were lost, perhaps with their
+   * disks.
+   */
   private static boolean isDoubted(Checkpoint last, long doubtedBeforeMs) {
     return last.batch() >= 0 && last.startedAtMs() < doubtedBeforeMs;
   }

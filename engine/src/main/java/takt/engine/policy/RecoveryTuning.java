@@ -72,15 +72,15 @@ public final class RecoveryTuning {
   public static final long MAX_FALLBACK_BYTES = 400 << 20;
 
   /**
-   * The most batches times workers of a fallback. The starts take about 4 microseconds for each, on
-   * the loop that must renew the leader's lease.
+   * The limit on batches × workers in a fallback. Writing the starts takes about 4 microseconds for
+   * each, on the loop that must also renew the leader's lease.
    */
   public static final long MAX_FALLBACK_POINTS = 200_000;
 
-  /** A fallback's pace is taken for what it is after this long. */
+  /** How long a fallback replays before its speed is used to estimate its end. */
   public static final long REPLAY_JUDGED_MS = 1000;
 
-  /** It begins anew on more workers only if that saves this much. */
+  /** A fallback begins anew on more workers only if that saves this much time. */
   public static final long WIDENING_GAIN_MS = 2000;
 
   /**

@@ -127,7 +127,7 @@ final class RemakeLanes {
     carry = invite.base().carry();
     state = new RemakeState(layout, seat, job.spec().settings().intervalMs());
     if (invite.owners().length > 0) {
-      // While the lanes are empty, that moves nothing.
+      // Splits the lanes now, while they are empty and no state has to move.
       state.separate(Placed.of(invite.owners()).owners().seatOfGroup());
     }
     input =

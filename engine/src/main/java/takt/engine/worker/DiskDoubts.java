@@ -15,7 +15,10 @@ final class DiskDoubts {
   private final Map<Integer, Long> lostAtMs = new HashMap<>();
   private long latestAtMs;
 
-  /** By the loop's clock. A worker knows nothing of the time before its first roster. */
+  /**
+   * When blocks were last in doubt, by the loop's clock. A worker knows nothing of the time before
+   * its first roster.
+   */
   long latestAtMs() {
     return latestAtMs;
   }

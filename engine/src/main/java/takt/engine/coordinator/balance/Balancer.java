@@ -100,8 +100,8 @@ public final class Balancer {
   }
 
   /**
-   * A replay in place of a lost checkpoint can take minutes. If it will be long, all workers load
-   * the job, and it begins anew on them if that ends sooner.
+   * Asks for a wider attempt during a fallback, whose replay can take minutes. If it will be long,
+   * all workers load the job, and the replay begins anew on them if it would then end sooner.
    */
   public Optional<RestartRequest> widenReplay(
       AttemptLayout layout, long elapsedMs, int donePermille) {

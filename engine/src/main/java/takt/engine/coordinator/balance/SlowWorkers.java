@@ -51,7 +51,8 @@ public final class SlowWorkers {
   }
 
   /**
-   * Returns whether more are left out from now on. None is while no checkpoint has its state.
+   * Returns whether more workers are left out from now on. None is while the job's state is in no
+   * checkpoint.
    *
    * @param cold whether the job's code is new to most workers
    */

@@ -161,7 +161,8 @@ final class Twins {
         AttemptSupervisor.second(term, its, owner, readyWorkers, record, team, first);
     second = started;
     startedAtMs = scope.millis();
-    // A twin does not fall back. The first has the state, and its next attempt saves all of it.
+    // A second twin does not fall back on an older checkpoint. The first has the state in memory,
+    // and its next attempt saves all of it.
     CheckpointFallback fallback =
         new CheckpointFallback(
             term,

@@ -28,7 +28,7 @@ final class RebuildLineage {
   private final Checkpoint base;
   private final int workers;
 
-  /** With the revisions that workers still have loaded. */
+  /** The job's spec, with the revisions that workers still have loaded. */
   private final JobSpec loaded;
 
   private final Checkpoint.Index[] indexes;
