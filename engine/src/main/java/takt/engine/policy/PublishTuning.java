@@ -10,6 +10,9 @@ public final class PublishTuning {
   /** The batches that a publisher looks ahead, which bounds its memory in a backlog. */
   public static final int MOST_STEPS = 256;
 
+  /** With more batches than this to write, it does not encode any ahead of its commit. */
+  public static final int MOST_STEPS_ON_TIME = 2;
+
   /** The fetches and encodings that it has under way, so that they overlap with its writes. */
   public static final int MOST_PASSES = 8;
 
@@ -34,7 +37,7 @@ public final class PublishTuning {
   /** From this many rows on, a batch gets a write of its own. */
   public static final int ROWS_A_WRITE = 20_000;
 
-  /** A batch's rows are spread over one more log for each so many input records. */
+  /** A batch is spread until no log has more than about this many records. */
   public static final int RECORDS_A_LOG = 8_192;
 
   /** Batches within this time go to the same logs, so that short ones can share a write. */

@@ -1,6 +1,7 @@
 package takt.engine.publish;
 
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import takt.engine.job.JobRecord;
@@ -10,15 +11,18 @@ import takt.engine.log.LogReader;
 import takt.engine.meta.MetastoreCalls;
 import takt.engine.meta.MetastorePaths;
 import takt.engine.meta.Scope;
+import takt.store.BlockRef;
 import takt.store.Blocks;
 
 /** Reads a job's commit log as {@link CommittedBatch}s, one read at a time. */
 final class CommittedBatches {
   private final MetastoreCalls meta;
+  private final Blocks blocks;
   private final LogReader log;
   private final JobRecord job;
   private final long firstBatch;
   private final HeadWatch watch;
+  private Blocks.Request listening = Blocks.Request.NONE;
   private @Nullable Runnable onChange;
   private long changes;
   private boolean hadAll;
@@ -27,6 +31,7 @@ final class CommittedBatches {
    * No batch that it gives starts before {@code firstBatch}, even if a run of empty batches does.
    */
   CommittedBatches(Scope scope, Blocks blocks, JobRecord job, long firstBatch) {
+    this.blocks = blocks;
     this.job = job;
     this.firstBatch = firstBatch;
     meta = new MetastoreCalls(scope);
@@ -74,7 +79,18 @@ final class CommittedBatches {
         });
   }
 
+  /**
+   * Tells one listener of the blocks that come ahead of their commit. An iterative job's do not
+   * count, since they number batches otherwise than its outputs do.
+   */
+  void onPush(BiConsumer<BlockRef, byte[]> listener) {
+    if (!job.mode().iterates()) {
+      listening = blocks.onPush(job.id(), listener);
+    }
+  }
+
   void close() {
+    listening.cancel();
     watch.close();
   }
 

@@ -6,6 +6,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 import takt.api.connector.Logs;
 import takt.api.connector.SinkContext;
 import takt.base.Strand;
@@ -39,8 +40,11 @@ final class OpenLogs {
      * it only on this thread.
      */
     LowestRows sift(
-        CommittedBatch batch, int index, byte[] piece, IntPredicate isOwn, LowestRows pile) {
-      Logs.Spread spread = logs.spreadOf(batch.whole().batch(), index, spread(batch));
+        long batch,
+        Logs.@Nullable Spread spread,
+        byte[] piece,
+        IntPredicate isOwn,
+        LowestRows pile) {
       for (int output = 0; spread != null && output < cursors.size(); output++) {
         SinkContext.Output shape = shapes.get(output);
         boolean hasOrigin = shape.hasOrigin();
@@ -54,7 +58,7 @@ final class OpenLogs {
           if (isOwn.test(log)) {
             RowOrder rank = new RowOrder(log, partition, offset, columns);
             if (pile.takes(rank)) {
-              pile.add(rank, logs.encode(batch.whole().batch(), output, row));
+              pile.add(rank, logs.encode(batch, output, row));
             }
           }
         }
@@ -136,17 +140,23 @@ final class OpenLogs {
     }
   }
 
+  /** Null if the sink had the piece's rows before its opening. */
+  Logs.@Nullable Spread spreadOf(CommittedBatch output, CommittedBatch.Piece piece) {
+    long batch = output.whole().batch();
+    return logs.spreadOf(batch, piece.index(), usualSpread(batch, output.whole().records()));
+  }
+
   /**
    * Which logs a batch's rows are spread over. Iterations come fast and have few rows, so theirs
-   * all go to one.
+   * all go to one. A width is a power of two, so that it seldom changes and can be guessed before
+   * the commit.
    */
-  private Logs.Spread spread(CommittedBatch batch) {
+  Logs.Spread usualSpread(long batch, long records) {
     if (job.mode().iterates()) {
       return new Logs.Spread(0, 1);
     }
     long batchesATurn = Math.max(1, PublishTuning.TURN_MS / job.spec().settings().intervalMs());
-    return new Logs.Spread(
-        batch.whole().batch() / batchesATurn,
-        batch.whole().records() / PublishTuning.RECORDS_A_LOG + 1);
+    long width = 2 * Long.highestOneBit(records / PublishTuning.RECORDS_A_LOG);
+    return new Logs.Spread(batch / batchesATurn, Math.max(1, Math.min(width, logCount)));
   }
 }

@@ -30,6 +30,7 @@ final class PreparedAppends {
   private final CommittedBatches log;
   private final IntPredicate isOwn;
   private final Runnable changed;
+  private final EarlyEncoding early;
   private final List<Slot> slots = new ArrayList<>();
   private long nextBatch;
   private boolean reading;
@@ -45,6 +46,14 @@ final class PreparedAppends {
     this.isOwn = isOwn;
     this.changed = changed;
     nextBatch = fromBatch;
+    early = new EarlyEncoding(context, isOwn);
+    log.onPush(
+        (block, rows) -> {
+          // In a backlog, the threads and the memory are for the batches that are due.
+          if (slots.size() <= PublishTuning.MOST_STEPS_ON_TIME) {
+            early.pushed(block, rows);
+          }
+        });
     advance();
   }
 
@@ -77,8 +86,7 @@ final class PreparedAppends {
       Slot slot = slots.get(i);
       PreparedAppend step = slot.step;
       if (step == null && slot.pass == null) {
-        slot.pass =
-            new BatchPass(context, slot.output, isOwn, slot.after, made -> ready(slot, made));
+        begin(slot, BatchPass.Start.fresh(context, slot.output, isOwn, slot.after));
       }
       bytes += step == null ? slot.guessedBytes : step.sizeBytes();
       openBytes += step == null ? slot.guessedBytes : 0;
@@ -99,10 +107,19 @@ final class PreparedAppends {
     }
     reading = false;
     for (CommittedBatch output : outputs) {
-      slots.add(new Slot(output, null));
+      Slot slot = new Slot(output, null);
+      slots.add(slot);
+      BatchPass.Start start = early.committed(output);
+      if (start != null) {
+        begin(slot, start);
+      }
       nextBatch = output.whole().lastBatch() + 1;
     }
     advance();
+  }
+
+  private void begin(Slot slot, BatchPass.Start start) {
+    slot.pass = new BatchPass(context, slot.output, start, made -> ready(slot, made));
   }
 
   private void ready(Slot slot, PreparedAppend step) {

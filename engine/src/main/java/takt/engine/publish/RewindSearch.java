@@ -48,8 +48,7 @@ final class RewindSearch {
           new BatchPass(
               context,
               read.get(0),
-              any -> false,
-              null,
+              BatchPass.Start.fresh(context, read.get(0), any -> false, null),
               step ->
                   run(
                       context,

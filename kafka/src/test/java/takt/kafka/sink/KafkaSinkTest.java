@@ -37,6 +37,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import takt.api.connector.LogException;
 import takt.api.connector.LogSink;
 import takt.api.connector.LogSink.Opening;
 import takt.api.connector.Logs;
@@ -128,6 +129,18 @@ class KafkaSinkTest {
     assertThatThrownBy(() -> append(1, new Tip(5, 5, starts.get(1).identity()), "f"))
         .hasMessageContaining("a new connection");
     assertThat(values(topic + ".rejects")).isEmpty();
+  }
+
+  @Test
+  void aWriteThatLandsBeforeTheConfirmedEndIsALoss() throws Exception {
+    begin(sink(""));
+    Tip four = append(0, append(0, starts.get(0), "a", "b"), "c", "d");
+
+    // One broker cannot lose offsets and keep its connection. But it answers this repeat as a
+    // leader that had lost two would: with offset 2, after it has confirmed 4.
+    assertThatThrownBy(() -> append(0, new Tip(2, four.offset(), four.identity()), "c", "d"))
+        .hasMessageContaining("has lost offsets 2 to 3")
+        .satisfies(KafkaSinkTest::failsTheJob);
   }
 
   @Test
@@ -283,7 +296,8 @@ class KafkaSinkTest {
     begin(sink);
     list(new WholeBatch(3, 3, 1, 255));
     assertThatThrownBy(() -> first.find(MARKERS, listed).join())
-        .hasMessageContaining("another job");
+        .hasMessageContaining("another job")
+        .satisfies(KafkaSinkTest::failsTheJob);
   }
 
   @Test
@@ -420,6 +434,10 @@ class KafkaSinkTest {
     begin(sink("format=binary"));
     assertThat(HexFormat.of().formatHex(logs.encode(0, 0, new Word("hi")).value()))
         .isEqualTo("020000006869" + "0000000000000000" + "02");
+  }
+
+  private static void failsTheJob(Throwable thrown) {
+    assertThat(((LogException) thrown.getCause()).kind()).isEqualTo(LogException.Kind.LOST);
   }
 
   private LogSink sink(String options) throws IOException {

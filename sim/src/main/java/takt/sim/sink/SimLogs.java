@@ -56,6 +56,7 @@ record SimLogs(SimSink sink, String address) implements LogSink, Logs {
 
   @Override
   public Entry encode(long batch, int output, Rows row) {
+    sink.noteEncoded(batch);
     return new Entry(null, row.json(), batch);
   }
 

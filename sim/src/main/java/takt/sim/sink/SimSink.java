@@ -51,6 +51,8 @@ public final class SimSink {
   private final List<CommitJudge.Commit> fresh = new ArrayList<>();
   private final SinkCheck check;
   private long troubleUntilMs;
+  private long encoded;
+  private long encodedEarly;
 
   /** Call it before the job's first commit. */
   public SimSink(
@@ -127,6 +129,21 @@ public final class SimSink {
     return logs.get(log).skipped();
   }
 
+  /** How many rows all publishers have encoded. */
+  public long encoded() {
+    return encoded;
+  }
+
+  /** How many of those were encoded before their batch's commit. */
+  public long encodedEarly() {
+    return encodedEarly;
+  }
+
+  void noteEncoded(long batch) {
+    encoded++;
+    encodedEarly += batch > ledger.head().committed() ? 1 : 0;
+  }
+
   public SinkRoute route() {
     return route;
   }
@@ -135,7 +152,7 @@ public final class SimSink {
     return layout;
   }
 
-  int logCount() {
+  public int logCount() {
     return logs.size();
   }
 

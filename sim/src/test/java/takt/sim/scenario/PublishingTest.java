@@ -3,6 +3,7 @@ package takt.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -143,6 +144,29 @@ class PublishingTest {
     sink.elect(1, 500);
     sink.elect(6, 30);
     assertThat(sink.lacksNothing()).isFalse();
+    run.finish();
+    assertThat(sink.lacksNothing()).isTrue();
+  }
+
+  @Test
+  void rowsAreEncodedOnceAndAheadOfTheirCommit() {
+    submit(3, 100);
+    run.finish();
+    assertThat(sink.encoded())
+        .isEqualTo(IntStream.range(0, sink.logCount() - 1).map(sink::seen).sum());
+    assertThat(sink.encodedEarly()).isGreaterThan(sink.encoded() * 8 / 10);
+  }
+
+  @Test
+  void rowsThatWereEncodedForAnotherSpreadAreNotUsed() {
+    // Each batch with records is worth two logs, and follows an empty one that is worth one.
+    run = Runs.paced(trial, new Fraud(500), Traffic.steady(6, 4, 1_400).withPauses(1, 9), SETTINGS);
+    sink = Sinks.add(trial, run.owner(), new SimSink.Layout(2, false, 10_000, 2, 1 << 24));
+    run.until(25);
+    assertThat(sink.encodedEarly()).isPositive();
+
+    // These rows are now encoded after their commit, and must get the same offsets.
+    sink.elect(0, sink.seen(0) - 1);
     run.finish();
     assertThat(sink.lacksNothing()).isTrue();
   }

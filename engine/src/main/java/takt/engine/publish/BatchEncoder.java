@@ -1,0 +1,161 @@
+package takt.engine.publish;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import takt.api.connector.Logs;
+import takt.api.connector.Logs.Chunk;
+import takt.api.connector.Logs.Entry;
+import takt.engine.meta.Countdown;
+import takt.engine.policy.PublishTuning;
+import takt.engine.publish.OpenLogs.Bench;
+
+/**
+ * Encodes the pieces of one batch side by side as they come, and then sorts and packs the rows of
+ * each own log. It writes nothing, so the batch need not be committed. Used on the loop.
+ */
+final class BatchEncoder {
+  /** The parts of a {@link PreparedAppend} that follow from the rows. */
+  record Encoded(
+      long[] counts, Map<Integer, List<Chunk>> chunks, @Nullable RowOrder through, long sizeBytes) {
+    PreparedAppend of(CommittedBatch output) {
+      return new PreparedAppend(output, counts, chunks, through, sizeBytes);
+    }
+  }
+
+  private final BatchPass.Context context;
+  private final long batch;
+  private final IntPredicate isOwn;
+  private final List<Bench> benches;
+  private final List<LowestRows> piles = new ArrayList<>();
+  private int turn;
+  private int sifting;
+  private boolean sealed;
+  private @Nullable Encoded encoded;
+  private @Nullable Consumer<Encoded> awaiting;
+
+  /** Takes as many threads as a batch {@code like} this one is worth. */
+  BatchEncoder(
+      BatchPass.Context context,
+      long batch,
+      CommittedBatch like,
+      IntPredicate isOwn,
+      @Nullable RowOrder after) {
+    this.context = context;
+    this.batch = batch;
+    this.isOwn = isOwn;
+    OpenLogs openLogs = context.openLogs();
+    benches =
+        openLogs.benches(
+            Math.max(
+                1, Math.min(like.pieces().size(), like.sizeBytes() / PublishTuning.BYTES_A_BENCH)));
+    benches.forEach(
+        bench ->
+            piles.add(
+                new LowestRows(openLogs.logCount, after, openLogs.memoryBytes / benches.size())));
+  }
+
+  /** Without a spread, the piece's rows are left out. */
+  void add(byte[] rows, Logs.@Nullable Spread spread, Runnable sifted) {
+    turn = (turn + 1) % benches.size();
+    Bench bench = benches.get(turn);
+    LowestRows pile = piles.get(turn);
+    sifting++;
+    bench.run(
+        context.scope(),
+        () -> bench.sift(batch, spread, rows, isOwn, pile),
+        unused -> {
+          if (--sifting == 0 && sealed) {
+            pack();
+          }
+          sifted.run();
+        },
+        context.failed());
+  }
+
+  /** Says that no further piece comes. */
+  void seal() {
+    if (!sealed && sifting == 0) {
+      pack();
+    }
+    sealed = true;
+  }
+
+  boolean isSealed() {
+    return sealed;
+  }
+
+  /** Calls back in a later turn of the loop. */
+  void whenEncoded(Consumer<Encoded> done) {
+    Encoded ready = encoded;
+    if (ready == null) {
+      awaiting = done;
+    } else {
+      context.scope().execute(() -> done.accept(ready));
+    }
+  }
+
+  private void pack() {
+    List<LowestRows> all = List.copyOf(piles);
+    piles.clear();
+    long[] counts = new long[context.openLogs().logCount];
+    Arrays.setAll(counts, log -> all.stream().mapToLong(pile -> pile.counts[log]).sum());
+    boolean mayShare = Arrays.stream(counts).filter(count -> count > 0).count() == 1;
+    RowOrder through = LowestRows.through(all);
+    Set<Integer> logs = LowestRows.logs(all);
+    Map<Integer, List<Chunk>> chunks = new TreeMap<>();
+    long[] sizeBytes = {0};
+    Runnable packed =
+        Countdown.of(
+            logs.size() + 1, () -> finish(new Encoded(counts, chunks, through, sizeBytes[0])));
+    for (int log : logs) {
+      turn = (turn + 1) % benches.size();
+      benches
+          .get(turn)
+          .run(
+              context.scope(),
+              () -> Packed.of(chunksOf(log, LowestRows.entries(all, log), mayShare)),
+              made -> {
+                if (!made.chunks().isEmpty()) {
+                  chunks.put(log, made.chunks());
+                }
+                sizeBytes[0] += made.sizeBytes();
+                packed.run();
+              },
+              context.failed());
+    }
+    context.scope().execute(packed);
+  }
+
+  private void finish(Encoded result) {
+    encoded = result;
+    if (awaiting != null) {
+      awaiting.accept(result);
+    }
+  }
+
+  /**
+   * Packs a log's entries. If the batch has only a few rows, all in one log, they stay unpacked so
+   * that they can share a write with later batches.
+   */
+  private List<Chunk> chunksOf(int log, List<Entry> entries, boolean mayShare) {
+    if (entries.isEmpty()) {
+      return List.of();
+    }
+    return mayShare && entries.size() < PublishTuning.ROWS_A_WRITE
+        ? List.of(new Logs.Loose(entries))
+        : context.openLogs().logs.pack(log, entries);
+  }
+
+  private record Packed(List<Chunk> chunks, long sizeBytes) {
+    static Packed of(List<Chunk> chunks) {
+      return new Packed(chunks, chunks.stream().mapToLong(Chunk::sizeBytes).sum());
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package takt.engine.publish;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import takt.api.connector.Logs.Spread;
+import takt.base.Fence;
+import takt.engine.meta.Scope;
+import takt.engine.policy.PublishTuning;
+import takt.engine.publish.CommittedBatch.Piece;
+import takt.store.BlockRef;
+
+/**
+ * Encodes the blocks that are pushed here ahead of their commit. It guesses that a batch is like
+ * the last committed one, in its spread and its number of pieces. The work is used only if the
+ * commit names every one of those very blocks, and gives them that spread. Used on the loop.
+ */
+final class EarlyEncoding {
+  /** The blocks of one batch from one attempt. Of twins, the first to push is likely to win. */
+  private final class Guess {
+    final Scope scope = context.scope().child();
+    final Set<BlockRef> blocks = new HashSet<>();
+    final Fence fence;
+    final Spread spread;
+    final int pieces;
+    final BatchEncoder encoder;
+    long sizeBytes;
+    boolean committed;
+
+    Guess(long batch, Fence fence, CommittedBatch like) {
+      this.fence = fence;
+      spread = context.openLogs().usualSpread(batch, like.whole().records());
+      pieces = like.pieces().size();
+      var own = new BatchPass.Context(scope, context.blocks(), context.openLogs(), this::failed);
+      encoder = new BatchEncoder(own, batch, like, isOwn, null);
+    }
+
+    void offer(BlockRef block, byte[] rows) {
+      if (scope.isOpen()
+          && !encoder.isSealed()
+          && block.id().fence().equals(fence)
+          && sizeBytes < PublishTuning.MOST_PIECE_BYTES
+          && blocks.add(block)) {
+        sizeBytes += rows.length;
+        encoder.add(rows, spread, () -> {});
+        if (blocks.size() == pieces) {
+          encoder.seal();
+        }
+      }
+    }
+
+    /** Null if the guess was wrong. */
+    BatchPass.@Nullable Start startOf(CommittedBatch output) {
+      List<Piece> lacking = new ArrayList<>();
+      for (Piece piece : output.pieces()) {
+        if (!blocks.remove(piece.block())) {
+          lacking.add(piece);
+        } else if (!spread.equals(context.openLogs().spreadOf(output, piece))) {
+          return null;
+        }
+      }
+      committed = scope.isOpen() && blocks.isEmpty() && (lacking.isEmpty() || !encoder.isSealed());
+      return committed ? new BatchPass.Start(encoder, lacking) : null;
+    }
+
+    /** Rows that are never committed may be of any kind, and must not stop the publisher. */
+    private void failed(Throwable cause) {
+      scope.close();
+      if (committed) {
+        context.failed().accept(cause);
+      }
+    }
+  }
+
+  private final BatchPass.Context context;
+  private final IntPredicate isOwn;
+  private final NavigableMap<Long, Guess> guesses = new TreeMap<>();
+  private @Nullable CommittedBatch last;
+
+  EarlyEncoding(BatchPass.Context context, IntPredicate isOwn) {
+    this.context = context;
+    this.isOwn = isOwn;
+  }
+
+  /** Takes a block of a batch that may never be committed, or not with this block. */
+  void pushed(BlockRef block, byte[] rows) {
+    long batch = block.id().batch();
+    if (last != null
+        && batch > last.whole().lastBatch()
+        && batch <= last.whole().lastBatch() + PublishTuning.MOST_PASSES
+        && !guesses.containsKey(batch)
+        && hasRoom()) {
+      guesses.put(batch, new Guess(batch, block.id().fence(), last));
+    }
+    Guess guess = guesses.get(batch);
+    if (guess != null) {
+      guess.offer(block, rows);
+    }
+  }
+
+  /** Must hear of each output in turn. Returns what has been done for it, if that is of use. */
+  BatchPass.@Nullable Start committed(CommittedBatch output) {
+    last = output;
+    Guess guess = guesses.get(output.whole().batch());
+    BatchPass.Start start = guess == null ? null : guess.startOf(output);
+    var over = guesses.headMap(output.whole().lastBatch(), true).values();
+    over.stream().filter(each -> !each.committed).forEach(each -> each.scope.close());
+    over.clear();
+    return start;
+  }
+
+  private boolean hasRoom() {
+    long bytes = guesses.values().stream().mapToLong(each -> each.sizeBytes).sum();
+    return bytes * PublishTuning.GROWTH
+        < Math.min(PublishTuning.OPEN_BYTES, context.openLogs().memoryBytes);
+  }
+}
