@@ -54,5 +54,10 @@
       <artifactId>logback-classic</artifactId>
       <version>1.5.38</version>
     </dependency>
+    <dependency>
+      <groupId>dev.takt</groupId>
+      <artifactId>takt-fuzzer</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import takt.api.Aggregator;
 import takt.api.Job;
@@ -120,6 +121,15 @@ class RuntimeFuzzTest {
             .output("model", long[].class, model -> model);
       };
 
+  private static final Job LOOKING_UP =
+      (pipeline, options) -> {
+        var sales = pipeline.source(Sale.class);
+        var latest = sales.broadcast("latest", String.class, Sale::shop);
+        sales
+            .lookUp(latest, Boolean.class, (sale, rows) -> sale.equals(rows.get(sale.shop())))
+            .output("is_latest");
+      };
+
   private static final Source SALES =
       new Source() {
         @Override
@@ -170,6 +180,7 @@ class RuntimeFuzzTest {
     return Stream.of(
         Named.of("keyed state", KEYED),
         Named.of("windows and timers", TIMED),
+        Named.of("a broadcast table", LOOKING_UP),
         Named.of("cached records", ITERATING));
   }
 
@@ -206,30 +217,57 @@ class RuntimeFuzzTest {
     }
   }
 
-  @Test
-  void aMangledParcelGivesRecordsOrDamage() throws IOException {
+  static Stream<Arguments> parcels() {
+    return Stream.of(
+        Arguments.of(Named.of("keyed records", KEYED), 1),
+        Arguments.of(Named.of("rows for a table", LOOKING_UP), 1),
+        Arguments.of(Named.of("a table's changes", LOOKING_UP), 2));
+  }
+
+  @ParameterizedTest
+  @MethodSource("parcels")
+  void aMangledParcelGivesRecordsOrDamage(Job job, int stage) throws IOException {
+    Program program = Programs.compile(job, Map.of());
     Step step = new Step(0, 100, program.firstCarry(), Map.of());
-    byte[] whole;
-    try (Lane lane = newLane()) {
-      StageResult first = lane.runFirst(step, sinks -> sell(sinks.apply(0)));
-      whole = ByteBufUtil.getBytes(first.parcels().get(0).bytes());
-      release(first);
+    List<byte[]> parcels;
+    try (Lane lane = newLane(program)) {
+      StageResult before = runUpTo(stage, lane, step);
+      parcels = before.parcels().stream().map(each -> ByteBufUtil.getBytes(each.bytes())).toList();
+      release(before);
     }
-    Fuzzer.Decoder run =
-        bytes -> {
-          try (Lane lane = newLane()) {
-            release(lane.runFirst(step, sinks -> {}));
-            release(lane.run(step, 1, List.of(new Parcel(0, Unpooled.wrappedBuffer(bytes)))));
-          }
-        };
-    assertThat(fuzzer.refusals(whole, Fuzzer.ROUNDS / 4, run)).isPositive();
+    assertThat(parcels).isNotEmpty();
+    for (byte[] whole : parcels) {
+      Fuzzer.Decoder run =
+          bytes -> {
+            List<Parcel> arriving =
+                parcels.stream()
+                    .map(
+                        each -> new Parcel(0, Unpooled.wrappedBuffer(each == whole ? bytes : each)))
+                    .toList();
+            try (Lane lane = newLane(program)) {
+              release(runUpTo(stage, lane, step));
+              release(lane.run(step, stage, arriving));
+            }
+          };
+      assertThat(fuzzer.refusals(whole, Fuzzer.ROUNDS / 4, run)).isPositive();
+    }
+  }
+
+  private static StageResult runUpTo(int stage, Lane lane, Step step) throws IOException {
+    StageResult result = lane.runFirst(step, sinks -> sell(sinks.apply(0)));
+    for (int next = 1; next < stage; next++) {
+      StageResult before = result;
+      result = lane.run(step, next, before.parcels());
+      release(before);
+    }
+    return result;
   }
 
   private static LocalRun newRun(Program program) {
     return new LocalRun(program, SALES, 100, 1, 1);
   }
 
-  private Lane newLane() {
+  private static Lane newLane(Program program) {
     Lane lane = program.newLane(1, SALES, ByteBufAllocator.DEFAULT);
     lane.assign(BitSet.valueOf(new long[] {1}), new Routing(new int[1], 1), false);
     return lane;

@@ -68,6 +68,9 @@ final class JobCipher {
           "%s is encrypted in version %d, and this release reads version %d; run the release that wrote it, or a later one"
               .formatted(path, stored[1], VERSION));
     }
+    if (stored.length < HEAD_BYTES + TAG_BITS / Byte.SIZE) {
+      throw new DamagedException(path + " is cut short");
+    }
     for (byte[] tried : Stream.concat(Stream.of(key), formerKeys.stream()).toList()) {
       try {
         Cipher cipher = cipher(Cipher.DECRYPT_MODE, tried, path, stored);

@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import takt.base.DamagedException;
+import takt.fuzzer.Fuzzer;
 
 class JobCipherTest {
   private static final String PATH = "/jobs/pay";
@@ -23,6 +25,15 @@ class JobCipherTest {
     assertThatThrownBy(() -> cipher.decrypt("/jobs/other", stored)).hasMessageContaining("damaged");
     assertThatThrownBy(() -> new JobCipher(Secret.generate()).decrypt(PATH, stored))
         .hasMessageContaining("another secret");
+  }
+
+  /** What no longer looks encrypted is passed on as it is, and fails its own format's checksum. */
+  @Test
+  void aMangledRecordNeverOpensAsAnother() {
+    Fuzzer.Decoder open =
+        bytes -> assertThat(cipher.decrypt(PATH, bytes).plain()).isIn(PLAIN, bytes);
+    Fuzzer fuzzer = new Fuzzer(Fuzzer.WORDS, Fuzzer.TRACE_BYTES, DamagedException.class);
+    assertThat(fuzzer.refusals(cipher.encrypt(PATH, PLAIN), Fuzzer.ROUNDS, open)).isPositive();
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import takt.api.BroadcastTable;
+import takt.runtime.DamagedDataException;
 import takt.runtime.codec.Words;
 import takt.runtime.exec.Operator;
 import takt.runtime.exec.Stage;
@@ -64,8 +65,13 @@ public final class TableCopy implements Operator.Task, BroadcastTable.Rows<Objec
     long header = words[start + 1];
     int changeAt = edge.keyAt(start, header) + 1;
     int keyAt = changeAt + 2;
-    int rowAt = keyAt + (int) words[changeAt + 1];
     int end = start + Envelope.words(header);
+    if (keyAt > end
+        || Long.compareUnsigned(words[changeAt], CHANGES.length) >= 0
+        || Long.compareUnsigned(words[changeAt + 1], end - keyAt) > 0) {
+      throw new DamagedDataException("Damaged change of table '" + table.store().name() + "'");
+    }
+    int rowAt = keyAt + (int) words[changeAt + 1];
     TableChange change = CHANGES[(int) words[changeAt]];
     if (change == TableChange.WHOLE_GROUPS) {
       wholeGroups += words[keyAt];
@@ -83,7 +89,7 @@ public final class TableCopy implements Operator.Task, BroadcastTable.Rows<Objec
   /** Throws unless every key group has sent its rows. Batches without records need none. */
   void requireWhole() {
     if (wholeGroups != stage.state().keyGroups()) {
-      throw new IllegalStateException(
+      throw new DamagedDataException(
           "A copy of table '%s' has the rows of %d key groups, not %d"
               .formatted(table.store().name(), wholeGroups, stage.state().keyGroups()));
     }
