@@ -20,10 +20,7 @@ public final class TwinTuning {
   /** Twins are given up once the job has been late this long. It may need their cores. */
   public static final long LATE_MS = 8000;
 
-  /**
-   * Like {@link #LATE_MS}, before the job was ever on time. New code is late while it is being
-   * compiled.
-   */
+  /** The same before its attempt was ever on time. New code and a recovery both start late. */
   public static final long LATE_AT_FIRST_MS = 20_000;
 
   /** They are then not tried for this long, since each change costs a rebuild. */

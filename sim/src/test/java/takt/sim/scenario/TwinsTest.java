@@ -129,6 +129,19 @@ class TwinsTest {
   }
 
   @Test
+  void theBacklogOfAnOutageDoesNotCostAJobItsTwin() {
+    Run run = inStep(submit(Settings.Twin.AUTO, 1200));
+    run.owner().job().log().setCost(1_500_000);
+    run.sim().runFor(6000);
+    List<SimNode> all = trial.cluster().workers();
+    all.forEach(worker -> worker.machine().kill());
+    run.sim().runFor(40_000);
+    all.forEach(SimNode::start);
+    run.until(900);
+    assertThat(job().twinWorkers()).isEqualTo(4);
+  }
+
+  @Test
   void theTwinThatTrailsStoresNoRows() {
     Run run = inStep(submit(Settings.Twin.AUTO, 200));
     assertThat(job().workers()).isEqualTo(4);

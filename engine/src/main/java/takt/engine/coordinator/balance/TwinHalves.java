@@ -12,8 +12,10 @@ import takt.base.Roster;
 import takt.engine.coordinator.LeaderTerm;
 import takt.engine.job.JobRecord;
 import takt.engine.job.Settings;
+import takt.engine.policy.BalanceTuning;
 import takt.engine.policy.SpreadTuning;
 import takt.engine.policy.TwinTuning;
+import takt.engine.protocol.Heartbeat;
 
 /** Splits the workers in two for a job's twins, and decides whether the job has room for twins. */
 public final class TwinHalves {
@@ -23,7 +25,10 @@ public final class TwinHalves {
   private long rosterVersion = -1;
   private BitSet odd = new BitSet();
   private boolean oneHost;
-  private boolean wasOnTime;
+
+  /** From this time on, the first attempt's load no longer shows its start or its catch-up. */
+  private long settledAtMs = Long.MAX_VALUE;
+
   private boolean roomy;
   private long retryAtMs = Long.MIN_VALUE;
 
@@ -75,6 +80,11 @@ public final class TwinHalves {
     return half(these, isOdd(those)).isEmpty();
   }
 
+  /** Says that the first attempt starts anew. Its backlog then says nothing about the room. */
+  public void firstRestarts() {
+    settledAtMs = Long.MAX_VALUE;
+  }
+
   /**
    * Takes the load of the job's first attempt.
    *
@@ -82,18 +92,22 @@ public final class TwinHalves {
    * @param heap the largest share of a heap that state takes
    */
   void review(BitSet holders, double busy, double heap, long lateForMs) {
-    wasOnTime |= lateForMs == 0;
+    long nowMs = term.scope().millis();
+    if (lateForMs == 0) {
+      long heardMs = Heartbeat.intervalMs(term.roster().members().size());
+      settledAtMs = Math.min(settledAtMs, nowMs + BalanceTuning.MEASURED_MS + heardMs);
+    }
     roomy =
         !isInOneHalf(holders)
             && busy < TwinTuning.ROOMY
             && heap < TwinTuning.ROOMY
             && lateForMs == 0;
     boolean slow =
-        wasOnTime
+        nowMs >= settledAtMs
             ? busy > TwinTuning.BUSY_TIGHT || lateForMs > TwinTuning.LATE_MS
             : lateForMs > TwinTuning.LATE_AT_FIRST_MS;
     if (slow || heap > SpreadTuning.HEAP_TIGHT) {
-      retryAtMs = term.scope().millis() + TwinTuning.RETRY_MS;
+      retryAtMs = nowMs + TwinTuning.RETRY_MS;
     }
   }
 

@@ -120,6 +120,9 @@ public final class AttemptSupervisor {
     checkpointed = fenced.head().checkpoint().batch();
     fallback = fenced.fallback();
     spent = fenced.spent();
+    if (!second) {
+      readyWorkers.halves().firstRestarts();
+    }
     balancer.begins(request, fenced.head().committed());
     GroupPlanner planner = plannerFrom(fenced.head().committed());
     recovery =
