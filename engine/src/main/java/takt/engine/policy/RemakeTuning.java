@@ -8,6 +8,8 @@ public final class RemakeTuning {
    */
   public static final int BATCHES_AHEAD = 600;
 
+  public static final int ROUND_BATCHES = 64;
+
   /** A round ends at this many records, beside which its shuffles cost little. */
   public static final long ROUND_RECORDS_A_WORKER = 16_000;
 

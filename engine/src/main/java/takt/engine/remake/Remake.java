@@ -22,7 +22,6 @@ import takt.engine.log.Head;
 import takt.engine.log.LogReader;
 import takt.engine.log.Manifest;
 import takt.engine.meta.Scope;
-import takt.engine.policy.ModeTuning;
 import takt.engine.policy.RemakeTuning;
 import takt.engine.protocol.AttemptStart;
 import takt.engine.remake.RemakeMessages.Answer;
@@ -388,14 +387,17 @@ final class Remake {
     return batch <= wantedThrough || (ahead > 0 && batch <= head.committed());
   }
 
-  /** Batches of one revision, all of whose rows are kept or none. Iterations cannot overlap. */
+  /**
+   * Batches that run the same stages of one revision, all of whose rows are kept or none.
+   * Iterations may share a round, since the lineage has the model of each.
+   */
   private List<Manifest> takeRound(int workers, boolean keepsRows) {
     List<Manifest> round = new ArrayList<>();
-    int most = ModeTuning.of(job.mode()).stretchBatches();
     long records = 0;
     while (!manifests.isEmpty()
         && isDue(next)
-        && round.size() < most
+        && round.size() < RemakeTuning.ROUND_BATCHES
+        && (round.isEmpty() || next != head.firstIteration())
         && records < RemakeTuning.ROUND_RECORDS_A_WORKER * workers
         && (keepsRows || makesState || next <= confirmedThrough)
         && (round.isEmpty() || round.get(0).revision() == manifests.element().revision())) {

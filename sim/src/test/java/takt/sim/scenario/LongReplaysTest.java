@@ -3,16 +3,20 @@ package takt.sim.scenario;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import takt.api.Job;
 import takt.api.StateSpec;
 import takt.engine.coordinator.ClusterView;
 import takt.engine.job.Settings;
+import takt.sim.input.SimLog;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;
 import takt.simworld.Simulation;
+import takt.sim.workload.Refit;
 
 /** How a job gets its state back when all its checkpoints are lost, and keeps it afterwards. */
 class LongReplaysTest {
@@ -73,6 +77,35 @@ class LongReplaysTest {
         3000,
         () -> "the lost checkpoint was not replaced flat out");
     run.finish();
+  }
+
+  @Test
+  void aLineageOfManyIterationsIsNotHandedOutByTheCoordinator() {
+    Run run =
+        Runs.submit(
+            trial, new Refit(14_000, 20), SimLog.Kind.UNPACED, Runs.uneven(5), SINGLE.withSpread(1));
+    run.until(13_000);
+    loseCheckpoints();
+    run.finish();
+    assertThat(events())
+        .anyMatch(text -> text.contains("has been made again"))
+        .noneMatch(text -> text.contains("key groups from batch 0"));
+  }
+
+  @Test
+  void outputIsMadeAgainPastBatchesWhoseFewRowsAreInTheirManifests() {
+    Traffic traffic = Traffic.uneven(new SplittableRandom(7), 4, 100, 120);
+    Run run = Runs.paced(trial, new Fraud(500), traffic, SINGLE.withSpread(1)).finish();
+    assertThat(run.manifests())
+        .anyMatch(manifest -> manifest.rows().length > 0)
+        .anyMatch(manifest -> !manifest.blocks().isEmpty());
+    LostCopiesTest.restartLosing(trial, name -> name.contains("OUTPUT"));
+    List<String> warnings = new ArrayList<>();
+    trial.sim().logTo(warnings::add);
+    trial.readAll(run.owner());
+    assertThat(warnings)
+        .anyMatch(line -> line.contains("again, starting at batch"))
+        .noneMatch(line -> line.contains("cannot be made again"));
   }
 
   private void loseCheckpoints() {
