@@ -110,6 +110,7 @@ public final class Coordinator {
     MessageCodec.prepare(
         AttemptStart.class,
         AttemptLayout.class,
+        AttemptStart.Stretches.class,
         Control.Stop.class,
         Control.Plan.class,
         Control.RosterIs.class);

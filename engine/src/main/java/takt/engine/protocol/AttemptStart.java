@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import takt.api.connector.Position;
 import takt.base.Fence;
 import takt.base.Message;
+import takt.base.MessageCodec;
 import takt.engine.job.JobRecord;
 import takt.engine.log.Digests;
 import takt.engine.log.Head;
@@ -54,10 +55,20 @@ public record AttemptStart(
    * What a worker needs to bring the rebuilt key groups from the checkpoint to the committed batch.
    *
    * @param chunks of the groups that this worker rebuilds, oldest first
+   * @param encodedStretches its {@link Stretches}, which are encoded once for all who get the same
    * @param keptRuns the ids of the runs that it sends again; it drops its others
    */
   public record Rebuild(
-      Point checkpoint, List<BlockRef> chunks, List<Stretch> stretches, long[] keptRuns) {}
+      Point checkpoint, List<BlockRef> chunks, byte[] encodedStretches, long[] keptRuns) {
+    /** Decodes them anew. */
+    public List<Stretch> stretches() {
+      return MessageCodec.decode(Stretches.class, encodedStretches).all();
+    }
+  }
+
+  /** A whole replay, in order. */
+  @Message(tag = 128)
+  public record Stretches(List<Stretch> all) {}
 
   /**
    * Batches that are run again together, with one shuffle for each stage.

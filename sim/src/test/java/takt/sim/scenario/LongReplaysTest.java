@@ -6,22 +6,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import takt.api.Job;
 import takt.api.StateSpec;
 import takt.engine.coordinator.ClusterView;
 import takt.engine.job.Settings;
+import takt.sim.cluster.SimNode;
 import takt.sim.input.SimLog;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;
-import takt.simworld.Simulation;
 import takt.sim.workload.Refit;
+import takt.simworld.SimDisk;
+import takt.simworld.Simulation;
 
 /** How a job gets its state back when all its checkpoints are lost, and keeps it afterwards. */
 class LongReplaysTest {
   private static final Settings SINGLE = Runs.settings(50, 1_000, Settings.Shuffling.DIRECT);
   private static final Settings TWINS = SINGLE.withTwin(Settings.Twin.ON);
+  private static final Settings SELDOM =
+      Runs.settings(50, 20_000, Settings.Shuffling.DIRECT).withTwin(Settings.Twin.ON);
+
+  private static final String FALLBACK = "no worker in reach has .* rebuilding .*";
 
   /** Each record takes 4 ms, and leaves some state. */
   private record Laborious() implements Mute {
@@ -48,34 +55,51 @@ class LongReplaysTest {
   void aLongReplayTakesAllWorkersAndTheJobThenHasTwinsAgain() {
     Run run = Runs.paced(trial, new Laborious(), Traffic.steady(12, 900, 3), TWINS).until(400);
     loseCheckpoints();
+    awaitEvent(".*in a long replay.* on 8 workers.* from batch 0 .*");
+    trial.sim().runFor(600);
+    requireNonNull(trial.cluster().leader()).machine().kill();
     run.until(460);
-    assertThat(events())
-        .anyMatch(text -> text.matches(".*in a long replay.* on 8 workers.* from batch 0 .*"));
+    assertThat(events()).anyMatch(text -> text.contains("takes over attempt"));
+    assertThat(run.ledger().head().checkpoint().baseBatch()).isGreaterThan(400);
     trial.await(() -> run.ledger().record().twin() != null, 40_000, () -> "no twin started");
     run.finish();
   }
 
   @Test
-  void noTwinStartsFromALostCheckpointEvenUnderANewLeader() {
-    Settings seldom =
-        Runs.settings(50, 20_000, Settings.Shuffling.DIRECT).withTwin(Settings.Twin.ON);
-    Run run = Runs.paced(trial, new Fraud(500), Traffic.steady(12, 500, 3), seldom).until(260);
+  void noTwinStartsUntilALostCheckpointIsReplaced() {
+    AtomicBoolean isHeldUp = new AtomicBoolean();
+    Spy.onLanes(trial, (call, args) -> !(isHeldUp.get() && call.equals("continueCheckpoint")));
+    Run run = Runs.paced(trial, new Fraud(500), Traffic.steady(12, 400, 3), SELDOM).until(240);
     long committed = run.ledger().head().committed();
+    isHeldUp.set(true);
     loseCheckpoints();
-    awaitEvent("key groups from batch 0");
-    requireNonNull(trial.cluster().leader()).machine().kill();
-    run.ledger()
-        .onCommit(
-            commit -> {
-              if (run.ledger().head().checkpoint().baseBatch() <= committed) {
-                assertThat(run.ledger().record().twin()).isNull();
-              }
-            });
-    run.until(committed + 30);
+    run.until(committed + 1);
+    long attempt = run.ledger().record().fence().attempt();
+    run.until(committed + 90);
+    assertThat(run.ledger().record().twin()).isNull();
+    assertThat(run.ledger().record().fence().attempt()).isEqualTo(attempt);
+
+    isHeldUp.set(false);
+    trial.await(() -> run.ledger().record().twin() != null, 3000, () -> "no twin started");
+    assertThat(run.ledger().head().checkpoint().baseBatch()).isGreaterThan(committed);
+    run.finish();
+  }
+
+  @Test
+  void aTwinThatCannotLoadTheCheckpointHasTheOtherReplaceIt() {
+    Run run = Runs.paced(trial, new Fraud(500), Traffic.steady(12, 500, 3), SELDOM).until(310);
+    long committed = run.ledger().head().committed();
+    assertThat(run.ledger().head().checkpoint().batch()).isPositive();
+    for (SimNode worker : trial.cluster().workers()) {
+      SimDisk disk = worker.machine().disk();
+      disk.names().stream().filter(name -> name.contains("CHECKPOINT")).forEach(disk::lose);
+    }
+    trial.cluster().workers().get(0).machine().kill();
     trial.await(
         () -> run.ledger().head().checkpoint().baseBatch() > committed,
-        3000,
-        () -> "the lost checkpoint was not replaced flat out");
+        6000,
+        () -> "no full checkpoint was taken: " + events());
+    assertThat(events()).noneMatch(text -> text.matches(FALLBACK));
     run.finish();
   }
 
@@ -83,7 +107,11 @@ class LongReplaysTest {
   void aLineageOfManyIterationsIsNotHandedOutByTheCoordinator() {
     Run run =
         Runs.submit(
-            trial, new Refit(14_000, 20), SimLog.Kind.UNPACED, Runs.uneven(5), SINGLE.withSpread(1));
+            trial,
+            new Refit(14_000, 20),
+            SimLog.Kind.UNPACED,
+            Runs.uneven(5),
+            SINGLE.withSpread(1));
     run.until(13_000);
     loseCheckpoints();
     run.finish();
@@ -112,9 +140,11 @@ class LongReplaysTest {
     LostCopiesTest.restartLosing(trial, name -> name.contains("CHECKPOINT"));
   }
 
-  private void awaitEvent(String part) {
+  private void awaitEvent(String pattern) {
     trial.await(
-        () -> events().stream().anyMatch(text -> text.contains(part)), 30_000, () -> "no " + part);
+        () -> events().stream().anyMatch(text -> text.matches(pattern)),
+        30_000,
+        () -> "no " + pattern);
   }
 
   private List<String> events() {

@@ -76,7 +76,8 @@ final class Spy {
       implements InvocationHandler {
     @Override
     public Object invoke(Object proxy, Method method, Object[] args) throws Throwable {
-      Object result = filter.test(method.getName(), args) ? call(method, lane, args) : null;
+      Object skipped = method.getReturnType() == boolean.class ? false : null;
+      Object result = filter.test(method.getName(), args) ? call(method, lane, args) : skipped;
       return args != null && args[0] instanceof Step step
           ? results.apply(step.batch()).apply(result)
           : result;

@@ -53,6 +53,16 @@ final class StartWriter {
   private final Lineage committed;
   private final Map<Fence, byte[]> packedLayouts = new HashMap<>();
   private final BitSet rebuildingSeats = new BitSet();
+
+  /** The seats that read input in the replay. */
+  private final BitSet rereadingSeats = new BitSet();
+
+  /**
+   * What all other seats get, by whether it has the lineage. A replay of many iterations would
+   * otherwise take seconds to write.
+   */
+  private final Map<Boolean, byte[]> sharedStretches = new HashMap<>();
+
   private @Nullable Rebuilding rebuilding;
 
   StartWriter(
@@ -104,7 +114,9 @@ final class StartWriter {
         stretches.add(open);
         records = 0;
       }
-      open.add(lineage(m.batch(), m, rebuilt));
+      Lineage lineage = lineage(m.batch(), m, rebuilt);
+      lineage.cuts().keySet().forEach(rereadingSeats::set);
+      open.add(lineage);
       records += lanesShare * m.totals().records();
     }
     rebuilding =
@@ -162,7 +174,18 @@ final class StartWriter {
     return carry != null && carry.length > 0 && !fenced.job().mode().iterates();
   }
 
-  private static AttemptStart.Rebuild rebuildOf(Rebuilding all, int seat, boolean withLineage) {
+  private AttemptStart.Rebuild rebuildOf(Rebuilding all, int seat, boolean withLineage) {
+    return new AttemptStart.Rebuild(
+        all.checkpoint().point(seat, withLineage),
+        all.chunks().getOrDefault(seat, List.of()),
+        rereadingSeats.get(seat)
+            ? encodeStretches(all, seat, withLineage)
+            : sharedStretches.computeIfAbsent(
+                withLineage, unused -> encodeStretches(all, seat, withLineage)),
+        all.rebuildPlanner().keptRunsOf(seat));
+  }
+
+  private static byte[] encodeStretches(Rebuilding all, int seat, boolean withLineage) {
     List<AttemptStart.Stretch> stretches = new ArrayList<>();
     for (List<Lineage> batches : all.stretches()) {
       stretches.add(
@@ -172,11 +195,7 @@ final class StartWriter {
               batches.get(0).digests().work().length,
               withLineage ? batches.stream().map(b -> b.point(seat, true)).toList() : List.of()));
     }
-    return new AttemptStart.Rebuild(
-        all.checkpoint().point(seat, withLineage),
-        all.chunks().getOrDefault(seat, List.of()),
-        stretches,
-        all.rebuildPlanner().keptRunsOf(seat));
+    return MessageCodec.encode(new AttemptStart.Stretches(stretches));
   }
 
   private Lineage lineage(long batch, @Nullable Manifest manifest, IntPredicate groups) {
