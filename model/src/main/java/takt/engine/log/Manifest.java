@@ -14,7 +14,7 @@ import takt.store.BlockRef;
  * @param committedAtMs the cluster's time when the commit was sent
  * @param digest of the output
  * @param blocks the workers' rows
- * @param rows the root's own rows
+ * @param rows those that are in no block: rows made of the carry, and a lone worker's if it has few
  * @param cuts where each partition stood after the batch; none for an iteration
  * @param carry what the next batch gets
  * @param revision of the code that ran it

@@ -31,7 +31,7 @@ import takt.runtime.shuffle.Router;
 import takt.runtime.shuffle.Router.Diversion;
 import takt.runtime.state.LaneState;
 
-/** Runs a plan on one thread. */
+/** Runs the stages of a job's {@link Plan} on one thread, and owns that lane's state. */
 public final class JobLane implements Lane {
   private record Address(long batch, int stage) {}
 

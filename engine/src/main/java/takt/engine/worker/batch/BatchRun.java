@@ -265,6 +265,7 @@ final class BatchRun {
     }
   }
 
+  /** Stores the rows, unless they are discarded or a twin has committed the batch. Then reports. */
   private void store(boolean needed) {
     ByteBuf rows = needed ? sums.takeRows(scope.world().allocator()) : null;
     if (rows == null) {
