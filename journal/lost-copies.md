@@ -64,6 +64,30 @@ On 25 machines, four of ten disks were wiped under jobs that ran on other worker
 passed it, and a power loss 40 s later left one without any state. Asking for every chunk would be exact, but costs a message for each. So workers count
 the losses in the roster, and a committer replaces any checkpoint that was begun before too many of them. That is often needless, and costs one full layer.
 
+## What else 25 machines showed
+
+| fault | cause | remedy |
+| --- | --- | --- |
+| A job of 140 million records replayed for 72 s, and 9 s later began again. | Its checkpoint was paced, a twin began from the lost one, and a worker was left out as slow. The leader had changed, and knew of no loss. | The committer's heartbeat says that the checkpoint is lost. It is replaced flat out, and twins and exclusions wait. |
+| That replay ran on 2 of 10 workers. | The job had one twin's share of the workers. | A replay that proves long begins anew on all. |
+| The leader changed seven times in 65 s. | The starts for 163,000 iterations on 6 workers took about 4 s of its loop. | A limit on batches times workers. Workers that reread no input share one encoded lineage. |
+| A sound job was called not deterministic. | The fallback ran old batches with today's code, in the hope of the same digests. | It never does. Equal digests would not have proved equal state. |
+| A remake refused a batch, as its rows "came from other key groups". | The job ran on one worker then, whose few rows went into the manifest and into no block. | Such a batch has nothing to store. |
+
+Widening every fallback at once was rejected: after a lost rack, a hundred small jobs would all load on every worker. An estimate from the
+number of records would not know the cost of the user's code, or see workers that come back late. So the replay's own pace decides.
+
+Two guesses were wrong. The refused batch came just as twins ended, but twins had no part in it. And a refit cannot skip its iterations when only
+cached records are lost, since every group's replay needs the others' biases of that time. But the lineage has each model, so a remake runs 64
+iterations with one shuffle a stage.
+
+One run each, with 4 workers on 4 cores, and every checkpoint file deleted:
+
+| job | |
+| --- | --- |
+| a refit at iteration 161,000 | 95,000 iterations were remade in 27 s, and the rest replayed in 7 s. The leader stayed. |
+| twins at 250,000 a second, after 90 s | The replay went from 2 to 4 workers after 2.2 s, and then took 11.7 s. Its checkpoint counted 1.6 s later. |
+
 ## Coming back on too few workers
 
 A run with more state than one heap first failed for another reason. All six workers were started at once, one was ready first, and the job was rebuilt on it alone

@@ -66,6 +66,17 @@ class LongReplaysTest {
   }
 
   @Test
+  void aLightJobAmongManyIsLoadedByMoreWorkersForALongReplay() {
+    for (int i = 0; i < 9; i++) {
+      Runs.paced(trial, new Fraud(5), Traffic.steady(1, 1300, 1), Runs.ONE_ATTEMPT);
+    }
+    Run run = Runs.paced(trial, new Laborious(), Traffic.steady(2, 1200, 1), SINGLE).until(1000);
+    loseCheckpoints();
+    awaitEvent(".*in a long replay.* on 8 workers.* from batch 0 .*");
+    run.until(1060);
+  }
+
+  @Test
   void noTwinStartsUntilALostCheckpointIsReplaced() {
     AtomicBoolean isHeldUp = new AtomicBoolean();
     Spy.onLanes(trial, (call, args) -> !(isHeldUp.get() && call.equals("continueCheckpoint")));

@@ -110,7 +110,12 @@ public final class Balancer {
         || wholeMs - elapsedMs < RecoveryTuning.WIDENING_GAIN_MS) {
       return Optional.empty();
     }
-    readyWorkers.spread().replaysLong();
+    long loadingMs = readyWorkers.spread().replaysLong();
+    if (loadingMs < RecoveryTuning.GATHER_MS
+        && Arrays.stream(term.roster().seats(standing -> standing == Roster.Standing.UP))
+            .anyMatch(seat -> readyWorkers.sessionOn(seat) == 0)) {
+      return Optional.empty();
+    }
     int[] comers = comers(layout, sidelined(layout));
     int workers = layout.seats().length;
     long anewMs = wholeMs * workers / (workers + comers.length);

@@ -32,6 +32,7 @@ public final class Spread {
   private boolean needsMemory;
   private boolean needsCores;
   private boolean replaysLong;
+  private long longReplaySinceMs;
   private int iteratingWorkers = ALL;
   private long wideningMs = SpreadTuning.FIRST_WIDENING_MS;
 
@@ -85,9 +86,16 @@ public final class Spread {
     iteratingWorkers = Math.max(SpreadTuning.FEWEST_AT_FIRST, (lanes + lanesEach - 1) / lanesEach);
   }
 
-  /** Says that the job has a long replay to do. That holds until its usual load is measured. */
-  void replaysLong() {
+  /** Says that the job has a long replay to do, and returns how long that has been known. */
+  long replaysLong() {
+    long nowMs = term.scope().millis();
+    longReplaySinceMs = replaysLong ? longReplaySinceMs : nowMs;
     replaysLong = true;
+    return nowMs - longReplaySinceMs;
+  }
+
+  public void replayIsOver() {
+    replaysLong = false;
   }
 
   boolean isReplayingLong() {
@@ -134,7 +142,6 @@ public final class Spread {
     double lanesEach =
         holders.stream().map(seat -> roster.member(seat).lanes()).average().orElse(1);
     measured = true;
-    replaysLong = false;
     double busy = busyLanes / (workers * lanesEach);
     needsCores =
         needsCores

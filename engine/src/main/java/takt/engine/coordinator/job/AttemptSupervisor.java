@@ -472,7 +472,9 @@ public final class AttemptSupervisor {
     }
     Heartbeat.Commits latest = commits;
     long calmMs = nowMs - Math.max(now.sinceMs(), rebuiltAtMs);
-    if (latest != null && latest.rebuilding() && latest.checkpointLost()) {
+    if (latest != null && !latest.checkpointLost()) {
+      readyWorkers.spread().replayIsOver();
+    } else if (latest != null && latest.rebuilding()) {
       balancer
           .widenReplay(now.layout(), calmMs, latest.replayedPermille())
           .ifPresent(owner::restart);
