@@ -395,8 +395,8 @@ final class LogWriter {
         for (Entry entry : taken) {
           Holdup wait = new Holdup(Holdup.Kind.METASTORE, nowMs - entry.readyAtMs(), -1, -1, 0);
           Manifest manifest = entry.manifest().committedAt(nowMs, wait);
-          manifests.add(owes && !manifest.isRun() ? owners.note(manifest) : manifest);
-          owes &= manifest.isRun();
+          manifests.add(owes && !manifest.isSkipped() ? owners.note(manifest) : manifest);
+          owes &= manifest.isSkipped();
         }
         byte[] bytes = LogSegment.FORMAT.encode(new LogSegment(manifests, List.of()));
         sizeBytes = bytes.length;
@@ -443,7 +443,7 @@ final class LogWriter {
     private void finish() {
       head = next;
       headVersion = Metastore.versionAfter(headVersion);
-      owesOwners &= manifests.stream().allMatch(Manifest::isRun);
+      owesOwners &= manifests.stream().allMatch(Manifest::isSkipped);
       applied.forEach(edit -> edit.done().run());
       tell(manifests, sizeBytes, taken);
       if (pauseMs == 0) {

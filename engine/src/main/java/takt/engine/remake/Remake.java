@@ -403,13 +403,13 @@ final class Remake {
         && (round.isEmpty() || round.get(0).revision() == manifests.element().revision())) {
       Manifest manifest = manifests.element();
       knowsOwners |= manifest.owners().length > 0;
-      if (keepsRows && !knowsOwners && !manifest.isRun()) {
+      if (keepsRows && !knowsOwners && !manifest.isSkipped()) {
         String why =
             "an earlier release wrote it, and did not record which rows were in which block";
         mismatch = round.isEmpty() ? new Trouble(Trouble.Kind.DISKS, why, 0) : null;
         break;
       }
-      if (!manifests.remove().isRun()) {
+      if (!manifests.remove().isSkipped()) {
         round.add(manifest);
         records += manifest.totals().records();
         madeBatches += keepsRows ? 1 : 0;

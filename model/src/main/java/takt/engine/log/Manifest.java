@@ -41,7 +41,7 @@ public record Manifest(
     @Since(2) byte[] owners,
     @Since(2) long[] splitKeys) {
   /** Whether this stands for batches that were never run, because they would have done nothing. */
-  public boolean isRun() {
+  public boolean isSkipped() {
     return lastBatch > batch;
   }
 

@@ -120,11 +120,13 @@ public final class OfflineReplay {
           if (manifest.batch() > end) {
             return;
           }
-          if (manifest.isRun()) {
+          if (manifest.isSkipped()) {
             rerun.passOver(manifest);
           }
           byte[] made =
-              manifest.isRun() ? new byte[0] : rerun.confirm(manifest, nameOf(manifest.batch()));
+              manifest.isSkipped()
+                  ? new byte[0]
+                  : rerun.confirm(manifest, nameOf(manifest.batch()));
           next = manifest.lastBatch() + 1;
           if (fromBatch > 0 && next <= zero + fromBatch) {
             progress.accept(Math.max(0, manifest.lastBatch() - zero));

@@ -48,7 +48,7 @@ final class Oracle {
         manifest.totals().records() == records.size(),
         () -> "it counts " + manifest.totals().records() + " records, not " + records.size());
     Violation.unless(
-        records.isEmpty() || !manifest.isRun(), () -> "a run of empty batches took records");
+        records.isEmpty() || !manifest.isSkipped(), () -> "a run of empty batches took records");
     Map<Integer, Workload.Left> left = new TreeMap<>();
     manifest.cuts().forEach(cut -> left.put(cut.partition(), left(cut, manifest.batch(), job)));
     loop.expect(job.originMs(), left);

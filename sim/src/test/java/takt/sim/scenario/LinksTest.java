@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import takt.base.Message;
 import takt.engine.job.Settings;
 import takt.engine.job.Settings.Shuffling;
@@ -107,9 +109,12 @@ class LinksTest {
         .isLessThanOrEqualTo(25);
   }
 
-  @Test
-  void aWorkerThatIsMerelySlowIsNotAskedForItsFrames() {
-    Trial trial = Runs.cluster(1, 9);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void aWorkerThatIsMerelySlowIsNotAskedForItsFrames(int seed) {
+    Trial trial = Runs.cluster(seed, 9);
+    // A task's rare long delay is slowed down too, and would be a pause that is worth an ask.
+    trial.sim().setTaskTime(20);
     worker(trial, 4).slowDown(20);
     SimLog log = new SimLog(trial.sim(), SimLog.Kind.PACED, Traffic.steady(9, 40, 1), 100, 7);
     log.setCost(2_000_000);

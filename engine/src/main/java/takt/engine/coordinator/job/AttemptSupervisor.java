@@ -396,7 +396,10 @@ public final class AttemptSupervisor {
     } else {
       scope.after(
           RecoveryTuning.RETRY_SOURCE_MS,
-          () -> owner.replace(this, new RestartRequest("the source failed: " + trouble.message())));
+          () ->
+              owner.replace(
+                  this,
+                  new RestartRequest("a batch failed, and is tried again: " + trouble.message())));
     }
   }
 

@@ -106,7 +106,7 @@ final class StartWriter {
     List<List<Lineage>> stretches = new ArrayList<>();
     List<Lineage> open = new ArrayList<>();
     double records = 0;
-    for (Manifest m : manifests.stream().filter(m -> m.batch() > from && !m.isRun()).toList()) {
+    for (Manifest m : manifests.stream().filter(m -> m.batch() > from && !m.isSkipped()).toList()) {
       if (stretches.isEmpty()
           || open.size() == mostBatches
           || records >= RecoveryTuning.STRETCH_RECORDS_A_LANE) {
