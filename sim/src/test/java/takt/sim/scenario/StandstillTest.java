@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.engine.coordinator.Admin;
 import takt.engine.coordinator.ClusterView;
@@ -51,6 +52,24 @@ class StandstillTest {
     trial.await(
         () -> run.ledger().head().committed() > batch + 50, 10_000, () -> "the job stands still");
     run.finish();
+  }
+
+  /** Two workers accuse each other equally, so for one of the two the first verdict is wrong. */
+  @ParameterizedTest
+  @CsvSource({"1, 2", "2, 2", "2, 40"})
+  void ofTwoWorkersThatAccuseEachOtherTheSoundOneGetsTheJob(int cutOff, int records) {
+    Trial three = Runs.cluster(1, 3);
+    List<SimNode> all = three.cluster().workers();
+    Run run = Runs.paced(three, new Fraud(500), Traffic.steady(6, 250, records), Runs.ONE_ATTEMPT);
+    log(run.until(20)).cutOff(all.get(0).machine());
+    run.until(100);
+    long cutAtMs = run.sim().unixMs();
+    run.sim()
+        .network()
+        .cut(
+            List.of(all.get(cutOff).machine()),
+            List.of(all.get(0).machine(), all.get(3 - cutOff).machine()));
+    assertThat(run.until(240).catchUpMs(cutAtMs)).isBetween(1L, 10_000L);
   }
 
   @Test

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import takt.engine.policy.StragglerTuning;
 import takt.engine.protocol.WaitReason;
 
@@ -53,8 +54,11 @@ public final class Exclusions {
    *
    * @param complaints by seat, what each worker that answers says that it cannot reach
    * @param workers how many answer
+   * @param outElsewhere the seats that another job already goes on without. If few complain, these
+   *     are not waited for a second time.
    */
-  List<Integer> review(Map<Integer, WaitReason> complaints, int workers, long nowMs) {
+  List<Integer> review(
+      Map<Integer, WaitReason> complaints, int workers, IntPredicate outElsewhere, long nowMs) {
     bySeat.forEach(
         (seat, exclusion) -> {
           if (nowMs >= exclusion.untilMs && !complaints.containsKey(seat)) {
@@ -73,14 +77,13 @@ public final class Exclusions {
       bySeat.values().forEach(exclusion -> exclusion.out = false);
       return List.of();
     }
-    long patienceMs =
-        complaints.size() <= Math.max(1, workers / StragglerTuning.FEW_IS_ONE_IN)
-            ? StragglerTuning.FEW_COMPLAIN_MS
-            : StragglerTuning.MANY_COMPLAIN_MS;
+    boolean few = complaints.size() <= Math.max(1, workers / StragglerTuning.FEW_IS_ONE_IN);
+    long patienceMs = few ? StragglerTuning.FEW_COMPLAIN_MS : StragglerTuning.MANY_COMPLAIN_MS;
     List<Integer> excluded = new ArrayList<>();
     complaints.forEach(
         (seat, reason) -> {
-          if (!has(seat) && nowMs - reason.sinceMs() >= patienceMs) {
+          if (!has(seat)
+              && (nowMs - reason.sinceMs() >= patienceMs || (few && outElsewhere.test(seat)))) {
             add(seat, nowMs);
             excluded.add(seat);
           }

@@ -111,6 +111,10 @@ public final class JobSupervisor implements AttemptOwner, InactiveJobExpiry.Job 
     return twins.isLoadingOn(seat);
   }
 
+  boolean goesOnWithout(int seat) {
+    return record().state().isActive() && readyWorkers.exclusions().has(seat);
+  }
+
   public boolean isCold() {
     return loading.isCold();
   }

@@ -142,10 +142,11 @@ final class FailureDetector {
       int worst =
           Collections.max(
               suspects, Comparator.comparingLong(this::blame).thenComparing(spared::contains));
+      boolean replacesLast = peersOf(worst).length < 2 && pardonRivalOf(worst);
       spared = Set.copyOf(suspects);
       accusations.clear();
       String why = "its peers cannot reach it";
-      if (peersOf(worst).length >= 2) {
+      if (peersOf(worst).length >= 2 || replacesLast) {
         quarantine(worst, why);
       } else {
         // With only two workers this is a guess, so there is no quarantine that could keep the
@@ -154,6 +155,28 @@ final class FailureDetector {
         markDown.accept(worst, why);
       }
     }
+  }
+
+  /**
+   * Ends the quarantine of a worker that the last accusations put out in place of this one, and
+   * says whether there was one. The accusations went on without it, so that choice was wrong. It is
+   * pinged so that it returns before this one can claim to be needed.
+   */
+  private boolean pardonRivalOf(int seat) {
+    if (!spared.contains(seat)) {
+      return false;
+    }
+    List<Integer> rivals =
+        spared.stream()
+            .filter(other -> term.roster().member(other).standing() == Roster.Standing.DOWN)
+            .filter(quarantines::containsKey)
+            .sorted()
+            .toList();
+    for (int rival : rivals) {
+      quarantines.remove(rival);
+      ping(rival, false);
+    }
+    return !rivals.isEmpty();
   }
 
   /**
@@ -224,7 +247,13 @@ final class FailureDetector {
       return false;
     }
     Quarantine last = quarantines.get(seat);
-    return last == null || scope.millis() >= last.untilMs() || needed || isAnyBlockMissing();
+    boolean returns =
+        last == null || scope.millis() >= last.untilMs() || needed || isAnyBlockMissing();
+    if (returns && last != null && spared.size() == 2 && spared.contains(seat)) {
+      // A peer reaches this one, so the one that it lost a tie to may be the one that is cut off.
+      Arrays.stream(peers).filter(spared::contains).forEach(this::doubtPeers);
+    }
+    return returns;
   }
 
   /**
