@@ -56,6 +56,33 @@ also overlapped at most 12. Both now grow in a deep backlog of light batches, an
 In 2 of 7,000 later seeds a job that was wanted back stayed `stopping`. Its sink was not stuck, as we first thought, but slow, and `resume` was
 refused until the stop had ended. It now takes the stop back.
 
+## What 100,050 seeds left
+
+Seeds 1,000,000 on, at a728a8cd, had five failures. Since a seed means one run only at one commit, each fix was tried on that commit.
+
+**1015558: the wrong one of two.** One of three workers was cut off from the other two. It and its partner in the job accused each other
+equally, and the sound one was put out. When the accusations then fell on the right one, only one other worker was up. So it got no quarantine,
+counted as needed, and was back in 60 ms, ahead of the sound one. A second verdict now ends the quarantine that the first began. The test for
+this showed another way to stall: with rows that need no store, the cut-off worker ran the job alone, until the sound one rejoined and both stood
+still again, 10.4 s after the cut. When the loser of a tie returns, the winner is now pinged through its peers. The test's two cases catch up in
+5.7 and 2.1 s, against 7.9 and 10.4 s. Pinging every accused worker through a peer would avoid the first wrong verdict too. We did not try it,
+since a new link among 600 workers can take 3 s to open, and sound workers would be evicted.
+
+**1085226: each job learned it for itself.** One job had left out a worker that could not reach the source. Another had just given that worker
+partitions, and waited its own 4 s. A worker that another job goes on without is now left out as soon as it complains, if few others do. It still
+has to complain, since jobs may have different sources.
+
+**1043869: no loss.** The job was stopped, with a retention of 0. The check listed both checkpoints at 10.84 s, and by 10.94 s retention had dropped
+the older, as it may. The check went on waiting for it. The latest checkpoint was whole: the seed passes if the check forgets what the head no longer names.
+
+**1033388: slow, and not stuck.** The first batch after an outage had 103 KB of rows, and the seed gave the publisher 2,000 bytes. Each pass reads the
+whole batch to keep a few rows, so the work grows with the square of the batch. With no limit the stop ends after 73 s. Sorting on disk would
+cure that, and is not built. Meanwhile the status blames the sink.
+
+**1029620: not fixed.** The storm let no batch commit, and no coordinator led until 2 s after it. The backlog had a pause of a million batches after
+every third, and six slow workers ran 14 busy batches a second while 10 arrived. With no limit the job is on time 14 s after the storm. We suspect
+the batches that workers begin beyond each pause and then drop, but have not measured that.
+
 ## A user's sink
 
 Only the engine's own publisher said why it stood still, and made way when it was cut off. Any failure of a shard could simply count as "cannot

@@ -69,7 +69,7 @@ class StandstillTest {
         .cut(
             List.of(all.get(cutOff).machine()),
             List.of(all.get(0).machine(), all.get(3 - cutOff).machine()));
-    assertThat(run.until(240).catchUpMs(cutAtMs)).isBetween(1L, 10_000L);
+    assertThat(run.until(240).catchUpMs(cutAtMs)).isBetween(1L, 7_000L);
   }
 
   @Test

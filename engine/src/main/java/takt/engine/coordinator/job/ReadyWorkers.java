@@ -222,8 +222,11 @@ public record ReadyWorkers(
     }
     int workers = term.roster().seats(Roster.Standing::answers).length;
     List<Integer> excluded =
-        exclusions.review(complaints, workers,
-            seat -> term.jobs().stream().anyMatch(job -> job.goesOnWithout(seat)), term.context().clock().millis());
+        exclusions.review(
+            complaints,
+            workers,
+            seat -> term.jobs().stream().anyMatch(job -> job.goesOnWithout(seat)),
+            term.context().clock().millis());
     for (int seat : excluded) {
       String text =
           "goes on without %s, which waits for %s"
