@@ -127,4 +127,4 @@ it keeps up is not known**. Nor is the new code's speed on a real disk.
 - A publisher that could not reach the brokers was to be left out at once. With the brokers down, that would have removed one worker
   after another. It now asks another worker first. Cut off alone on a real cluster, it held publishing up once, for 6.4 s.
 
-Rows are not encoded ahead of the commit, only ahead of their turn. When a job is on time, encoding is therefore part of its latency.
+At first, rows were encoded only after their commit. [They now are encoded ahead of it](encoding-ahead.md).

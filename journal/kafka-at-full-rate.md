@@ -45,8 +45,8 @@ Medians of the run with p99 334 ms. Each step ends with its slowest worker or pa
 | the write, until it is on three disks | 35 to 40 |
 
 The weak point is the strict order: a batch's write waits for the slowest partition of the one before. So a backlog shrinks only by what a round is
-shorter than the interval, and one slow broker stops that. It is the likely cause of the slow catch-up after a broker's death. Smaller writes (zstd), and encoding before the commit,
-have not been tried.
+shorter than the interval, and one slow broker stops that. It is the likely cause of the slow catch-up after a broker's death. Smaller writes (zstd) have not been tried.
+[Encoding before the commit](encoding-ahead.md) came later, and has not been timed at this rate.
 
 ## Hiding a publisher
 
