@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import takt.base.World;
 import takt.engine.job.JobRecord;
 import takt.engine.log.Checkpoint;
+import takt.store.BlockId;
 import takt.store.BlockRef;
 import takt.store.Blocks;
 
@@ -46,6 +47,10 @@ public final class Inventory {
   }
 
   public boolean hasFoundAll() {
+    // Retention may drop a stopped job's older checkpoint while it is being fetched.
+    long oldest = ledger.head().older().baseBatch();
+    missing.removeIf(
+        block -> block.id().kind() == BlockId.Kind.CHECKPOINT && block.id().batch() < oldest);
     return started && missing.isEmpty();
   }
 
