@@ -73,5 +73,11 @@ public final class ShuffleTuning {
   /** While workers arrive the grid keeps changing, and links would be opened in vain. */
   public static final long ROSTER_SETTLED_MS = 2000;
 
+  /**
+   * Where shuffles are routed, a key must be this many times hotter to be split. The next batch's
+   * stage waits for the second shuffle, which there takes much of a batch interval.
+   */
+  public static final double ROUTED_HOT_FACTOR = 2.5;
+
   private ShuffleTuning() {}
 }

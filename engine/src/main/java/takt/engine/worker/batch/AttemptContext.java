@@ -1,5 +1,7 @@
 package takt.engine.worker.batch;
 
+import takt.base.Grid;
+import takt.engine.policy.ShuffleTuning;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
@@ -135,7 +137,7 @@ public final class AttemptContext {
   /** See {@link takt.runtime.Lane#assign}. */
   public void assign(BitSet[] groupsByLane, Routing by, boolean replaying) {
     Splitting splitting =
-        Splitting.over(routing, job.partitionSet(), node.config().hotRecordsPerMs());
+        Splitting.over(routing, job.partitionSet(), hotRecordsPerMs());
     for (int index = 0; index < groupsByLane.length; index++) {
       BitSet its = groupsByLane[index];
       lanes.change(
@@ -207,5 +209,10 @@ public final class AttemptContext {
 
   public BlockId blockId(BlockId.Kind kind, long batch, int shelf, int index) {
     return new BlockId(job.id(), job.fence(), kind, batch, shelf, index);
+  }
+
+  private int hotRecordsPerMs() {
+    double factor = layout.seats().length > Grid.DIRECT_LIMIT ? ShuffleTuning.ROUTED_HOT_FACTOR : 1;
+    return (int) (factor * node.config().hotRecordsPerMs());
   }
 }
