@@ -54,6 +54,8 @@ There were two causes.
 We weighed starting every iterative job narrow, with a guard against a load that fills the heap. That guard would have to act between two
 heartbeats, on workers that also run the fraud job. Asking the source for its size needs no guard: a source that does not know starts wide, as before.
 
+So sized, the refit took 32 s on the cluster of 600, at 10.7 ms an iteration. Four hops of 1 ms and cold code are most of that. One worker alone would have no hops, and is the next thing to try.
+
 ## Spares that cost nothing
 
 48 workers on 8 cores were late for their first 15 to 20 s, with 8 computing. Each thread's CPU time showed why. At the first checkpoint the

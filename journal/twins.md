@@ -54,14 +54,33 @@ The simulator's drills had no late batch. The first run on machines had many.
 | A new twin was ended again as it started. | Loading state made sound workers pause, and they were left out as slow. | Delays during a rebuild do not count (7330a43). |
 | The surviving twin slowed while the new one loaded. | Both other holders of a block could be busy in the new twin, and a checkpoint could start just then. | One holder is in the writer's own half, and the checkpoint waits up to 8 s (2f5c902). |
 
-After those changes seven faults at peak made no batch late ([figures](../docs/performance.md#many-machines)).
+After those changes, seven faults 20 s apart at 8 million a second made no batch late, and the worst row took 305 ms (7330a43).
+
+## Ten at once, and zones
+
+Ten frozen workers strike both halves. At b5f6395 that took 12 s to work off, and we blamed the replay. But the commits were on time again after
+6.5 s. The rest was the reader, which decoded fetched blocks on one thread. They now go to the threads that decode pushed blocks.
+
+A host that is longer than a row of the grid, such as a zone, is given to a half as a whole. In the simulator the loss of one of two zones first
+rebuilt everything: the sound twin was late too, since its copies waited for the dead zone, and so it did not count as in step. Now a twin
+takes over if it is level with the other. 120 simulated workers catch up in 3.9 s with two zones, and in 1.8 s with three. No zone was lost on real machines.
+
+## The second run on 600 machines
+
+These machines were slower: a median of 55 ms from close to commit, against 35. [The manual](../docs/performance.md#many-machines) has the figures.
+We struck every 13 s at 8 million a second, and the job ended a minute behind (cf15969c). Every answer was right.
+
+| seen | cause | change |
+| --- | --- | --- |
+| After the fifth fault the job had no twin for good. | The backlog of a recovery counted as a lack of room, which gives twins up for 10 minutes. | Load counts only once the attempt has been on time for a while (0c50824d). With faults 30 s apart the job then kept its twins. |
+| One attempt cleared a backlog at about 1.2 times the input's rate, and fell behind at 16 million. 0dc1a56 held 20 million. | Not proved. Losses rebuilt two or three workers' groups, as they do while a key is split. The top merchant has 530,000 records a second, and a busy sender's estimate passes the 800,000. Each batch's stage then waits for the last one's second shuffle. | Above 24 workers a key is split from 2 million on. **Not measured.** |
+| Checkpoints were 20 to 45 s old, and rebuilds took 3 to 6 s. | Probably the rule that three losses in two minutes make the next checkpoint a full one. | None. Counting the losses for each shelf would spare nearly all of those on 600 workers. |
+
+The run without twins followed that storm on the same cluster, which may still have been making copies, and its reader took the rows where 0dc1a56's did not. So
+the comparison may overstate the loss. It should be repeated on a new cluster, with and without splitting.
 
 ## Still open
 
-- **Ten workers at once strike both halves.** Before those changes that took 12 s to work off, and the last late batch came after 26 s. One attempt
-  at 0dc1a56 needed 2.7 s. It has not been run since. Half as many workers replay, and each has twice the state.
-- Three times a worker that was loading its state missed its pings and was declared down, which cost another new twin. About 15 were declared down
-  for a moment during their rehearsal. Loading should yield to the event loop.
-- Only the first twin publishes, so twins do not hide a Kafka publisher's loss.
-- The halves know hosts, but not zones.
-- The simulator ran 13,500 seeds with defaults and 2,000 with twins forced on, not 100,000. [Nine failed](standstills.md#what-13500-seeds-left).
+- A new twin loads a whole half's state, in 3 to 15 s. Slow workers that are left out each cost one too. Repairing a twin from lineage would take about 1 s.
+- Twins that are given up hand half of the state over by moves, though the other half already holds it.
+- About 15 of 600 workers are declared down for a moment during their rehearsal.

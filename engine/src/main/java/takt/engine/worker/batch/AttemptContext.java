@@ -1,16 +1,16 @@
 package takt.engine.worker.batch;
 
-import takt.base.Grid;
-import takt.engine.policy.ShuffleTuning;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
+import takt.base.Grid;
 import takt.engine.commit.PendingPuts;
 import takt.engine.job.JobRecord;
 import takt.engine.job.Parameter;
 import takt.engine.log.Holdup;
 import takt.engine.meta.Scope;
 import takt.engine.policy.CommitTuning;
+import takt.engine.policy.ShuffleTuning;
 import takt.engine.protocol.AttemptLayout;
 import takt.engine.protocol.AttemptStart;
 import takt.engine.shuffle.FrameTransport;
@@ -136,8 +136,7 @@ public final class AttemptContext {
 
   /** See {@link takt.runtime.Lane#assign}. */
   public void assign(BitSet[] groupsByLane, Routing by, boolean replaying) {
-    Splitting splitting =
-        Splitting.over(routing, job.partitionSet(), hotRecordsPerMs());
+    Splitting splitting = Splitting.over(routing, job.partitionSet(), hotRecordsPerMs());
     for (int index = 0; index < groupsByLane.length; index++) {
       BitSet its = groupsByLane[index];
       lanes.change(
