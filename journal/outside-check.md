@@ -20,6 +20,11 @@ in another language. [Guarantees](../docs/guarantees.md) has its latest result. 
 | With every worker's disk gone, a job said for ever that its wait "ends by itself". | `LostCopiesTest` |
 | A damaged batch length near 2^31 ended a Kafka reader with the wrong exception, so that it did not try another copy. | `SourceFuzzTest` |
 | A gzip file of several members lost the later ones in silence if a header was damaged or cut. Java takes that for the end. | `FilesTest` |
+| A running job wrote deltas on a checkpoint that had lost all copies, and trimmed its lineage. The next restart lost its state for good. | `LostCopiesTest`; [the runs on 25 machines](#on-25-machines) |
+| Planning the remake of a refit held the coordinator's loop for 5 s, so that each leader in turn lost the lead. | the same |
+| A broadcast table's change with a mangled key length made a lane ask for 11 GB. | `RuntimeFuzzTest` |
+| A job's encrypted record that was cut short ended in the JDK's own exception. | `JobCipherTest` |
+| A Kafka record's offset was taken unchecked from a batch with a right checksum. | `SourceFuzzTest` |
 | A step behind a filter that passes under 1% of the input could throw on every record, and the job ran on. | `ErrorShareTest` |
 
 ## What the first release's check excused
@@ -204,3 +209,66 @@ The run of 8c191e2 with `--made-by` reported 19 breaches of promise 1, all in th
 
 A run without faults by 0dc1a56 gave the recorded digests of all 535 batches that had its rules, and today's gave those of the other 2,275.
 So the same record, judged again with that run added, keeps promises 1 to 4. The extra revision is allowed even if the earlier build has today's rules.
+
+## After the first release, on one machine
+
+All had `--short`, on a machine that other builds shared. Promise 5 is Kafka to Kafka, over 5 to 34 s of calm.
+
+| run | commit, seed | cores | promises 1 to 4 | p99 |
+| --- | --- | --- | --- | --- |
+| `--twin on` | 5c50446, 305147 | 10 | kept | 980 ms |
+| `--twin off` | 03b693b, 140290 | 7 | kept | 302 ms |
+| `--twin on --stock-kafka` | c0da8b1, 82248 | 3 | kept | 3.2 s |
+| at half the rates, twice | b5ac3c1a, 482275 | 3 | Not judged. The cores were full of compilers. `takt status` took over 60 s in the first, and we ended the second. | |
+| `--made-by` | 326966cd, 993342 | 9 | kept, but for a wrong alarm: the frozen reader was hung up on when the checker's shell ended | 1,053 ms, on 0dc1a56 |
+| `--twin on` | 74d49cce, 212618 | 9 | kept | 5.0 s |
+| `--twin off --stock-kafka` | 325635be, 180992 | 16 | kept | 1,462 ms |
+@@LOCAL@@
+
+On full cores, `takt status` sometimes said that the metastore had no majority while no node was down.
+
+## On 25 machines
+
+The machines were virtual, with TLS, Java 25 and a tunnelled network: 3 metastore members and 2 coordinators of 2 cores, 8 brokers of 6,
+10 workers of 4, and two clients of 8. Beside the check's own jobs, with `--twin on --seed 4711`, `takt load` sent 520,000 records a second for
+370 s. Two fraud jobs read that topic: one with twins and a Kafka sink, and one without, into the store.
+
+| second of the plan | fault |
+| --- | --- |
+| 15, 37 | One worker loses power; another cannot send. Each lasts 14 s. |
+| 72 | Every server loses 2% of its packets, for 15 s. |
+| 95, 113 | One node of each role cannot send, and then one of each cannot receive, for 9 s. |
+| 132 | One node of each role loses power. |
+| 162, 166 | The leading coordinator, the metastore's leader and a broker are killed, and then their successors and another broker. |
+| 197 | One disk of each role is full for 12 s. |
+| 232 | Four of the ten workers come back with empty disks. |
+| 272 | Every server loses power. |
+
+### The run of 326966cd
+
+No answer was wrong, and no acknowledged record was lost. The last two faults showed six faults in making lost blocks again:
+
+| fault | effect |
+| --- | --- |
+| A job that ran on did not replace a checkpoint that had lost all copies. | The job with `--retain 10s` had its state in memory for 40 s, and lost it for good at the power loss. |
+| The coordinator planned a replay of 163,000 iterations on its loop. | Epochs 5 to 13 came in 105 s, and each new leader began the remakes anew. We deleted the refit to end that. |
+| The heavy job was made again on 2 of 10 workers. | |
+| It was made again twice, since a worker was left out before the new checkpoint counted. | With the last two, its readers waited 217 s. |
+| A replay across upgrades ran today's code. | The tally was called not deterministic. |
+| A job on one worker had put rows into its manifest. | One batch of the job with two sources could not have been made again. No reader needed it. |
+
+We replaced the two stuck jobs by hand so that the rest could be judged, and their part of the record failed.
+
+The judge also called 89 rows and markers early; those that we read, by 29 ms at most. It compared the timestamps of different workers, whose clocks were
+31 ms apart. It now allows the measured spread, which is 0 on one machine.
+
+@@FARM2@@
+
+## Tests that were changed with the code
+
+We read each changed assertion between 83cc273 and 74d49cce. Two tests had become weaker, and were mended:
+
+- `RebuildTest` accepted any loss, so it no longer saw a broker that stops though its log can be mended.
+- The simulator's user took back every stop that lasted a second, so a stop that hung could not fail a seed.
+
+The fuzz tests pass 20,000 rounds with seed 3. Snappy is left out behind a right checksum: its library took 335 MB for a batch of 80 bytes.
