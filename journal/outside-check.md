@@ -21,7 +21,7 @@ in another language. [Guarantees](../docs/guarantees.md) has its latest result. 
 | A damaged batch length near 2^31 ended a Kafka reader with the wrong exception, so that it did not try another copy. | `SourceFuzzTest` |
 | A gzip file of several members lost the later ones in silence if a header was damaged or cut. Java takes that for the end. | `FilesTest` |
 | A running job wrote deltas on a checkpoint that had lost all copies, and trimmed its lineage. The next restart lost its state for good. | `LostCopiesTest`; [the runs on 25 machines](#on-25-machines) |
-| Planning the remake of a refit held the coordinator's loop for 5 s, so that each leader in turn lost the lead. | the same |
+| Planning the remake of a refit held the coordinator's loop for 5 s, so that each leader in turn lost the lead. | the runs on 25 machines |
 | A broadcast table's change with a mangled key length made a lane ask for 11 GB. | `RuntimeFuzzTest` |
 | A job's encrypted record that was cut short ended in the JDK's own exception. | `JobCipherTest` |
 | A Kafka record's offset was taken unchecked from a batch with a right checksum. | `SourceFuzzTest` |
@@ -223,9 +223,10 @@ All had `--short`, on a machine that other builds shared. Promise 5 is Kafka to 
 | `--made-by` | 326966cd, 993342 | 9 | kept, but for a wrong alarm: the frozen reader was hung up on when the checker's shell ended | 1,053 ms, on 0dc1a56 |
 | `--twin on` | 74d49cce, 212618 | 9 | kept | 5.0 s |
 | `--twin off --stock-kafka` | 325635be, 180992 | 16 | kept | 1,462 ms |
-@@LOCAL@@
+| `--made-by` | a64f4e2e, 993342 | 16 | kept | 628 ms, on 0dc1a56 |
+| `--twin off` | 95b4dd8f, 224042 | 16 | kept | 260 ms |
 
-On full cores, `takt status` sometimes said that the metastore had no majority while no node was down.
+All 28 forms passed on 74d49cce, and the 4 of the last release on 325635be. On full cores, `takt status` sometimes said that the metastore had no majority while no node was down.
 
 ## On 25 machines
 
@@ -262,7 +263,14 @@ We replaced the two stuck jobs by hand so that the rest could be judged, and the
 The judge also called 89 rows and markers early; those that we read, by 29 ms at most. It compared the timestamps of different workers, whose clocks were
 31 ms apart. It now allows the measured spread, which is 0 on one machine.
 
-@@FARM2@@
+### The run of 95b4dd8f
+
+It had the same load, seed and faults, after the fixes, and kept all five promises with no help. [Guarantees](../docs/guarantees.md#on-25-machines)
+has its figures. The workers' clocks were 18 ms apart. The leader kept the lead while state was made again, the heavy job was rebuilt on 9 workers,
+and the refit replayed 581,000 iterations in 4 minutes. Which blocks lose all copies is chance, and we did not establish that the job with
+`--retain 10s` was hit again.
+
+Two jobs on one topic often log that another reader has cut a batch first, and run it again. It changed no answer, and we did not measure its cost.
 
 ## Tests that were changed with the code
 
