@@ -22,7 +22,6 @@ import takt.engine.job.ChangeToken;
 import takt.engine.job.Export;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
-import takt.engine.job.Parameter;
 import takt.engine.job.Submission;
 import takt.engine.log.Head;
 import takt.engine.meta.MetastorePaths;
@@ -196,27 +195,14 @@ public final class TaktClient implements AutoCloseable {
   }
 
   /**
-   * Starts a job from an export, and returns once the cluster has all its state. If this fails
-   * midway, the job stays {@link JobState#IMPORTING} until it is deleted.
+   * Starts a job from an export, and returns once the cluster has all its state. A refusal leaves
+   * no job. After an interrupt or an outage, the job stays {@link JobState#IMPORTING} until it is
+   * deleted.
    */
   public void submit(Submission submission, ExportFolder from, Consumer<String> notices)
       throws IOException {
     String token = submitWithToken(submission.startingFrom(from.export()));
-    JobRecord job;
-    try (JobHistory history = history(submission.name(), notices)) {
-      job = history.job();
-      if (!job.traits().token().equals(token)) {
-        throw NotFoundException.deleted(submission.name());
-      }
-      history.storeCheckpoint(from);
-    }
-    for (Parameter file : from.files()) {
-      // The job lacks a parameter that its code drops, and gets a file once for all its uses.
-      if (latest(job).parameters().contains(file)) {
-        setFile(job, file.name(), from.read(file));
-      }
-    }
-    act(job, "imported", "");
+    new Importer(this, from).complete(submission.name(), token, notices);
   }
 
   /**
@@ -337,7 +323,11 @@ public final class TaktClient implements AutoCloseable {
 
   /** Removes a job that is not at work, with all its output. */
   public void delete(String name) {
-    JobRecord job = catalog.jobOrThrow(name);
+    delete(catalog.jobOrThrow(name));
+  }
+
+  void delete(JobRecord job) {
+    String name = job.spec().name();
     change(
         "DELETE",
         jobPath(name),
@@ -355,7 +345,7 @@ public final class TaktClient implements AutoCloseable {
     return setFile(catalog.jobOrThrow(name), parameter, file);
   }
 
-  private long setFile(JobRecord job, String parameter, byte[] file) {
+  long setFile(JobRecord job, String parameter, byte[] file) {
     return set(job, encode(parameter) + "/file", Json.text(new Api.ParameterFile(file)));
   }
 
@@ -414,7 +404,7 @@ public final class TaktClient implements AutoCloseable {
     act(catalog.jobOrThrow(name), action, body);
   }
 
-  private void act(JobRecord job, String action, String body) {
+  void act(JobRecord job, String action, String body) {
     changeOnce(job, "POST", action, body, UUID.randomUUID().toString());
   }
 
@@ -445,7 +435,7 @@ public final class TaktClient implements AutoCloseable {
   }
 
   /** The same job as it is now, and not a later one of its name. */
-  private JobRecord latest(JobRecord job) {
+  JobRecord latest(JobRecord job) {
     String name = job.spec().name();
     return catalog
         .latestJob(name)

@@ -61,6 +61,16 @@ class ModelTest {
 
     Path export = folder.resolve("export");
     takt("export", "--name", "trees", "--to", "" + export).ok();
+    String picky =
+        """
+        pipeline.fileParameter("model", () -> "", file -> { throw new Exception("no trees"); });
+        pipeline.source(takt.jobs.Transaction.class).map(Long.class, txn -> 1L).output("ones");
+        """;
+    String jar = Jars.build(folder, "picky", "", picky).toString();
+    takt("submit", "--name=sapling", jar, "--drop=*", "--from=" + export, "--source=" + SOURCE)
+        .failsWith("no trees");
+    assertThat(Shared.client().catalog().latestJob("sapling")).as("the refused job").isEmpty();
+
     takt("submit", "--name", "sapling", "trees", "--from", "" + export, "--source", SOURCE).ok();
     Shared.awaitBatches("sapling", 2);
     assertThat(takt("read", "--name", "sapling", "--output", "scores").rows())
