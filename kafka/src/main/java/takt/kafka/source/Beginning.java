@@ -119,6 +119,7 @@ final class Beginning implements Fetches.Subject {
         origin.firstSubmitMs(),
         range,
         Map.of(),
+        null,
         null);
   }
 
@@ -139,7 +140,16 @@ final class Beginning implements Fetches.Subject {
     }
     List<Long> whole = Collections.nCopies(topic.partitions().size(), 0L);
     return new TopicFacts(
-        id, whole, List.of(), 0, origin.openMs(), origin.firstSubmitMs(), range, Map.of(), null);
+        id,
+        whole,
+        List.of(),
+        0,
+        origin.openMs(),
+        origin.firstSubmitMs(),
+        range,
+        Map.of(),
+        null,
+        null);
   }
 
   private List<Integer> witnesses(List<Long> offsets) throws IOException {

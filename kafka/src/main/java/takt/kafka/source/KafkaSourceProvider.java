@@ -70,7 +70,16 @@ public final class KafkaSourceProvider implements SourceProvider {
         new Decoders(address.connection(), format, decoder, job, null).check(address.topic());
     long graceMs = address.number("grace_ms", 0, 3_600_000, 50);
     long usualCap = CAP_BYTES_A_SECOND * Math.max(1, job.intervalMs() / 1000);
-    long capBytes = address.number("cap_bytes", 1, 1 << 30, Math.min(usualCap, MAX_CAP_BYTES));
+    TopicReading before = TopicFacts.readingOf(exported);
+    long capBytes =
+        address.number(
+            "cap_bytes",
+            1,
+            1 << 30,
+            before == null ? Math.min(usualCap, MAX_CAP_BYTES) : before.capBytes());
+    if (before != null && !address.accepted().contains(TopicReading.RISK)) {
+      TopicReading.of(decoder, address.connection(), capBytes).requireSameAs(before);
+    }
     long backlog = address.number("backlog", 1, Long.MAX_VALUE, UsualBacklog.CHOSEN);
     long keepMs = TimeUnit.HOURS.toMillis(address.number("keep_hours", 0, 1_000_000, 7 * 24));
     Beginning.Start start = Beginning.parse(address.option("start").orElse("earliest"));

@@ -1,9 +1,6 @@
 package takt.kafka.source;
 
 import java.io.IOException;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.regex.Pattern;
 import takt.api.connector.InputLostException;
 import takt.api.connector.SourceContext;
 import takt.connectors.Pins;
@@ -13,8 +10,6 @@ import takt.kafka.Topics;
 
 /** Gives a pinned topic the brokers and client settings of a new address, once they work. */
 final class Relogin {
-  private static final Pattern LOGIN = Pattern.compile("(?i)password|secret|token|key|auth|user");
-
   private Relogin() {}
 
   static String of(String pinned, KafkaAddress address, SourceContext job) throws IOException {
@@ -28,7 +23,8 @@ final class Relogin {
     if (!address.topic().equals(old.topic())) {
       throw new IllegalArgumentException("the job reads topic '" + old.topic() + "'; name that");
     }
-    if (!forDecoding(connection).equals(forDecoding(old.connection()))) {
+    if (!TopicReading.decodingSettings(connection)
+        .equals(TopicReading.decodingSettings(old.connection()))) {
       throw new IllegalArgumentException(
           "unknown_schema and the decoder's options decide what the job has read; give them as at submit, but for logins");
     }
@@ -56,17 +52,5 @@ final class Relogin {
       next = Pins.with(next, "", "cuts", cuts.acceptingLoss());
     }
     return Pins.with(next, "/cuts", "connection", toCuts);
-  }
-
-  private static Map<String, String> forDecoding(KafkaConnection connection) {
-    Map<String, String> settings = new TreeMap<>(connection.settings());
-    settings
-        .keySet()
-        .removeIf(
-            name ->
-                name.startsWith(KafkaAddress.DECODER_PREFIX)
-                    ? LOGIN.matcher(name).find()
-                    : !name.endsWith("unknown.schema"));
-    return settings;
   }
 }

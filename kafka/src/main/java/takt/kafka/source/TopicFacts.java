@@ -20,7 +20,8 @@ record TopicFacts(
     long backlogEndMs,
     @Nullable TopicRange range,
     @Nullable Map<String, String> timeUnits,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String registryAddress) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String registryAddress,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TopicReading reading) {
 
   private static final int VERSION = 1;
 
@@ -34,7 +35,8 @@ record TopicFacts(
         pinned.backlogEndMs(),
         pinned.range(),
         pinned.timeUnits(),
-        pinned.registryAddress());
+        pinned.registryAddress(),
+        TopicReading.of(pinned.decoder(), pinned.connection(), pinned.capBytes()));
   }
 
   static TopicFacts read(String text) throws IOException {
@@ -45,6 +47,13 @@ record TopicFacts(
   static boolean followsCuts(String text) throws IOException {
     TopicRange range = text.isEmpty() ? null : read(text).range();
     return range != null && range.cuts() != null;
+  }
+
+  /**
+   * How the exported job read its topic, or null if there is no such job or its facts are empty.
+   */
+  static @Nullable TopicReading readingOf(@Nullable String text) throws IOException {
+    return text == null || text.isEmpty() ? null : read(text).reading();
   }
 
   String write() throws IOException {

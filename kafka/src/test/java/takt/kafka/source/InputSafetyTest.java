@@ -448,7 +448,8 @@ class InputSafetyTest {
         .isEqualTo(
             """
             {"version":1,"topic_id":"id","first_offsets":[5,0],"first_witnesses":[3,0],\
-            "start_ms":150,"origin_ms":100,"backlog_end_ms":456,"range":null,"time_units":{}}\
+            "start_ms":150,"origin_ms":100,"backlog_end_ms":456,"range":null,"time_units":{},\
+            "reading":{"decoder":"","decoding":"checksum 297bd0aa","cap_bytes":9}}\
             """);
     assertThat(pinned.start(0)).isEqualTo(new Position(0, 5, 0x0E00_0000_0000L));
     TopicRecord last = new TopicRecord(5, 150, "abc".getBytes(UTF_8), 0, 3);
