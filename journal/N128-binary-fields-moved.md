@@ -1,16 +1,17 @@
-# N128: an upgrade could swap the fields of a binary topic
+**Fix.** Binary topics get the same check, and each revision stores its `BinaryLayout`, which later code must keep.
 
-**How it showed.** A tester of the connectors found it by reading, and a test showed it. New code with payer and payee in the other order was accepted, and would read
-each waiting record the wrong way round. The tester of the first fix did the same with nested fields, with an enum constant put in front, and with a `long` made a
-`double`.
+Earlier releases stored no layout, and no fields for code that they upgraded. An upgrade of such a job first loads its stored code to learn them (`EarlierFields`). The
+fields at submit then show any last cells that it has dropped. If that code does not load, the upgrade is refused, and `--drop takt.layout` is the way on: broken code
+is a common reason to upgrade.
 
-**Cause.** [L4's check](L4-ingest-after-upgrade.md) was made only for CSV, though binary records have no names either.
+An export of such a job has its jar but no values of options, so its code cannot be loaded as it ran. Other code is refused, with two ways on: submit the exported code and
+upgrade it, or `--drop takt.layout`. Sending the exported jar along and loading it with the new options would only guess.
 
-**Fix.** Binary topics get the same check, and each revision stores its `BinaryLayout`, which later code must keep. Earlier releases stored no layout, and no fields for
-code that they upgraded. Such a job gets both when it first runs, and an upgrade before that is not checked against them. That is open; loading the stored jar would give
-them, and was not tried.
+**What cannot be fixed.** If an option's value chooses the record class, the exported code with another value reads other fields, and that export holds nothing that shows it.
+Refusing every such export with options would only make the operator say again that the values are the same.
 
-**Cost.** A renamed field needs `@Named`, as in CSV, and a constant cannot be renamed. A revision's record grows by its layout.
+**Cost.** A renamed field needs `@Named`, as in CSV, and a constant cannot be renamed. A revision's record grows by its layout. The first upgrade of an earlier release's job
+on such a topic, which is usually the automatic one, fetches and loads one more jar. Other code from its export takes two steps or a flag.
 
-**Test.** `IngestUpgradesTest.soDoThoseOfABinaryTopic` and `InputFieldsTest.aBinaryRecordKeepsItsTypesItsPartsAndItsConstants`.
-`aJobThatAnEarlierReleaseUpgradedHasKnownFields` is expected to fail.
+**Tests.** `IngestUpgradesTest.soDoThoseOfABinaryTopic`, `theFieldsOfAnEarlierReleasesJobAreLearnedFromItsCode` and `anExportWithoutFieldsGoesOnWithItsOwnCode`, and
+`InputFieldsTest.aBinaryRecordKeepsItsTypesItsPartsAndItsConstants`. `IngestUpgradesTest.andWithTheFieldsThatItsOptionsChose` is expected to fail.

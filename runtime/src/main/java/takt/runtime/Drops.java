@@ -1,6 +1,7 @@
 package takt.runtime;
 
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import takt.runtime.state.DropCounts;
@@ -18,11 +19,21 @@ public record Drops(Set<String> names, DropCounts earlier) {
    */
   public static final String OPTION = "takt.drop";
 
+  /**
+   * Among them, it lets new code follow code whose input's fields cannot be learned. {@code *} does
+   * not stand for it.
+   */
+  public static final String LAYOUT = "takt.layout";
+
   public static final Drops ALL = parse("*", DropCounts.NONE);
 
   public static Drops parse(String list, DropCounts earlier) {
     return new Drops(
         Arrays.stream(list.split(",")).map(String::strip).collect(Collectors.toSet()), earlier);
+  }
+
+  public static boolean waivesLayout(Map<String, String> options) {
+    return parse(options.getOrDefault(OPTION, ""), DropCounts.NONE).names.contains(LAYOUT);
   }
 
   public boolean has(String name) {

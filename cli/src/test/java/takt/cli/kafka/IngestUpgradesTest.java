@@ -2,6 +2,7 @@ package takt.cli.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.math.BigInteger;
@@ -26,9 +27,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.cli.jobs.Jars;
+import takt.client.ExportFolder;
 import takt.engine.job.JobState;
 import takt.engine.job.Settings;
 import takt.engine.job.Submission;
+import takt.knownbugs.KnownBug;
+import takt.runtime.Drops;
 import takt.tools.bench.BenchCluster;
 
 /** CSV over HTTP is read by the fields of the revision that gets its records. */
@@ -50,10 +54,14 @@ class IngestUpgradesTest {
         public record Payer(long payer) {}
         public record Swapped(long payee, long payer) {}
         public record Replaced(long payer, long fee) {}
+        public record Retyped(long payer, double payee) {}
         public record Renamed(long payer, @takt.api.Named("payee") long shop) {}
         """;
     String body =
         """
+        if (new java.io.File(options.text("unless", "")).isFile()) {
+          throw new IllegalStateException("out of order");
+        }
         (switch (options.text("fields", "first")) {
           case "wider" -> pipeline.source(Wider.class, "zip")
               .map(String.class, it -> it.payer() + ">" + it.payee() + "@" + it.zip());
@@ -62,6 +70,7 @@ class IngestUpgradesTest {
               .map(String.class, it -> it.payer() + ">" + it.payee());
           case "replaced" -> pipeline.source(Replaced.class)
               .map(String.class, it -> it.payer() + "+" + it.fee());
+          case "retyped" -> pipeline.source(Retyped.class).map(String.class, it -> "" + it.payee());
           case "renamed" -> pipeline.source(Renamed.class)
               .map(String.class, it -> it.payer() + ">" + it.shop());
           default -> pipeline.source(First.class)
@@ -152,6 +161,64 @@ class IngestUpgradesTest {
   }
 
   @Test
+  void theFieldsOfAnEarlierReleasesJobAreLearnedFromItsCode() throws IOException {
+    Path trouble = dir.resolve("trouble");
+    upgrade(submit("old-csv", "csv"), "wider");
+    upgrade(submit("old-narrow", "csv"), "payer");
+    submit("old-binary", "binary");
+    cluster.client.upgrade(
+        submit("old-broken", "csv"), "t.jar", jar, Map.of("unless", trouble.toString()));
+    EarlierRelease.forgetFields(
+        cluster, List.of("old-csv", "old-narrow", "old-binary", "old-broken"));
+    Files.createFile(trouble);
+
+    assertThatThrownBy(() -> upgrade("old-csv", "swapped")).hasMessageContaining("moves the input");
+    assertThatThrownBy(() -> upgrade("old-narrow", "replaced")).hasMessageContaining("cell 2");
+    assertThatThrownBy(() -> upgrade("old-binary", "retyped")).hasMessageContaining("2 is LONG");
+    upgrade("old-csv", "renamed");
+    upgrade("old-binary", "renamed");
+
+    assertThatThrownBy(() -> upgrade("old-broken", "wider"))
+        .hasMessageContainingAll("out of order", "--drop takt.layout");
+    cluster.client.upgrade("old-broken", "t.jar", jar, Map.of(Drops.OPTION, Drops.LAYOUT));
+  }
+
+  @Test
+  void anExportWithoutFieldsGoesOnWithItsOwnCode() throws IOException {
+    ExportFolder export = earlierExport("exported", Map.of());
+
+    assertThatThrownBy(() -> submitFrom(export, "heir", Map.of("fields", "swapped")))
+        .hasMessageContainingAll("does not say which fields", "--drop takt.layout");
+    submitFrom(export, "sworn-heir", Map.of("fields", "wider", Drops.OPTION, Drops.LAYOUT));
+    submitFrom(export, "heir", Map.of());
+    assertThatThrownBy(() -> upgrade("heir", "swapped")).hasMessageContaining("moves the input");
+  }
+
+  /** An export has no value of an option. */
+  @Test
+  @KnownBug(id = "N128", failsWith = "the refusal of other fields")
+  void andWithTheFieldsThatItsOptionsChose() throws IOException {
+    ExportFolder export = earlierExport("chosen", Map.of("fields", "first"));
+
+    assertThat(catchThrowable(() -> submitFrom(export, "rechosen", Map.of("fields", "swapped"))))
+        .as("the refusal of other fields")
+        .isNotNull();
+  }
+
+  private static ExportFolder earlierExport(String name, Map<String, String> options)
+      throws IOException {
+    cluster.client.submit(submission(name, name, "csv", options));
+    send(name, "a", "payer,payee\n1,2\n");
+    awaitRecords(name, 1);
+    return EarlierRelease.export(cluster, name, dir.resolve(name));
+  }
+
+  private static void submitFrom(ExportFolder from, String name, Map<String, String> options)
+      throws IOException {
+    cluster.client.submit(submission(name, from.export().job(), "csv", options), from, any -> {});
+  }
+
+  @Test
   void aRequestThatIsStoredInPartIsNeverToldThatNothingWas() throws Exception {
     String name = submit("part", "json");
     send(name, "first", "payer,payee\n1,2\n");
@@ -194,10 +261,14 @@ class IngestUpgradesTest {
   }
 
   private static String submit(String name, String format) {
-    String source = cluster.address(name + "?partitions=1&format=" + format);
-    cluster.client.submit(
-        new Submission(name, "t.jar", jar, Map.of(), source, "store", Settings.DEFAULT));
+    cluster.client.submit(submission(name, name, format, Map.of()));
     return name;
+  }
+
+  private static Submission submission(
+      String name, String topic, String format, Map<String, String> options) {
+    String source = cluster.address(topic + "?partitions=1&format=" + format);
+    return new Submission(name, "t.jar", jar, options, source, "store", Settings.DEFAULT);
   }
 
   private static void upgrade(String name, String fields) {

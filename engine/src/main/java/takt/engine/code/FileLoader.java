@@ -21,6 +21,7 @@ import takt.base.Message;
 import takt.base.Messenger;
 import takt.base.Strand;
 import takt.base.World;
+import takt.engine.job.Endpoint;
 import takt.engine.job.Export;
 import takt.engine.job.JarBlocks;
 import takt.engine.job.JobLoader;
@@ -99,6 +100,16 @@ public final class FileLoader implements JobLoader {
   public Export.Connectors facts(JobRecord job, byte[] jar, Map<Integer, LogSink.Opening> reached)
       throws IOException {
     return loader.facts(job, jar, reached);
+  }
+
+  @Override
+  public boolean needsFieldsOfCode(List<Endpoint.Member> sources, boolean isAsSubmitted) {
+    return loader.needsFieldsOfCode(sources, isAsSubmitted);
+  }
+
+  @Override
+  public List<String> fieldsOfCode(JobSpec spec, byte[] jar) throws IOException {
+    return loader.fieldsOfCode(spec, jar);
   }
 
   @Override

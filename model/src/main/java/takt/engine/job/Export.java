@@ -1,12 +1,16 @@
 package takt.engine.job;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Position;
 import takt.base.Since;
 import takt.base.StoredFormat;
+import takt.runtime.Drops;
 import takt.runtime.ParameterFiles;
 
 /**
@@ -60,7 +64,19 @@ public record Export(
       List<String> options,
       String shape,
       @Since(2) List<String> dropped,
-      @Since(2) List<String> inputFields) {}
+      @Since(2) List<String> inputFields) {
+    /** Whether a submission has this very code, and options of the same names. */
+    public boolean describes(Submission submission) {
+      byte[] jar = submission.jar();
+      return jar.length == jarBytes
+          && (jarBytes == 0 ? name.equals(submission.code()) : checksum(jar) == jarChecksum)
+          && ownOptions(submission.options().keySet()).equals(ownOptions(options));
+    }
+
+    private static Set<String> ownOptions(Collection<String> names) {
+      return names.stream().filter(name -> !name.equals(Drops.OPTION)).collect(Collectors.toSet());
+    }
+  }
 
   /**
    * The job's source.
@@ -112,6 +128,15 @@ public record Export(
     CRC32 crc = new CRC32();
     crc.update(bytes);
     return (int) crc.getValue();
+  }
+
+  /** How many sources the job had. Version 1 tells that only by their identity. */
+  public int sourceCount() {
+    int count = 1;
+    while (source.identity().containsKey("source " + (count + 1))) {
+      count++;
+    }
+    return count;
   }
 
   public long stateBytes() {

@@ -44,6 +44,21 @@ public interface JobLoader {
     throw new IllegalArgumentException("this job's connectors cannot be asked");
   }
 
+  /**
+   * Whether new code can be checked against these sources' records only by the {@link
+   * Code#inputFields} of the code before it. This call does not block.
+   *
+   * @param isAsSubmitted whether that code is the one for which the sources were pinned
+   */
+  default boolean needsFieldsOfCode(List<Endpoint.Member> sources, boolean isAsSubmitted) {
+    return false;
+  }
+
+  /** The {@link Code#inputFields} of code that was stored without them. */
+  default List<String> fieldsOfCode(JobSpec spec, byte[] jar) throws IOException {
+    return List.of();
+  }
+
   /** Loads a job. The jar is empty for a built-in one. */
   LoadedJob load(JobSpec spec, byte[] jar) throws IOException;
 

@@ -53,37 +53,66 @@ public record InputFields(
     return read(code.inputFields(), code.revision(), source, topic);
   }
 
+  /** Whether a source's records have no names, and its pin does not tell how code read them. */
+  static boolean areOnlyInCode(Endpoint.Member source, boolean isAsSubmitted) {
+    if (!isTopic(source)) {
+      return false;
+    }
+    try {
+      TopicLayout topic = TopicLayout.of(source.pinned());
+      return topic.byPosition() && (!isAsSubmitted || topic.format() == Format.BINARY);
+    } catch (IOException reportedWhenTheSourceIsOpened) {
+      return false;
+    }
+  }
+
   /** A text for each source, which is empty unless the source is a topic. */
   static List<String> stored(JobSpec spec, List<SourceContext> sources) {
-    List<String> texts = new ArrayList<>();
-    try {
-      for (Endpoint.Member part : spec.source().parts()) {
-        texts.add(
-            isTopic(part)
-                ? Pins.write(VERSION, of(sources.get(texts.size()), TopicLayout.of(part.pinned())))
-                : "");
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return texts;
+    return texts(spec, sources, (own, source, topic) -> own);
   }
 
   /** As {@link #stored}, but refuses code that would misread what was written for earlier code. */
   static List<String> storedAfter(List<String> earlier, JobSpec spec, List<SourceContext> sources) {
-    List<String> texts = stored(spec, sources);
-    List<Endpoint.Member> parts = spec.source().parts();
-    try {
-      for (int source = 0; source < parts.size(); source++) {
-        TopicLayout topic =
-            isTopic(parts.get(source)) ? TopicLayout.of(parts.get(source).pinned()) : null;
-        if (topic != null && topic.byPosition()) {
-          Optional<InputFields> before = read(earlier, spec.code().revision() - 1, source, topic);
-          if (before.isPresent()) {
-            texts.set(
-                source, Pins.write(VERSION, of(sources.get(source), topic).after(before.get())));
+    int revision = spec.code().revision() - 1;
+    return texts(
+        spec,
+        sources,
+        (own, source, topic) -> read(earlier, revision, source, topic).map(own::after).orElse(own));
+  }
+
+  /** As {@link #stored}, for code of an earlier release, which may have dropped the last cells. */
+  static List<String> learned(JobSpec spec, List<SourceContext> sources) {
+    return texts(
+        spec,
+        sources,
+        (own, source, topic) -> {
+          try {
+            return own.after(new InputFields(topic.fieldsAtSubmit()));
+          } catch (IllegalArgumentException thatReleaseLetItMoveThem) {
+            return own;
           }
+        });
+  }
+
+  /** What becomes of a revision's own fields on a topic whose records have no names. */
+  private interface Succession {
+    InputFields of(InputFields own, int source, TopicLayout topic) throws IOException;
+  }
+
+  private static List<String> texts(
+      JobSpec spec, List<SourceContext> sources, Succession succession) {
+    List<String> texts = new ArrayList<>();
+    try {
+      for (Endpoint.Member part : spec.source().parts()) {
+        if (!isTopic(part)) {
+          texts.add("");
+          continue;
         }
+        int source = texts.size();
+        TopicLayout topic = TopicLayout.of(part.pinned());
+        InputFields own = of(sources.get(source), topic);
+        texts.add(
+            Pins.write(VERSION, topic.byPosition() ? succession.of(own, source, topic) : own));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -59,9 +59,9 @@ final class JobSources {
       return provider.pin(address, context);
     }
     if (from.connectors() == null) {
-      boolean wasThere =
-          index == 0 || from.source().identity().containsKey("source " + (index + 1));
-      return wasThere ? provider.pinFrom(address, "", context) : provider.pin(address, context);
+      return index < from.sourceCount()
+          ? provider.pinFrom(address, "", context)
+          : provider.pin(address, context);
     }
     List<Export.ConnectorNote> notes = from.connectors().sources();
     return index < notes.size() && notes.get(index).scheme().equals(provider.scheme())

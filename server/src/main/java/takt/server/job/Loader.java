@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import takt.api.connector.LogSink;
 import takt.engine.job.Code;
+import takt.engine.job.Endpoint;
 import takt.engine.job.Export;
 import takt.engine.job.JobLoader;
 import takt.engine.job.JobRecord;
@@ -87,6 +88,18 @@ public final class Loader implements JobLoader {
   public Export.Connectors facts(JobRecord job, byte[] jar, Map<Integer, LogSink.Opening> reached)
       throws IOException {
     return ConnectorFacts.of(job, jar, reached, scratch);
+  }
+
+  @Override
+  public boolean needsFieldsOfCode(List<Endpoint.Member> sources, boolean isAsSubmitted) {
+    return sources.stream().anyMatch(source -> InputFields.areOnlyInCode(source, isAsSubmitted));
+  }
+
+  @Override
+  public List<String> fieldsOfCode(JobSpec spec, byte[] jar) throws IOException {
+    try (CompiledJob code = open(spec, jar)) {
+      return InputFields.learned(spec, new JobSources(code).contexts(spec));
+    }
   }
 
   private CompiledJob open(JobSpec spec, byte[] jar) throws IOException {

@@ -5,18 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import takt.api.connector.SourceContext;
 import takt.connectors.Pins;
 import takt.connectors.format.BinaryLayout;
-import takt.connectors.format.Format;
 import takt.connectors.format.InputField;
-import takt.engine.job.Code;
-import takt.kafka.source.TopicLayout;
-import takt.knownbugs.KnownBug;
 
 class InputFieldsTest {
   @Test
@@ -70,17 +65,6 @@ class InputFieldsTest {
     assertThatThrownBy(() -> binary(Turned.class).after(first))
         .hasMessageContaining("2[].1 is from");
     assertThatThrownBy(() -> binary(Retyped.class).after(first)).hasMessageContaining("3 is LONG");
-  }
-
-  /** Its next upgrade is then not checked. Only its jar has them. */
-  @Test
-  @KnownBug(id = "N128", failsWith = "the fields of its code")
-  void aJobThatAnEarlierReleaseUpgradedHasKnownFields() throws IOException {
-    TopicLayout topic = new TopicLayout(Format.CSV, true, named("payer", "payee").fields());
-
-    assertThat(InputFields.of(Code.untried("job", Map.of(), 1), 0, topic))
-        .as("the fields of its code")
-        .isPresent();
   }
 
   private static InputFields binary(Class<?> type) {

@@ -93,6 +93,8 @@ public record JobAdmission(LeaderTerm term) {
                   job -> {
                     if (importer != null) {
                       importer.check(job, pinned.source());
+                      EarlierFields.requireFor(
+                          submission, importer.from(), pinned.source(), term.context().loader());
                     }
                     try {
                       job.source()

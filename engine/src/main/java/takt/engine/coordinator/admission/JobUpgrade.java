@@ -47,6 +47,7 @@ public final class JobUpgrade {
   /** If so, the job must not begin its load while the new code is tried. */
   private boolean isBeforeBatchZero;
 
+  private List<String> earlierFields = List.of();
   private List<String> inputFields = List.of();
   private List<String> droppedParameters = List.of();
 
@@ -67,6 +68,19 @@ public final class JobUpgrade {
     JobSpec next =
         old.spec().with(Code.following(from.shape(), name, options, from.revision() + 1));
     requireRoom(old.withCode(next.code(), null).withoutSurplusCode(from.revision()));
+    EarlierFields.find(
+        term,
+        job.scope(),
+        old.spec().with(from),
+        next.code(),
+        fields -> {
+          earlierFields = fields;
+          tryOutAtHead(next, jar);
+        },
+        done::completeExceptionally);
+  }
+
+  private void tryOutAtHead(JobSpec next, byte[] jar) {
     new MetastoreCalls(job.scope())
         .latest(
             MetastorePaths.head(old.id()),
@@ -125,7 +139,7 @@ public final class JobUpgrade {
   private void check(LoadedJob loaded, Code code, long committed) {
     Program program = loaded.program();
     program.checkUpgrade(from.shape());
-    inputFields = loaded.inputFieldsAfter(from.inputFields());
+    inputFields = loaded.inputFieldsAfter(earlierFields);
     var unused = OutputSchema.afterUpgrade(old.traits().outputs(), program.outputs());
     List<Parameter> coming =
         Parameter.notDropped(Parameter.neededFrom(old.parameters(), committed + 1));
