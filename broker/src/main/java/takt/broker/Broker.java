@@ -121,7 +121,8 @@ public final class Broker implements Closeable {
   private void serve(BrokerOptions options) throws IOException, InterruptedException {
     new CatchUp(options, folder).await();
     restart.clear();
-    RunningKafka running = new RunningKafka(options, overrides, folder, this::askForRestart);
+    RepairTurn turn = new RepairTurn(options, server::announceLeaving);
+    RunningKafka running = new RunningKafka(options, overrides, folder, turn, this::askForRestart);
     kafka = running;
     new FoundingNote(options).write();
     server.announce(running::servesClients);

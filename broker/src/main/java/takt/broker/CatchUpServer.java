@@ -58,13 +58,14 @@ final class CatchUpServer implements Closeable {
   private final Lobby lobby;
   private volatile Standing standing;
   private volatile BooleanSupplier serving = () -> false;
+  private volatile boolean leaving;
 
   /** For a broker that knows its cluster's id. */
   CatchUpServer(BrokerOptions options, LogFolder folder) throws IOException {
     this(
         options,
         folder,
-        new Standing(options.index(), options.ensemble().clusterId(), true, false));
+        new Standing(options.index(), options.ensemble().clusterId(), true));
   }
 
   CatchUpServer(BrokerOptions options, LogFolder folder, Standing standing) throws IOException {
@@ -85,9 +86,14 @@ final class CatchUpServer implements Closeable {
     this.serving = serving;
   }
 
+  /** Sets whether they are told that this broker means to stop Kafka for a repair. */
+  void announceLeaving(boolean leaving) {
+    this.leaving = leaving;
+  }
+
   /** From now on, the brokers of that cluster may read the logs. */
   void settle(String clusterId) {
-    standing = new Standing(options.index(), clusterId, true, false);
+    standing = new Standing(options.index(), clusterId, true);
   }
 
   @Override
@@ -124,7 +130,7 @@ final class CatchUpServer implements Closeable {
       }
       String named = in.readUTF();
       int request = in.readByte();
-      Standing now = standing.serving(serving.getAsBoolean());
+      Standing now = standing.with(serving.getAsBoolean(), leaving);
       if (!(now.settled() && named.equals(now.clusterId()))
           && !(request == STANDING && Ensemble.haveOneOrigin(named, options.givenId()))) {
         return;

@@ -48,7 +48,7 @@ final class ClusterIdChoice {
 
   /** What the others are told until the choice is made. */
   Standing standing() {
-    return new Standing(options.index(), found.clusterId(), false, false);
+    return new Standing(options.index(), found.clusterId(), false);
   }
 
   /**

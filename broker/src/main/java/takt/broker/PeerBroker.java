@@ -58,10 +58,12 @@ final class PeerBroker implements Donor {
 
   /** A broker that has not settled on this cluster's id counts as silent. */
   State state() {
-    return standing()
-        .filter(it -> it.settled() && it.clusterId().equals(clusterId))
-        .map(it -> it.serving() ? State.SERVING : State.STARTING)
-        .orElse(State.SILENT);
+    return settled().map(it -> it.serving() ? State.SERVING : State.STARTING).orElse(State.SILENT);
+  }
+
+  /** Empty unless it has settled on this cluster's id. */
+  Optional<Standing> settled() {
+    return standing().filter(it -> it.settled() && it.clusterId().equals(clusterId));
   }
 
   /** Empty if it is silent, or if another broker answers in its place. */
@@ -85,7 +87,7 @@ final class PeerBroker implements Donor {
         if (state > 1) {
           throw new IOException("no broker answers there", unknownRequest);
         }
-        return new Standing(index, clusterId, true, state == 1);
+        return new Standing(index, clusterId, true, state == 1, false);
       }
     }
   }

@@ -45,12 +45,13 @@ final class RunningKafka implements AutoCloseable {
       BrokerOptions options,
       Map<String, String> overrides,
       LogFolder folder,
+      RepairTurn turn,
       Consumer<String> restart)
       throws IOException {
     var settings = BrokerSettings.of(options, folder.root());
     settings.putAll(overrides);
     List<PeerBroker> peers = PeerBroker.of(options);
-    scrubber = new SegmentScrubber(folder, peers, this::segments, restart);
+    scrubber = new SegmentScrubber(folder, peers, turn, this::segments, restart);
     leaders = new Leaders(options);
     Guards.OWNERS.put(
         folder.root().toString(), new Guards.Owner(room, scrubber, folder.ledger(), contact));

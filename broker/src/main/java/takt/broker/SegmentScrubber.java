@@ -45,6 +45,7 @@ final class SegmentScrubber implements AutoCloseable {
 
   private final LogFolder folder;
   private final List<PeerBroker> peers;
+  private final RepairTurn turn;
   private final Supplier<Map<Path, NavigableMap<Long, Known>>> logs;
   private final Consumer<String> restart;
   private final Thread thread = new Thread(this::run, "patrol");
@@ -65,10 +66,12 @@ final class SegmentScrubber implements AutoCloseable {
   SegmentScrubber(
       LogFolder folder,
       List<PeerBroker> peers,
+      RepairTurn turn,
       Supplier<Map<Path, NavigableMap<Long, Known>>> logs,
       Consumer<String> restart) {
     this.folder = folder;
     this.peers = peers;
+    this.turn = turn;
     this.logs = logs;
     this.restart = restart;
   }
@@ -211,7 +214,12 @@ final class SegmentScrubber implements AutoCloseable {
     } else if (lastNanos == null || nowNanos - lastNanos > BETWEEN_ALARMS.toNanos()) {
       alarmedNanos.put(segment, nowNanos);
       if (allServed && othersHaveTheRest(segment, known)) {
-        restart.accept(segment + " or its indexes are damaged");
+        if (turn.take()) {
+          restart.accept(segment + " or its indexes are damaged");
+        } else {
+          // The alarms are raised anew as soon as all brokers serve.
+          allServed = false;
+        }
       } else {
         LOG.error(
             "{} is damaged. It is mended once all brokers serve, if one has it whole", segment);

@@ -10,10 +10,16 @@ import java.io.IOException;
  * @param clusterId empty while its folder names none
  * @param settled whether it knows that this id is its cluster's; see {@link ClusterIdChoice}
  * @param serving whether it serves clients
+ * @param leaving whether it means to stop Kafka for a repair; see {@link RepairTurn}
  */
-record Standing(int index, String clusterId, boolean settled, boolean serving) {
-  Standing serving(boolean now) {
-    return new Standing(index, clusterId, settled, now);
+record Standing(int index, String clusterId, boolean settled, boolean serving, boolean leaving) {
+  /** For a broker that does not serve. */
+  Standing(int index, String clusterId, boolean settled) {
+    this(index, clusterId, settled, false, false);
+  }
+
+  Standing with(boolean serves, boolean leaves) {
+    return new Standing(index, clusterId, settled, serves, leaves);
   }
 
   void write(DataOutputStream out) throws IOException {
@@ -21,9 +27,11 @@ record Standing(int index, String clusterId, boolean settled, boolean serving) {
     out.writeUTF(clusterId);
     out.writeBoolean(settled);
     out.writeBoolean(serving);
+    out.writeBoolean(leaving);
   }
 
   static Standing read(DataInputStream in) throws IOException {
-    return new Standing(in.readInt(), in.readUTF(), in.readBoolean(), in.readBoolean());
+    return new Standing(
+        in.readInt(), in.readUTF(), in.readBoolean(), in.readBoolean(), in.readBoolean());
   }
 }
