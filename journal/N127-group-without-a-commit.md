@@ -8,6 +8,8 @@ deleted the records that it had released.
 **Fix.** A trim also asks which partitions each group's members have. One without an offset is needed from its start.
 At first a group of another protocol, such as Kafka Connect's, then failed every trim; the tester of the fix found that. Such a group holds nothing.
 
+Assignments were not enough, and [subscriptions](N181-groups-without-an-assignment.md) have taken their place.
+
 **Cost.** One more request for each trim. A consumer that subscribes and never commits keeps the topic whole while it runs.
 
 **Test.** `HoldsAndGroupsTest.aGroupThatReadsHoldsTheTopicBeforeItsFirstCommit`.

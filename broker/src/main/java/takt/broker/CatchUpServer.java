@@ -62,10 +62,7 @@ final class CatchUpServer implements Closeable {
 
   /** For a broker that knows its cluster's id. */
   CatchUpServer(BrokerOptions options, LogFolder folder) throws IOException {
-    this(
-        options,
-        folder,
-        new Standing(options.index(), options.ensemble().clusterId(), true));
+    this(options, folder, new Standing(options.index(), options.ensemble().clusterId(), true));
   }
 
   CatchUpServer(BrokerOptions options, LogFolder folder, Standing standing) throws IOException {

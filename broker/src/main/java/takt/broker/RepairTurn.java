@@ -30,7 +30,9 @@ final class RepairTurn {
     announceLeaving.accept(false);
   }
 
-  /** Whether all other brokers serve and stay. If so, this one must stop Kafka and start it again. */
+  /**
+   * Whether all other brokers serve and stay. If so, this one must stop Kafka and start it again.
+   */
   boolean take() throws InterruptedIOException {
     if (taken) {
       return true;

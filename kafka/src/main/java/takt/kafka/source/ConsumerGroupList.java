@@ -3,6 +3,7 @@ package takt.kafka.source;
 import static java.util.stream.Collectors.toSet;
 
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,7 @@ final class ConsumerGroupList {
     Set<String> take() throws IOException;
   }
 
-  private static final String OFFSETS = "__consumer_offsets";
+  static final String OFFSETS = "__consumer_offsets";
 
   private final Topics topics;
   private final int partitions;
@@ -64,17 +65,25 @@ final class ConsumerGroupList {
 
   /** The groups that commit offsets, which those of Kafka Streams do too. */
   static Set<String> list(Topics topics) throws IOException {
-    return list(topics, new HashSet<>());
+    return list(topics, new HashMap<>());
   }
 
-  /** The same, and adds the share groups, which keep their offsets otherwise, to a set. */
-  static Set<String> list(Topics topics, Set<String> sharing) throws IOException {
-    Set<String> others = new HashSet<>();
+  /** The same, and notes every group by its name, with the share groups. */
+  static Set<String> list(Topics topics, Map<String, GroupListing> every) throws IOException {
+    Set<String> committing = new HashSet<>();
     for (GroupListing group :
         topics.connection().await("list the groups", topics.admin().listGroups().all())) {
-      (group.type().equals(Optional.of(GroupType.SHARE)) ? sharing : others).add(group.groupId());
+      every.put(group.groupId(), group);
+      if (!isShared(group)) {
+        committing.add(group.groupId());
+      }
     }
-    return others;
+    return committing;
+  }
+
+  /** Whether it is a share group, which keeps its offsets otherwise. */
+  static boolean isShared(GroupListing group) {
+    return group.type().equals(Optional.of(GroupType.SHARE));
   }
 
   int partitionOf(String group) {

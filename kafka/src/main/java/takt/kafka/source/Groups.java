@@ -1,22 +1,20 @@
 package takt.kafka.source;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
 
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.Future;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.ConsumerGroupDescription;
+import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsResult;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.ListShareGroupOffsetsSpec;
@@ -26,12 +24,15 @@ import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.GroupIdNotFoundException;
 import org.apache.kafka.common.errors.GroupNotEmptyException;
 import org.apache.kafka.common.errors.GroupSubscribedToTopicException;
-import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import takt.kafka.KafkaFailure;
 import takt.kafka.Topics;
+import takt.kafka.source.Subscriptions.Interest;
 
 /** Consumer groups without members, used to keep an offset and a few numbers for each partition. */
 final class Groups {
+  private static final Logger LOG = LoggerFactory.getLogger(Groups.class);
   private static final String VERSION = "takt1";
 
   private Groups() {}
@@ -105,50 +106,57 @@ final class Groups {
   }
 
   /**
-   * As {@link #all}, and for each share group the offset before which it needs nothing. A partition
-   * that a member reads, and has committed nothing for, has the offset 0.
+   * The offsets of every group that reads a topic. Those of a share group say before which it needs
+   * nothing. A group that has subscribed, and has committed nothing for the topic, has none there.
+   *
+   * @return empty if the brokers do not say just now whether some group has subscribed
    */
-  static Map<String, Map<TopicPartition, OffsetAndMetadata>> ofEveryKind(Topics topics)
-      throws IOException {
-    Set<String> sharing = new HashSet<>();
-    Set<String> others =
-        new ConsumerGroupList(topics).complete(() -> ConsumerGroupList.list(topics, sharing));
-    var all = offsets(topics, others);
-    var described = topics.admin().describeConsumerGroups(all.keySet()).describedGroups();
+  static Optional<Map<String, Map<TopicPartition, OffsetAndMetadata>>> reading(
+      Topics topics, String topic) throws IOException {
+    ConsumerGroupList list = new ConsumerGroupList(topics);
+    Map<String, GroupListing> every = new HashMap<>();
+    Set<String> committing = list.complete(() -> ConsumerGroupList.list(topics, every));
+    // Members are asked for before offsets, so that one which commits and leaves shows in either.
+    Map<String, Interest> interests = new HashMap<>();
+    try (Subscriptions subscriptions = new Subscriptions(topics, list, topic)) {
+      for (GroupListing group : every.values()) {
+        interests.put(group.groupId(), subscriptions.of(group));
+      }
+    }
+    var all = offsets(topics, committing);
+    for (GroupListing group : every.values()) {
+      if (ConsumerGroupList.isShared(group)) {
+        all.put(group.groupId(), shareStarts(topics, group.groupId()));
+      }
+    }
+    Map<String, Map<TopicPartition, OffsetAndMetadata>> reading = new TreeMap<>();
     for (var group : all.entrySet()) {
-      assigned(topics, described.get(group.getKey()))
-          .forEach(partition -> group.getValue().putIfAbsent(partition, new OffsetAndMetadata(0)));
+      Interest interest = interests.get(group.getKey());
+      if (interest == Interest.SOME
+          || group.getValue().keySet().stream().anyMatch(each -> each.topic().equals(topic))) {
+        reading.put(group.getKey(), group.getValue());
+      } else if (interest == Interest.UNKNOWN) {
+        LOG.info("Topic '{}' is not trimmed until group '{}' has settled", topic, group.getKey());
+        return Optional.empty();
+      }
     }
-    for (String group : sharing) {
-      var answer =
-          topics.admin().listShareGroupOffsets(Map.of(group, new ListShareGroupOffsetsSpec()));
-      Map<TopicPartition, OffsetAndMetadata> starts = new HashMap<>();
-      topics
-          .connection()
-          .await("read group '" + group + "'", answer.partitionsToOffsetInfo(group))
-          .forEach(
-              (partition, info) ->
-                  starts.put(
-                      partition,
-                      new OffsetAndMetadata(info == null ? 0 : Math.max(0, info.startOffset()))));
-      all.put(group, starts);
-    }
-    return all;
+    return Optional.of(reading);
   }
 
-  static List<TopicPartition> assigned(
-      Topics topics, @Nullable Future<ConsumerGroupDescription> group) throws IOException {
-    try {
-      return topics.connection().await("describe a group", requireNonNull(group)).members().stream()
-          .flatMap(member -> member.assignment().topicPartitions().stream())
-          .toList();
-    } catch (KafkaFailure e) {
-      // It is gone or a Streams group, or its members are no consumers, as with Kafka Connect.
-      if (!e.is(GroupIdNotFoundException.class) && !e.is(IllegalArgumentException.class)) {
-        throw e;
-      }
-      return List.of();
-    }
+  private static Map<TopicPartition, OffsetAndMetadata> shareStarts(Topics topics, String group)
+      throws IOException {
+    var answer =
+        topics.admin().listShareGroupOffsets(Map.of(group, new ListShareGroupOffsetsSpec()));
+    Map<TopicPartition, OffsetAndMetadata> starts = new HashMap<>();
+    topics
+        .connection()
+        .await("read group '" + group + "'", answer.partitionsToOffsetInfo(group))
+        .forEach(
+            (partition, info) ->
+                starts.put(
+                    partition,
+                    new OffsetAndMetadata(info == null ? 0 : Math.max(0, info.startOffset()))));
+    return starts;
   }
 
   private static Map<TopicPartition, OffsetAndMetadata> await(

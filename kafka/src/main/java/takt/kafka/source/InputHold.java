@@ -139,6 +139,9 @@ final class InputHold {
     lastReleaseMs = nowMs;
     var held = Groups.offsets(topics, group);
     Map<TopicPartition, Note> notes = new HashMap<>();
+    // These stay until the trim is done, so that one which is put off or fails is due again at
+    // once.
+    Map<TopicPartition, Note> untrimmed = new HashMap<>();
     Map<TopicPartition, Long> floors = new HashMap<>();
     for (Position at : positions) {
       TopicPartition partition = new TopicPartition(pinned.topic(), at.partition());
@@ -148,27 +151,29 @@ final class InputHold {
       long agedMs = old.agedMs() + ranMs;
       boolean waits = old.releasedAtMs() > 0;
       // The time that the job has run counts too, since the clocks of two machines may differ.
-      if (pinned.keepMs() == 0
-          || (waits && Math.min(agedMs, Math.abs(nowMs - old.releasedAtMs())) >= pinned.keepMs())) {
+      boolean due =
+          pinned.keepMs() == 0
+              || (waits
+                  && Math.min(agedMs, Math.abs(nowMs - old.releasedAtMs())) >= pinned.keepMs());
+      if (due) {
         floor = pinned.keepMs() == 0 ? at.offset() : released;
         floors.put(partition, floor);
-        waits = false;
       }
-      notes.put(
-          partition,
-          waits
-              ? new Note(floor, released, old.releasedAtMs(), NEVER, agedMs, 0)
-              : new Note(floor, at.offset(), nowMs, NEVER, 0, 0));
+      Note anew = new Note(floor, at.offset(), nowMs, NEVER, 0, 0);
+      Note aging = waits ? new Note(floor, released, old.releasedAtMs(), NEVER, agedMs, 0) : anew;
+      notes.put(partition, due ? anew : aging);
+      untrimmed.put(partition, aging);
     }
     // A range is a look at a topic that others own, so it trims nothing.
     boolean trims = !floors.isEmpty() && pinned.range() == null;
     if (trims && pinned.keepMs() < OpenClaims.MATTER_FOR.toMillis()) {
       claims.free(floors);
     }
-    long startNanos = System.nanoTime();
-    store(notes, trims ? System.currentTimeMillis() : 0);
     if (trims) {
-      trim(floors, nowMs, startNanos);
+      long startNanos = System.nanoTime();
+      store(untrimmed, System.currentTimeMillis());
+      store(trim(floors, nowMs, startNanos) ? notes : untrimmed, 0);
+    } else {
       store(notes, 0);
     }
     return trims;
@@ -185,13 +190,17 @@ final class InputHold {
     Groups.commit(topics, group, offsets);
   }
 
-  private void trim(Map<TopicPartition, Long> floors, long nowMs, long startNanos)
+  /** Returns false if it must be tried again, since a group may or may not read the topic. */
+  private boolean trim(Map<TopicPartition, Long> floors, long nowMs, long startNanos)
       throws IOException {
-    for (var other : Groups.ofEveryKind(topics).entrySet()) {
+    var readers = Groups.reading(topics, pinned.topic());
+    if (readers.isEmpty()) {
+      return false;
+    }
+    for (var other : readers.get().entrySet()) {
       var offsets = other.getValue();
       if (other.getKey().startsWith(OriginChoice.GROUP_PREFIX)
-          || JobProgress.isTrace(other.getKey())
-          || offsets.keySet().stream().noneMatch(each -> each.topic().equals(pinned.topic()))) {
+          || JobProgress.isTrace(other.getKey())) {
         continue;
       }
       if (other.getKey().startsWith(PREFIX) && hasLapsed(offsets, nowMs)) {
@@ -210,6 +219,7 @@ final class InputHold {
     Map<TopicPartition, RecordsToDelete> spent = new HashMap<>();
     floors.forEach((partition, floor) -> spent.put(partition, RecordsToDelete.beforeOffset(floor)));
     topics.connection().await("trim " + pinned, topics.admin().deleteRecords(spent).all());
+    return true;
   }
 
   private static boolean isBeingTrimmed(Topics topics, String topic) throws IOException {

@@ -13,7 +13,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -113,13 +112,6 @@ class HoldsAndGroupsTest {
       run.source.released(at(8));
       assertThat(firstOffset()).isEqualTo(5);
     }
-  }
-
-  /** That is how Kafka's client answers for the workers of Kafka Connect. */
-  @Test
-  void aGroupOfAnotherProtocolHoldsNothing() throws Exception {
-    var refusal = new IllegalArgumentException("GroupId c is not a consumer group (connect).");
-    assertThat(Groups.assigned(TOPICS, CompletableFuture.failedFuture(refusal))).isEmpty();
   }
 
   @Test
