@@ -1,0 +1,31 @@
+package takt.kafka.source;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import takt.knownbugs.KnownBug;
+
+/** A record keeps the batch of its timestamp if a leader holds it up, and keeps the lead. */
+@Timeout(60)
+class PausedLeaderTest extends ScriptedPartition {
+  @Test
+  void soDoesThatOfAnIdlePartitionWhoseLeaderOnlyPauses() throws Exception {
+    idle();
+    pause();
+    long sentMs = clock.get() + 100;
+    cutUntil(() -> clock.get() > sentMs + 1_000);
+    paused = false;
+    assertKeepsItsBatch(sentMs);
+  }
+
+  /** A wait after each such pause would make a healthy job late. */
+  @Test
+  @KnownBug(id = "W16", failsWith = HELD_UP)
+  void soDoesOneThatAPauseOfAFifthOfASecondHoldsUp() throws Exception {
+    pause();
+    long sentMs = clock.get() + 10;
+    clock.addAndGet(200);
+    paused = false;
+    cutUntil(() -> reader.isPatient() || batch > batchOf(sentMs), 0);
+    assertComesInItsBatch(sentMs);
+  }
+}
