@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `PartitionEndsTest.nobodyWaitsForAFrozenLeaderIfTheBrokersStampTheRecords`.
+**Test.** `FormerLeadersTest.nobodyWaitsForAFrozenLeaderIfTheBrokersStampTheRecords`.

@@ -16,4 +16,4 @@ which must cost the worker its place within seconds. A fetch holds at least one 
 
 **Cost.** A worker that loses the brokers while it catches up is left out up to 1 s later. One that fetches a backlog slowly is kept.
 
-**Test.** `PartitionEndsTest.aReaderIsPatientWhileItFetchesABacklog`. What is open is marked in `FetchesTest`.
+**Test.** `BacklogFetchesTest.aReaderIsPatientWhileItFetchesABacklog`. What is open is marked in `FetchesTest`.

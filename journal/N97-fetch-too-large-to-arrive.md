@@ -13,4 +13,4 @@ A process's new cursors now begin with the size that its last ones had got to, a
 
 **Cost.** After a broker's freeze, the first three fetches of its partitions are smaller than usual. On a link whose round trip exceeds 400 ms they stay small, and one of over a second makes them so. Neither was timed.
 
-**Test.** `FetchesTest.aBacklogIsFetchedInPartsThatArriveInTime` and `PartitionEndsTest.aNewReaderAsksForNoMoreThanTheLastOneCouldGet`.
+**Test.** `FetchesTest.aBacklogIsFetchedInPartsThatArriveInTime` and `BacklogFetchesTest.aNewReaderAsksForNoMoreThanTheLastOneCouldGet`.

@@ -9,4 +9,4 @@ By reading, its worker is then left out after 4 s with no reason from its reader
 
 **Cost.** None.
 
-**Test.** `PartitionEndsTest.soItIsWhileItPassesOverAnAbortedTransaction`.
+**Test.** `BacklogFetchesTest.soItIsWhileItPassesOverAnAbortedTransaction`.

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -26,6 +27,7 @@ import takt.engine.job.Submission;
 import takt.engine.log.Head;
 import takt.engine.meta.MetastorePaths;
 import takt.engine.meta.Rosters;
+import takt.engine.meta.Scope;
 import takt.platform.Access;
 import takt.platform.RealWorld;
 import takt.store.Blocks;
@@ -166,6 +168,19 @@ public final class TaktClient implements AutoCloseable {
    */
   public JobHistory history(String name, Consumer<String> notices) {
     return new JobHistory(world, blocks, catalog, lostCheckpoints, name, notices);
+  }
+
+  /** How far a job has come since {@code known}. Empty if its log is not read within seconds. */
+  public Optional<InputProgress> progress(JobRecord job, InputProgress known) {
+    Scope scope = new Scope(world);
+    CompletableFuture<InputProgress> answer = breakdown.guard(new CompletableFuture<>());
+    scope.execute(() -> known.renew(scope, blocks, job, answer::complete));
+    try {
+      return Waits.atMost(BRIEF_PATIENCE, answer);
+    } finally {
+      scope.close();
+      answer.cancel(false);
+    }
   }
 
   /** Finds what held up those of a job's last batches that took more than {@code lateMs}. */

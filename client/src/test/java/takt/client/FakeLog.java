@@ -13,6 +13,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import takt.api.connector.Position;
 import takt.base.Fence;
 import takt.base.Metastore;
 import takt.base.Roster;
@@ -88,6 +89,10 @@ final class FakeLog implements Blocks {
 
   /** Commits a batch with 10 records, the digest 1, and blocks of these sizes. */
   Manifest commit(int... blockBytes) {
+    return commitUpTo(List.of(), blockBytes);
+  }
+
+  Manifest commitUpTo(List<Position> cuts, int... blockBytes) {
     long batch = committed + 1;
     List<BlockRef> blocks = new ArrayList<>();
     for (int size : blockBytes) {
@@ -103,7 +108,7 @@ final class FakeLog implements Blocks {
             1,
             blocks,
             new byte[0],
-            List.of(),
+            cuts,
             new byte[0],
             Digests.NONE,
             Holdup.NONE,
@@ -254,7 +259,7 @@ final class FakeLog implements Blocks {
     put(MetastorePaths.head(ID), Head.FORMAT.encode(head));
   }
 
-  private void put(String path, byte[] bytes) {
+  void put(String path, byte[] bytes) {
     List<Metastore.Outcome> outcome = new ArrayList<>();
     Metastore.Change change = MetastoreCalls.put(path, sim.metastore().peek(path), bytes);
     writer.loop().execute(() -> writer.metastore().write(List.of(change), outcome::add));

@@ -13,8 +13,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.quota.ClientQuotaFilter;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -230,6 +232,25 @@ class KafkaJobsTest {
         "room", () -> cluster.ingest("h", JSON_LINES, lines(150, 160)).statusCode() == 200);
     assertThat(cluster.consume("h", 161)).hasSize(161).doesNotHaveDuplicates();
     BenchCluster.await("the quota's end", () -> !hasQuotas());
+  }
+
+  /** Their broker may be out of reach, and they then show old offsets or none. */
+  @Test
+  void ingestKnowsHowFarAJobIsWithoutItsConsumerGroups() throws Exception {
+    cluster.submitFraud(
+        "g", cluster.address("g-in?partitions=1&backlog=100"), cluster.address("g"));
+    BenchCluster.await(
+        "room", () -> cluster.ingestOnce("g", "a", lines(0, 150)).statusCode() == 200);
+    cluster.consume("g", 150);
+    cluster.client.stop("g");
+    long id = cluster.client.catalog().jobOrThrow("g").id();
+    BenchCluster.await("the stop", () -> !cluster.client.job("g").state().isActive());
+    var none = Map.of(new TopicPartition("g-in", 0), new OffsetAndMetadata(0));
+    cluster.topics.admin().alterConsumerGroupOffsets("takt-reach-g-" + id, none).all().get();
+    // Until the backlog is measured again, any leader would take the request.
+    Thread.sleep(1_500);
+    BenchCluster.await(
+        "room", () -> cluster.ingestOnce("g", "b", lines(150, 160)).statusCode() == 200);
   }
 
   @Test

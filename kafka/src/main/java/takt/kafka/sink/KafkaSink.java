@@ -25,6 +25,7 @@ import takt.api.connector.SinkContext;
 import takt.kafka.BrokerRequests;
 import takt.kafka.KafkaConnection;
 import takt.kafka.KafkaFailure;
+import takt.kafka.TopicEnds;
 import takt.kafka.Topics;
 
 /** A job's topics as a sink of logs. */

@@ -21,6 +21,7 @@ import takt.api.connector.LogException;
 import takt.connectors.Pins;
 import takt.kafka.KafkaConnection;
 import takt.kafka.KafkaFailure;
+import takt.kafka.TopicEnds;
 import takt.kafka.Topics;
 
 /**

@@ -25,6 +25,7 @@ import takt.api.connector.LogException;
 import takt.api.connector.LogException.Kind;
 import takt.kafka.BrokerRequests;
 import takt.kafka.KafkaConnection;
+import takt.kafka.TopicEnds;
 
 /**
  * A thread that takes calls to the leaders of one topic's partitions. Each is sent at most once,
@@ -36,8 +37,7 @@ import takt.kafka.KafkaConnection;
  * the connection has ended, since the broker was restarted or has closed it for being idle.
  */
 final class TopicLink implements AutoCloseable {
-  static final String MEND_BROKERS =
-      "Bring the brokers back, or mend the network to them; publishing then goes on.";
+  static final String MEND_BROKERS = TopicEnds.MEND_BROKERS;
 
   /** The first version that explains an error, and one that all brokers since 2.4 take. */
   private static final short PRODUCE_VERSION = 8;

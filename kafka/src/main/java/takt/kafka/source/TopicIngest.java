@@ -1,20 +1,25 @@
 package takt.kafka.source;
 
+import static java.util.stream.Collectors.toMap;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.jspecify.annotations.Nullable;
+import takt.api.connector.LogException;
+import takt.api.connector.Position;
 import takt.connectors.format.Format;
 import takt.connectors.format.InputField;
+import takt.kafka.BrokerRequests;
 import takt.kafka.KafkaConnection;
-import takt.kafka.Topics;
+import takt.kafka.TopicEnds;
 import takt.kafka.ingest.RequestAppender;
 
 /**
@@ -75,21 +80,49 @@ public final class TopicIngest implements Closeable {
     return pinned.range() != null;
   }
 
+  /** The brokers' addresses, as the job was given them. */
+  public String brokers() {
+    return pinned.connection().toString();
+  }
+
   /** How many offsets lie beyond the job's progress, as its consumer group shows it. */
   public long backlog() throws IOException {
-    partitions = topic.verify();
-    var offsets = progress.offsets();
-    var ends = topic.topics().offsets(pinned.topic(), partitions, OffsetSpec.latest());
+    List<Long> ends = ends();
+    Map<Integer, Long> offsets = new HashMap<>();
+    progress.offsets().forEach((partition, at) -> offsets.put(partition.partition(), at.offset()));
+    return backlog(ends, offsets);
+  }
+
+  /** How many offsets lie beyond these. It needs no particular broker to be in reach. */
+  public long backlog(List<Position> done) throws IOException {
+    return backlog(ends(), done.stream().collect(toMap(Position::partition, Position::offset)));
+  }
+
+  private long backlog(List<Long> ends, Map<Integer, Long> offsets) {
     long backlog = 0;
     long allDone = 0;
-    for (TopicPartition partition : Topics.partitions(pinned.topic(), ends.size())) {
-      OffsetAndMetadata at = offsets.get(partition);
-      long done = Math.max(at == null ? 0 : at.offset(), pinned.firstOffset(partition.partition()));
-      backlog += Math.max(0, ends.get(partition.partition()).offset() - done);
+    for (int partition = 0; partition < ends.size(); partition++) {
+      long done = Math.max(offsets.getOrDefault(partition, 0L), pinned.firstOffset(partition));
+      backlog += Math.max(0, ends.get(partition) - done);
       allDone += done;
     }
     usual.done(allDone, System.nanoTime() / 1_000_000);
     return backlog;
+  }
+
+  private List<Long> ends() throws IOException {
+    int count = topic.verify();
+    partitions = count;
+    BrokerRequests wire = topic.links.borrow();
+    try {
+      return TopicEnds.ofAnyCopy(wire, count);
+    } catch (LogException e) {
+      throw new IOException("the backlog cannot be measured without " + e.getMessage(), e);
+    } catch (KafkaException e) {
+      throw topic.links.failure(e);
+    } finally {
+      topic.links.giveBack(wire);
+    }
   }
 
   public RequestAppender appender() {

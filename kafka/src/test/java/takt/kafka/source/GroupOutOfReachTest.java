@@ -1,34 +1,44 @@
 package takt.kafka.source;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import takt.kafka.KafkaFailure;
+import takt.api.connector.Position;
 import takt.kafka.Topics;
 import takt.kafka.sink.OwnBrokers;
 import takt.knownbugs.KnownBug;
 
-/** Broker 2 serves the other brokers and not Takt. Ingest measures a backlog by a job's group. */
+/** Broker 2 serves the other brokers and not Takt. */
 @Timeout(240)
 class GroupOutOfReachTest {
   @Test
-  @KnownBug(id = "N121", failsWith = "cannot read group")
-  void everyGroupCanBeRead(@TempDir Path dir) throws Exception {
+  void aBacklogIsMeasuredThoughThatBrokerLeadsThePartitionAndKeepsGroups(@TempDir Path dir)
+      throws Exception {
     try (OwnBrokers brokers = new OwnBrokers(dir, 3, 2)) {
       brokers.start();
+      String topicId;
       try (Topics inside = new Topics(brokers.inside());
-          Topics outside = new Topics(brokers.outside())) {
-        for (int group = 0; group < 100; group++) {
-          readPatiently(outside, "g" + group);
+          var producer = brokers.inside().producer(Map.of(), Map.of())) {
+        var led = new NewTopic("in", Map.of(0, List.of(2, 0, 1)));
+        inside.admin().createTopics(List.of(led)).all().get();
+        topicId = inside.describe("in").orElseThrow().topicId().toString();
+        for (int record = 0; record < 5; record++) {
+          producer.send(new ProducerRecord<>("in", new byte[1])).get();
         }
-        assumeTrue(keepers(inside).contains(2), "broker 2 has lost its groups meanwhile");
+      }
+      String pinned = ScriptedPartition.pin(brokers.outside(), "in", topicId);
+      for (int job = 0; job < 6; job++) {
+        try (TopicIngest ingest = new TopicIngest(pinned, "job", job)) {
+          assertThat(measurePatiently(ingest)).isEqualTo(3);
+        }
       }
     }
   }
@@ -47,18 +57,14 @@ class GroupOutOfReachTest {
     }
   }
 
-  /** The first try could have another copy lead. */
-  private static void readPatiently(Topics topics, String group) throws IOException {
-    try {
-      Groups.offsets(topics, group);
-    } catch (KafkaFailure once) {
-      Groups.offsets(topics, group);
+  /** On a crowded machine, any call to a broker can time out. */
+  private static long measurePatiently(TopicIngest ingest) {
+    for (int tries = 1; ; tries++) {
+      try {
+        return ingest.backlog(List.of(new Position(0, 2, 0)));
+      } catch (IOException e) {
+        assertThat(tries).as(e.toString()).isLessThan(3);
+      }
     }
-  }
-
-  private static Set<Integer> keepers(Topics topics) throws IOException {
-    return topics.describe("__consumer_offsets").orElseThrow().partitions().stream()
-        .map(partition -> partition.leader() == null ? -1 : partition.leader().id())
-        .collect(Collectors.toSet());
   }
 }

@@ -12,6 +12,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import takt.client.TaktClient;
 import takt.engine.coordinator.Admin;
 import takt.engine.coordinator.ClusterView;
 import takt.engine.coordinator.NotLeaderException;
@@ -39,6 +40,7 @@ final class Backpressure implements AutoCloseable {
   private record Key(long job, String source) {}
 
   private final Admin admin;
+  private final TaktClient client;
   private final Stranding stranding = new Stranding();
   private final Map<Key, SourceBacklog> backlogs = new ConcurrentHashMap<>();
 
@@ -58,8 +60,9 @@ final class Backpressure implements AutoCloseable {
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Daemons.named("backpressure"));
 
-  Backpressure(Admin admin) {
+  Backpressure(Admin admin, TaktClient client) {
     this.admin = admin;
+    this.client = client;
     threads.execute(this::watch);
   }
 
@@ -109,7 +112,8 @@ final class Backpressure implements AutoCloseable {
           measureAndSlow();
           leaving.forEach(this::forget);
           if (stranding.isDue(steadyMs()) && Answers.toQuestion(admin.handOver())) {
-            LOG.warn("Giving up the lead, since input waits for brokers that the workers reach");
+            LOG.warn(
+                "Giving up the lead, since input waits for brokers that another coordinator may reach");
           }
         } catch (NotLeaderException e) {
           standBy();
@@ -125,7 +129,7 @@ final class Backpressure implements AutoCloseable {
   private synchronized List<JobRecord> refresh() throws IOException {
     List<ClusterView.Job> views = Answers.toQuestion(admin.clusterView()).jobs();
     List<JobRecord> jobs = views.stream().map(ClusterView.Job::record).toList();
-    excuseIdle(views);
+    watchJobs(views);
     Map<Key, SourceBacklog> deleted = new HashMap<>(backlogs);
     for (JobRecord job : jobs) {
       for (Endpoint.Member part : job.spec().source().parts()) {
@@ -134,7 +138,7 @@ final class Backpressure implements AutoCloseable {
         if (known != null && known.pinned.equals(part.pinned())) {
           known.update(job);
         } else if (part.scheme().equals(KafkaAddress.SCHEME)) {
-          backlogs.put(key, new SourceBacklog(job, part));
+          backlogs.put(key, new SourceBacklog(job, part, client));
           if (known != null) {
             stranding.clear(known);
             retire(known);
@@ -148,23 +152,27 @@ final class Backpressure implements AutoCloseable {
     return jobs;
   }
 
-  /** Only a job that runs shows that its brokers are there. */
-  private void excuseIdle(List<ClusterView.Job> jobs) {
+  /** Tells {@link #stranding} what the jobs that run show of their brokers. */
+  private void watchJobs(List<ClusterView.Job> jobs) {
     Map<Long, ClusterView.Job> running = new HashMap<>();
     for (ClusterView.Job job : jobs) {
       if (job.record().state() == JobState.RUNNING) {
         running.put(job.record().id(), job);
       }
     }
+    List<Stranding.Source> sources = new ArrayList<>();
     backlogs.forEach(
         (key, backlog) -> {
           ClusterView.Job job = running.get(key.job());
-          if (job == null || backlog.hasEnded() || backlog.lost().isPresent()) {
+          if (backlog.hasEnded() || backlog.lost().isPresent()) {
             stranding.clear(backlog);
           } else {
-            stranding.jobWaits(backlog, !job.waitingFor().isEmpty(), steadyMs());
+            boolean waits = job != null && !job.waitingFor().isEmpty();
+            sources.add(
+                new Stranding.Source(backlog, backlog.topicIngest.brokers(), job != null, waits));
           }
         });
+    stranding.jobsAre(sources, steadyMs());
   }
 
   private void measure(SourceBacklog backlog) throws IOException {

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import takt.client.TaktClient;
 import takt.client.UnavailableException;
 import takt.connectors.format.Format;
 import takt.connectors.format.InputField;
@@ -42,8 +43,8 @@ public final class Ingest implements AutoCloseable {
   private final AtomicInteger turn = new AtomicInteger();
 
   /** Also starts to watch the jobs' backlogs. */
-  public Ingest(Admin admin) {
-    backpressure = new Backpressure(admin);
+  public Ingest(Admin admin, TaktClient client) {
+    backpressure = new Backpressure(admin, client);
   }
 
   public void addTo(HttpRoutes routes) {

@@ -6,6 +6,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.InputLostException;
+import takt.client.InputProgress;
+import takt.client.TaktClient;
+import takt.client.TaktException;
 import takt.engine.job.Endpoint;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
@@ -29,17 +32,20 @@ final class SourceBacklog {
   /** Whether this leader has made sure that the job's hold on its input lasts. */
   volatile boolean held;
 
+  private final TaktClient client;
   private final AtomicLong admitted = new AtomicLong();
 
   /** The measured backlog, less what had been admitted when the measurement began. */
   private volatile long base;
 
+  private volatile InputProgress progress = InputProgress.NONE;
   private volatile boolean measured;
   private volatile boolean over;
   private volatile JobRecord job;
   private volatile @Nullable String lost;
 
-  SourceBacklog(JobRecord job, Endpoint.Member part) throws IOException {
+  SourceBacklog(JobRecord job, Endpoint.Member part, TaktClient client) throws IOException {
+    this.client = client;
     source = part.name();
     pinned = part.pinned();
     layout = TopicLayout.of(pinned);
@@ -58,10 +64,12 @@ final class SourceBacklog {
   }
 
   FieldsInForce fields() throws IOException {
-    JobRecord now = job;
-    int index =
-        now.spec().source().parts().stream().map(Endpoint.Member::name).toList().indexOf(source);
-    return FieldsInForce.of(now, index, layout, System.currentTimeMillis());
+    return FieldsInForce.of(job, index(), layout, System.currentTimeMillis());
+  }
+
+  /** Its place among the job's sources. */
+  private int index() {
+    return job.spec().source().parts().stream().map(Endpoint.Member::name).toList().indexOf(source);
   }
 
   /** Why the job can no longer read its topic, as last measured. */
@@ -89,7 +97,7 @@ final class SourceBacklog {
     long before = admitted.get();
     long records;
     try {
-      records = topicIngest.backlog();
+      records = count();
     } catch (InputLostException e) {
       lost = e.getMessage();
       throw e;
@@ -99,6 +107,24 @@ final class SourceBacklog {
     measured = true;
     // Producers are let go only well below the bound, since each change costs a metadata write.
     over = records > (over ? topicIngest.bound() - topicIngest.bound() / 4 : topicIngest.bound());
+  }
+
+  /**
+   * The job's consumer group stands in for its commit log, whose older parts lie on the workers. It
+   * comes second, since one broker alone keeps it.
+   */
+  private long count() throws IOException {
+    Optional<InputProgress> now;
+    try {
+      now = client.progress(job, progress);
+    } catch (TaktException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+    if (now.isEmpty()) {
+      return topicIngest.backlog();
+    }
+    progress = now.get();
+    return topicIngest.backlog(now.get().in(index(), job.spec().source().parts().size()));
   }
 
   /** Whether plain producers should be slowed for this job. */

@@ -1,11 +1,12 @@
 package takt.server.ingest;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
- * Finds out when another coordinator should lead, because this one alone cannot reach a job's
- * brokers, and only the leader takes input. Times are of a steady clock. Thread-safe.
+ * Finds out when another coordinator should lead, because this one cannot reach a job's brokers,
+ * and only the leader takes input. Times are of a steady clock. Thread-safe.
  */
 final class Stranding {
   /** Longer than ingest takes to replace a single broker that is out of reach. */
@@ -16,6 +17,9 @@ final class Stranding {
 
   /** The others may be no better off, and each takeover costs all jobs a moment. */
   private static final long PAUSE_MS = 600_000;
+
+  /** A source that takes input, and what its job does. */
+  record Source(Object id, String brokers, boolean runs, boolean waits) {}
 
   /** By source, since when requests have come and none was served. */
   private final Map<Object, Long> unservedSinceMs = new HashMap<>();
@@ -33,6 +37,24 @@ final class Stranding {
   synchronized void clear(Object source) {
     unservedSinceMs.remove(source);
     waitsSinceMs.remove(source);
+  }
+
+  /**
+   * A job that does not run shows nothing of its brokers, so those that run on them speak for it.
+   * If there is none, only another coordinator can find out.
+   */
+  synchronized void jobsAre(List<Source> sources, long nowMs) {
+    Map<String, Boolean> allWait = new HashMap<>();
+    for (Source source : sources) {
+      if (source.runs()) {
+        allWait.merge(source.brokers(), source.waits(), Boolean::logicalAnd);
+      }
+    }
+    for (Source source : sources) {
+      boolean waits =
+          source.runs() ? source.waits() : allWait.getOrDefault(source.brokers(), false);
+      jobWaits(source.id(), waits, nowMs);
+    }
   }
 
   /** Hears whether a source's job waits. If that lasts, no coordinator may be better off. */

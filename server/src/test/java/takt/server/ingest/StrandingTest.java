@@ -2,6 +2,7 @@ package takt.server.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class StrandingTest {
@@ -34,6 +35,34 @@ class StrandingTest {
       stranding.jobWaits("a", nowMs < 60_000, nowMs);
       assertThat(stranding.isDue(nowMs)).isFalse();
     }
+  }
+
+  @Test
+  void requestsForAStoppedJobCountThoughAJobOnOtherBrokersWaits() {
+    assertThat(isEverDue(stopped(), new Stranding.Source("b", "others", true, true))).isTrue();
+  }
+
+  @Test
+  void theyDoNotIfAllJobsOnItsBrokersWait() {
+    var waiting = new Stranding.Source("b", "brokers", true, true);
+    assertThat(isEverDue(stopped(), waiting)).isFalse();
+    var running = new Stranding.Source("c", "brokers", true, false);
+    assertThat(isEverDue(stopped(), waiting, running)).isTrue();
+  }
+
+  private static Stranding.Source stopped() {
+    return new Stranding.Source("a", "brokers", false, false);
+  }
+
+  /** In a minute of requests for source a. */
+  private boolean isEverDue(Stranding.Source... sources) {
+    boolean due = false;
+    for (long nowMs = 0; nowMs < 60_000; nowMs += 500) {
+      stranding.requested("a", nowMs);
+      stranding.jobsAre(List.of(sources), nowMs);
+      due |= stranding.isDue(nowMs);
+    }
+    return due;
   }
 
   @Test

@@ -1,57 +1,71 @@
-package takt.kafka.sink;
+package takt.kafka;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.LogException;
-import takt.kafka.BrokerRequests;
-import takt.kafka.KafkaConnection;
 
 /**
  * Asks the leaders of a topic's first partitions where they end. Unlike Kafka's admin client, it
- * has another copy take over from a leader that is out of reach. Blocks.
+ * turns to another copy instead of a leader that is out of reach. Blocks.
  */
-final class TopicEnds {
+public final class TopicEnds {
+  /** The remedy for a sink's brokers that give no answer. */
+  public static final String MEND_BROKERS =
+      "Bring the brokers back, or mend the network to them; publishing then goes on.";
+
   private static final Duration PATIENCE = Duration.ofSeconds(10);
   private static final long POLL_MS = 20;
 
   private final BrokerRequests wire;
   private final int partitions;
+  private final boolean movesLead;
   private final Map<Integer, Long> ends = new TreeMap<>();
   private final Map<Integer, Errors> refusals = new HashMap<>();
 
-  private TopicEnds(BrokerRequests wire, int partitions) {
+  private TopicEnds(BrokerRequests wire, int partitions, boolean movesLead) {
+    this.movesLead = movesLead;
     this.wire = wire;
     this.partitions = partitions;
   }
 
-  static List<Long> of(KafkaConnection connection, String topic, int partitions)
+  /** For a topic that Takt writes, since the other copy is made the leader. */
+  public static List<Long> of(KafkaConnection connection, String topic, int partitions)
       throws IOException {
     try (BrokerRequests wire = new BrokerRequests(connection, topic)) {
       wire.takeDetours();
-      return new TopicEnds(wire, partitions).await();
+      return new TopicEnds(wire, partitions, true).await();
     }
   }
 
   /** Returns if this machine reaches the leaders by itself. */
-  static void reach(KafkaConnection connection, String topic, int partitions) throws IOException {
+  public static void reach(KafkaConnection connection, String topic, int partitions)
+      throws IOException {
     try (BrokerRequests wire = new BrokerRequests(connection, topic)) {
-      var unused = new TopicEnds(wire, partitions).await();
+      var unused = new TopicEnds(wire, partitions, true).await();
     }
+  }
+
+  /** Leaves the lead where it is. Another copy's end may include what is not yet committed. */
+  public static List<Long> ofAnyCopy(BrokerRequests wire, int partitions) throws IOException {
+    return new TopicEnds(wire, partitions, false).await();
   }
 
   private List<Long> await() throws IOException {
@@ -80,33 +94,50 @@ final class TopicEnds {
 
   private void ask() {
     Map<Node, List<ListOffsetsPartition>> wanted = new HashMap<>();
+    Set<Node> standIns = new HashSet<>();
     for (int index : lacking().toArray()) {
-      Node leader = wire.leader(index);
-      if (leader == null || !wire.isReady(leader)) {
-        wire.passLeadOn(index);
+      Node standIn = movesLead ? null : wire.standIn(index);
+      Node broker = standIn != null ? standIn : wire.leader(index);
+      if (broker == null || !wire.isReady(broker)) {
+        if (movesLead) {
+          wire.passLeadOn(index);
+        }
         continue;
       }
+      if (standIn != null) {
+        standIns.add(standIn);
+      }
       wanted
-          .computeIfAbsent(leader, any -> new ArrayList<>())
+          .computeIfAbsent(broker, any -> new ArrayList<>())
           .add(
               new ListOffsetsPartition()
                   .setPartitionIndex(index)
                   .setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP));
     }
     wanted.forEach(
-        (leader, its) -> {
+        (broker, its) -> {
           // Moving a lead may have taken this broker's turn.
-          if (wire.isReady(leader)) {
+          if (wire.isReady(broker)) {
             var topic = new ListOffsetsTopic().setName(wire.topic()).setPartitions(its);
+            var request =
+                standIns.contains(broker)
+                    ? toAnyCopy()
+                    : ListOffsetsRequest.Builder.forConsumer(
+                        false, IsolationLevel.READ_UNCOMMITTED);
             wire.send(
-                leader,
-                ListOffsetsRequest.Builder.forConsumer(false, IsolationLevel.READ_UNCOMMITTED)
-                    .setTargetTimes(List.of(topic)),
+                broker,
+                request.setTargetTimes(List.of(topic)),
                 0,
                 ListOffsetsResponse.class,
                 this::note);
           }
         });
+  }
+
+  /** A question that any copy answers, with the end of its log instead of the high watermark. */
+  public static ListOffsetsRequest.Builder toAnyCopy() {
+    return ListOffsetsRequest.Builder.forReplica(
+        ApiKeys.LIST_OFFSETS.latestVersion(), ListOffsetsRequest.DEBUGGING_REPLICA_ID);
   }
 
   private void note(@Nullable ListOffsetsResponse answer) {
@@ -127,8 +158,7 @@ final class TopicEnds {
   private LogException trouble(int index) {
     Errors refusal = refusals.get(index);
     return refusal == null
-        ? new LogException(
-            LogException.Kind.UNREACHABLE, wire.describeSilence(index), TopicLink.MEND_BROKERS)
+        ? new LogException(LogException.Kind.UNREACHABLE, wire.describeSilence(index), MEND_BROKERS)
         : new LogException(
             LogException.Kind.REFUSED,
             "partition %d of %s, which answers %s".formatted(index, wire, refusal),
