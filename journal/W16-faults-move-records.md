@@ -32,6 +32,23 @@ On three brokers, a stock producer sent one record just after a fault, with `gra
 
 The first freeze above, under a steady stream, again changed nothing.
 
+## Short pauses
+
+A pause of under 250 ms still moved records, and so did one within the wait for an earlier pause. A wait after every hiccup had seemed too dear. But only a pause that is longer than the grace must be seen, and after it a record needs no more than its grace again.
+A reader always has a request with each leader, so `BrokerPauses` takes an answer that is half a grace later than usual for a pause. During a grace a fetch is held for at most the other half. An end that was asked for within a grace after a pause
+is asked for again. While held-up records keep coming, each begins a wait as long as the pause, until a later one comes. All that puts off one end by at most a grace and 250 ms, so pauses cannot renew each other without end.
+
+A stock producer sent a record every 20 ms to one of four partitions, with the usual grace. One broker, two workers and all other nodes shared 3 cores.
+
+| | before | now |
+| --- | --- | --- |
+| late, of 1,200 records, in 30 pauses of 120 to 220 ms | 77 | 0 |
+| p99 from a batch's close to its commit, with those pauses | 266 ms | 321 ms |
+| the same without pauses | 93 ms | 98 ms |
+
+At first a held-up record began only another grace. With three brokers on those cores, 325 records were then late against 359. There each of the producer's requests took 30 to 50 ms, and it was 300 ms behind between the pauses too, so that setup shows
+little. A lone record in each of 40 pauses was never late, with or without the fix.
+
 ## What is left
 
 In each case every record is scored once, and all jobs on the topic agree through the stored cuts. Only a calm run over another copy of the producers' records differs.
@@ -39,9 +56,8 @@ In each case every record is scored once, and all jobs on the topic agree throug
 | a record moves if | Takt's nodes can cause it | can it be fixed |
 | --- | --- | --- |
 | another producer's later record gets into the partition first | yes, a broker that holds up only one of them | No. A batch takes a range of offsets, so the record cannot be in an earlier batch than one before it. The log itself differs from the calm run's. |
-| its producer is held up for over 35 s, or by something that the reader cannot see | only with a `request.timeout.ms` above the default, or a cut between a broker and the producer alone | No. Until the record comes, the brokers answer exactly as for a partition without producers, whose batch must close. Any bound lets a record come after it. |
+| its producer is held up for over 35 s, or by something that the reader cannot see, or needs longer than the wait to send what a pause held up | only with a `request.timeout.ms` above the default, overloaded brokers, or a cut between a broker and the producer alone | No. Until the record comes, the brokers answer exactly as for a partition without producers, whose batch must close. Any bound lets a record come after it. |
 | it is late by itself, and comes while the job is down or behind | yes, any worker's fault | Not on stock Kafka: the log is the same bytes whether the record came on time or late, and a calm run gives those two different batches. See below for Takt's brokers. |
-| its broker pauses for longer than the grace, but for under 250 ms, or again within the wait for an earlier pause | yes | Only by a wait after every hiccup, which would make healthy jobs late, and by waits that renew each other without end. A `grace_ms` of 400 covers the short pauses. `PartitionEndsTest` marks that case. |
 
 Takt's brokers could note each record's arrival, which would settle the third case while only workers fail. It has not been built. The note must be replicated with the record, and Kafka's record batch has no free field: its
 highest timestamp drives retention and the search by time, and a header would change users' records. Nor would it settle a broker's fault. A record that arrives 3 s after its timestamp belongs in the
@@ -54,10 +70,12 @@ their producers'. With it and a broker frozen for 6 s, none of 400,000 records w
 or 35 s if a steady stream ends just as its leader changes. Any partition that gets no records, even an unused one, holds the job for 2 s after its leader is killed, and for up to 35 s while that is frozen, cut off or without power. A new reader cannot tell whether the stream was steady, so it waits that long after any record that lies just before its start. In an upgrade whose load
 ended with the stop, the job's last records came 32 s after the nodes had started.
 
+A quiet partition costs one more fetch for each batch. A hiccup of its broker or its reader, of 25 ms or more, delays its batch by up to a grace, and by 250 ms more while held-up records come.
+
 On a topic with an idle partition, a stall of 250 ms or more lasts twice as long, up to 5 s more, and that includes a reader's slow first answer. A worker that is new to a job cannot know when a lead moved. If a broker has been
 frozen or without power for long, and one of its partitions has had no record since, such a worker holds the job for 35 s, once; for a killed broker, 2 s.
 
 At first a worker that waited for over 4 s was left out of the job, as if it could not reach the brokers. That cost a rebuild and a twin, and lost what its reader knew of the stall. A reader now says that it waits by
 choice (`SourceReader.isPatient`), and that time does not count against its worker.
 
-**Test.** `PartitionEndsTest`, `ProducerPatienceTest`, `StandstillTest` and `AddedPartitionsTest`. What is left is marked in `PartitionEndsTest` and `AgreementTest`.
+**Test.** `PartitionEndsTest`, `FormerLeadersTest`, `PausedLeaderTest`, `BrokerPausesTest`, `ProducerPatienceTest`, `StandstillTest` and `AddedPartitionsTest`. What is left is marked in `FormerLeadersTest` and `AgreementTest`.

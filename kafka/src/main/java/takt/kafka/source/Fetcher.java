@@ -29,6 +29,7 @@ final class Fetcher implements FetchThread.Work {
   private final InputTopic topic;
   private final ReaderPartitions partitions;
   private final LongSupplier clockMs;
+  private final BrokerPauses pauses;
   private final Fetches fetches;
   private final PartitionEnds ends;
   private final List<Cursor> cursors = new ArrayList<>();
@@ -44,12 +45,13 @@ final class Fetcher implements FetchThread.Work {
     this.topic = topic;
     this.partitions = partitions;
     this.clockMs = clockMs;
-    fetches = new Fetches(wire, topic, clockMs);
+    pauses = new BrokerPauses(partitions.graceMs());
+    fetches = new Fetches(wire, topic, clockMs, pauses);
     for (Position at : from) {
       cursors.add(topic.cursor(at, from.size()));
       fetchedTo.put(at.partition(), at.offset());
     }
-    ends = new PartitionEnds(wire, topic.history, cursors, clockMs);
+    ends = new PartitionEnds(wire, topic.history, pauses, cursors, clockMs);
     for (Position at : from) {
       if (!Marks.isUncut(at)) {
         ends.resumes(at.partition(), partitions.sealsFromMs(List.of(at.partition())));
@@ -106,7 +108,8 @@ final class Fetcher implements FetchThread.Work {
       return new Fetches.Hold((int) Math.min(MAX_WAIT_MS, untilCloseMs), GATHER_BYTES);
     }
     long untilQuietMs = partitions.earliest(together, PartitionSealer::nextQuietMs) - nowMs;
+    long mostMs = Math.min(MAX_WAIT_MS, pauses.halfGraceMs());
     return new Fetches.Hold(
-        (int) (untilQuietMs < 0 ? DOUBT_WAIT_MS : Math.min(MAX_WAIT_MS, untilQuietMs)), 1);
+        (int) (untilQuietMs < 0 ? DOUBT_WAIT_MS : Math.min(mostMs, untilQuietMs)), 1);
   }
 }

@@ -102,6 +102,7 @@ final class Fetches implements AutoCloseable {
   private final BrokerRequests wire;
   private final Subject subject;
   private final LongSupplier clockMs;
+  private final @Nullable BrokerPauses pauses;
   private final OverduePartitions delays;
   private final Unpacker unpacker = new Unpacker();
   private final Map<Cursor, Request> underWay = new HashMap<>();
@@ -113,6 +114,13 @@ final class Fetches implements AutoCloseable {
   private long warnedNanos = System.nanoTime() - WARN_EVERY.toNanos();
 
   Fetches(BrokerRequests wire, Subject subject, LongSupplier clockMs) {
+    this(wire, subject, clockMs, null);
+  }
+
+  /** Tells {@code pauses} of each answer. */
+  Fetches(
+      BrokerRequests wire, Subject subject, LongSupplier clockMs, @Nullable BrokerPauses pauses) {
+    this.pauses = pauses;
     this.wire = wire;
     this.subject = subject;
     this.clockMs = clockMs;
@@ -294,7 +302,12 @@ final class Fetches implements AutoCloseable {
             .isolationLevel(IsolationLevel.READ_COMMITTED),
         hold.ms(),
         FetchResponse.class,
-        body -> answers.add(new Answer(request, body)));
+        body -> {
+          if (pauses != null && body != null) {
+            pauses.answered(broker, request.askedAtMs(), hold.ms(), clockMs.getAsLong());
+          }
+          answers.add(new Answer(request, body));
+        });
   }
 
   private void take(Answer answer, List<Fetched> into) throws IOException {
@@ -363,6 +376,9 @@ final class Fetches implements AutoCloseable {
     servedBy.put(cursor.partition, request.broker());
     List<TopicRecord> messages =
         cursor.advance(part, wire.leaderEpoch(cursor.partition).orElse(-1), unpacker);
+    if (pauses != null) {
+      pauses.gave(request.broker(), messages, clockMs.getAsLong());
+    }
     boolean leads = request.broker().equals(wire.leader(cursor.partition));
     boolean atEnd =
         cursor.fetchOffset() >= part.lastStableOffset()

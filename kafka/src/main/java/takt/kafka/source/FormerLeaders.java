@@ -14,10 +14,16 @@ import org.apache.kafka.common.Node;
  * its producers have given up on it. A partition can have several. For one thread.
  */
 final class FormerLeaders implements AutoCloseable {
+  /** A broker that runs hangs up sooner than this. */
+  private static final long PROMPT_MS = 500;
+
   private record Lead(ProducerPatience partition, Node broker) {}
+
+  private record Doubt(long leftAtMs, long sinceMs) {}
 
   private final TopicHistory history;
   private final Map<Lead, Long> leftAtMs = new HashMap<>();
+  private final Map<Lead, Doubt> doubts = new HashMap<>();
   private final Map<Node, FormerLeader> probes = new HashMap<>();
 
   FormerLeaders(TopicHistory history) {
@@ -30,9 +36,32 @@ final class FormerLeaders implements AutoCloseable {
     leftAtMs.merge(new Lead(partition, broker), atMs, Math::max);
   }
 
+  /**
+   * Like {@link #add}, for a broker that seems sound. It counts only if it does not answer
+   * promptly, and until then the partition {@link #isInDoubt}.
+   */
+  void addIfSilent(ProducerPatience partition, Node broker, long atMs, long nowMs) {
+    if (nowMs < atMs + ProducerPatience.STEADY_WAIT_MS) {
+      doubts.put(new Lead(partition, broker), new Doubt(atMs, nowMs));
+    }
+  }
+
+  boolean isInDoubt(ProducerPatience partition) {
+    return doubts.keySet().stream().anyMatch(lead -> lead.partition().equals(partition));
+  }
+
   /** Makes each partition wait on of which a former leader is still silent. */
   void watch(long nowMs) throws IOException {
     Map<Node, Boolean> silent = new HashMap<>();
+    for (var each : Map.copyOf(doubts).entrySet()) {
+      Lead lead = each.getKey();
+      if (!isSilent(lead.broker(), silent, nowMs)) {
+        doubts.remove(lead);
+      } else if (nowMs - each.getValue().sinceMs() >= PROMPT_MS) {
+        doubts.remove(lead);
+        add(lead.partition(), lead.broker(), each.getValue().leftAtMs());
+      }
+    }
     Set<Lead> over = new HashSet<>();
     for (var each : leftAtMs.entrySet()) {
       Lead lead = each.getKey();

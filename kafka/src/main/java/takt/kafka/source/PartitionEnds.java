@@ -15,12 +15,12 @@ import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
-import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.jspecify.annotations.Nullable;
 import takt.kafka.BrokerRequests;
+import takt.kafka.TopicEnds;
 
 /**
  * Finds out when a quiet partition has really ended, so that the clock may close its batch. An
@@ -60,6 +60,9 @@ final class PartitionEnds implements AutoCloseable {
     @Nullable Node asked;
     @Nullable End end;
 
+    /** Since when pauses of its leader have put off its end. */
+    long deferredSinceMs = NEVER;
+
     /** Whether its brokers refuse to say, as some that only speak Kafka's protocol may. */
     boolean unsupported;
 
@@ -84,9 +87,15 @@ final class PartitionEnds implements AutoCloseable {
   private final Map<Node, Long> confirmAtMs = new HashMap<>();
   private final TopicHistory history;
   private final FormerLeaders formerLeaders;
+  private final BrokerPauses pauses;
 
   PartitionEnds(
-      BrokerRequests wire, TopicHistory history, List<Cursor> cursors, LongSupplier clockMs) {
+      BrokerRequests wire,
+      TopicHistory history,
+      BrokerPauses pauses,
+      List<Cursor> cursors,
+      LongSupplier clockMs) {
+    this.pauses = pauses;
     this.wire = wire;
     this.history = history;
     formerLeaders = new FormerLeaders(history);
@@ -115,7 +124,11 @@ final class PartitionEnds implements AutoCloseable {
         // The answer may come from the old leader again.
         wire.refresh();
       }
-      boolean wanted = due.test(watch.cursor) && watch.patience.wantsWord(nowMs);
+      boolean isDue = due.test(watch.cursor);
+      if (!isDue) {
+        watch.deferredSinceMs = NEVER;
+      }
+      boolean wanted = isDue && !isDeferred(watch, nowMs) && watch.patience.wantsWord(nowMs);
       watch.dueSinceMs = wanted ? Math.min(watch.dueSinceMs, nowMs) : NEVER;
       watch.patience.isAwaited(wanted, nowMs);
       boolean unconfirmed = nowMs - watch.confirmedMs >= CONFIRM_EVERY_MS;
@@ -166,7 +179,9 @@ final class PartitionEnds implements AutoCloseable {
         if (!watch.settled) {
           takeOver(watch, nowMs);
         }
-        if (!watch.patience.waits(nowMs)) {
+        if (!watch.patience.waits(nowMs)
+            && !formerLeaders.isInDoubt(watch.patience)
+            && !defers(watch, end, nowMs)) {
           Cursor cursor = watch.cursor;
           vouched.add(
               new Fetches.Fetched(cursor.partition, List.of(), cursor.offset(), true, end.atMs()));
@@ -176,12 +191,32 @@ final class PartitionEnds implements AutoCloseable {
     return vouched;
   }
 
+  /** Whether an end was asked for too soon after a pause, and must be asked for again. */
+  private boolean defers(Watch watch, End end, long nowMs) {
+    watch.deferredSinceMs = Math.min(watch.deferredSinceMs, nowMs);
+    if (history.isStampedOnArrival(watch.cursor) || !isDeferred(watch, end.atMs())) {
+      watch.deferredSinceMs = NEVER;
+    }
+    return watch.deferredSinceMs != NEVER;
+  }
+
+  private boolean isDeferred(Watch watch, long atMs) {
+    return watch.leader != null
+        && watch.deferredSinceMs != NEVER
+        && atMs < pauses.settledAtMs(watch.leader)
+        && atMs < watch.deferredSinceMs + pauses.maxWaitMs();
+  }
+
+  private boolean waitsForProducers(Watch watch, long nowMs) {
+    return watch.patience.waits(nowMs) || isDeferred(watch, nowMs);
+  }
+
   /** A noun phrase; empty unless an end has been in doubt for a while. */
   String waitingFor() {
     long nowMs = clockMs.getAsLong();
     for (Watch watch : watches.values()) {
       End end = watch.end;
-      if (watch.patience.waits(nowMs)) {
+      if (waitsForProducers(watch, nowMs)) {
         return "the producers of " + place(watch) + ", which its brokers have held up";
       }
       if (nowMs - watch.dueSinceMs >= WORTH_TELLING_MS && watch.atEnd) {
@@ -196,7 +231,7 @@ final class PartitionEnds implements AutoCloseable {
   boolean waitsForProducers() {
     long nowMs = clockMs.getAsLong();
     for (Watch watch : watches.values()) {
-      if (watch.patience.waits(nowMs)) {
+      if (waitsForProducers(watch, nowMs)) {
         return true;
       }
     }
@@ -245,8 +280,8 @@ final class PartitionEnds implements AutoCloseable {
   }
 
   /**
-   * Waits as a reader would that had seen the lead move. It is not known from which broker, but one
-   * that is frozen or cut off has also fallen out of sync.
+   * Waits as a reader would that had seen the lead move. It is not known from which broker. One
+   * that is frozen or cut off falls out of sync, but only after some seconds.
    */
   private void takeOver(Watch watch, long nowMs) throws IOException {
     watch.settled = true;
@@ -258,8 +293,13 @@ final class PartitionEnds implements AutoCloseable {
     boolean moved = cursor.hasSeenBatch() ? cursor.beganBefore(watch.epoch) : watch.epoch > 0;
     if (moved && !history.isStampedOnArrival(cursor)) {
       long movedMs = history.sinceMs(cursor.partition, watch.epoch, nowMs);
-      for (Node copy : wire.copiesOutOfSync(cursor.partition)) {
-        formerLeaders.add(watch.patience, copy, movedMs);
+      List<Node> outOfSync = wire.copiesOutOfSync(cursor.partition);
+      for (Node copy : wire.copies(cursor.partition)) {
+        if (outOfSync.contains(copy)) {
+          formerLeaders.add(watch.patience, copy, movedMs);
+        } else if (!copy.equals(watch.leader)) {
+          formerLeaders.addIfSilent(watch.patience, copy, movedMs, nowMs);
+        }
       }
       formerLeaders.watch(nowMs);
     }
@@ -318,18 +358,15 @@ final class PartitionEnds implements AutoCloseable {
                   .setCurrentLeaderEpoch(question.epoch())
                   .setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP));
     }
-    // To this id any copy answers, and with the end of its log instead of the high watermark.
-    var request =
-        ListOffsetsRequest.Builder.forReplica(
-            ApiKeys.LIST_OFFSETS.latestVersion(), ListOffsetsRequest.DEBUGGING_REPLICA_ID);
     wire.send(
         broker,
-        request.setTargetTimes(List.of(topic)),
+        TopicEnds.toAnyCopy().setTargetTimes(List.of(topic)),
         0,
         ListOffsetsResponse.class,
         answer -> {
           Map<Integer, ListOffsetsPartitionResponse> parts = new HashMap<>();
           if (answer != null) {
+            pauses.answered(broker, nowMs, 0, clockMs.getAsLong());
             answer.topics().stream()
                 .flatMap(its -> its.partitions().stream())
                 .forEach(part -> parts.put(part.partitionIndex(), part));

@@ -1,6 +1,5 @@
 package takt.kafka.source;
 
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -37,9 +36,7 @@ final class ProducerPatience {
 
   private static final long NEVER = Long.MAX_VALUE;
 
-  /** How long the last answers took. The quickest shows what is usual for these brokers. */
-  private final long[] delaysMs = new long[3];
-
+  private final RecentDelays delays = new RecentDelays();
   private boolean leaderChanged;
   private long lookedMs = NEVER;
   private long promptMs = Long.MIN_VALUE;
@@ -95,13 +92,12 @@ final class ProducerPatience {
       return;
     }
     long delayMs = nowMs - awaitedSinceMs;
-    long stallMs = delayMs - Math.max(0, Arrays.stream(delaysMs).min().orElseThrow());
+    long stallMs = delays.excessMs(delayMs);
     if (stallMs >= STALL_MS) {
       stallEndMs = nowMs;
       untilMs = Math.max(untilMs, nowMs + Math.min(MAX_WAIT_MS, stallMs));
     }
-    System.arraycopy(delaysMs, 1, delaysMs, 0, delaysMs.length - 1);
-    delaysMs[delaysMs.length - 1] = delayMs;
+    delays.add(delayMs);
   }
 
   /** Hears that the partition has given records, or is known to have no more. */

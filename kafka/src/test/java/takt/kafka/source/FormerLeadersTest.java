@@ -100,15 +100,17 @@ class FormerLeadersTest extends ScriptedPartition {
     assertKeepsItsBatch(sentMs);
   }
 
-  @Test
-  void soDoesThatOfAnIdlePartitionWhichMovesToANewReaderMeanwhile() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesThatOfAnIdlePartitionWhichMovesToANewReaderMeanwhile(boolean listedAsInSync)
+      throws Exception {
     idle();
     reader.close();
     source.close();
     frozen = true;
     long sentMs = clock.get() + 100;
     changeLeader();
-    fenced = true;
+    fenced = !listedAsInSync;
     open();
     assertKeepsItsBatchFor(30_000, sentMs);
   }
@@ -140,6 +142,19 @@ class FormerLeadersTest extends ScriptedPartition {
     long foundMs = clock.get();
     cutUntil(() -> batch > dueBatch || clock.get() > foundMs + 30_000);
     assertThat(batch).isGreaterThan(dueBatch);
+  }
+
+  /** The clock stands, so any wait would last for ever. */
+  @Test
+  void norAtAllForOneThatIsInSyncAndHangsUp() throws Exception {
+    idle();
+    reader.close();
+    source.close();
+    long dueBatch = batchOf(clock.get()) + 10;
+    changeLeader();
+    open();
+    cutUntil(() -> batch > dueBatch, 0);
+    assertThat(batches).containsExactly(0L);
   }
 
   @Test

@@ -1,8 +1,9 @@
 package takt.kafka.source;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import takt.knownbugs.KnownBug;
 
 /** A record keeps the batch of its timestamp if a leader holds it up, and keeps the lead. */
 @Timeout(60)
@@ -17,9 +18,7 @@ class PausedLeaderTest extends ScriptedPartition {
     assertKeepsItsBatch(sentMs);
   }
 
-  /** A wait after each such pause would make a healthy job late. */
   @Test
-  @KnownBug(id = "W16", failsWith = HELD_UP)
   void soDoesOneThatAPauseOfAFifthOfASecondHoldsUp() throws Exception {
     pause();
     long sentMs = clock.get() + 10;
@@ -27,5 +26,12 @@ class PausedLeaderTest extends ScriptedPartition {
     paused = false;
     cutUntil(() -> reader.isPatient() || batch > batchOf(sentMs), 0);
     assertComesInItsBatch(sentMs);
+  }
+
+  @Test
+  void aLeaderThatPausesInEveryFetchStillHasItsBatchesClosed() throws Exception {
+    fetchLeapMs = 100;
+    cutUntil(() -> batch > 20, 0);
+    assertThat(batches).containsExactly(0L);
   }
 }

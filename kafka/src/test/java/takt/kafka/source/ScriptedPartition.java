@@ -63,6 +63,10 @@ abstract class ScriptedPartition {
   volatile boolean aborted;
 
   volatile boolean paused;
+
+  /** By how much the reader's clock leaps during each fetch. */
+  volatile long fetchLeapMs;
+
   volatile boolean holdsRequest;
   volatile TimestampType stamps = TimestampType.CREATE_TIME;
   volatile Errors othersSay = Errors.NONE;
@@ -79,9 +83,9 @@ abstract class ScriptedPartition {
   void readOneRecord() throws Exception {
     brokers = new Brokers();
     pinned = pin(brokers.start(0), FakeBrokers.TOPIC, FakeBrokers.ID.toString());
-    open();
     timesMs.add(clock.get());
     clock.addAndGet(200);
+    open();
     cutUntil(() -> batch >= 1, 0);
   }
 
@@ -239,6 +243,7 @@ abstract class ScriptedPartition {
       }
       LockSupport.parkNanos(2_000_000);
       sitOutPause(id);
+      clock.addAndGet(fetchLeapMs);
       int end = highWatermark(id);
       int from = (int) asked.fetchOffset();
       if (from > 100) {
