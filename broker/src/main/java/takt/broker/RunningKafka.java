@@ -51,7 +51,7 @@ final class RunningKafka implements AutoCloseable {
     var settings = BrokerSettings.of(options, folder.root());
     settings.putAll(overrides);
     List<PeerBroker> peers = PeerBroker.of(options);
-    scrubber = new SegmentScrubber(folder, peers, turn, this::segments, restart);
+    scrubber = new SegmentScrubber(folder, peers, turn, this::segments, this::ifUnchanged, restart);
     leaders = new Leaders(options);
     Guards.OWNERS.put(
         folder.root().toString(), new Guards.Owner(room, scrubber, folder.ledger(), contact));
@@ -59,7 +59,8 @@ final class RunningKafka implements AutoCloseable {
     doors = new Doors(options.self(), options.ownersOnly(), contact::holds);
     try {
       kafka = new KafkaRaftServer(KafkaConfig.fromProps(settings, false), Time.SYSTEM);
-      broker = brokerOf(kafka);
+      broker =
+          (BrokerServer) ((scala.Option<?>) hidden(kafka, KafkaRaftServer.class, "broker")).get();
       kafka.startup();
       readIndexes();
     } catch (RuntimeException e) {
@@ -116,27 +117,47 @@ final class RunningKafka implements AutoCloseable {
   private Map<Path, NavigableMap<Long, SegmentScrubber.Known>> segments() {
     Map<Path, NavigableMap<Long, SegmentScrubber.Known>> logs = new HashMap<>();
     for (UnifiedLog log : broker.logManager().allLogs()) {
-      NavigableMap<Long, SegmentScrubber.Known> known = new TreeMap<>();
-      List<LogSegment> segments = log.logSegments();
-      for (int index = 0; index < segments.size(); index++) {
-        long to =
-            index + 1 < segments.size() ? segments.get(index + 1).baseOffset() : KafkaSegment.OPEN;
-        known.put(
-            segments.get(index).baseOffset(),
-            new SegmentScrubber.Known(segments.get(index).size(), to, log.config().compact));
-      }
-      logs.put(log.dir().toPath(), known);
+      logs.put(log.dir().toPath(), segmentsOf(log));
     }
     return logs;
   }
 
-  private static BrokerServer brokerOf(KafkaRaftServer kafka) {
+  private static NavigableMap<Long, SegmentScrubber.Known> segmentsOf(UnifiedLog log) {
+    NavigableMap<Long, SegmentScrubber.Known> known = new TreeMap<>();
+    List<LogSegment> segments = log.logSegments();
+    for (int index = 0; index < segments.size(); index++) {
+      long to =
+          index + 1 < segments.size() ? segments.get(index + 1).baseOffset() : KafkaSegment.OPEN;
+      known.put(
+          segments.get(index).baseOffset(),
+          new SegmentScrubber.Known(segments.get(index).size(), to, log.config().compact));
+    }
+    return known;
+  }
+
+  /** A {@link SegmentRepair.SegmentLock}, with the lock that Kafka holds to change a log. */
+  private boolean ifUnchanged(Path segment, SegmentScrubber.Known known, SegmentScrubber.Work work)
+      throws IOException {
+    for (UnifiedLog log : broker.logManager().allLogs()) {
+      if (log.dir().toPath().equals(segment.getParent())) {
+        synchronized (hidden(log, UnifiedLog.class, "lock")) {
+          if (known.equals(segmentsOf(log).get(KafkaSegment.baseOffset(segment)))) {
+            work.run();
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  private static Object hidden(Object owner, Class<?> type, String name) {
     try {
-      Field field = KafkaRaftServer.class.getDeclaredField("broker");
+      Field field = type.getDeclaredField(name);
       field.setAccessible(true);
-      return (BrokerServer) ((scala.Option<?>) field.get(kafka)).get();
+      return field.get(owner);
     } catch (ReflectiveOperationException e) {
-      throw new LinkageError("this version of Kafka keeps its broker elsewhere", e);
+      throw new LinkageError("this version of Kafka keeps its " + name + " elsewhere", e);
     }
   }
 }

@@ -2,8 +2,6 @@ package takt.broker;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -19,11 +17,13 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.broker.Seals.Seal;
+import takt.broker.SegmentRepair.SegmentLock;
 
 /**
  * Checks a running broker's segments. It seals each one that Kafka closes, and reads the sealed
- * ones again, slowly, since a start would take hours if it read them all. It mends nothing: once
- * other brokers are known to have what is damaged, Kafka is started again, after a {@link CatchUp}.
+ * ones again, slowly, since a start would take hours if it read them all. Damage that a {@link
+ * SegmentRepair} cannot mend in place needs a {@link CatchUp}: once other brokers are known to have
+ * what is damaged, Kafka is started again.
  */
 final class SegmentScrubber implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentScrubber.class);
@@ -47,6 +47,7 @@ final class SegmentScrubber implements AutoCloseable {
   private final List<PeerBroker> peers;
   private final RepairTurn turn;
   private final Supplier<Map<Path, NavigableMap<Long, Known>>> logs;
+  private final SegmentLock lock;
   private final Consumer<String> restart;
   private final Thread thread = new Thread(this::run, "patrol");
   private final Deque<Path> round = new ArrayDeque<>();
@@ -55,7 +56,7 @@ final class SegmentScrubber implements AutoCloseable {
   private volatile Map<Path, NavigableMap<Long, Known>> stepBefore = Map.of();
   private long nextReadNanos = System.nanoTime();
   private boolean lookedFurther;
-  private boolean allServed;
+  private int peersThatServed;
 
   /**
    * Makes one that has not started.
@@ -68,11 +69,13 @@ final class SegmentScrubber implements AutoCloseable {
       List<PeerBroker> peers,
       RepairTurn turn,
       Supplier<Map<Path, NavigableMap<Long, Known>>> logs,
+      SegmentLock lock,
       Consumer<String> restart) {
     this.folder = folder;
     this.peers = peers;
     this.turn = turn;
     this.logs = logs;
+    this.lock = lock;
     this.restart = restart;
   }
 
@@ -123,13 +126,13 @@ final class SegmentScrubber implements AutoCloseable {
       lookedFurther = true;
       tolerate(() -> readNext(now, BYTES_AFTER_DAMAGE));
     }
-    boolean allServe = peers.stream().allMatch(peer -> peer.state() == PeerBroker.State.SERVING);
-    if (allServe && !allServed) {
+    var serving = peers.stream().filter(peer -> peer.state() == PeerBroker.State.SERVING).toList();
+    if (serving.size() > peersThatServed) {
       alarmedNanos.clear();
     }
-    allServed = allServe;
+    peersThatServed = serving.size();
     for (Path segment : folder.distrusted()) {
-      tolerate(() -> raiseAlarm(segment));
+      tolerate(() -> raiseAlarm(segment, serving));
     }
   }
 
@@ -204,62 +207,36 @@ final class SegmentScrubber implements AutoCloseable {
     }
   }
 
-  private void raiseAlarm(Path segment) throws IOException {
+  private void raiseAlarm(Path segment, List<PeerBroker> serving) throws IOException {
     Known known = lookUp(segment);
     long nowNanos = System.nanoTime();
     Long lastNanos = alarmedNanos.get(segment);
     if (known.sizeBytes < 0) {
-      folder.distrusted().remove(segment);
-      alarmedNanos.remove(segment);
+      endAlarm(segment);
     } else if (lastNanos == null || nowNanos - lastNanos > BETWEEN_ALARMS.toNanos()) {
       alarmedNanos.put(segment, nowNanos);
-      if (allServed && othersHaveTheRest(segment, known)) {
-        if (turn.take()) {
-          restart.accept(segment + " or its indexes are damaged");
-        } else {
-          // The alarms are raised anew as soon as all brokers serve.
-          allServed = false;
-        }
-      } else {
-        LOG.error(
-            "{} is damaged. It is mended once all brokers serve, if one has it whole", segment);
-      }
+      mend(segment, known, serving);
     }
   }
 
-  /** A restart that cannot mend the log would take the broker's other partitions away for good. */
-  private boolean othersHaveTheRest(Path segment, Known known) throws IOException {
-    Path log = segment.resolveSibling("");
-    List<Span> sound = List.of();
-    boolean whole = false;
-    if (Files.exists(segment)) {
-      KafkaSegment.Scan scan = KafkaSegment.scan(segment, known.to, new Epochs(log));
-      sound = scan.spans();
-      whole = scan.whole() && Files.size(segment) >= known.sizeBytes;
+  private void mend(Path segment, Known known, List<PeerBroker> serving) throws IOException {
+    SegmentRepair repair = new SegmentRepair(segment, known, serving);
+    if (repair.mendInPlace(folder, lock)) {
+      LOG.warn("{} was damaged, and has been mended with other brokers' records", segment);
+      endAlarm(segment);
+    } else if (serving.size() < peers.size() || !repair.othersHaveTheRest()) {
+      LOG.error("{} is damaged. It is mended once all brokers serve, if one has it whole", segment);
+    } else if (turn.take()) {
+      restart.accept(segment + " or its indexes are damaged");
+    } else {
+      // The alarms are raised anew at the next step.
+      peersThatServed = 0;
     }
-    long next = KafkaSegment.baseOffset(segment);
-    for (Span span : sound) {
-      if (!othersHave(SmallFiles.name(log), next, span.from())) {
-        return false;
-      }
-      next = span.to();
-    }
-    return whole
-        || othersHave(
-            SmallFiles.name(log), next, known.to == KafkaSegment.OPEN ? next + 1 : known.to);
   }
 
-  private boolean othersHave(String log, long from, long to) throws IOException {
-    for (long next = from; next < to; ) {
-      long before = next;
-      for (PeerBroker peer : peers) {
-        next = next < to ? peer.read(log, next, to, OutputStream.nullOutputStream()) : next;
-      }
-      if (next == before) {
-        return false;
-      }
-    }
-    return true;
+  private void endAlarm(Path segment) {
+    folder.distrusted().remove(segment);
+    alarmedNanos.remove(segment);
   }
 
   /** Kafka may have compacted, cut or trimmed the segment while it was read. */
@@ -293,7 +270,7 @@ final class SegmentScrubber implements AutoCloseable {
     }
   }
 
-  private interface Work {
+  interface Work {
     void run() throws IOException;
   }
 

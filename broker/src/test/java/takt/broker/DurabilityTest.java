@@ -268,6 +268,33 @@ class DurabilityTest {
     }
   }
 
+  /** Kafka keeps a deleted file open, so each broker must take its turn to restart. */
+  @Test
+  @EnabledIfSystemProperty(named = "takt.slow", matches = "true")
+  void segmentsThatAreDeletedUnderRunningBrokersComeBack(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path root) throws Exception {
+    try (BrokerProcesses brokers = new BrokerProcesses(root, 3)) {
+      startWithTopic(brokers);
+      fillSegments();
+      Map<Path, byte[]> whole = new TreeMap<>();
+      for (int broker = 0; broker < 3; broker++) {
+        Path log = new LogFolder(brokers.dir(broker)).path(TOPIC + "-" + broker);
+        Path segment = KafkaSegment.list(log).get(1);
+        whole.put(segment, Files.readAllBytes(segment));
+        Files.delete(segment);
+      }
+      for (var segment : whole.entrySet()) {
+        while (Files.notExists(segment.getKey())) {
+          Thread.sleep(100);
+        }
+        assertThat(segment.getKey()).hasBinaryContent(segment.getValue());
+      }
+      brokers.awaitReady();
+
+      assertThat(consume().equals(acknowledged)).as("all is read").isTrue();
+    }
+  }
+
   /** Brokers 3 and 4 do not vote, so nobody would follow them into a later election. */
   @Test
   @EnabledIfSystemProperty(named = "takt.slow", matches = "true")

@@ -116,6 +116,7 @@ class RepairTurnTest {
         PeerBroker.of(brokers.options(broker)),
         turn(broker),
         () -> Map.of(log, known),
+        (segment, as, work) -> false,
         reason -> restarts.add(broker));
   }
 }
