@@ -115,7 +115,8 @@ final class FakeLog implements Blocks {
             0,
             false,
             new byte[0],
-            new long[0]));
+            new long[0],
+            0));
   }
 
   static BlockRef ref(long batch, int index, int sizeBytes, int checksum) {

@@ -352,7 +352,8 @@ public final class Committer {
             host.revisionAt(next),
             receipt.inputEnded(),
             new byte[0],
-            receipt.splitKeys());
+            receipt.splitKeys(),
+            0);
     log.append(
         new LogWriter.Entry(
             owners.maybeNote(manifest, log.role(), log.head().checkpoint().batch()),

@@ -417,7 +417,7 @@ final class LogWriter {
         boolean owes = owesOwners;
         for (Entry entry : taken) {
           Holdup wait = new Holdup(Holdup.Kind.METASTORE, nowMs - entry.readyAtMs(), -1, -1, 0);
-          Manifest manifest = entry.manifest().committedAt(nowMs, wait);
+          Manifest manifest = entry.manifest().committed(job.fence().attempt(), nowMs, wait);
           manifests.add(owes && !manifest.isSkipped() ? owners.note(manifest) : manifest);
           owes &= manifest.isSkipped();
         }

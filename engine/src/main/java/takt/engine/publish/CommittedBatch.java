@@ -12,8 +12,9 @@ import takt.store.BlockRef;
  * A committed batch as users count them, or a run of empty ones, and where its rows are.
  *
  * @param entry its entry in the log that lists whole batches
+ * @param attempt the latest that has committed a part of it; see {@link Manifest#committedBy}
  */
-record CommittedBatch(WholeBatch whole, List<Piece> pieces, Logs.Entry entry) {
+record CommittedBatch(WholeBatch whole, List<Piece> pieces, Logs.Entry entry, long attempt) {
   /**
    * Rows of any outputs: those of a block, or without one, these bytes.
    *
@@ -45,7 +46,8 @@ record CommittedBatch(WholeBatch whole, List<Piece> pieces, Logs.Entry entry) {
         pieces.add(new Piece(logs.spreadOf(first, 0, usual), null, manifest.rows()));
       }
     }
-    return new CommittedBatch(whole, pieces, logs.encode(whole));
+    long attempt = manifests.stream().mapToLong(Manifest::committedBy).max().orElseThrow();
+    return new CommittedBatch(whole, pieces, logs.encode(whole), attempt);
   }
 
   List<SizedChunk> listing() {

@@ -96,7 +96,7 @@ final class CommittedBatches {
     }
   }
 
-  /** The latest that wrote a head whose batches this has given. */
+  /** The latest that has committed a batch which this has given, or written its head. */
   long latestAttempt() {
     return latestAttempt;
   }
@@ -143,7 +143,14 @@ final class CommittedBatches {
       Consumer<List<CommittedBatch>> answer) {
     latestAttempt = Math.max(latestAttempt, head.writtenBy().attempt());
     OpenLogs open = context.openLogs();
-    open.sender.run(context.scope(), () -> maker.apply(open), answer, context.failed());
+    open.sender.run(
+        context.scope(),
+        () -> maker.apply(open),
+        made -> {
+          made.forEach(batch -> latestAttempt = Math.max(latestAttempt, batch.attempt()));
+          answer.accept(made);
+        },
+        context.failed());
   }
 
   private void changed() {

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import takt.api.connector.LogException;
 import takt.api.connector.Logs;
 import takt.engine.job.JobRecord;
@@ -27,7 +28,7 @@ final class ListingCheck {
   private final int log;
   private final Consumer<Throwable> restart;
   private final Consumer<Throwable> refused;
-  private final Runnable passed;
+  private final LongConsumer passed;
   private final Deque<CommittedBatch> own = new ArrayDeque<>();
 
   /** The job's next batch to compare, and the index of its entry. */
@@ -37,13 +38,14 @@ final class ListingCheck {
 
   /**
    * @param refused hears why the sink does not answer, or that it has other batches
+   * @param passed hears the first batch that is not listed
    */
   ListingCheck(
       BatchPass.Context context,
       JobRecord job,
       CommittedBatches outputs,
       Consumer<Throwable> refused,
-      Runnable passed) {
+      LongConsumer passed) {
     this.job = job;
     this.outputs = outputs;
     this.refused = refused;
@@ -117,7 +119,7 @@ final class ListingCheck {
 
   private void goOn(Logs.Listed found) {
     if (found.rest() == null) {
-      passed.run();
+      passed.accept(batch);
     } else {
       read(found.rest());
     }

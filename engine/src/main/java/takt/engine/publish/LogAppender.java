@@ -39,8 +39,12 @@ final class LogAppender {
    */
   record End(int log, Tip tip, long afterLosses) {}
 
-  /** Entries that wait to be written, and the batch that they are of. */
-  private record Due(SizedChunk chunk, long batch) {}
+  /**
+   * Entries that wait to be written, and the batch that they are of.
+   *
+   * @param notice see {@link ForgottenEntries#noticeNeededFor}
+   */
+  private record Due(SizedChunk chunk, long batch, long notice) {}
 
   /** Records that a log has removed, which may have been the job's, of batches up to this one. */
   private record Doubt(Tip ifUnwritten, long lastBatch) {}
@@ -60,6 +64,11 @@ final class LogAppender {
     long confirmedAtMs;
 
     long afterLosses;
+
+    /** The log's {@link WriterNotice} when entries were last dropped. */
+    long notice;
+
+    boolean wasLookedAt;
     boolean confirmed;
     boolean busy;
     boolean refused;
@@ -73,10 +82,22 @@ final class LogAppender {
       this.tip = tip;
     }
 
-    void dropDurable() {
-      while (!pending.isEmpty() && first + pending.getFirst().chunk().count() <= tip.entries()) {
+    void dropDurable(long noticeNow) {
+      notice = noticeNow;
+      while (!pending.isEmpty()
+          && first + pending.getFirst().chunk().count() <= tip.entries()
+          && !mayHaveOthers()) {
         first += pending.removeFirst().chunk().count();
       }
+    }
+
+    /** Whether the log has entries in the place of pending ones that nobody is known to have sent. */
+    boolean mayHaveOthers() {
+      return tip.entries() > first && !pending.isEmpty() && pending.getFirst().notice() > notice;
+    }
+
+    boolean isExplained() {
+      return confirmed && tip.entries() <= end && !mayHaveOthers();
     }
   }
 
@@ -85,6 +106,7 @@ final class LogAppender {
   private final OpenLogs openLogs;
   private final WrittenBound written;
   private final WriterNotice notice;
+  private final ForgottenEntries forgotten;
   private final Trouble trouble;
   private final Runnable moved;
   private final IntConsumer shrank;
@@ -105,6 +127,7 @@ final class LogAppender {
       IntPredicate isOwn,
       WrittenBound written,
       WriterNotice notice,
+      ForgottenEntries forgotten,
       Trouble trouble,
       Runnable moved,
       IntConsumer shrank) {
@@ -113,6 +136,7 @@ final class LogAppender {
     this.openLogs = openLogs;
     this.written = written;
     this.notice = notice;
+    this.forgotten = forgotten;
     releasedThrough = from.mark().nextBatch() - 1;
     this.trouble = trouble;
     this.moved = moved;
@@ -130,9 +154,10 @@ final class LogAppender {
   /** Lets a log's next entries be written, and returns the index after them. */
   long release(int log, List<SizedChunk> chunks, CommittedBatch of) {
     Tail tail = tail(log);
-    chunks.forEach(chunk -> tail.pending.add(new Due(chunk, of.whole().batch())));
+    long needed = forgotten.noticeNeededFor(of);
+    chunks.forEach(chunk -> tail.pending.add(new Due(chunk, of.whole().batch(), needed)));
     tail.end += chunks.stream().mapToLong(SizedChunk::count).sum();
-    tail.dropDurable();
+    tail.dropDurable(notice.of(log));
     schedule();
     return tail.end;
   }
@@ -140,6 +165,9 @@ final class LogAppender {
   /** Notes that all entries of a batch, and of those before it, are released. */
   void releasedAllOf(CommittedBatch batch) {
     releasedThrough = batch.whole().lastBatch();
+    if (forgotten.awaitsReleases()) {
+      schedule();
+    }
   }
 
   /** Has every log looked at again if a loss is news, since a log seldom loses entries alone. */
@@ -185,7 +213,13 @@ final class LogAppender {
       // write.
       long limitMs =
           tail.pending.isEmpty() ? PublishTuning.LOOK_EVERY_MS : 2 * PublishTuning.LOOK_EVERY_MS;
-      if (!tail.confirmed || tail.afterLosses < losses || nowMs - tail.confirmedAtMs > limitMs) {
+      if (tail.mayHaveOthers()) {
+        tail.busy = true;
+        notice.refresh(() -> explain(tail));
+      } else if (forgotten.hasSurplus(tail.log, tail.end, releasedThrough)) {
+        tail.busy = true;
+        failed(tail, forgotten.refusal(tail.log, tail.end, releasedThrough + 1), false);
+      } else if (!tail.confirmed || tail.afterLosses < losses || nowMs - tail.confirmedAtMs > limitMs) {
         tail.busy = true;
         Tip known = tail.tip;
         long knownLosses = losses;
@@ -198,7 +232,7 @@ final class LogAppender {
             },
             cause -> lookFailed(tail, cause));
       } else if (!tail.pending.isEmpty() && !notice.covers(tail.log)) {
-        notice.give(this::confirmedLogs, this::schedule);
+        notice.give(this::explainedLogs, this::schedule);
       } else if (!tail.pending.isEmpty()) {
         tail.busy = true;
         int skip = (int) (tail.tip.entries() - tail.first);
@@ -225,8 +259,20 @@ final class LogAppender {
   }
 
   /** One notice serves them all. A log that is yet to be looked at must stay without. */
-  private List<Integer> confirmedLogs() {
-    return tails.values().stream().filter(tail -> tail.confirmed).map(tail -> tail.log).toList();
+  private List<Integer> explainedLogs() {
+    return tails.values().stream().filter(Tail::isExplained).map(tail -> tail.log).toList();
+  }
+
+  /** The notices were read after the tip, so they include that of whoever wrote its entries. */
+  private void explain(Tail tail) {
+    tail.dropDurable(notice.of(tail.log));
+    if (tail.mayHaveOthers()) {
+      failed(tail, forgotten.refusal(tail.log, tail.first, tail.pending.getFirst().batch()), false);
+    } else {
+      tail.busy = false;
+      schedule();
+      moved.run();
+    }
   }
 
   /**
@@ -307,7 +353,11 @@ final class LogAppender {
     tail.confirmedAtMs = askedAtMs;
     tail.confirmed = true;
     tail.busy = false;
-    tail.dropDurable();
+    tail.dropDurable(notice.of(tail.log));
+    if (!tail.wasLookedAt && tip.entries() > tail.end) {
+      forgotten.foundAhead(tail.log, tip.entries(), this::schedule);
+    }
+    tail.wasLookedAt = true;
     if (sound) {
       troubled -= tail.pauseMs > 0 ? 1 : 0;
       tail.pauseMs = 0;

@@ -35,6 +35,9 @@ final class LogsPublisher {
 
     WrittenBound written();
 
+    /** The first batch that the sink did not list at this publisher's start. */
+    long listedBefore();
+
     void wholeBefore(long batch);
 
     /** A batch has become whole. */
@@ -107,6 +110,7 @@ final class LogsPublisher {
             slot::owns,
             owner.written(),
             new WriterNotice(scope, store, from, log::latestAttempt),
+            new ForgottenEntries(openLogs.route, owner.written(), owner.listedBefore()),
             owner,
             this::advance,
             this::shrank);

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -342,10 +343,10 @@ public final class Publisher {
     }
     Succession succession = new Succession(turn, job, at, stored.mark().nextBatch(), this::refused);
     CommittedBatches outputs = openLog(at, stored);
-    Runnable passed =
-        () -> {
+    LongConsumer passed =
+        listedBefore -> {
           reach.recovered();
-          start(at, stored, succession);
+          new Owner(at, succession, listedBefore).start(stored);
         };
     new ListingCheck(context(at), job, outputs, this::refused, passed).begin(stored);
   }
@@ -356,23 +357,6 @@ public final class Publisher {
       standBy();
     }
     return own.share() >= own.shares();
-  }
-
-  private void start(OpenLogs at, AppendProgress from, Succession succession) {
-    if (standsBy(at)) {
-      return;
-    }
-    PublisherSlot own = slotIn(at);
-    LOG.info(
-        "Publishing shard {} of job '{}' from batch {}",
-        own.share(),
-        job.spec().name(),
-        from.mark().nextBatch());
-    CommittedBatches outputs = openLog(at, from);
-    slot = own;
-    share =
-        new LogsPublisher(
-            host, context(at), job, outputs, own, from, succession, new Owner(at, succession));
   }
 
   private void standBy() {
@@ -418,10 +402,34 @@ public final class Publisher {
   private final class Owner implements LogsPublisher.Owner {
     private final OpenLogs at;
     private final Succession succession;
+    private final long listedBefore;
 
-    Owner(OpenLogs at, Succession succession) {
+    Owner(OpenLogs at, Succession succession, long listedBefore) {
       this.at = at;
       this.succession = succession;
+      this.listedBefore = listedBefore;
+    }
+
+  void start(AppendProgress from) {
+    if (standsBy(at)) {
+      return;
+    }
+    PublisherSlot own = slotIn(at);
+    LOG.info(
+        "Publishing shard {} of job '{}' from batch {}",
+        own.share(),
+        job.spec().name(),
+        from.mark().nextBatch());
+    CommittedBatches outputs = openLog(at, from);
+    slot = own;
+    share =
+        new LogsPublisher(
+            host, context(at), job, outputs, own, from, succession, this);
+  }
+
+    @Override
+    public long listedBefore() {
+      return listedBefore;
     }
 
     @Override
@@ -473,7 +481,7 @@ public final class Publisher {
               store(),
               shrunk,
               reach::failed,
-              earlier -> start(at, earlier, succession))
+              this::start)
           .begin(now);
     }
 

@@ -32,7 +32,8 @@ record WrittenBound(Scope scope, ProgressStore store, JobRecord job, @Nullable S
         });
   }
 
-  private void findLastCommitted(LongConsumer answer) {
+  /** Sees every commit that was made before the call. */
+  void findLastCommitted(LongConsumer answer) {
     new MetastoreCalls(scope)
         .latest(
             MetastorePaths.head(job.id()),

@@ -22,6 +22,7 @@ import takt.store.BlockRef;
  * @param owners packed {@link Owners} of this batch and those after it; may be empty unless it is
  *     the first after another attempt's commit, or after a checkpoint
  * @param splitKeys the hot keys whose rows were made by helpers, and not by their owners
+ * @param committedBy the attempt; 0 before the commit, and if an earlier release made that
  */
 public record Manifest(
     long batch,
@@ -39,15 +40,17 @@ public record Manifest(
     int revision,
     boolean inputEnded,
     @Since(2) byte[] owners,
-    @Since(2) long[] splitKeys) {
+    @Since(2) long[] splitKeys,
+    @Since(3) long committedBy) {
   /** Whether this stands for batches that were never run, because they would have done nothing. */
   public boolean isSkipped() {
     return lastBatch > batch;
   }
 
-  public Manifest committedAt(long timeMs, Holdup wait) {
+  public Manifest committed(long attempt, long timeMs, Holdup wait) {
     return edit(
         draft -> {
+          draft.committedBy = attempt;
           draft.committedAtMs = timeMs;
           draft.holdup = holdup.max(wait);
         });
@@ -92,7 +95,8 @@ public record Manifest(
         revision,
         inputEnded,
         new byte[0],
-        new long[0]);
+        new long[0],
+        0);
   }
 
   private Manifest edit(Consumer<Draft> change) {
@@ -119,6 +123,7 @@ public record Manifest(
     boolean inputEnded = Manifest.this.inputEnded;
     byte[] owners = Manifest.this.owners;
     long[] splitKeys = Manifest.this.splitKeys;
+    long committedBy = Manifest.this.committedBy;
 
     Manifest finish() {
       return new Manifest(
@@ -137,7 +142,8 @@ public record Manifest(
           revision,
           inputEnded,
           owners,
-          splitKeys);
+          splitKeys,
+          committedBy);
     }
   }
 }

@@ -190,7 +190,6 @@ class SinkLossTest {
   }
 
   @Test
-  @KnownBug(id = "N120", failsWith = "the job with a forgotten row")
   void norToOneThatHasOnlyRowsOfAForgottenBatch() {
     submit(100, SETTINGS);
     pause(Owner.Wish.STOP, JobState.STOPPED);
@@ -199,6 +198,45 @@ class SinkLossTest {
     Throwable end = catchThrowable(run::finish);
 
     assertThat(String.valueOf(end)).as("the job with a forgotten row").contains("restore");
+  }
+
+  /** The job's own rows for that log may be committed before or after it first sees the log. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3_000})
+  void aForgottenRowIsNotTakenForTheJobsNextHoweverOftenThatIsResumed(int awayMs) {
+    submit(1_000, SETTINGS);
+    pause(Owner.Wish.STOP, JobState.STOPPED);
+    int before = sink.seen(1);
+    sink.addForgotten(1, "a row");
+    run.owner().request(Owner.Wish.RUN);
+    for (int resume = 0; resume < 3; resume++) {
+      setCutOff(true);
+      if (resume > 0) {
+        resumeFailed();
+      }
+      trial.sim().runFor(awayMs);
+      setCutOff(false);
+      assertThatThrownBy(run::finish)
+          .hasMessageContaining("log 1 of the sink has rows")
+          .hasMessageContaining("from its row " + before + " on, as after a restore");
+    }
+    assertThat(sink.seen(1)).isEqualTo(before);
+  }
+
+  @Test
+  void norAfterAnAttemptThatHasCommittedAndNeverSeenTheSink() {
+    submit(1_000, SETTINGS);
+    pause(Owner.Wish.STOP, JobState.STOPPED);
+    sink.addForgotten(1, "a row");
+    setCutOff(true);
+    run.owner().request(Owner.Wish.RUN);
+    run.until(100);
+    trial.cluster().workers().forEach(worker -> worker.machine().kill());
+    trial.sim().runFor(1_000);
+    trial.cluster().workers().forEach(worker -> worker.start());
+    run.until(150);
+    setCutOff(false);
+    assertThatThrownBy(run::finish).hasMessageContaining("log 1 of the sink has rows");
   }
 
   private void submit(int batches, Settings settings) {
@@ -210,6 +248,16 @@ class SinkLossTest {
     run.until(43).owner().request(wish);
     trial.await(() -> run.ledger().record().state() == state, 10_000, () -> "it is not " + state);
     trial.sim().runFor(30_000);
+  }
+
+  /** The owner throws whenever it finds its job failed. */
+  private void resumeFailed() {
+    String name = run.ledger().job().name();
+    trial.cluster().ask(admin -> admin.resume(name), (done, failure) -> {});
+    for (int turn = 0; turn < 1_000 && !run.ledger().record().state().isActive(); turn++) {
+      Throwable unused = catchThrowable(() -> trial.sim().runFor(10));
+    }
+    assertThat(run.ledger().record().state()).isEqualTo(JobState.RUNNING);
   }
 
   /** Returns the first batch that was not listed at the crash. */

@@ -151,7 +151,8 @@ final class ExportImporter {
             0,
             false,
             new byte[0],
-            new long[0]);
+            new long[0],
+            0);
     return LogSegment.FORMAT.encode(new LogSegment(List.of(last), List.of()));
   }
 
