@@ -17,12 +17,6 @@ import takt.connectors.Pins;
  * @param gapsBeforeMs see {@link Accepted}
  */
 record EarlierJob(List<Long> producerIds, long gapsBeforeMs, Map<String, Tips> topics) {
-  /** Each reading for gaps follows them all. */
-  private static final int MOST_JOBS = 64;
-
-  /** Half of a job's record. The exported job itself is kept even if it takes more. */
-  private static final int MOST_BYTES = 300_000;
-
   /** A topic's {@link Tip}s, by partition. */
   record Tips(
       long identity,
@@ -47,9 +41,8 @@ record EarlierJob(List<Long> producerIds, long gapsBeforeMs, Map<String, Tips> t
     }
   }
 
-  /** The job with this sink, and then the newest of those whose rows it has inherited. */
-  static List<EarlierJob> line(PinnedSink pinned, SinkPlan plan, List<Tip> tips)
-      throws IOException {
+  /** The job with this sink, and then those that its pin lists. */
+  static List<EarlierJob> line(PinnedSink pinned, SinkPlan plan, List<Tip> tips) {
     Map<String, Tips> topics = new TreeMap<>();
     int first = 0;
     for (SinkPlan.Topic topic : plan.topics()) {
@@ -59,13 +52,7 @@ record EarlierJob(List<Long> producerIds, long gapsBeforeMs, Map<String, Tips> t
     long gapsBeforeMs = pinned.acceptedOrNothing().gapsBeforeMs();
     List<EarlierJob> line = new ArrayList<>();
     line.add(new EarlierJob(pinned.producerIds(plan), gapsBeforeMs, topics));
-    long bytes = line.get(0).sizeBytes();
-    for (EarlierJob earlier : pinned.watchedJobs()) {
-      bytes += earlier.sizeBytes();
-      if (bytes <= MOST_BYTES && line.size() < MOST_JOBS) {
-        line.add(earlier);
-      }
-    }
+    line.addAll(pinned.watchedJobs());
     return line;
   }
 
@@ -88,7 +75,7 @@ record EarlierJob(List<Long> producerIds, long gapsBeforeMs, Map<String, Tips> t
         (int) tips.eras.get(partition));
   }
 
-  private int sizeBytes() throws IOException {
+  int sizeBytes() throws IOException {
     return Pins.write(1, this).length();
   }
 }

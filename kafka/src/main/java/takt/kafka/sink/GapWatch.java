@@ -1,5 +1,6 @@
 package takt.kafka.sink;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -37,6 +38,8 @@ final class GapWatch implements AutoCloseable {
 
   /** What a reading covers. */
   private enum Part {
+    /** The {@link EarlierPage}s, which the other parts need. */
+    PAGES,
     /** The record batch before the job's opening; see {@link Inheritance}. */
     SEAM,
     NEWEST,
@@ -55,6 +58,7 @@ final class GapWatch implements AutoCloseable {
   private final PinnedSink pinned;
   private final SinkPlan.Topic topic;
   private final Writers writers;
+  private final WatchedJobs earlier;
   private final long acceptedBeforeMs;
   private final Consumer<LogException> found;
 
@@ -70,10 +74,11 @@ final class GapWatch implements AutoCloseable {
   private @Nullable Thread reader;
   private boolean closed;
 
-  GapWatch(PinnedSink pinned, SinkPlan.Topic topic, Writers writers, Consumer<LogException> found) {
+  GapWatch(PinnedSink pinned, SinkPlan.Topic topic, Writers writers, WatchedJobs earlier, Consumer<LogException> found) {
     this.pinned = pinned;
     this.topic = topic;
     this.writers = writers;
+    this.earlier = earlier;
     acceptedBeforeMs = pinned.acceptedOrNothing().gapsBeforeMs();
     this.found = found;
   }
@@ -84,6 +89,14 @@ final class GapWatch implements AutoCloseable {
     if (closed || term.equals(terms.put(partition, term))) {
       return;
     }
+    if (earlier.needsPages(topic.name(), extent.identity())) {
+      add(new Task(partition, Part.PAGES), new GapReading(extent, authors(partition, extent, tip), 0));
+    } else {
+      plan(partition, extent, tip);
+    }
+  }
+
+  private synchronized void plan(int partition, Extent extent, Tip tip) {
     List<Author> authors = authors(partition, extent, tip);
     Inheritance inherited = topic.inherited();
     if (inherited != null && inherited.endOf(partition) > 0 && acceptedBeforeMs == 0) {
@@ -109,7 +122,7 @@ final class GapWatch implements AutoCloseable {
   private List<Author> authors(int partition, Extent extent, Tip tip) {
     List<Author> authors = new ArrayList<>();
     authors.add(new Author(writers.producerIds(), acceptedBeforeMs, tip, false));
-    for (EarlierJob job : pinned.watchedJobs()) {
+    for (EarlierJob job : earlier.atHand()) {
       Tip last = job.tipOf(topic.name(), partition, extent.identity());
       if (last != null && (last.lastEnd() == 0 || last.lastEnd() > extent.start())) {
         authors.add(new Author(job.producerIds(), job.gapsBeforeMs(), last, true));
@@ -167,6 +180,10 @@ final class GapWatch implements AutoCloseable {
   /** Returns what is left to read, if anything. */
   private @Nullable GapReading step(SinkPartition partition, Part part, GapReading reading)
       throws InterruptedException, ExecutionException {
+    if (part == Part.PAGES) {
+      planWithPages(partition, reading);
+      return null;
+    }
     if (part != Part.SEAM && !reading.isOver()) {
       reading.reached(partition.read(reading.extent, reading.next(), reading).get());
       if (!reading.isOver()) {
@@ -182,8 +199,25 @@ final class GapWatch implements AutoCloseable {
     if (!Term.of(now).equals(Term.of(reading.extent))) {
       return anew(reading, now, gap.seenFrom());
     }
-    report(partition, gap);
+    report(
+        "%s has lost %s; 'takt read' has those that the store keeps.".formatted(partition, gap.what()),
+        gap.nextRowMs());
     return null;
+  }
+
+  private void planWithPages(SinkPartition partition, GapReading reading) throws ExecutionException {
+    try {
+      if (earlier.readPages()) {
+        plan(partition.index(), reading.extent, reading.authors.get(0).tip());
+      } else {
+        report(
+            "the topic '%s' has lost what exported jobs wrote to the sink, so their rows may be lost too."
+                .formatted(pinned.pages()),
+            0);
+      }
+    } catch (IOException e) {
+      throw new ExecutionException(e);
+    }
   }
 
   private @Nullable Gap lostSeam(SinkPartition partition)
@@ -221,17 +255,16 @@ final class GapWatch implements AutoCloseable {
   }
 
   /** The first gap fails the job, so nothing more is read. */
-  private synchronized void report(SinkPartition partition, Gap gap) {
+  private synchronized void report(String loss, long nextRowMs) {
     if (closed) {
       return;
     }
     closed = true;
-    long beforeMs = Math.max(System.currentTimeMillis(), gap.nextRowMs() + 1);
+    long beforeMs = Math.max(System.currentTimeMillis(), nextRowMs + 1);
     found.accept(
         new LogException(
             LogException.Kind.LOST,
-            "%s has lost %s; 'takt read' has those that the store keeps."
-                .formatted(partition, gap.what()),
+            loss,
             Accepted.how("go on without them", Accepted.GAPS, beforeMs) + " Then resume the job."));
   }
 }

@@ -39,6 +39,7 @@ final class KafkaLogs implements Logs {
     claims = new SinkClaims(pinned, job.jobId());
     accepted = pinned.acceptedOrNothing();
     producerIds = pinned.producerIds(plan);
+    WatchedJobs earlier = new WatchedJobs(pinned);
     for (SinkPlan.Topic planned : plan.topics()) {
       boolean lists = topics.size() == job.outputs().size();
       if (!lists) {
@@ -54,7 +55,7 @@ final class KafkaLogs implements Logs {
                 planned.maxBatchBytes()));
       }
       Writers writers = new Writers(producerIds, lists ? Marker.header(job.jobId()) : null);
-      GapWatch gaps = new GapWatch(pinned, planned, writers, found -> gap = found);
+      GapWatch gaps = new GapWatch(pinned, planned, writers, earlier, found -> gap = found);
       SinkTopic topic =
           new SinkTopic(pinned.connection(), planned, topicOfLog.size(), writers, gaps);
       topics.add(topic);

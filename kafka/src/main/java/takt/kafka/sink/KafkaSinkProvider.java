@@ -44,6 +44,9 @@ public final class KafkaSinkProvider implements SinkProvider {
    */
   static final int MOST_PARTITIONS = 20_000;
 
+  /** A submit may fill 300,000 bytes of a job's record, with all of its sinks and its options. */
+  private static final int MOST_EARLIER_BYTES = 12_000;
+
   /** Settings of Kafka's producer that would change what is written. The sink does not use it. */
   private static final List<String> UNUSED_SETTINGS =
       List.of("partitioner.class", "partitioner.ignore.keys", "interceptor.classes");
@@ -70,14 +73,14 @@ public final class KafkaSinkProvider implements SinkProvider {
   @Override
   public String facts(String pinned, SinkContext job) throws IOException {
     PinnedSink sink = PinnedSink.read(pinned);
-    return SinkFacts.of(TopicNames.of(sink, job), sink.earlierJobs()).write();
+    return SinkFacts.of(TopicNames.of(sink, job), sink.earlierJobs(), sink.earlierPage()).write();
   }
 
   @Override
   public String facts(String text, SinkContext job, LogSink.Opening reached) throws IOException {
     PinnedSink pinned = PinnedSink.read(text);
     List<EarlierJob> line = EarlierJob.line(pinned, SinkPlan.read(reached.plan()), reached.tips());
-    return SinkFacts.of(TopicNames.of(pinned, job), line).write();
+    return SinkFacts.of(TopicNames.of(pinned, job), line, pinned.watchedPage()).write();
   }
 
   @Override
@@ -86,12 +89,26 @@ public final class KafkaSinkProvider implements SinkProvider {
     SinkFacts exported = facts.isEmpty() ? null : SinkFacts.read(facts);
     PinnedSink pinned =
         exported != null && exported.base().equals(address.topic())
-            ? pin(address, exported.names(), job).after(exported.earlierJobs())
+            ? pin(address, exported.names(), job).after(exported.earlierJobs(), exported.earlierPage())
             : pin(address, namesWithoutFacts(address, job), job);
     try (Topics topics = new Topics(pinned.connection())) {
-      new SinkClaims(pinned, job.jobId()).prepare(topics);
+      SinkClaims.prepare(topics, pinned.claims());
+      pinned = withRoom(topics, pinned);
     }
     return (isFilled(pinned, job) ? pinned.inheriting() : pinned).write();
+  }
+
+  /** Moves the earlier jobs to a page if they take too much of the job's record. */
+  private static PinnedSink withRoom(Topics topics, PinnedSink pinned) throws IOException {
+    long bytes = 0;
+    for (EarlierJob job : pinned.watchedJobs()) {
+      bytes += job.sizeBytes();
+    }
+    if (bytes <= MOST_EARLIER_BYTES) {
+      return pinned;
+    }
+    var content = new EarlierPage.Content(pinned.watchedJobs(), pinned.watchedPage());
+    return pinned.after(List.of(), EarlierPage.write(topics, pinned.pages(), content));
   }
 
   private static TopicNames namesWithoutFacts(KafkaAddress address, SinkContext job)

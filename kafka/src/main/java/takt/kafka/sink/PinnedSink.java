@@ -22,6 +22,7 @@ import takt.kafka.KafkaConnection;
  * @param accepted null while an operator has accepted nothing
  * @param inherits true if the topics had the rows of an exported job, and otherwise null
  * @param earlierJobs those whose rows the topics may have, newest first; null if no export has said
+ * @param earlierPage has the jobs before those, if there was no room for all
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 record PinnedSink(
@@ -37,7 +38,8 @@ record PinnedSink(
     @Nullable Integer shards,
     @Nullable Accepted accepted,
     @Nullable Boolean inherits,
-    @Nullable List<EarlierJob> earlierJobs) {
+    @Nullable List<EarlierJob> earlierJobs,
+    @Nullable EarlierPage earlierPage) {
   private static final int VERSION = 3;
 
   /** The schema that an output had while it had this many columns. */
@@ -62,23 +64,24 @@ record PinnedSink(
         null,
         null,
         null,
+        null,
         null);
   }
 
   PinnedSink withSchemas(List<Integer> ids, List<EarlierSchema> earlier) {
-    return changed(connection, ids, earlier, accepted, inherits, earlierJobs);
+    return changed(connection, ids, earlier, accepted, inherits, earlierJobs, earlierPage);
   }
 
   PinnedSink with(KafkaConnection next, @Nullable Accepted more) {
-    return changed(next, schemaIds, earlierSchemas, more, inherits, earlierJobs);
+    return changed(next, schemaIds, earlierSchemas, more, inherits, earlierJobs, earlierPage);
   }
 
   PinnedSink inheriting() {
-    return changed(connection, schemaIds, earlierSchemas, accepted, true, earlierJobs);
+    return changed(connection, schemaIds, earlierSchemas, accepted, true, earlierJobs, earlierPage);
   }
 
-  PinnedSink after(@Nullable List<EarlierJob> jobs) {
-    return changed(connection, schemaIds, earlierSchemas, accepted, inherits, jobs);
+  PinnedSink after(@Nullable List<EarlierJob> jobs, @Nullable EarlierPage page) {
+    return changed(connection, schemaIds, earlierSchemas, accepted, inherits, jobs, page);
   }
 
   private PinnedSink changed(
@@ -87,7 +90,8 @@ record PinnedSink(
       @Nullable List<EarlierSchema> earlierSchemas,
       @Nullable Accepted accepted,
       @Nullable Boolean inherits,
-      @Nullable List<EarlierJob> earlierJobs) {
+      @Nullable List<EarlierJob> earlierJobs,
+      @Nullable EarlierPage earlierPage) {
     return new PinnedSink(
         connection,
         topics,
@@ -101,7 +105,8 @@ record PinnedSink(
         shards,
         accepted,
         inherits,
-        earlierJobs);
+        earlierJobs,
+        earlierPage);
   }
 
   Accepted acceptedOrNothing() {
@@ -119,6 +124,10 @@ record PinnedSink(
     return earlierJobs == null || acceptedOrNothing().gapsBeforeMs() > 0 ? List.of() : earlierJobs;
   }
 
+  @Nullable EarlierPage watchedPage() {
+    return acceptedOrNothing().gapsBeforeMs() > 0 ? null : earlierPage;
+  }
+
   /** The topic in the sink's address, with which the names of all others start. */
   String base() {
     return markers.substring(0, markers.lastIndexOf('.'));
@@ -127,6 +136,11 @@ record PinnedSink(
   /** See {@link SinkClaims}. */
   String claims() {
     return base() + "._claims";
+  }
+
+  /** See {@link EarlierPage}. */
+  String pages() {
+    return base() + "._earlier";
   }
 
   static PinnedSink read(String pinned) throws IOException {

@@ -48,10 +48,10 @@ record SinkClaims(PinnedSink pinned, long jobId) {
   /** A record's value. */
   record Claim(String job, long producerId) {}
 
-  /** Creates the topic if need be, and throws unless it can be used. */
-  void prepare(Topics topics) throws IOException {
-    topics.createIfMissing(pinned.claims(), 1, SETTINGS);
-    topics.requireAllowed(pinned.claims(), NEEDED);
+  /** Creates a topic that lasts as that of claims does, and throws unless it can be used. */
+  static void prepare(Topics topics, String topic) throws IOException {
+    topics.createIfMissing(topic, 1, SETTINGS);
+    topics.requireAllowed(topic, NEEDED);
   }
 
   /**

@@ -10,15 +10,17 @@ import takt.connectors.Pins;
  * What an export says of a sink. The first two are its {@link TopicNames}.
  *
  * @param earlierJobs null if the job had not begun to publish
+ * @param earlierPage see {@link PinnedSink}
  */
 record SinkFacts(
     String base,
     @Nullable String main,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<EarlierJob> earlierJobs) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<EarlierJob> earlierJobs,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable EarlierPage earlierPage) {
   private static final int VERSION = 1;
 
-  static SinkFacts of(TopicNames names, @Nullable List<EarlierJob> earlierJobs) {
-    return new SinkFacts(names.base(), names.main(), earlierJobs);
+  static SinkFacts of(TopicNames names, @Nullable List<EarlierJob> jobs, @Nullable EarlierPage page) {
+    return new SinkFacts(names.base(), names.main(), jobs, page);
   }
 
   static SinkFacts read(String facts) throws IOException {

@@ -112,7 +112,7 @@ record SinkPartition(TopicLink link, String topic, int index) {
   }
 
   /** Adds a record without a producer id, so a second try may repeat it, and gives its offset. */
-  CompletableFuture<Long> append(byte[] key, byte[] value) {
+  CompletableFuture<Long> append(byte @Nullable [] key, byte[] value) {
     var records =
         MemoryRecords.withRecords(
             Compression.NONE, new SimpleRecord(System.currentTimeMillis(), key, value));

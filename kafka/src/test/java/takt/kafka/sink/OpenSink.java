@@ -64,7 +64,7 @@ record OpenSink(String address, String pinned, LogSink.Opening opening, Logs log
     return heir(new KafkaSinkProvider().facts(pinned, JOB, reached));
   }
 
-  private OpenSink heir(String facts) throws IOException {
+  OpenSink heir(String facts) throws IOException {
     KafkaSinkProvider provider = new KafkaSinkProvider();
     String next = provider.pinFrom(address, facts, JOB);
     return open(address, next, patiently(provider.open(next, JOB)::begin));
