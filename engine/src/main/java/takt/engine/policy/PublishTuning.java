@@ -90,6 +90,9 @@ public final class PublishTuning {
   /** One that is out of reach of the sink tries it this often. */
   public static final long REACH_PROBE_MS = 2_000;
 
+  /** Beside a try that has taken this long, another begins, since the first may never end. */
+  public static final long REACH_HANG_MS = 10_000;
+
   /** A log is looked at this often, so that a lost end is found even if nothing is written. */
   public static final long LOOK_EVERY_MS = 60_000;
 

@@ -49,10 +49,13 @@ final class SinkAccess {
   private boolean alone;
   private boolean probing;
 
-  /** Whether this worker's own try, which follows another's yes, is under way. */
-  private boolean confirming;
+  /** This worker's own tries that are under way. Each has a thread, since it may hang for good. */
+  private int ownTries;
 
-  /** When that try first succeeded in this outage. */
+  /** Before this, no further one begins beside them. */
+  private long patientUntilMs;
+
+  /** When such a try, which follows another's yes, first succeeded in this outage. */
   private OptionalLong reachedAtMs = OptionalLong.empty();
 
   private boolean awaitsMetastore;
@@ -197,23 +200,34 @@ final class SinkAccess {
             isAloneIn(during);
           }
         });
-    if (!confirming) {
-      confirming = true;
-      // The usual strand may be held by a call from before.
-      Strand once = scope.world().strand("reach-" + job.spec().name());
-      tryOn(
-          once,
-          shard,
-          reached -> {
-            confirming = false;
-            if (!reached) {
-              isAloneIn(during);
-            } else if (during == outage) {
-              reachedAtMs = OptionalLong.of(scope.millis());
-            }
-          });
-      once.close();
+    tryAfresh(
+        reached -> {
+          if (!reached) {
+            isAloneIn(during);
+          } else if (during == outage) {
+            reachedAtMs = OptionalLong.of(scope.millis());
+          }
+        });
+  }
+
+  /**
+   * Does nothing while an earlier try may only be slow. The wait doubles with each that hangs,
+   * which bounds the threads.
+   */
+  private void tryAfresh(Consumer<Boolean> ended) {
+    if (ownTries > 0 && scope.millis() < patientUntilMs) {
+      return;
     }
+    patientUntilMs = scope.millis() + (PublishTuning.REACH_HANG_MS << ownTries++);
+    Strand once = scope.world().strand("reach-" + job.spec().name());
+    tryOn(
+        once,
+        shard,
+        reached -> {
+          ownTries--;
+          ended.accept(reached);
+        });
+    once.close();
   }
 
   private void isAloneIn(long during) {
@@ -225,7 +239,7 @@ final class SinkAccess {
 
   /**
    * This worker no longer publishes. If it alone was cut off, it goes on saying so until it reaches
-   * the sink or the job ends.
+   * the sink or the job ends. Calls back once no try uses the sink.
    */
   void leave(Runnable done) {
     if (awaitsMetastore) {
@@ -234,14 +248,14 @@ final class SinkAccess {
     }
     if (!alone) {
       recovered();
-      if (confirming) {
+      if (ownTries > 0) {
         scope.after(Intervals.QUICK_LOOK_MS, () -> leave(done));
       } else {
         done.run();
       }
       return;
     }
-    probe(shard, reached -> alone &= !reached);
+    tryAfresh(reached -> alone &= !reached);
     new ProgressStore(scope, job, route)
         .readIfActive(
             record -> {
