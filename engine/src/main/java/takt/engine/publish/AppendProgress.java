@@ -1,14 +1,18 @@
 package takt.engine.publish;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import takt.api.connector.LogException;
 import takt.api.connector.LogSink;
 import takt.api.connector.Logs.Tip;
 import takt.base.Fence;
+import takt.base.Metastore;
 import takt.base.Since;
 import takt.base.StoredFormat;
 
@@ -23,6 +27,7 @@ import takt.base.StoredFormat;
  *     those entries. Meanwhile retention removes nothing.
  * @param notices for each log the latest attempt of which a {@link WriterNotice} was given
  * @param runStart the earliest that is known since the job was submitted or resumed
+ * @param identities those that the tips have. Many share one, and it is a third of a tip's bytes.
  */
 public record AppendProgress(
     String plan,
@@ -32,14 +37,25 @@ public record AppendProgress(
     @Since(2) long losses,
     @Since(2) boolean refilling,
     @Since(2) long[] notices,
-    @Since(2) @Nullable Start runStart) {
+    @Since(2) @Nullable Start runStart,
+    @Since(2) long[] identities) {
   public static final StoredFormat<AppendProgress> FORMAT =
       new StoredFormat<>("progress of logs", 2, AppendProgress.class);
+
+  /** What a log takes of the stored progress while its offsets are below 2^41. */
+  private static final int BYTES_A_LOG = 36;
+
+  /** Leaves room for the other fields, and for the {@code Published} in the same write. */
+  private static final int MOST_BYTES = Metastore.MAX_WRITE_BYTES - 10_000;
 
   /** Only heads of this attempt, or of later ones, name batches after {@code inheritedThrough}. */
   public record Start(long attempt, long inheritedThrough) {}
 
-  /** A {@link Tip} as it is stored. */
+  /**
+   * A {@link Tip} as it is stored.
+   *
+   * @param identity an index of the identities; in version 1, which has none, the identity itself
+   */
   public record StoredTip(
       long entries,
       long offset,
@@ -47,9 +63,9 @@ public record AppendProgress(
       long expired,
       @Since(2) long lastEnd,
       @Since(2) int era) {
-    static StoredTip of(Tip tip) {
+    static StoredTip of(Tip tip, long identity) {
       return new StoredTip(
-          tip.entries(), tip.offset(), tip.identity(), tip.expired(), tip.lastEnd(), tip.era());
+          tip.entries(), tip.offset(), identity, tip.expired(), tip.lastEnd(), tip.era());
     }
   }
 
@@ -76,45 +92,69 @@ public record AppendProgress(
     }
   }
 
-  static AppendProgress opening(String plan, long firstBatch, List<Tip> tips) {
+  /** Throws if the progress would outgrow its entry in the metastore as the logs fill. */
+  static AppendProgress opening(String plan, long firstBatch, List<Tip> tips) throws LogException {
     Mark mark = new Mark(firstBatch, new long[tips.size()]);
-    return new AppendProgress(plan, firstBatch, mark, List.of(), 0, false, new long[0], null)
-        .with(mark, tips);
+    long[] none = {};
+    AppendProgress opening =
+        new AppendProgress(plan, firstBatch, mark, List.of(), 0, false, none, null, none)
+            .withTips(tips);
+    long planBytes = plan.getBytes(UTF_8).length;
+    long bytes = planBytes + (long) BYTES_A_LOG * tips.size() + 12L * opening.identities.length;
+    if (bytes > MOST_BYTES) {
+      throw new LogException(
+          LogException.Kind.LOST,
+          "the sink has %d logs and a plan of %d bytes, so its progress needs %d bytes; the limit is %d."
+              .formatted(tips.size(), planBytes, bytes, MOST_BYTES),
+          "Submit the job with a sink of fewer logs.");
+    }
+    return opening;
   }
 
   /** How far the sink has come, in the terms in which it gave its start. */
   public LogSink.Opening reached() {
-    List<Tip> all = IntStream.range(0, tips.size()).mapToObj(this::tip).toList();
-    return new LogSink.Opening(plan, mark.nextBatch(), all);
+    return new LogSink.Opening(plan, mark.nextBatch(), allTips());
   }
 
   Tip tip(int log) {
     StoredTip tip = tips.get(log);
-    return new Tip(tip.entries, tip.offset, tip.identity, tip.expired, tip.lastEnd, tip.era);
+    long identity = identities.length == 0 ? tip.identity : identities[(int) tip.identity];
+    return new Tip(tip.entries, tip.offset, identity, tip.expired, tip.lastEnd, tip.era);
+  }
+
+  private List<Tip> allTips() {
+    return IntStream.range(0, tips.size()).mapToObj(this::tip).toList();
   }
 
   AppendProgress at(Mark next) {
-    return new AppendProgress(plan, firstBatch, next, tips, losses, refilling, notices, runStart);
+    return new AppendProgress(
+        plan, firstBatch, next, tips, losses, refilling, notices, runStart, identities);
   }
 
   /** A tip of an earlier era than the one here is out of date, and is left out. */
   AppendProgress with(Mark nextMark, List<Tip> nextTips) {
-    List<StoredTip> newest =
-        IntStream.range(0, nextTips.size())
-            .mapToObj(
-                log ->
-                    log < tips.size() && tips.get(log).era > nextTips.get(log).era()
-                        ? tips.get(log)
-                        : StoredTip.of(nextTips.get(log)))
-            .toList();
-    return new AppendProgress(
-        plan, firstBatch, nextMark, newest, losses, refilling, notices, runStart);
+    return at(nextMark)
+        .withTips(
+            IntStream.range(0, nextTips.size())
+                .mapToObj(
+                    log -> tips.get(log).era > nextTips.get(log).era() ? tip(log) : nextTips.get(log))
+                .toList());
   }
 
   AppendProgress withTip(int log, Tip tip) {
-    List<StoredTip> next = new ArrayList<>(tips);
-    next.set(log, StoredTip.of(tip));
-    return new AppendProgress(plan, firstBatch, mark, next, losses, refilling, notices, runStart);
+    List<Tip> next = new ArrayList<>(allTips());
+    next.set(log, tip);
+    return withTips(next);
+  }
+
+  private AppendProgress withTips(List<Tip> next) {
+    long[] distinct = next.stream().mapToLong(Tip::identity).distinct().sorted().toArray();
+    List<StoredTip> stored =
+        next.stream()
+            .map(tip -> StoredTip.of(tip, Arrays.binarySearch(distinct, tip.identity())))
+            .toList();
+    return new AppendProgress(
+        plan, firstBatch, mark, stored, losses, refilling, notices, runStart, distinct);
   }
 
   /** Takes those of some logs' tips that lie beyond the ones here. */
@@ -131,11 +171,11 @@ public record AppendProgress(
   }
 
   AppendProgress withLoss() {
-    return new AppendProgress(plan, firstBatch, mark, tips, losses + 1, true, notices, runStart);
+    return new AppendProgress(plan, firstBatch, mark, tips, losses + 1, true, notices, runStart, identities);
   }
 
   AppendProgress refilled() {
-    return new AppendProgress(plan, firstBatch, mark, tips, losses, false, notices, runStart);
+    return new AppendProgress(plan, firstBatch, mark, tips, losses, false, notices, runStart, identities);
   }
 
   long noticeOf(int log) {
@@ -145,7 +185,7 @@ public record AppendProgress(
   AppendProgress withNotice(List<Integer> logs, long attempt) {
     long[] next = Arrays.copyOf(notices, tips.size());
     logs.forEach(log -> next[log] = Math.max(next[log], attempt));
-    return new AppendProgress(plan, firstBatch, mark, tips, losses, refilling, next, runStart);
+    return new AppendProgress(plan, firstBatch, mark, tips, losses, refilling, next, runStart, identities);
   }
 
   /** Whether it has the start of no attempt since the one in which the job last ended, if any. */
@@ -154,6 +194,6 @@ public record AppendProgress(
   }
 
   AppendProgress withRunStart(Start start) {
-    return new AppendProgress(plan, firstBatch, mark, tips, losses, refilling, notices, start);
+    return new AppendProgress(plan, firstBatch, mark, tips, losses, refilling, notices, start, identities);
   }
 }

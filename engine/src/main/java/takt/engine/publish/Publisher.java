@@ -384,7 +384,7 @@ public final class Publisher {
   private void fail(Throwable cause) {
     LOG.debug("Publishing job '{}' starts again", job.spec().name(), cause);
     if (cause instanceof LogException || openLogs == null) {
-      reach.failed(cause);
+      refused(cause);
     } else {
       host.reasons()
           .waitsFor(job.id(), topic, "publishing, which fails with " + cause, "It is tried again.");

@@ -40,7 +40,7 @@ public final class KafkaSinkProvider implements SinkProvider {
           .toList();
 
   /**
-   * Each takes about 30 bytes of one entry in the metastore, and up to 10 more if it is inherited.
+   * Each takes up to 36 bytes of one entry in the metastore, and up to 8 more if it is inherited.
    */
   static final int MOST_PARTITIONS = 20_000;
 
@@ -145,24 +145,35 @@ public final class KafkaSinkProvider implements SinkProvider {
         settings.put(
             "message.timestamp.difference.max.ms", String.valueOf(OLDEST_WRITE.toMillis()));
       }
-      int total = 0;
+      requireFewPartitions(topics, pinned, partitions);
       for (String name : pinned.allTopics()) {
         TopicDescription topic =
             topics.createIfMissing(name, name.equals(pinned.markers()) ? 1 : partitions, settings);
         topics.requireAllowed(name, Set.of(AclOperation.READ, AclOperation.WRITE));
         checkRisks(topics, address, topic);
-        total += topic.partitions().size();
-      }
-      if (total > MOST_PARTITIONS) {
-        throw new IllegalArgumentException(
-            "the sink's topics have %d partitions together, and a job can fill %d"
-                .formatted(total, MOST_PARTITIONS));
       }
     }
     KafkaSink sink = new KafkaSink(pinned, job);
     sink.reach();
     long unused = sink.newProducerId();
     return pinned;
+  }
+
+  /** Counts before any topic is made, since making so many partitions takes long. */
+  private static void requireFewPartitions(Topics topics, PinnedSink pinned, int ofNewTopic)
+      throws IOException {
+    int total = 1;
+    for (String name : pinned.topics()) {
+      total +=
+          topics.exists(name)
+              ? topics.describe(name).map(topic -> topic.partitions().size()).orElse(ofNewTopic)
+              : ofNewTopic;
+    }
+    if (total > MOST_PARTITIONS) {
+      throw new IllegalArgumentException(
+          "the sink's topics would have %d partitions together, with those of its rejects and its list of batches, and a job can fill %d; give them fewer"
+              .formatted(total, MOST_PARTITIONS));
+    }
   }
 
   /** Takt's brokers slow every client but Takt's own under backpressure, so its id must stay. */

@@ -43,6 +43,13 @@ class SinkLimitsTest {
   private final List<LogException> troubles = new ArrayList<>();
 
   @Test
+  void tooManyPartitionsAreRefusedBeforeAnyTopicIsMade() throws Exception {
+    assertThatThrownBy(() -> OpenSink.begin(topic, "partitions=10000"))
+        .hasMessageContainingAll("20001 partitions", "20000");
+    assertThat(SharedBroker.TOPICS.exists(topic)).isFalse();
+  }
+
+  @Test
   void smallRowsArePublishedAfterTheTopicsLimitIsLoweredAndALargeOneSaysWhatItNeeds()
       throws Exception {
     try (OpenSink sink = OpenSink.begin(topic, "")) {

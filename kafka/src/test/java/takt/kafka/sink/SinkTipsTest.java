@@ -249,7 +249,7 @@ class SinkTipsTest {
         .isEqualTo(tip(4, 4));
   }
 
-  /** A plan shares 900,000 bytes with up to 36 for each tip. */
+  /** A plan shares 890,000 bytes with up to 36 for each tip. */
   @Test
   void theWidestSinkFitsTheMetastoreThoughItsPartitionsDifferByAHundredMillionRows()
       throws Exception {
@@ -263,7 +263,7 @@ class SinkTipsTest {
             9,
             List.of(new SinkPlan.Topic(topic, partitions, 1 << 20, "lz4", inherited)),
             List.of());
-    assertThat(plan.write().length()).isLessThan(900_000 - 36 * partitions);
+    assertThat(plan.write().length()).isLessThan(889_000 - 36 * partitions);
   }
 
   @Test

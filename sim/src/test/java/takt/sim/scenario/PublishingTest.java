@@ -1,6 +1,7 @@
 package takt.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.stream.IntStream;
@@ -41,6 +42,32 @@ class PublishingTest {
         15_000,
         () -> "the worker was not taken back");
     run.finish();
+  }
+
+  @Test
+  void aWorkerWhoseTriesOfTheSinkHangIsTakenBackOnceANewOneSucceeds() {
+    submit(6, 900);
+    run.until(10);
+    String address = workers.get(2).machine().address();
+    sink.setCutOff(address, true);
+    sink.setReachTime(address, 3_600_000);
+    trial.sim().runFor(20_000);
+    assertThat(Runs.clusterView(trial).jobs().get(0).workers()).isEqualTo(5);
+
+    sink.setCutOff(address, false);
+    sink.setReachTime(address, 0);
+    trial.await(
+        () -> Runs.clusterView(trial).jobs().get(0).workers() == 6,
+        45_000,
+        () -> "the worker was not taken back");
+    run.finish();
+  }
+
+  @Test
+  void aJobFailsAtOnceIfItsSinkHasTooManyLogs() {
+    submit(15_000, 150);
+
+    assertThatThrownBy(run::finish).hasMessageContaining("Submit the job with a sink of fewer logs");
   }
 
   @Test
