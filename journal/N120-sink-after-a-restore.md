@@ -13,11 +13,25 @@ An opening starts its first look 10,000 offsets before the end of `TOPIC._batche
 Going on in the same topic cannot give the right answer where the rows differ, since consumers have seen the others. Where only the runs of empty batches differ it could, but a marker's sequence would no longer follow from the commit log, on which
 every refill rests. Such a job fails too.
 
-**Left.** Rows of a batch that was never listed have no marker. They are passed over by count if every forgotten marker matches, as when the backup is from just before that batch. Comparing the rows themselves was not built:
-the text of a double may differ between machines, so it would fail healthy jobs. A forgotten opening is missed if other jobs have written 10,000 markers to the topic since. A `LogSink` of the user's is checked only if it implements `listedAfter`.
+**Rows of a batch that was never listed** have no marker, and were still passed over by count. A manifest now names the attempt that committed it. A [notice](N140-writers-give-notice.md) comes before every write to a log,
+and is given only for a log whose entries are all explained. A restore forgets later notices and starts a higher attempt. So a log's entries count as a batch's only if the log's notice is at least that batch's attempt, or
+a marker vouches for the batch (`ForgottenEntries`). A log with more entries than all committed batches give it fails the job too. A publisher's first look also waits until what the leader already has is on all copies,
+since such a row would otherwise turn up after the notice.
+
+| option | why not |
+| --- | --- |
+| Compare the rows themselves | The text of a double may differ between machines, and a row's bytes between releases, so healthy jobs would fail. Rows that have expired, or that a quota holds back, cannot be read. |
+| Have the first publisher store where its attempt began | An attempt may commit and end before that. |
+| **The attempt in the manifest** | Chosen. It needs nothing of the sink, so it covers a user's `LogSink` too. |
+
+**Left.** These repeat rows of the forgotten time, and drop none. A forgotten opening is missed if it listed nothing, or if other jobs have written 10,000 markers to the topic since. A job from an export of the restored job
+does not look for unlisted rows, so give it a new sink. A broker that does not tell its own end is not asked to have it on all copies.
 
 **Cost.** A job whose sink is ahead of its backup fails after a restore. Each start of a publisher takes four more requests to the leader of `TOPIC._batches`, and writes no row while that is away. A write takes none more. That was not timed.
+The log segment has version 3, with one or two more bytes for each manifest. A first look at a partition takes one more request, which partitions share. A publisher that finds another attempt's rows reads the progress once more.
+Unlisted rows fail a restored job even if it would have made the same ones.
 It also failed a job that ef2796fd took from an export, until [N142](N142-exported-markers.md).
 
 **Tests.** `SinkLossTest.aRestoredJobFailsBeforeItWritesARowToASinkThatListsForgottenBatches`, and in `SinkTipsTest` `theMarkersAfterATipAreReadWithTheirIndexes` and `aJobThatHasForgottenItsOpeningIsRefusedAtItsOwnMarkers`.
-`SinkLossTest.norToOneThatHasOnlyRowsOfAForgottenBatch` is expected to fail.
+For unlisted rows, in `SinkLossTest`: `norToOneThatHasOnlyRowsOfAForgottenBatch`, `aForgottenRowIsNotTakenForTheJobsNextHoweverOftenThatIsResumed` and `norAfterAnAttemptThatHasCommittedAndNeverSeenTheSink`;
+and `SinkOnFailingBrokersTest.aFirstLookWaitsForARecordThatOnlyTheLeaderHas`.

@@ -133,8 +133,8 @@ public interface Logs extends AutoCloseable {
 
   /**
    * Reads some of the job's next durable entries in the last log, but for those that have expired.
-   * Before a publisher writes, it holds their values against the job's batches. A sink without this
-   * drops or repeats rows after a restore of the cluster.
+   * Before a publisher writes, it holds their values against the job's batches. Without this, a
+   * restored job fails at every entry from after its backup, also at one that it would write again.
    */
   default CompletableFuture<Listed> listedAfter(Tip known) {
     return CompletableFuture.completedFuture(Listed.NONE);

@@ -47,7 +47,6 @@ record SinkPartition(TopicLink link, String topic, int index) {
   /** The last version that names a topic, which brokers without topic ids need. */
   private static final short FETCH_VERSION = 12;
 
-  private static final short OFFSETS_VERSION = 5;
 
   private static final int FETCH_BYTES = 1 << 20;
 
@@ -98,6 +97,28 @@ record SinkPartition(TopicLink link, String topic, int index) {
                                 identity(answer),
                                 leaderEpoch(answer),
                                 Topics.isOurs(String.valueOf(answer.clusterId())))));
+  }
+
+  /**
+   * Fails, for now, while writes from before the link's first look are not on all copies. They may
+   * be from before a restore of the cluster, and only the first look shows that. A broker that does
+   * not tell its own end is not held to it.
+   */
+  CompletableFuture<Extent> extentWithEarlierWrites() {
+    if (link.firstOwnEnds.getOrDefault(index, -1L) == 0) {
+      return extent();
+    }
+    return ownEnd()
+        .handle((end, failure) -> end == null ? 0 : link.firstOwnEnds.merge(index, end, Math::min))
+        .thenCombine(
+            extent(),
+            (ownEnd, extent) -> {
+              if (ownEnd > extent.end()) {
+                throw unreplicated();
+              }
+              link.firstOwnEnds.put(index, 0L);
+              return extent;
+            });
   }
 
   /** The high watermark, below which all is on every copy in sync. */
@@ -270,7 +291,7 @@ record SinkPartition(TopicLink link, String topic, int index) {
    * seen with this write counts, and a later try finds the high watermark past it.
    */
   private CompletableFuture<?> requireBefore(LastWrite write, long end) {
-    return offset(offsetCall(ListOffsetsRequest.LATEST_TIMESTAMP, DEBUGGING_REPLICA_ID))
+    return ownEnd()
         .thenAccept(
             ownEnd -> {
               Remembered first =
@@ -279,36 +300,35 @@ record SinkPartition(TopicLink link, String topic, int index) {
                       new Remembered(write, ownEnd),
                       (old, now) -> old.write().equals(write) && old.before() < ownEnd ? old : now);
               if (first.before() > end) {
-                throw trouble(
-                    LogException.Kind.REFUSED,
-                    "whose last records are not yet on all copies",
-                    TopicLink.MEND_BROKERS);
+                throw unreplicated();
               }
             });
   }
 
-  /**
-   * The replica id for debugging gets the leader's own end, where a consumer's gets the durable.
-   */
+  private CompletableFuture<Long> ownEnd() {
+    return offset(offsetCall(ListOffsetsRequest.LATEST_TIMESTAMP, DEBUGGING_REPLICA_ID));
+  }
+
+  private CompletionException unreplicated() {
+    return trouble(
+        LogException.Kind.REFUSED,
+        "whose last records are not yet on all copies",
+        TopicLink.MEND_BROKERS);
+  }
+
   private TopicLink.Call offsetCall(long which, int replicaId) {
-    var wanted =
-        new ListOffsetsTopic()
-            .setName(topic)
-            .setPartitions(
-                List.of(new ListOffsetsPartition().setPartitionIndex(index).setTimestamp(which)));
-    return new TopicLink.Call(
-        index,
-        (replicaId == CONSUMER_REPLICA_ID
-                ? ListOffsetsRequest.Builder.forConsumer(false, IsolationLevel.READ_UNCOMMITTED)
-                : ListOffsetsRequest.Builder.forReplica(OFFSETS_VERSION, replicaId))
-            .setTargetTimes(List.of(wanted)));
+    return new TopicLink.Call(index, new SharedRequest.OffsetQuestion(which, replicaId));
   }
 
   private CompletableFuture<Long> offset(TopicLink.Call call) {
     return ask(call, ListOffsetsResponse.class)
         .thenApply(
             answer -> {
-              var found = answer.topics().get(0).partitions().get(0);
+              var found =
+                  answer.topics().get(0).partitions().stream()
+                      .filter(each -> each.partitionIndex() == index)
+                      .findFirst()
+                      .orElseThrow();
               check(found.errorCode(), null);
               return found.offset();
             });

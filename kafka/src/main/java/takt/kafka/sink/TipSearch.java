@@ -46,7 +46,7 @@ final class TipSearch {
   static CompletableFuture<Tip> find(
       SinkPartition partition, Writers writers, GapWatch gaps, Tip known) {
     return partition
-        .extent()
+        .extentWithEarlierWrites()
         .thenCompose(extent -> new TipSearch(partition, writers, known, extent).runAndTell(gaps));
   }
 

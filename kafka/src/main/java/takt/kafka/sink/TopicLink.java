@@ -2,6 +2,7 @@ package takt.kafka.sink;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -39,11 +40,15 @@ import takt.kafka.TopicEnds;
 final class TopicLink implements AutoCloseable {
   static final String MEND_BROKERS = TopicEnds.MEND_BROKERS;
 
-  /** The first version that explains an error, and one that all brokers since 2.4 take. */
-  private static final short PRODUCE_VERSION = 8;
+  /** Each turn goes over so many calls. Those of a wide sink wait behind them, in order. */
+  private static final int MOST_WAITING = 256;
 
-  private static final short ALL_COPIES = -1;
-  private static final int REQUEST_BYTES = 4 << 20;
+  /**
+   * A broker flushes the writes of a request one by one, and a timeout has all its partitions looked
+   * at again. So a request has more writes than this only while they go quickly.
+   */
+  private static final int FEW_WRITES = 32;
+
   private static final long SILENCE_MS = 1_000;
 
   /**
@@ -57,34 +62,53 @@ final class TopicLink implements AutoCloseable {
   /** A partition's end, as the connection with this number has told it. */
   private record Confirmed(long connection, long offset) {}
 
-  /** A request, or a write that may share one with the others for its broker. */
+  /** A request, or a write or a question that may be part of a {@link SharedRequest}. */
   static final class Call {
     final CompletableFuture<AbstractResponse> answer = new CompletableFuture<>();
-    private final int partition;
-    private final AbstractRequest.@Nullable Builder<?> request;
-    private final PartitionProduceData write;
+    final int partition;
+    final AbstractRequest.@Nullable Builder<?> request;
+    final SharedRequest.@Nullable OffsetQuestion question;
+    final PartitionProduceData write;
     private final long offset;
     private final long madeNanos = System.nanoTime();
     private volatile long connection;
 
     Call(int partition, AbstractRequest.Builder<?> request) {
-      this.partition = partition;
-      this.request = request;
-      write = new PartitionProduceData();
-      offset = -1;
+      this(partition, request, null, new PartitionProduceData(), -1);
+    }
+
+    Call(int partition, SharedRequest.OffsetQuestion question) {
+      this(partition, null, question, new PartitionProduceData(), -1);
     }
 
     /** A write that follows the records before an offset. */
     Call(PartitionProduceData write, long offset) {
-      this.offset = offset;
+      this(write.index(), null, null, write, offset);
+    }
+
+    private Call(
+        int partition,
+        AbstractRequest.@Nullable Builder<?> request,
+        SharedRequest.@Nullable OffsetQuestion question,
+        PartitionProduceData write,
+        long offset) {
+      this.partition = partition;
+      this.request = request;
+      this.question = question;
       this.write = write;
-      partition = write.index();
-      request = null;
+      this.offset = offset;
+    }
+
+    boolean isWrite() {
+      return request == null && question == null;
     }
   }
 
   /** By partition; see {@link SinkPartition#lastWrite}. */
   final Map<Integer, SinkPartition.Remembered> remembered = new ConcurrentHashMap<>();
+
+  /** By partition; see {@link SinkPartition#extentWithEarlierWrites}. */
+  final Map<Integer, Long> firstOwnEnds = new ConcurrentHashMap<>();
 
   private final KafkaConnection connection;
   private final MissingPartitions missing;
@@ -99,7 +123,10 @@ final class TopicLink implements AutoCloseable {
   /** These belong to the link's thread. */
   private final List<Call> waiting = new ArrayList<>();
 
+  private final Queue<Call> behind = new ArrayDeque<>();
   private final Map<Node, List<Call>> sent = new HashMap<>();
+  private final Map<Node, Long> answeredNanos = new HashMap<>();
+  private int mostWrites = FEW_WRITES;
 
   TopicLink(KafkaConnection connection, String topic, int partitions) {
     this.connection = connection;
@@ -161,11 +188,13 @@ final class TopicLink implements AutoCloseable {
         while (!closed) {
           takeInbox();
           dispatch(wire);
-          wire.poll(waiting.isEmpty() && sent.isEmpty() ? 1_000 : 10);
+          wire.poll(waiting.isEmpty() && behind.isEmpty() && sent.isEmpty() ? 1_000 : 10);
         }
       } catch (IOException | RuntimeException e) {
         current = null;
         takeInbox();
+        waiting.addAll(behind);
+        behind.clear();
         sent.values().forEach(waiting::addAll);
         sent.clear();
         String what =
@@ -181,7 +210,10 @@ final class TopicLink implements AutoCloseable {
 
   private void takeInbox() {
     for (List<Call> calls = inbox.poll(); calls != null; calls = inbox.poll()) {
-      waiting.addAll(calls);
+      behind.addAll(calls);
+    }
+    while (waiting.size() < MOST_WAITING && !behind.isEmpty()) {
+      waiting.add(behind.remove());
     }
   }
 
@@ -192,33 +224,32 @@ final class TopicLink implements AutoCloseable {
             calls.stream()
                 .filter(call -> !broker.equals(wire.leader(call.partition)))
                 .forEach(call -> fail(call, Kind.REFUSED, wire.describeSilence(call.partition))));
-    Map<Node, List<Call>> next = new HashMap<>();
+    Map<Node, SharedRequest> next = new HashMap<>();
     waiting.removeIf(call -> isSettled(wire, call, next));
-    next.forEach((broker, calls) -> send(wire, broker, calls));
+    next.forEach((broker, request) -> send(wire, broker, request));
   }
 
   /**
    * Adds a call to the next request for its broker, or fails it. Returns false if the call has to
    * wait.
    */
-  private boolean isSettled(BrokerRequests wire, Call call, Map<Node, List<Call>> next) {
-    long waitedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - call.madeNanos);
+  private boolean isSettled(BrokerRequests wire, Call call, Map<Node, SharedRequest> next) {
+    boolean isStale = call.isWrite() && msSince(call.madeNanos) >= STALE_MS;
     Node leader = wire.leader(call.partition);
     if (leader != null
-        && waitedMs < STALE_MS
+        && !isStale
         && !sent.containsKey(leader)
         && wire.isReady(leader)) {
       call.connection = wire.connectionTo(leader);
-      if (call.request == null
+      if (call.isWrite()
           && !new Confirmed(call.connection, call.offset).equals(ends.get(call.partition))) {
         fail(call, Kind.REFUSED, "a new connection to the brokers of topic '" + topic + "'");
         return true;
       }
-      List<Call> calls = next.computeIfAbsent(leader, broker -> new ArrayList<>());
-      return (calls.isEmpty() || mayJoin(calls, call)) && calls.add(call);
+      return next.computeIfAbsent(leader, broker -> new SharedRequest(mostWrites)).add(call);
     }
     wire.passLeadOn(call.partition);
-    if (waitedMs < (sent.containsKey(leader) ? STALE_MS : SILENCE_MS)) {
+    if (!isStale && (sent.containsKey(leader) || !isSilent(leader, call))) {
       return false;
     }
     if (leader != null && wire.isThrottled(leader)) {
@@ -231,29 +262,25 @@ final class TopicLink implements AutoCloseable {
     return true;
   }
 
-  /** Writes share a request, and so do questions about the topic, whose answer may be large. */
-  private static boolean mayJoin(List<Call> calls, Call call) {
-    if (call.request instanceof MetadataRequest.Builder) {
-      return calls.get(0).request instanceof MetadataRequest.Builder;
-    }
-    return call.request == null
-        && calls.get(0).request == null
-        && calls.stream().noneMatch(other -> other.partition == call.partition)
-        && calls.stream().mapToLong(other -> other.write.records().sizeInBytes()).sum()
-            < REQUEST_BYTES;
+  /** A call's wait behind others that its leader has answered is no silence. */
+  private boolean isSilent(@Nullable Node leader, Call call) {
+    Long answered = answeredNanos.get(leader);
+    return msSince(call.madeNanos) >= SILENCE_MS
+        && (answered == null || msSince(answered) >= SILENCE_MS);
   }
 
-  private void send(BrokerRequests wire, Node broker, List<Call> calls) {
-    AbstractRequest.Builder<?> request = calls.get(0).request;
-    sent.put(broker, calls);
+  private void send(BrokerRequests wire, Node broker, SharedRequest request) {
+    long startNanos = System.nanoTime();
+    sent.put(broker, request.calls);
     wire.send(
         broker,
-        request != null ? request : produce(calls, wire.timeoutMs()),
+        request.build(topic, wire.timeoutMs()),
         0,
         AbstractResponse.class,
         answer -> {
           sent.remove(broker);
-          for (Call call : calls) {
+          fitWrites(request, msSince(startNanos), wire.timeoutMs());
+          for (Call call : request.calls) {
             if (answer == null) {
               wire.refresh();
               failInSilence(wire, call);
@@ -261,21 +288,22 @@ final class TopicLink implements AutoCloseable {
               call.answer.complete(answer);
             }
           }
+          if (answer != null) {
+            answeredNanos.put(broker, System.nanoTime());
+          }
         });
   }
 
-  /**
-   * The broker is given a shorter timeout than the client's, so that its answer still arrives if
-   * its followers are slow.
-   */
-  private ProduceRequest.Builder produce(List<Call> calls, int timeoutMs) {
-    var writes =
-        new TopicProduceData()
-            .setName(topic)
-            .setPartitionData(calls.stream().map(call -> call.write).toList());
-    var data = new ProduceRequestData().setAcks(ALL_COPIES).setTimeoutMs(timeoutMs - timeoutMs / 4);
-    data.topicData().add(writes);
-    return new ProduceRequest.Builder(PRODUCE_VERSION, PRODUCE_VERSION, data);
+  private void fitWrites(SharedRequest done, long tookMs, int timeoutMs) {
+    if (done.isFull() && tookMs < timeoutMs / 8) {
+      mostWrites = Math.min(MOST_WAITING, 2 * mostWrites);
+    } else if (done.calls.get(0).isWrite() && tookMs > timeoutMs / 4) {
+      mostWrites = Math.max(FEW_WRITES, done.calls.size() / 2);
+    }
+  }
+
+  private static long msSince(long nanos) {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - nanos);
   }
 
   private static void failInSilence(BrokerRequests wire, Call call) {

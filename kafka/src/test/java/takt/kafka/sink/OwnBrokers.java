@@ -165,8 +165,12 @@ public final class OwnBrokers implements AutoCloseable {
 
   void stop() throws IOException {
     while (!running.isEmpty()) {
-      running.remove(running.size() - 1).close();
+      stopLast();
     }
+  }
+
+  void stopLast() throws IOException {
+    running.remove(running.size() - 1).close();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package takt.kafka.sink;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static takt.kafka.sink.OpenSink.patiently;
 
@@ -19,6 +20,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -197,6 +199,28 @@ class SinkOnFailingBrokersTest {
             .as("the look after the reading")
             .isNotNull()
             .hasMessageContaining("has lost");
+      }
+    }
+  }
+
+  /** Such a record would turn up later, and be taken for one of the job's next rows. */
+  @Test
+  void aFirstLookWaitsForARecordThatOnlyTheLeaderHas() throws Exception {
+    try (OwnBrokers brokers = new OwnBrokers(dir, 3, -1)) {
+      brokers.start();
+      try (Topics topics = new Topics(brokers.inside())) {
+        var led = new NewTopic("out", Map.of(0, List.of(0, 2)));
+        topics.admin().createTopics(List.of(led)).all().get();
+        assertThat(topics.describe("out")).isPresent();
+      }
+      Map<String, Object> leaderOnly = Map.of("acks", "1", "enable.idempotence", false);
+      try (OpenSink sink =
+              OpenSink.patiently(() -> OpenSink.begin(brokers.inside() + "/out?accept=replication.factor"));
+          var producer = brokers.inside().producer(Map.of(), leaderOnly)) {
+        brokers.stopLast();
+        OpenSink.patiently(() -> producer.send(new ProducerRecord<>("out", new byte[1])).get());
+
+        assertThatThrownBy(() -> sink.start(0)).hasMessageContaining("not yet on all copies");
       }
     }
   }

@@ -1,12 +1,18 @@
 package takt.kafka.sink;
 
+import static org.apache.kafka.common.requests.ListOffsetsRequest.CONSUMER_REPLICA_ID;
+import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTAMP;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static takt.kafka.sink.OpenSink.patiently;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
@@ -42,6 +48,43 @@ class TopicLinkTest {
       assertThat(failureOf(link, write)).as("the write's refusal").isNotNull();
       assertThat(SharedBroker.values(topic)).isEmpty();
     }
+  }
+
+  /** Each would otherwise take a round trip, and wait for all before it. */
+  @Test
+  void aWideTopicsQuestionsShareRequestsAndItsWritesDoNotAllShareOne() throws Exception {
+    int partitions = 80;
+    String topic = SharedBroker.newTopic(partitions);
+    var connection = new KafkaConnection(SharedBroker.BOOTSTRAP, Map.of());
+    var latest = new SharedRequest.OffsetQuestion(LATEST_TIMESTAMP, CONSUMER_REPLICA_ID);
+    var row = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1]));
+    try (TopicLink link = new TopicLink(connection, topic, partitions)) {
+      IntFunction<TopicLink.Call> look = at -> new TopicLink.Call(at % partitions, latest);
+      assertThat(patiently(() -> requestsFor(link, 10 * partitions, look))).isBetween(10L, 20L);
+    }
+    Callable<Long> writing =
+        () -> {
+          try (TopicLink link = new TopicLink(connection, topic, partitions)) {
+            List<Long> ends = new ArrayList<>();
+            while (ends.size() < partitions) {
+              ends.add(new SinkPartition(link, topic, ends.size()).end().get());
+            }
+            return requestsFor(
+                link,
+                partitions,
+                at ->
+                    new TopicLink.Call(
+                        new PartitionProduceData().setIndex(at).setRecords(row), ends.get(at)));
+          }
+        };
+    assertThat(patiently(writing)).isBetween(2L, 3L);
+  }
+
+  /** Calls that share a request get the same answer. */
+  private static long requestsFor(TopicLink link, int count, IntFunction<TopicLink.Call> call) {
+    List<TopicLink.Call> calls = IntStream.range(0, count).mapToObj(call).toList();
+    link.send(calls);
+    return calls.stream().map(each -> each.answer.join()).distinct().count();
   }
 
   private static Throwable failureOf(TopicLink link, TopicLink.Call call) {
