@@ -5,6 +5,9 @@ rows came after 18 to 64 s, against 1 to 9 s. Nothing was lost.
 
 **Cause.** `Topics.createIfMissing` waits until Kafka's admin client can list a new topic's offsets. That client neither moves a lead nor takes a detour. Only the next claim uses the sink's own link.
 
-**Open.** No fix was tried. The claim could leave that wait to the sink's link.
+**Fix.** That wait now uses a wire (`TopicEnds.ofAnyCopy`), which takes another copy's answer once the leader has been out of reach for 2.5 s, or a detour. Whoever then writes to the topic has the lead moved, as with any other.
+This covers every topic that Takt makes, such as the `takt-requests-*` of the first ingest request with a key, which had the same wait.
 
-**Test.** `GroupOutOfReachTest.everyTopicCanBeMade` is expected to fail.
+**Cost.** One more connection for each new topic.
+
+**Test.** `GroupOutOfReachTest.everyTopicCanBeMade`.

@@ -27,6 +27,7 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import takt.api.connector.LogException;
 
 /** What the connectors ask a cluster about its topics. Thread-safe; every call blocks. */
 public final class Topics implements Closeable {
@@ -161,8 +162,15 @@ public final class Topics implements Closeable {
       boolean lastTry = System.nanoTime() - startNanos >= patienceNanos;
       try {
         Optional<TopicDescription> found = describe(topic);
-        if (found.isPresent() && (!isNew || isServed(topic, found.get().partitions().size()))) {
+        if (found.isPresent()) {
+          if (isNew) {
+            awaitServed(topic, found.get().partitions().size());
+          }
           return found.get();
+        }
+      } catch (LogException e) {
+        if (lastTry) {
+          throw e;
         }
       } catch (KafkaFailure e) {
         if (lastTry || !isNew || !e.is(RetriableException.class)) {
@@ -175,8 +183,12 @@ public final class Topics implements Closeable {
     }
   }
 
-  private boolean isServed(String topic, int partitions) throws IOException {
-    return lookUp(topic, partitions(topic, partitions), OffsetSpec.latest()).isPresent();
+  /** Kafka's admin client would wait for a leader that serves only the other brokers. */
+  private void awaitServed(String topic, int partitions) throws IOException {
+    try (BrokerRequests wire = new BrokerRequests(connection, topic)) {
+      wire.takeDetours();
+      var unused = TopicEnds.ofAnyCopy(wire, partitions);
+    }
   }
 
   /** Throws a message for the user unless this client may do all these things to a topic. */

@@ -137,7 +137,8 @@ public record AppendProgress(
         .withTips(
             IntStream.range(0, nextTips.size())
                 .mapToObj(
-                    log -> tips.get(log).era > nextTips.get(log).era() ? tip(log) : nextTips.get(log))
+                    log ->
+                        tips.get(log).era > nextTips.get(log).era() ? tip(log) : nextTips.get(log))
                 .toList());
   }
 
@@ -171,11 +172,13 @@ public record AppendProgress(
   }
 
   AppendProgress withLoss() {
-    return new AppendProgress(plan, firstBatch, mark, tips, losses + 1, true, notices, runStart, identities);
+    return new AppendProgress(
+        plan, firstBatch, mark, tips, losses + 1, true, notices, runStart, identities);
   }
 
   AppendProgress refilled() {
-    return new AppendProgress(plan, firstBatch, mark, tips, losses, false, notices, runStart, identities);
+    return new AppendProgress(
+        plan, firstBatch, mark, tips, losses, false, notices, runStart, identities);
   }
 
   long noticeOf(int log) {
@@ -185,7 +188,8 @@ public record AppendProgress(
   AppendProgress withNotice(List<Integer> logs, long attempt) {
     long[] next = Arrays.copyOf(notices, tips.size());
     logs.forEach(log -> next[log] = Math.max(next[log], attempt));
-    return new AppendProgress(plan, firstBatch, mark, tips, losses, refilling, next, runStart, identities);
+    return new AppendProgress(
+        plan, firstBatch, mark, tips, losses, refilling, next, runStart, identities);
   }
 
   /** Whether it has the start of no attempt since the one in which the job last ended, if any. */
@@ -194,6 +198,7 @@ public record AppendProgress(
   }
 
   AppendProgress withRunStart(Start start) {
-    return new AppendProgress(plan, firstBatch, mark, tips, losses, refilling, notices, start, identities);
+    return new AppendProgress(
+        plan, firstBatch, mark, tips, losses, refilling, notices, start, identities);
   }
 }

@@ -91,7 +91,9 @@ final class LogAppender {
       }
     }
 
-    /** Whether the log has entries in the place of pending ones that nobody is known to have sent. */
+    /**
+     * Whether the log has entries in the place of pending ones that nobody is known to have sent.
+     */
     boolean mayHaveOthers() {
       return tip.entries() > first && !pending.isEmpty() && pending.getFirst().notice() > notice;
     }
@@ -219,7 +221,9 @@ final class LogAppender {
       } else if (forgotten.hasSurplus(tail.log, tail.end, releasedThrough)) {
         tail.busy = true;
         failed(tail, forgotten.refusal(tail.log, tail.end, releasedThrough + 1), false);
-      } else if (!tail.confirmed || tail.afterLosses < losses || nowMs - tail.confirmedAtMs > limitMs) {
+      } else if (!tail.confirmed
+          || tail.afterLosses < losses
+          || nowMs - tail.confirmedAtMs > limitMs) {
         tail.busy = true;
         Tip known = tail.tip;
         long knownLosses = losses;

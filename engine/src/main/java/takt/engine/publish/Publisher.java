@@ -410,22 +410,20 @@ public final class Publisher {
       this.listedBefore = listedBefore;
     }
 
-  void start(AppendProgress from) {
-    if (standsBy(at)) {
-      return;
+    void start(AppendProgress from) {
+      if (standsBy(at)) {
+        return;
+      }
+      PublisherSlot own = slotIn(at);
+      LOG.info(
+          "Publishing shard {} of job '{}' from batch {}",
+          own.share(),
+          job.spec().name(),
+          from.mark().nextBatch());
+      CommittedBatches outputs = openLog(at, from);
+      slot = own;
+      share = new LogsPublisher(host, context(at), job, outputs, own, from, succession, this);
     }
-    PublisherSlot own = slotIn(at);
-    LOG.info(
-        "Publishing shard {} of job '{}' from batch {}",
-        own.share(),
-        job.spec().name(),
-        from.mark().nextBatch());
-    CommittedBatches outputs = openLog(at, from);
-    slot = own;
-    share =
-        new LogsPublisher(
-            host, context(at), job, outputs, own, from, succession, this);
-  }
 
     @Override
     public long listedBefore() {
@@ -475,14 +473,7 @@ public final class Publisher {
       reach.waitsFor(
           "the sink, which has lost rows, to get them again", "This ends by itself.", false);
       CommittedBatches outputs = openLog(at, now);
-      new Refill(
-              context(at),
-              outputs,
-              store(),
-              shrunk,
-              reach::failed,
-              this::start)
-          .begin(now);
+      new Refill(context(at), outputs, store(), shrunk, reach::failed, this::start).begin(now);
     }
 
     @Override

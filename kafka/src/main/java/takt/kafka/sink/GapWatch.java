@@ -74,7 +74,12 @@ final class GapWatch implements AutoCloseable {
   private @Nullable Thread reader;
   private boolean closed;
 
-  GapWatch(PinnedSink pinned, SinkPlan.Topic topic, Writers writers, WatchedJobs earlier, Consumer<LogException> found) {
+  GapWatch(
+      PinnedSink pinned,
+      SinkPlan.Topic topic,
+      Writers writers,
+      WatchedJobs earlier,
+      Consumer<LogException> found) {
     this.pinned = pinned;
     this.topic = topic;
     this.writers = writers;
@@ -90,7 +95,9 @@ final class GapWatch implements AutoCloseable {
       return;
     }
     if (earlier.needsPages(topic.name(), extent.identity())) {
-      add(new Task(partition, Part.PAGES), new GapReading(extent, authors(partition, extent, tip), 0));
+      add(
+          new Task(partition, Part.PAGES),
+          new GapReading(extent, authors(partition, extent, tip), 0));
     } else {
       plan(partition, extent, tip);
     }
@@ -200,12 +207,14 @@ final class GapWatch implements AutoCloseable {
       return anew(reading, now, gap.seenFrom());
     }
     report(
-        "%s has lost %s; 'takt read' has those that the store keeps.".formatted(partition, gap.what()),
+        "%s has lost %s; 'takt read' has those that the store keeps."
+            .formatted(partition, gap.what()),
         gap.nextRowMs());
     return null;
   }
 
-  private void planWithPages(SinkPartition partition, GapReading reading) throws ExecutionException {
+  private void planWithPages(SinkPartition partition, GapReading reading)
+      throws ExecutionException {
     try {
       if (earlier.readPages()) {
         plan(partition.index(), reading.extent, reading.authors.get(0).tip());

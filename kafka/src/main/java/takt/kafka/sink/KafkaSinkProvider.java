@@ -89,7 +89,8 @@ public final class KafkaSinkProvider implements SinkProvider {
     SinkFacts exported = facts.isEmpty() ? null : SinkFacts.read(facts);
     PinnedSink pinned =
         exported != null && exported.base().equals(address.topic())
-            ? pin(address, exported.names(), job).after(exported.earlierJobs(), exported.earlierPage())
+            ? pin(address, exported.names(), job)
+                .after(exported.earlierJobs(), exported.earlierPage())
             : pin(address, namesWithoutFacts(address, job), job);
     try (Topics topics = new Topics(pinned.connection())) {
       SinkClaims.prepare(topics, pinned.claims());

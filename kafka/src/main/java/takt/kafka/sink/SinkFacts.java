@@ -19,7 +19,8 @@ record SinkFacts(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable EarlierPage earlierPage) {
   private static final int VERSION = 1;
 
-  static SinkFacts of(TopicNames names, @Nullable List<EarlierJob> jobs, @Nullable EarlierPage page) {
+  static SinkFacts of(
+      TopicNames names, @Nullable List<EarlierJob> jobs, @Nullable EarlierPage page) {
     return new SinkFacts(names.base(), names.main(), jobs, page);
   }
 

@@ -14,13 +14,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.common.Node;
-import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
-import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
-import org.apache.kafka.common.requests.MetadataRequest;
-import org.apache.kafka.common.requests.ProduceRequest;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.LogException;
 import takt.api.connector.LogException.Kind;
@@ -44,8 +40,8 @@ final class TopicLink implements AutoCloseable {
   private static final int MOST_WAITING = 256;
 
   /**
-   * A broker flushes the writes of a request one by one, and a timeout has all its partitions looked
-   * at again. So a request has more writes than this only while they go quickly.
+   * A broker flushes the writes of a request one by one, and a timeout has all its partitions
+   * looked at again. So a request has more writes than this only while they go quickly.
    */
   private static final int FEW_WRITES = 32;
 
@@ -236,10 +232,7 @@ final class TopicLink implements AutoCloseable {
   private boolean isSettled(BrokerRequests wire, Call call, Map<Node, SharedRequest> next) {
     boolean isStale = call.isWrite() && msSince(call.madeNanos) >= STALE_MS;
     Node leader = wire.leader(call.partition);
-    if (leader != null
-        && !isStale
-        && !sent.containsKey(leader)
-        && wire.isReady(leader)) {
+    if (leader != null && !isStale && !sent.containsKey(leader) && wire.isReady(leader)) {
       call.connection = wire.connectionTo(leader);
       if (call.isWrite()
           && !new Confirmed(call.connection, call.offset).equals(ends.get(call.partition))) {

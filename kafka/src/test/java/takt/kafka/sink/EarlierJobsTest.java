@@ -109,7 +109,9 @@ class EarlierJobsTest {
       String pinned =
           partitions > 1 || job % 80 == 0
               ? provider.pinFrom(sink.address(), facts, JOB)
-              : PinnedSink.read(sink.pinned()).after(last.earlierJobs(), last.earlierPage()).write();
+              : PinnedSink.read(sink.pinned())
+                  .after(last.earlierJobs(), last.earlierPage())
+                  .write();
       facts = export(pinned, Long.MAX_VALUE - job, new Tip(0, 2, two.identity()), partitions);
     }
     sink.close();

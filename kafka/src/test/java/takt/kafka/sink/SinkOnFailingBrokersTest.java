@@ -215,7 +215,8 @@ class SinkOnFailingBrokersTest {
       }
       Map<String, Object> leaderOnly = Map.of("acks", "1", "enable.idempotence", false);
       try (OpenSink sink =
-              OpenSink.patiently(() -> OpenSink.begin(brokers.inside() + "/out?accept=replication.factor"));
+              OpenSink.patiently(
+                  () -> OpenSink.begin(brokers.inside() + "/out?accept=replication.factor"));
           var producer = brokers.inside().producer(Map.of(), leaderOnly)) {
         brokers.stopLast();
         OpenSink.patiently(() -> producer.send(new ProducerRecord<>("out", new byte[1])).get());

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.io.TempDir;
 import takt.api.connector.Position;
 import takt.kafka.Topics;
 import takt.kafka.sink.OwnBrokers;
-import takt.knownbugs.KnownBug;
 
 /** Broker 2 serves the other brokers and not Takt. */
 @Timeout(240)
@@ -43,9 +42,8 @@ class GroupOutOfReachTest {
     }
   }
 
-  /** A sink makes its topic of claims so, and stands still meanwhile. */
+  /** A sink makes its topic of claims so, and ingest that of its keys. */
   @Test
-  @KnownBug(id = "N147", failsWith = "TimeoutException")
   void everyTopicCanBeMade(@TempDir Path dir) throws Exception {
     try (OwnBrokers brokers = new OwnBrokers(dir, 3, 2)) {
       brokers.start();

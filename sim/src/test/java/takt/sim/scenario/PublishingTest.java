@@ -67,7 +67,8 @@ class PublishingTest {
   void aJobFailsAtOnceIfItsSinkHasTooManyLogs() {
     submit(15_000, 150);
 
-    assertThatThrownBy(run::finish).hasMessageContaining("Submit the job with a sink of fewer logs");
+    assertThatThrownBy(run::finish)
+        .hasMessageContaining("Submit the job with a sink of fewer logs");
   }
 
   @Test
