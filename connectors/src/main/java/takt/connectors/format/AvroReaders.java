@@ -181,15 +181,16 @@ final class AvroReaders {
     if (!(target instanceof ValueType.Mapping mapping)) {
       throw Conversions.mismatch(target, "a map");
     }
-    Reader key = then(AvroInput::text, text -> Conversions.parsed(mapping.key(), (String) text));
     Reader value = of(values, mapping.value());
     return in -> {
-      List<@Nullable Object> read = new ArrayList<>();
+      List<Conversions.Entry> read = new ArrayList<>();
       for (long left = in.nextBlock(); left > 0; left = left == 1 ? in.nextBlock() : left - 1) {
-        read.add(key.read(in));
-        read.add(value.read(in));
+        Object written = in.text();
+        Object key =
+            written instanceof String text ? Conversions.parsed(mapping.key(), text) : written;
+        read.add(new Conversions.Entry(written, key, value.read(in)));
       }
-      return Conversions.map(read);
+      return Conversions.map(read, strict);
     };
   }
 

@@ -98,12 +98,25 @@ final class Conversions {
     return type.make(elements);
   }
 
-  /** From keys and values in turn. The last value of a key counts, as both formats have it. */
-  static Object map(List<@Nullable Object> read) {
+  /** One of a map, with its key as it was written and as the job reads it. */
+  record Entry(@Nullable Object written, @Nullable Object key, @Nullable Object value) {}
+
+  /**
+   * The last value of a key counts, as both formats have it.
+   *
+   * @param strict whether keys that were written differently must stay apart
+   */
+  static Object map(List<Entry> read, boolean strict) {
     Map<Object, Object> map = new TreeMap<>();
+    Map<Object, Object> written = new TreeMap<>();
     try {
-      for (int i = 0; i < read.size(); i += 2) {
-        map.put(element(read.get(i)), element(read.get(i + 1)));
+      for (Entry entry : read) {
+        Object key = element(entry.key);
+        map.put(key, element(entry.value));
+        Object before = written.put(key, element(entry.written));
+        if (strict && before != null && !before.equals(entry.written)) {
+          return ValueType.Mapping.givenTwice(key);
+        }
       }
     } catch (DecodeException e) {
       return e;

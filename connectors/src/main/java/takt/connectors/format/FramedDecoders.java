@@ -2,7 +2,6 @@ package takt.connectors.format;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
-import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.EOFException;
@@ -216,10 +215,11 @@ public final class FramedDecoders {
   }
 
   /** A file has many types of message, and each record says which is its own. */
-  private Body protobuf(FileDescriptor file) throws DecodeException {
+  private Body protobuf(ProtoFiles.Parsed schema) throws DecodeException {
+    MessageIndexes indexes = new MessageIndexes(schema, shape.semantics().atLeastV3());
     ProtobufReaders messages = new ProtobufReaders(shape.semantics());
     Map<Descriptor, UnaryOperator<Object>> readers = new ConcurrentHashMap<>();
-    List<Descriptor> all = file.getMessageTypes();
+    List<Descriptor> all = schema.file().getMessageTypes();
     if (all.size() == 1
         && all.get(0).getNestedTypes().stream().allMatch(type -> type.getOptions().getMapEntry())) {
       readers.put(all.get(0), messages.of(all.get(0), shape));
@@ -227,7 +227,7 @@ public final class FramedDecoders {
     return (bytes, start, length, avro) -> {
       try {
         CodedInputStream in = CodedInputStream.newInstance(bytes, start, length);
-        Descriptor type = readType(file, in);
+        Descriptor type = indexes.readType(in);
         UnaryOperator<Object> reader = readers.get(type);
         if (reader == null) {
           reader = messages.of(type, shape);
@@ -241,24 +241,5 @@ public final class FramedDecoders {
         return new DecodeException("not Protobuf: " + e.getMessage());
       }
     };
-  }
-
-  /**
-   * A count and as many indexes, of ever more deeply nested types. A count of 0 stands for the
-   * first type.
-   */
-  private static Descriptor readType(FileDescriptor file, CodedInputStream in) throws IOException {
-    int count = in.readSInt32();
-    List<Descriptor> types = file.getMessageTypes();
-    for (int left = count; ; left--) {
-      int index = count == 0 ? 0 : in.readSInt32();
-      if (count < 0 || index < 0 || index >= types.size()) {
-        throw new DecodeException("it names a type of message that its schema lacks");
-      }
-      if (left <= 1) {
-        return types.get(index);
-      }
-      types = types.get(index).getNestedTypes();
-    }
   }
 }

@@ -149,12 +149,16 @@ final class ProtobufReaders {
     UnaryOperator<Object> key = value(keyField, mapping.key());
     UnaryOperator<Object> value = value(valueField, mapping.value());
     return message -> {
-      List<@Nullable Object> read = new ArrayList<>();
-      for (Object entry : (List<?>) message.getField(field)) {
-        read.add(read((Message) entry, keyField, key));
-        read.add(read((Message) entry, valueField, value));
+      List<Conversions.Entry> read = new ArrayList<>();
+      for (Object each : (List<?>) message.getField(field)) {
+        Message entry = (Message) each;
+        read.add(
+            new Conversions.Entry(
+                entry.getField(keyField),
+                read(entry, keyField, key),
+                read(entry, valueField, value)));
       }
-      return Conversions.map(read);
+      return Conversions.map(read, strict);
     };
   }
 

@@ -58,9 +58,13 @@ sealed interface ValueType permits Scalar, RecordShape, ValueType.Sequence, Valu
 
     static void put(TreeMap<Object, Object> map, Object key, Object value) throws DecodeException {
       if (map.put(key, value) != null) {
-        throw new DecodeException(
-            "the key " + DecodeException.quoted(key.toString()) + " is given twice");
+        throw givenTwice(key);
       }
+    }
+
+    static DecodeException givenTwice(Object key) {
+      return new DecodeException(
+          "the key " + DecodeException.quoted(key.toString()) + " is given twice");
     }
   }
 

@@ -9,14 +9,18 @@ import com.squareup.wire.schema.ErrorCollector;
 import com.squareup.wire.schema.Linker;
 import com.squareup.wire.schema.Loader;
 import com.squareup.wire.schema.Location;
+import com.squareup.wire.schema.MessageType;
 import com.squareup.wire.schema.ProtoFile;
 import com.squareup.wire.schema.Schema;
+import com.squareup.wire.schema.Type;
 import com.squareup.wire.schema.internal.SchemaEncoder;
 import com.squareup.wire.schema.internal.parser.ProtoParser;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** Turns the text of a {@code .proto} file, with those that it imports, into descriptors. */
 public final class ProtoFiles implements Loader {
@@ -29,18 +33,45 @@ public final class ProtoFiles implements Loader {
     this.texts = texts;
   }
 
+  /**
+   * A schema's main file.
+   *
+   * @param nestedByProtoc for each message's full name, the names of its nested messages in
+   *     protoc's order, with an empty one for each map field
+   */
+  public record Parsed(FileDescriptor file, Map<String, List<String>> nestedByProtoc) {}
+
   /** Throws an unchecked exception for a schema that is not valid. */
-  public static FileDescriptor parse(Registry.Schema schema) {
+  public static Parsed parse(Registry.Schema schema) {
     Map<String, String> texts = new HashMap<>(schema.references());
     texts.put(MAIN, schema.text());
     ProtoFiles files = new ProtoFiles(texts);
     Schema linked =
         new Linker(files, new ErrorCollector(), true, true).link(List.of(files.load(MAIN)));
     try {
-      return files.build(linked, MAIN);
+      Map<String, List<String>> nested = new HashMap<>();
+      for (Type type : linked.protoFile(MAIN).typesAndNestedTypes()) {
+        if (type instanceof MessageType message) {
+          nested.put(message.getType().toString(), nestedByProtoc(message));
+        }
+      }
+      return new Parsed(files.build(linked, MAIN), nested);
     } catch (InvalidProtocolBufferException | DescriptorValidationException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
     }
+  }
+
+  private static List<String> nestedByProtoc(MessageType message) {
+    Map<Location, String> names =
+        new TreeMap<>(
+            Comparator.comparingInt(Location::getLine).thenComparingInt(Location::getColumn));
+    message.getNestedTypes().stream()
+        .filter(MessageType.class::isInstance)
+        .forEach(type -> names.put(type.getLocation(), type.getName()));
+    message.getDeclaredFields().stream()
+        .filter(field -> field.getType().isMap())
+        .forEach(field -> names.put(field.getLocation(), ""));
+    return List.copyOf(names.values());
   }
 
   private FileDescriptor build(Schema linked, String path)

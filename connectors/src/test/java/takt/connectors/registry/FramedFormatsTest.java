@@ -177,6 +177,7 @@ class FramedFormatsTest {
     Descriptor type =
         ProtoFiles.parse(
                 new Registry.Schema("PROTOBUF", PROTO, Map.of("geo/place.proto", PROTO_PLACE)))
+            .file()
             .getMessageTypes()
             .get(1)
             .getNestedTypes()

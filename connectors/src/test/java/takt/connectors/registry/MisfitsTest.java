@@ -43,6 +43,8 @@ class MisfitsTest {
 
   record One(long n) {}
 
+  record Counts(Map<Integer, Long> n) {}
+
   record Flag(boolean n) {}
 
   record Moment(Instant n) {}
@@ -115,6 +117,38 @@ class MisfitsTest {
 
   private <T> T avro(String type, Class<T> target, String hex) throws IOException {
     return decode(Format.AVRO, avroOf(type), target, hex);
+  }
+
+  @Test
+  void keysThatDifferOnlyAsWrittenDoNotReplaceEachOther() throws IOException {
+    String map = "{\"type\":\"map\",\"values\":\"long\"}";
+    String sevenAndDoubleOSeven = "04" + "0237" + "02" + "06303037" + "04" + "00";
+    assertThatThrownBy(() -> avro(map, Counts.class, sevenAndDoubleOSeven))
+        .hasMessageContaining("the key '7' is given twice");
+    assertThat(avro(map, Counts.class, "04" + "023702" + "023704" + "00").n())
+        .isEqualTo(Map.of(7, 2L));
+    semantics = Semantics.V2;
+    assertThat(avro(map, Counts.class, sevenAndDoubleOSeven).n()).isEqualTo(Map.of(7, 2L));
+  }
+
+  @Test
+  void aNestedTypeThatSerializersCountDifferentlyIsNotGuessed() throws IOException {
+    String map = "map<string, string> tags = 1;";
+    String nested =
+        "message Pay { int64 n = 1; int64 fee = 2; } message Refund { int64 fee = 1; int64 n = 2; }";
+    assertThat(nestedAt(0, map + nested)).as("Pay, by the text").isEqualTo(5);
+    assertThatThrownBy(() -> nestedAt(1, map + nested))
+        .hasMessageContaining("its type is p.Day.Refund or p.Day.Pay");
+    assertThat(nestedAt(2, map + nested)).as("Refund, by protoc").isEqualTo(6);
+    assertThat(nestedAt(1, nested + map)).as("Refund, by both").isEqualTo(6);
+    assertThatThrownBy(() -> nestedAt(3, map + nested)).hasMessageContaining("its schema lacks");
+    semantics = Semantics.V2;
+    assertThat(nestedAt(1, map + nested)).isEqualTo(6);
+  }
+
+  private long nestedAt(int index, String body) throws IOException {
+    String schema = "syntax = \"proto3\"; package p; message Day { " + body + " }";
+    return decode(Format.PROTOBUF, schema, One.class, "0400%02x08051006".formatted(2 * index)).n();
   }
 
   private static String timeIn(String unit) {
