@@ -54,7 +54,7 @@ record Retirement(MetastoreReads catalog, String worker) {
 
   private String waitsFor(Roster roster, long waitedMs) {
     if (roster.member(roster.seatOf(worker)).standing() == Standing.DOWN) {
-      return "waiting for %s, which went down before it had handed over its copies; start it again, or retire it once more to give it up"
+      return "waiting for the others to replace the copies of %s, which is down; start the workers that are down, or give it up with --force"
           .formatted(worker);
     } else if (!roster.canHoldAllCopies()) {
       return "waiting for enough workers that stay, on enough hosts, to take %d copies; start those that are down, or add some"

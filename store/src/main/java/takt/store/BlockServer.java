@@ -161,6 +161,11 @@ public final class BlockServer {
         pendingReplicas.blocksShort() + storage.blocksUnlisted());
   }
 
+  /** See {@link PendingReplicas#hasPlacedEarlierBlocks}. */
+  public boolean hasPlacedEarlierBlocks() {
+    return storage.hasReadAllFiles() && pendingReplicas.hasPlacedEarlierBlocks();
+  }
+
   private <M extends Record> void on(Class<M> type, BiConsumer<Route, M> handler) {
     messenger.on(
         type,

@@ -18,6 +18,8 @@ import takt.store.BlockId;
  * @param epoch the highest that the worker has seen
  * @param ping the highest number of that epoch's pings that it has got
  * @param lease how far it has seen the metastore come; see {@link takt.engine.identity.LeaseNote}
+ * @param earlierBlocksPlaced whether all holders have confirmed the blocks that it had when it
+ *     learned of that roster
  * @param stolenPercent see {@link takt.base.World#stolenPercent}
  * @param storedJobs the jobs that it holds blocks of; listed only now and then
  * @param missingBlocks blocks that it waits for and no worker in reach has
@@ -36,6 +38,7 @@ public record Heartbeat(
     long rosterVersion,
     LeaseRecord.@Nullable Mark lease,
     DiskState disk,
+    boolean earlierBlocksPlaced,
     int stolenPercent,
     List<Job> jobs,
     long[] storedJobs,

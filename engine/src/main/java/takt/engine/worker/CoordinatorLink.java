@@ -260,6 +260,7 @@ public final class CoordinatorLink {
         roster.version(),
         identity.lease().latest(),
         disk,
+        store.hasPlacedEarlierBlocks(),
         stolenPercent,
         jobs.get(),
         stored,

@@ -103,6 +103,32 @@ class RetireTest {
     assertThat(refusal(trial, admin -> admin.retire(down.get(0).id()))).isEmpty();
   }
 
+  /** Each disk is thrown away as soon as its worker has left. */
+  @Test
+  void workersThatAreDownRetireOneAfterAnother() {
+    Trial trial = Runs.cluster(1, 6);
+    Run run = finished(trial);
+    trial.cluster().workers().subList(0, 3).forEach(worker -> retireWhileDown(trial, worker));
+    trial.readAll(run.owner());
+  }
+
+  @Test
+  void aWorkerThatIsDownLeavesWhileAJobKeepsWriting() {
+    Trial trial = Runs.cluster(1, 5);
+    Run run = Runs.paced(trial, new Fraud(500), Traffic.steady(12, 200, 600), SETTINGS);
+    trial.sim().runFor(3_000);
+    retireWhileDown(trial, trial.cluster().workers().get(0));
+    assertThat(trial.cluster().head(run.owner().job().name()).ended()).isFalse();
+    run.finish();
+  }
+
+  private static void retireWhileDown(Trial trial, SimNode worker) {
+    kill(trial, List.of(worker));
+    assertThat(refusal(trial, admin -> admin.retire(worker.id()))).isEmpty();
+    trial.await(
+        () -> trial.cluster().standing(worker) == Roster.Standing.GONE, 20_000, () -> "it stays");
+  }
+
   /** It could not leave, and jobs would soon wait for its host. */
   @Test
   void theLastWorkerThatIsUpOnASecondHostStaysUntilThoseThatAreDownHaveGone() {

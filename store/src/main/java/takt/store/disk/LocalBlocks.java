@@ -139,6 +139,10 @@ public final class LocalBlocks implements BlockAppender.Owner {
     return writing.size() + unread.size();
   }
 
+  public boolean hasReadAllFiles() {
+    return unread.isEmpty();
+  }
+
   /**
    * @param isRepair whether the block would come from another server, and so is in no hurry
    */

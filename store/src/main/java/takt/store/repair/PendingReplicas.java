@@ -47,6 +47,10 @@ public final class PendingReplicas implements LocalBlocks.Listener {
       this.shelf = shelf;
       this.notBeforeMs = notBeforeMs;
     }
+
+    private boolean owesAnyOf(Map.Entry<IndexRun, Integer> firstRows) {
+      return owed.getOrDefault(firstRows.getKey(), Integer.MAX_VALUE) < firstRows.getValue();
+    }
   }
 
   private final EventLoop loop;
@@ -55,6 +59,9 @@ public final class PendingReplicas implements LocalBlocks.Listener {
   private final Map<String, RepairPeer> peers = new LinkedHashMap<>();
   private BlockPlacement placement = new BlockPlacement(Roster.EMPTY);
   private int ownSeat = -1;
+
+  /** The rows that each run had at the first question since the last move, until all have them. */
+  private @Nullable Map<IndexRun, Integer> earlierRows;
 
   public PendingReplicas(EventLoop loop, String workerId) {
     this.loop = loop;
@@ -79,6 +86,7 @@ public final class PendingReplicas implements LocalBlocks.Listener {
 
   void use(BlockPlacement next) {
     placement = next;
+    earlierRows = null;
     ownSeat = next.roster().seatOf(workerId);
     peers.values().removeIf(peer -> !next.isSameProcess(peer.seat, peer.member));
     shelves.forEach((number, shelf) -> place(number, shelf, true));
@@ -128,6 +136,7 @@ public final class PendingReplicas implements LocalBlocks.Listener {
     peer.generation = generation;
     if (!isSame) {
       peer.debts.forEach(this::oweAll);
+      earlierRows = null;
     }
     return isSame;
   }
@@ -165,6 +174,25 @@ public final class PendingReplicas implements LocalBlocks.Listener {
       }
     }
     return (int) Math.min(Integer.MAX_VALUE / 2, blocks);
+  }
+
+  /**
+   * Whether their holders have confirmed all blocks from before the last move. Unlike {@link
+   * #blocksShort}, this comes true while new blocks keep arriving.
+   */
+  public boolean hasPlacedEarlierBlocks() {
+    if (earlierRows == null) {
+      earlierRows = new LinkedHashMap<>();
+      for (Shelf shelf : shelves.values()) {
+        for (IndexRun run : shelf.runs) {
+          earlierRows.put(run, run.count());
+        }
+      }
+    }
+    earlierRows
+        .entrySet()
+        .removeIf(rows -> debts(rows.getKey()).stream().noneMatch(debt -> debt.owesAnyOf(rows)));
+    return earlierRows.isEmpty();
   }
 
   private boolean isSurplus(int[] holders) {

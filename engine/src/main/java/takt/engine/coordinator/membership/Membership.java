@@ -229,12 +229,19 @@ public final class Membership {
       retiring.set(seat);
       set(seat, member.with(Standing.LEAVING), "is leaving");
     } else if (member.standing() == Standing.DOWN) {
-      if (!forced) {
+      if (forced) {
+        writeOff(seat);
+      } else {
         requireDispensable(worker);
+        retiring.set(seat);
+        set(seat, member, "is written off once its copies are replaced");
       }
-      set(seat, member.with(Standing.GONE), "is written off");
     }
     whenSettled(seat, stored);
+  }
+
+  private void writeOff(int seat) {
+    set(seat, wanted.get(seat).with(Standing.GONE), "is written off");
   }
 
   private void requireOthers(String worker, long others, String remedy) {
@@ -354,10 +361,32 @@ public final class Membership {
   private boolean hasHandedOver(int seat, Heartbeat heartbeat) {
     return isSettled(seat)
         && roster.canHoldAllCopies()
-        && heartbeat.rosterVersion() == roster.version()
+        && isCurrent(heartbeat)
         && heartbeat.disk().blocksShort() == 0
-        && quietMs() > 2 * Heartbeat.intervalMs(wanted.size())
         && term.jobs().stream().noneMatch(job -> job.mayNeed(seat));
+  }
+
+  /**
+   * Whether no block needs the workers that are down. Each has a copy with one that answers, since
+   * fewer are down than there are copies, and those have made up the rest.
+   */
+  private boolean hasReplacedCopies() {
+    return count(Standing.UP) >= roster.copies()
+        && count(Standing.DOWN) < roster.copies()
+        && wanted.stream()
+            .filter(member -> member.standing().answers())
+            .map(heartbeatTable::of)
+            .allMatch(
+                heartbeat ->
+                    heartbeat != null
+                        && isCurrent(heartbeat)
+                        && heartbeat.earlierBlocksPlaced()
+                        && heartbeat.missingBlocks().isEmpty());
+  }
+
+  private boolean isCurrent(Heartbeat heartbeat) {
+    return heartbeat.rosterVersion() == roster.version()
+        && quietMs() > 2 * Heartbeat.intervalMs(wanted.size());
   }
 
   private void watch() {
@@ -366,6 +395,10 @@ public final class Membership {
       if (heartbeatTable.silentMs(wanted.get(seat).id()) > patienceMs) {
         inquire(seat);
       }
+    }
+    int[] down = retiring.stream().filter(s -> wanted.get(s).standing() == Standing.DOWN).toArray();
+    if (down.length > 0 && hasReplacedCopies()) {
+      IntStream.of(down).forEach(this::writeOff);
     }
   }
 
