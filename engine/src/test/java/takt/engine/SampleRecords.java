@@ -32,6 +32,7 @@ import takt.engine.meta.Leader;
 import takt.engine.meta.LeaseRecord;
 import takt.engine.meta.MetastorePaths;
 import takt.engine.publish.AppendProgress;
+import takt.engine.publish.ShardBound;
 import takt.engine.publish.SinkUsers;
 
 /** Makes values of any record that has a wire form, and spells them out. */
@@ -49,6 +50,7 @@ final class SampleRecords {
           Published.FORMAT,
           AppendProgress.FORMAT,
           SinkUsers.FORMAT,
+          ShardBound.FORMAT,
           Export.FORMAT,
           StoredFile.FORMAT,
           CodeArchive.FORMAT);

@@ -172,6 +172,29 @@ class SinkAcrossRevisionsTest {
     assertThat(progress).hasContent("5000");
   }
 
+  /** As after a restore of the cluster, with a sink that comes up later than the job. */
+  @Test
+  void soItDoesIfItHasPassedTheForgottenBatchesBeforeItReachesTheSink() throws IOException {
+    String source = "--source=" + new SampleTraffic(3, 600).paced();
+    String jar = jar("restored", Integer.MAX_VALUE);
+    takt("submit", "--name=restored", jar, source, "--sink=marks:" + folder).ok();
+    Shared.awaitBatches("restored", 1);
+    takt("stop", "--name=restored").ok();
+    long forgotten = client().job("restored").committedBatch() + 3;
+    Path progress = folder.resolve("" + client().catalog().jobOrThrow("restored").id());
+    Path hold = Files.writeString(folder.resolve("hold-restored"), "claims too");
+    Files.writeString(progress, "" + (forgotten + 1));
+    takt("resume", "--name=restored").ok();
+    Shared.await("its batches", () -> client().job("restored").committedBatch() > forgotten);
+    Files.delete(hold);
+
+    takt("stop", "--name=restored");
+    Shared.await("its end", () -> !client().job("restored").state().isActive());
+    assertThat(client().job("restored").state()).isEqualTo(JobState.FAILED);
+    assertThat(client().job("restored").failure()).contains("batch " + forgotten, "restored");
+    assertThat(progress).hasContent("" + (forgotten + 1));
+  }
+
   @Test
   void ofTwoJobsFromOneExportOnlyOneFillsTheSink() throws IOException {
     String source = "--source=" + new SampleTraffic(3, 600).paced();

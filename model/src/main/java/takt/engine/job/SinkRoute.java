@@ -72,6 +72,15 @@ public record SinkRoute(int index, Endpoint.Member sink, List<OutputSchema> outp
     return publishedPath(jobId, index);
   }
 
+  /** Where the {@code ShardBound} of those shards is stored that have none of their own. */
+  public String boundPath(long jobId) {
+    return MetastorePaths.head(jobId) + "/bound-" + index;
+  }
+
+  public String boundPath(long jobId, int shard) {
+    return boundPath(jobId) + "-" + shard;
+  }
+
   /** Adds the output's name to a message about "the sink", if the sink has one. */
   public String about(String text) {
     return sink.name().isEmpty() ? text : text + " (output '" + sink.name() + "')";

@@ -25,6 +25,7 @@ import takt.engine.log.Published;
 import takt.engine.meta.MetastoreCalls;
 import takt.engine.meta.MetastorePaths;
 import takt.engine.meta.Scope;
+import takt.engine.worker.host.LogFollowers.Place;
 import takt.runtime.JobFailedException;
 import takt.store.Blocks;
 
@@ -37,6 +38,7 @@ final class JobLog {
   private final MetastoreReads catalog;
   private volatile JobRecord job;
   private volatile Consumer<Exception> failJob = cause -> {};
+  private volatile long inheritedThrough = -1;
 
   JobLog(World world, Blocks blocks, MetastoreReads catalog, JobRecord job) {
     this.world = world;
@@ -50,8 +52,9 @@ final class JobLog {
     return job;
   }
 
-  void enter(JobRecord attempt, Consumer<Exception> failAttempt) {
-    failJob = failAttempt;
+  void enter(JobRecord attempt, Place place) {
+    failJob = place.failJob();
+    inheritedThrough = place.inheritedThrough();
     job = attempt;
   }
 
@@ -68,17 +71,9 @@ final class JobLog {
     return catalog.head(job);
   }
 
-  /** Whether the job has committed all batches before this one, as users count them. */
-  boolean hasCommittedBefore(long batch) throws IOException {
-    Optional<Metastore.Found> found = latest(MetastorePaths.head(job.id()));
-    // A job without a head has been deleted.
-    return batch <= job.spec().firstBatch()
-        || found
-            .map(stored -> Head.FORMAT.decode(stored.data()))
-            .map(
-                head ->
-                    Published.before(batch, head, job.mode()).throughBatch() <= head.committed())
-            .orElse(true);
+  /** See {@link Place#inheritedThrough}. */
+  long inheritedThrough() {
+    return inheritedThrough;
   }
 
   Optional<JobRecord> jobNamed(String name) {

@@ -73,7 +73,7 @@ final class JobPublisher {
     stopping.removeIf(RepeatingTask::hasEnded);
     sinks.forEach(sink -> sink.leaveFor(attempt, next));
     // Only now, so that a shard which has left cannot pass for current and be claimed here.
-    log.enter(attempt, next.failJob());
+    log.enter(attempt, next);
     if (!next.first() || next.rank() != 0) {
       stopReports();
     } else if (reporter == null) {

@@ -59,9 +59,11 @@ final class ShardPublisher implements RepeatingTask.Work {
         Thread.sleep(ASK_AGAIN_MS);
         return;
       }
+      long floor = ShardPermit.floorOf(log, route);
       try (ShardWriter claimed = watched.claim()) {
         ShardProgress found = claimed.claimedAt();
-        refuseRival(found, title);
+        ShardPermit permit = new ShardPermit(log, route, shard, floor);
+        refuseRival(found, title, permit);
         // The job may have ended, and a successor's submit have fenced this shard, before the
         // claim.
         if (shard == 0
@@ -69,7 +71,7 @@ final class ShardPublisher implements RepeatingTask.Work {
             : !(log.isCurrent() && new SinkTitle(log, route).isHeld())) {
           return;
         }
-        fill(new LaterWriter(claimed, log.job().spec().firstBatch()), title);
+        fill(new LaterWriter(claimed, log.job().spec().firstBatch()), title, permit);
       }
       watched.isDone();
       // The job has ended, but may be resumed before it has left this worker.
@@ -81,31 +83,34 @@ final class ShardPublisher implements RepeatingTask.Work {
     }
   }
 
-  private void fill(ShardWriter writer, SinkTitle title) throws IOException, InterruptedException {
+  private void fill(ShardWriter writer, SinkTitle title, ShardPermit permit)
+      throws IOException, InterruptedException {
     try (JobReader reader = log.read(from(writer.claimedAt().nextWhole()))) {
       LOG.info(
           "Publishing shard {} of job '{}' from batch {}",
           shard,
           log.job().spec().name(),
           writer.claimedAt().nextBatch());
-      new ShardPump(reader, route.outputs(), writer, shard, sink.shards(), this::wholeBefore)
+      new ShardPump(
+              reader, route.outputs(), writer, permit, shard, sink.shards(), this::wholeBefore)
           .run(title::committed);
     }
   }
 
-  /** A shard gets only committed batches, so another job has written any that lie beyond. */
-  private void refuseRival(ShardProgress found, SinkTitle title) throws IOException {
+  /** Batches beyond the permit are another job's, or from a time that a restore has undone. */
+  private void refuseRival(ShardProgress found, SinkTitle title, ShardPermit permit)
+      throws IOException {
     Optional<String> rival = shard == 0 ? title.rivalAt(found) : Optional.empty();
-    if (rival.isPresent() || !log.hasCommittedBefore(found.nextBatch())) {
+    if (rival.isPresent() || !permit.covers(found.nextBatch())) {
       String why =
-          ("%s has batch %d, which this job has not written, so another job fills it, %s."
-                  + " Only one of them can; export this job and submit it with a new sink.")
+          "%s has batch %d, which this job has not written. %s; export this job and submit it with a new sink."
               .formatted(
                   route.about("the sink"),
                   found.nextBatch() - 1,
                   rival
-                      .map(name -> "'" + name + "'")
-                      .orElse("such as one from an export of this one"));
+                      .map("There is another job that fills it, '%s', and only one can"::formatted)
+                      .orElse(
+                          "The cluster was restored, or another job fills it, such as one from an export of this one"));
       log.failJob(why);
       throw new IOException(why);
     }

@@ -31,6 +31,7 @@ final class ShardPump {
 
   private final JobReader reader;
   private final ShardWriter writer;
+  private final ShardPermit permit;
   private final boolean tellsWhole;
   private final boolean isAlone;
   private final LongConsumer wholeBefore;
@@ -53,11 +54,13 @@ final class ShardPump {
       JobReader reader,
       List<OutputSchema> taken,
       ShardWriter writer,
+      ShardPermit permit,
       int shard,
       int shards,
       LongConsumer wholeBefore) {
     this.reader = reader;
     this.writer = writer;
+    this.permit = permit;
     tellsWhole = shard == 0;
     isAlone = shards == 1;
     this.wholeBefore = wholeBefore;
@@ -138,6 +141,7 @@ final class ShardPump {
   }
 
   private void commit() throws IOException, InterruptedException {
+    permit.cover(nextBatch, !reader.isCaughtUp());
     while (writer.othersNextBatch(afterCommittedRows) < afterCommittedRows) {
       if (Thread.interrupted()) {
         throw new InterruptedException();

@@ -105,7 +105,17 @@ final class SinkFiller {
           this,
           at.rank(),
           new WatchedWriter.Stall("the sink to be opened, which fails with " + e, true));
+      storeFloor();
       return false;
+    }
+  }
+
+  /** One try; the next follows the next failure to open the sink, or precedes a claim. */
+  private void storeFloor() {
+    try {
+      ShardPermit.floorOf(log, route);
+    } catch (IOException e) {
+      LOG.warn("{} failed: {}", task("Storing the sink's bound"), e.toString());
     }
   }
 

@@ -1,0 +1,84 @@
+package takt.server.publish;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import takt.base.Metastore;
+import takt.engine.job.SinkRoute;
+import takt.engine.publish.ShardBound;
+
+/** Keeps the {@link ShardBound} of a claimed shard ahead of its commits. Blocks. */
+final class ShardPermit {
+  private final JobLog log;
+  private final String path;
+  private Metastore.@Nullable Found stored;
+  private long nextBatch;
+
+  /**
+   * To be made after the claim, since an earlier writer may raise the bound until it is fenced.
+   *
+   * @param floor see {@link #floorOf}
+   */
+  ShardPermit(JobLog log, SinkRoute route, int shard, long floor) throws IOException {
+    this.log = log;
+    path = route.boundPath(log.job().id(), shard);
+    nextBatch = floor;
+    read();
+  }
+
+  /**
+   * The bound of a sink's shards that have none of their own: an earlier release may have written
+   * all that was committed before the first attempt that asks. That is stored, so that it does not
+   * rise with each attempt while the sink is out of reach.
+   */
+  static long floorOf(JobLog log, SinkRoute route) throws IOException {
+    String path = route.boundPath(log.job().id());
+    Metastore.Found found = log.latest(path).orElse(null);
+    if (found != null) {
+      return ShardBound.FORMAT.decode(found.data()).nextBatch();
+    }
+    long floor = Math.max(log.job().spec().firstBatch(), log.inheritedThrough() + 1);
+    if (!log.replace(path, null, ShardBound.FORMAT.encode(new ShardBound(floor)))) {
+      throw notStored();
+    }
+    return floor;
+  }
+
+  /** Whether the job can have written all batches before this one. */
+  boolean covers(long batch) {
+    return batch <= nextBatch;
+  }
+
+  /**
+   * Precedes a commit of all batches before this one.
+   *
+   * @param isBehind whether more are committed, which one write can then cover too
+   */
+  void cover(long batch, boolean isBehind) throws IOException {
+    if (covers(batch)) {
+      return;
+    }
+    long next = isBehind ? Math.max(batch, log.head().shownCommitted(log.job().mode()) + 1) : batch;
+    byte[] bytes = ShardBound.FORMAT.encode(new ShardBound(next));
+    if (log.replace(path, stored, bytes)) {
+      int before = stored == null ? Metastore.NO_VERSION : stored.version();
+      stored = new Metastore.Found(bytes, Metastore.versionAfter(before));
+      nextBatch = next;
+      return;
+    }
+    read();
+    if (!covers(batch)) {
+      throw notStored();
+    }
+  }
+
+  private void read() throws IOException {
+    stored = log.latest(path).orElse(null);
+    if (stored != null) {
+      nextBatch = Math.max(nextBatch, ShardBound.FORMAT.decode(stored.data()).nextBatch());
+    }
+  }
+
+  private static IOException notStored() {
+    return new IOException("the metastore has not stored how far the sink is filled");
+  }
+}
