@@ -183,4 +183,10 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N142 | a job that ef2796fd took from an export failed at the exported job's markers | [exported markers](N142-exported-markers.md) | `SinkTipsTest` | fixed |
 | N144 | a paused leader's answer put the workers' clocks ahead | [slow answer put clocks ahead](N144-slow-answer-put-clocks-ahead.md) | `SlowTimeAnswerTest`, `SeedsTest` | fixed |
 | N147 | a sink waits a minute for a new topic on a broker that is out of reach | [new topic out of reach](N147-new-topic-out-of-reach.md) | `GroupOutOfReachTest` | open |
+| N190 | `retire` gave up the last copy of a block | [retiring workers that are down](N190-retiring-workers-that-are-down.md) | `RetireTest` | fixed |
+| N191 | After a restore, a `Sink` of the user's lost and repeated rows | [own sink after a restore](N191-own-sink-after-a-restore.md) | `SinkAcrossRevisionsTest` | fixed |
+| N192 | A nested Protobuf message after a map field was read as its neighbour | [nested protobuf types](N192-nested-protobuf-types.md) | `MisfitsTest` | fixed |
+| N193 | An Avro map lost entries whose keys parse to one value | [map keys that collide](N193-map-keys-that-collide.md) | `MisfitsTest` | fixed |
+| N194 | `set` confirmed values that it had changed | [parameters that set changed](N194-parameters-that-set-changed.md) | `NewParameterTest` | fixed |
+| N195 | Times in a recursive Avro schema were rejected | [units in recursive schemas](N195-units-in-recursive-schemas.md) | `MisfitsTest` | fixed |
 | P55 | the upgrade from ef2796fd stops all nodes | [protocol 3](protocol-3.md) | `VersionsTest` | open |

@@ -148,7 +148,7 @@ public final class LocalRun implements AutoCloseable {
 
   /** Sets a parameter from the next batch on. */
   public void setParameter(String name, String json) {
-    program.checkParameter(name, json);
+    program.checkNewParameter(name, json);
     Map<String, String> changed = new HashMap<>(parameters);
     changed.put(name, json);
     parameters = Map.copyOf(changed);

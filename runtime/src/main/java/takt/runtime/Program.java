@@ -76,6 +76,9 @@ public interface Program {
    */
   void checkParameter(String name, String json);
 
+  /** Like {@link #checkParameter}, but stricter, for a value that is not stored yet. */
+  void checkNewParameter(String name, String json);
+
   /**
    * Whether this program lacks a parameter that the one before it had a value for. Throws {@link
    * IllegalArgumentException} if it does, and the user has not named it among the {@link Drops}.

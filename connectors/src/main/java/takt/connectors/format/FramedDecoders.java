@@ -80,7 +80,7 @@ public final class FramedDecoders {
       if (latest.isPresent()) {
         bind(latest.get(), () -> List.of(latest.get()));
       }
-      return latest.map(FramedDecoders::unitsOf).orElse(Map.of());
+      return latest.map(this::unitsOf).orElse(Map.of());
     } catch (DecodeException e) {
       throw new IllegalArgumentException(
           "the job cannot read the latest schema of '%s': %s".formatted(subject, e.getMessage()),
@@ -173,9 +173,11 @@ public final class FramedDecoders {
     return parser.parse(schema.text());
   }
 
-  private static Map<String, String> unitsOf(Registry.Schema schema) {
+  private Map<String, String> unitsOf(Registry.Schema schema) {
     try {
-      return schema.type().equals(Format.AVRO.name()) ? TimeUnits.of(parseAvro(schema)) : Map.of();
+      return schema.type().equals(Format.AVRO.name())
+          ? TimeUnits.of(parseAvro(schema), shape)
+          : Map.of();
     } catch (RuntimeException cannotBeParsed) {
       return Map.of();
     }

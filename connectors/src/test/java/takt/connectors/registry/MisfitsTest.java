@@ -45,6 +45,8 @@ class MisfitsTest {
 
   record Counts(Map<Integer, Long> n) {}
 
+  record Chain(long n, @Nullable One next) {}
+
   record Flag(boolean n) {}
 
   record Moment(Instant n) {}
@@ -117,6 +119,17 @@ class MisfitsTest {
 
   private <T> T avro(String type, Class<T> target, String hex) throws IOException {
     return decode(Format.AVRO, avroOf(type), target, hex);
+  }
+
+  @Test
+  void aRecordWithinItselfHasItsOwnUnits() throws IOException {
+    String schema = avroOf(timeIn("micros") + "},{\"name\":\"next\",\"type\":[\"null\",\"R\"]");
+    registry.add("t-value", "AVRO", schema);
+    pinnedUnits = decoders(Format.AVRO, Chain.class).checkLatest("t-value");
+
+    assertThat(pinnedUnits).containsEntry("next.n", "timestamp-micros");
+    assertThat(decode(Format.AVRO, schema, Chain.class, "0202" + "02" + "0204" + "00"))
+        .isEqualTo(new Chain(1, new One(2)));
   }
 
   @Test

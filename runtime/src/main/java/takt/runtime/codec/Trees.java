@@ -2,9 +2,11 @@ package takt.runtime.codec;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.core.util.JsonGeneratorDelegate;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -83,9 +85,13 @@ public final class Trees {
     return text.toString();
   }
 
-  public static @Nullable Object parse(String json) {
+  public static @Nullable Object parse(String json, StreamReadFeature... features) {
     try {
-      return JSON.readValue(json, Object.class);
+      ObjectReader reader = JSON.readerFor(Object.class);
+      for (StreamReadFeature feature : features) {
+        reader = reader.with(feature);
+      }
+      return reader.readValue(json);
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException("not JSON: " + e.getOriginalMessage(), e);
     }
@@ -215,7 +221,7 @@ public final class Trees {
     writeSequence(place, type.value(), names.stream().map(entries::get).toList());
   }
 
-  private static Comparator<String> keyOrder(Type key) {
+  static Comparator<String> keyOrder(Type key) {
     if (key instanceof Type.Choice choice) {
       return Comparator.comparingInt(choice.names()::indexOf);
     } else if (key instanceof Type.Boxed) {

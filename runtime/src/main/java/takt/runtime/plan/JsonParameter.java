@@ -4,6 +4,7 @@ import java.util.function.Consumer;
 import takt.api.connector.Semantics;
 import takt.runtime.Step;
 import takt.runtime.codec.Codec;
+import takt.runtime.codec.ExactJson;
 import takt.runtime.codec.Trees;
 import takt.runtime.codec.Words;
 import takt.runtime.exec.UserCode;
@@ -35,8 +36,21 @@ record JsonParameter(
       check.accept(value);
       return value;
     } catch (RuntimeException | Error e) {
-      String reason = e instanceof Error || e.getMessage() == null ? e.toString() : e.getMessage();
-      throw new IllegalArgumentException("Bad value for parameter '" + name + "': " + reason, e);
+      throw badValue(e);
     }
+  }
+
+  /** Follows {@link #parse}; see {@link ExactJson}. */
+  void requireExact(String json) {
+    try {
+      ExactJson.require(name, codec.type, json);
+    } catch (IllegalArgumentException e) {
+      throw badValue(e);
+    }
+  }
+
+  private IllegalArgumentException badValue(Throwable e) {
+    String reason = e instanceof Error || e.getMessage() == null ? e.toString() : e.getMessage();
+    return new IllegalArgumentException("Bad value for parameter '" + name + "': " + reason, e);
   }
 }

@@ -161,6 +161,15 @@ final class PlannedProgram implements Program {
   }
 
   @Override
+  public void checkNewParameter(String name, String json) {
+    checkParameter(name, json);
+    JsonParameter parameter = parameters.get(name);
+    if (parameter != null) {
+      parameter.requireExact(json);
+    }
+  }
+
+  @Override
   public boolean dropsParameter(String name) {
     if (parameters.containsKey(name) || files.containsKey(name)) {
       return false;

@@ -17,6 +17,8 @@ import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;
 import takt.simworld.Simulation;
+import takt.store.BlockRef;
+import takt.store.placement.BlockPlacement;
 
 /** A worker that "has left" may be thrown away, so it must have handed over all its copies. */
 class RetireTest {
@@ -108,7 +110,15 @@ class RetireTest {
   void workersThatAreDownRetireOneAfterAnother() {
     Trial trial = Runs.cluster(1, 6);
     Run run = finished(trial);
-    trial.cluster().workers().subList(0, 3).forEach(worker -> retireWhileDown(trial, worker));
+    Roster roster = trial.cluster().roster();
+    BlockRef rows =
+        run.manifests().stream().flatMap(m -> m.blocks().stream()).findFirst().orElseThrow();
+    for (int seat : new BlockPlacement(roster).holders(rows.id().shelf())) {
+      String id = roster.member(seat).id();
+      trial.cluster().workers().stream()
+          .filter(worker -> worker.id().equals(id))
+          .forEach(worker -> retireWhileDown(trial, worker));
+    }
     trial.readAll(run.owner());
   }
 

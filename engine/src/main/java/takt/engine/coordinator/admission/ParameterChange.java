@@ -50,7 +50,7 @@ public final class ParameterChange {
   }
 
   public void setJson(String json) {
-    check(program -> program.checkParameter(name, json), () -> store(json, ""));
+    check(program -> program.checkNewParameter(name, json), () -> store(json, ""));
   }
 
   public void setFile(byte[] file) {
