@@ -8,13 +8,14 @@ cluster that is two thirds busy catches up within 10 s of a frozen worker, and o
 failure in that time costs the usual recovery. Any three losses in two minutes [forced full checkpoints](G6-scattered-losses.md), and
 `takt load` [stalled itself](N45-load-stalls-itself.md).
 
-**Open.** `LatenessTest` shows the busy cluster and the second failure, and both cases are expected to fail. No test shows the stalls through Kafka below, which need real brokers and a compiler.
+**Open.** `LatenessTest` shows the busy cluster, the second failure, and a worker that returns with cold code, which it models as a slow machine. All three are expected to fail.
+The other stalls below need real brokers and a compiler, and no simulated run shows them.
 
 | stall | worst answer | what was seen |
 | --- | --- | --- |
-| about 5 s after a killed broker is started again, for 1 s | 0.4 to 0.6 s | Commits are on time. That broker takes 2 to 3 cores, most of it to compile and to load its logs. |
-| about 5 s after a killed worker is started again, without twins, mostly for 1 to 2 s | 0.6 to 1.1 s | Commits are mostly on time, so it is the publishing. Probably the returned worker takes a share of it with cold code: its warm-up has no sink. |
-| with twins, as a worker is lost | up to 0.55 s | Commits are on time, and one worker compiles. |
+| about 5 s after a killed broker is started again, for 1 s | 0.4 to 0.7 s | Commits are on time. That broker takes 2 to 3 cores, most of it to compile and to load its logs. |
+| about 5 s after a killed worker is started again, without twins, mostly for 1 to 2 s | 0.6 to 1.4 s | Commits are mostly on time, so it is the publishing. Probably the returned worker takes a share of it with cold code: its warm-up has no sink. |
+| with twins, as a worker is lost or returns | up to 0.7 s | Commits are on time, and one worker compiles. |
 | with twins and no fault, about once a run, for under 1 s | 0.4 to 0.6 s | Commits are on time. The cause is not known. |
 
 **A starved host.** No feedback loop was found, and none is ruled out. Where the host kept back a fifth of the CPU, answers were late for as long as that lasted, and on time afterwards.
@@ -24,7 +25,7 @@ than the fixes: publishers write one batch at a time, and producers are slowed o
 ## Runs through Kafka
 
 At 500,000 records a second, with 8 workers and 3 brokers, on virtual machines of 32 AMD EPYC cores with Java 17. Each block is one new machine, and its runs are in order.
-Every answer was right in the runs that ended. The last block is the first with the smaller heap for `takt load`.
+Every answer was right in the runs that ended. The last two blocks have the smaller heap for `takt load`.
 
 | commit | twins | CPU kept back, s | late in the calm minute, s | catch-up: a worker killed, s | one frozen | a broker killed |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -40,6 +41,12 @@ Every answer was right in the runs that ended. The last block is the first with 
 | | on | 91 | 0.3 | 1.6 | 0 | 4.2 |
 | | off | 200 | 0 | 2.6 | 2.6 | 6.2 |
 | | on | 42 | 0.2 | 3.5 | 0 | 4.5 |
+| 318db575 | off | 6 | 0 | 2.5 | 2.6 | 3.7 |
+| | on | 38 | 0 | 0 | 0 | 7.3 |
+| | off | 15 | 0 | 1.6 | 2.9 | 3.9 |
+| | on | 7 | 0 | 0 | 0 | 5.5 |
+| | off | 3 | 0 | 1.9 | 2.2 | 5.0 |
+| | on | 22 | 0 | 0 | 0 | 4.6 |
 
 A script beside the runs sampled the threads and the commits, and the JVMs logged their pauses.
 

@@ -62,7 +62,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | G4 | small false statements | [dropping a join](G4-dropping-a-join.md), [follower and infinity](G4-follower-and-infinity.md) | `SmallPromisesTest`, `ModelTest`, `CommandsTest`, `RetireTest` | fixed |
 | G5 | the status page hung or lied | [status page](G5-status-page.md) | `StatusPageTest` | fixed |
 | G6 | catch-up takes over 10 s | [catch up](G6-catch-up.md), [scattered losses](G6-scattered-losses.md) | `LatenessTest`, `ScatteredLossesTest`, `DiskDoubtsTest` | fixed for forced checkpoints; a busy cluster is open |
-| G7 | stalls with no fault, which `takt bench` hid | [bench hid stalls](G7-bench-hid-stalls.md) | `ReportTest` | the figure is fixed; short stalls are open, without a test |
+| G7 | stalls with no fault, which `takt bench` hid | [bench hid stalls](G7-bench-hid-stalls.md) | `ReportTest`, `LatenessTest` | the figure is fixed; [short stalls](G6-catch-up.md) are open |
 | E1 | a backfill differs once every trace is gone | [jobs on one topic](W10-jobs-on-one-topic.md) | `AgreementTest` | impossible |
 | E3 | a range ignored the stored cuts | [range ignores cuts](E3-range-ignores-cuts.md) | `SealedRangeTest`, `SchemaLogTest` | fixed |
 | E4 | a refill lacks rows past the retention | [lost sink rows](L12-lost-sink-rows.md) | `SinkLossTest` | impossible once the input is gone, and open where it is whole, after an attempt with the remake failed; the sink names the rows |

@@ -7,6 +7,7 @@ import takt.api.Job;
 import takt.api.StateSpec;
 import takt.engine.job.Settings;
 import takt.knownbugs.KnownBug;
+import takt.sim.cluster.SimNode;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;
@@ -42,6 +43,30 @@ class LatenessTest {
     trial.cluster().workers().get(3).machine().freeze();
 
     assertThat(run.finish().catchUpMs(sinceMs)).as("catch-up in ms").isLessThanOrEqualTo(10_000);
+  }
+
+  /** The slowness stands for code that the warm-up has not compiled. */
+  @Test
+  @KnownBug(id = "G7", failsWith = "[lateness in ms after the return]")
+  void aWorkerThatReturnsWithColdCodeMakesNoAnswerLate() {
+    assertThat(latenessOfReturnMs(1)).as("with warm code").isZero();
+    assertThat(latenessOfReturnMs(20)).as("lateness in ms after the return").isZero();
+  }
+
+  private static long latenessOfReturnMs(double slowdown) {
+    Trial trial = Runs.cluster(1, 4);
+    Run run = Runs.paced(trial, new Busy(), Traffic.steady(8, 400, 15), Runs.ONE_ATTEMPT).until(50);
+    SimNode worker = trial.cluster().workers().get(3);
+    worker.machine().kill();
+    run.until(200);
+    long sinceMs = run.sim().unixMs();
+
+    worker.machine().slowDown(slowdown);
+    worker.start();
+    run.sim().runFor(8_000);
+    worker.machine().slowDown(1);
+
+    return run.finish().catchUpMs(sinceMs);
   }
 
   @Test
