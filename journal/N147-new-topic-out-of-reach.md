@@ -7,6 +7,7 @@ rows came after 18 to 64 s, against 1 to 9 s. Nothing was lost.
 
 **Fix.** That wait now uses a wire (`TopicEnds.ofAnyCopy`), which takes another copy's answer once the leader has been out of reach for 2.5 s, or a detour. Whoever then writes to the topic has the lead moved, as with any other.
 This covers every topic that Takt makes, such as the `takt-requests-*` of the first ingest request with a key, which had the same wait.
+In one run of the tester's case, the two sinks whose topic landed on that broker had their rows after 5 and 13 s.
 
 **Cost.** One more connection for each new topic.
 

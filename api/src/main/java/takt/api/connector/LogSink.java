@@ -13,7 +13,8 @@ public interface LogSink extends Sink {
    * Where a job's publishing starts. Takt stores one opening for a job, and uses no other.
    *
    * @param plan all that {@link #open} needs; it must carry a format version
-   * @param firstBatch the first batch that is not whole in the sink
+   * @param firstBatch the first batch that is not whole in the sink. The job fails if that passes
+   *     over batches which neither an exported job nor an earlier release has committed.
    * @param tips one for each log, with no entries
    */
   record Opening(String plan, long firstBatch, List<Logs.Tip> tips) {}

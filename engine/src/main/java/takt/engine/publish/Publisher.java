@@ -325,7 +325,9 @@ public final class Publisher {
   }
 
   private void store(AppendProgress opening) {
-    store().open(opening, stored -> startAfter(stored ? 0 : Intervals.QUICK_LOOK_MS));
+    Consumer<Boolean> tried = stored -> startAfter(stored ? 0 : Intervals.QUICK_LOOK_MS);
+    new OpeningCheck(run, host.blocks(), job, store(), this::fail)
+        .run(opening.firstBatch(), () -> store().open(opening, tried));
   }
 
   private ProgressStore store() {

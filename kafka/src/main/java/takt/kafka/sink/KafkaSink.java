@@ -33,12 +33,9 @@ record KafkaSink(PinnedSink pinned, SinkContext job) implements LogSink {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
   private static final long RETRY_MS = 50;
 
-  /** A topic that other jobs have used can be long, and the first row waits for this reading. */
-  private static final long MARKERS_LOOKED_BACK = 10_000;
-
   @Override
   public Opening begin() throws IOException {
-    return beginAt(0);
+    return beginAt(pinned.inherits() == null ? 0 : filled().nextBatch());
   }
 
   @Override
@@ -54,6 +51,8 @@ record KafkaSink(PinnedSink pinned, SinkContext job) implements LogSink {
           pinned.inherits() != null
               || old.stream().anyMatch(shard -> shard.nextBatch() > 0)
               || endsBefore(firstBatch);
+      long nextWhole = old.isEmpty() ? 0 : old.get(0).nextWhole();
+      EarlierMarkers earlier = new EarlierMarkers(pinned, job.jobId());
       List<SinkPlan.Topic> planned = new ArrayList<>();
       List<Logs.Tip> tips = new ArrayList<>();
       List<TopicDescription> described = new ArrayList<>();
@@ -66,9 +65,11 @@ record KafkaSink(PinnedSink pinned, SinkContext job) implements LogSink {
         int partitions = name.equals(pinned.markers()) ? 1 : topic.partitions().size();
         long identity = SinkPartition.identity(topic.topicId());
         List<Long> ends = TopicEnds.of(pinned.connection(), name, partitions);
-        boolean looksBack = name.equals(pinned.markers()) && !inherits;
         for (long end : ends) {
-          tips.add(new Logs.Tip(0, looksBack && end > 0 ? markersFrom(end) : end, identity));
+          boolean looksBack = name.equals(pinned.markers()) && end > 0;
+          long from =
+              looksBack ? earlier.firstLookAt(end, inherits, Math.max(firstBatch, nextWhole)) : end;
+          tips.add(new Logs.Tip(0, from, identity));
         }
         planned.add(
             new SinkPlan.Topic(
@@ -83,7 +84,7 @@ record KafkaSink(PinnedSink pinned, SinkContext job) implements LogSink {
       SinkPlan plan =
           new SinkPlan(
               newProducerId(), planned, old.stream().map(ShardProgress::nextBatch).toList());
-      return new Opening(plan.write(), old.isEmpty() ? 0 : old.get(0).nextWhole(), tips);
+      return new Opening(plan.write(), nextWhole, tips);
     }
   }
 
@@ -137,18 +138,6 @@ record KafkaSink(PinnedSink pinned, SinkContext job) implements LogSink {
   private boolean endsBefore(long firstBatch) throws IOException {
     long next = firstBatch == 0 ? 0 : filled().nextBatch();
     return next > 0 && next <= firstBatch;
-  }
-
-  /**
-   * A restored cluster may have forgotten an earlier opening. The first look then meets the markers
-   * of that one's producer id, and refuses them.
-   */
-  private long markersFrom(long end) throws IOException {
-    try (TopicLink link = new TopicLink(pinned.connection(), pinned.markers(), 1)) {
-      SinkPartition markers = new SinkPartition(link, pinned.markers(), 0);
-      long start = pinned.connection().await("read " + markers, Tries.of(markers::start));
-      return Math.min(end, Math.max(start, end - MARKERS_LOOKED_BACK));
-    }
   }
 
   /** Brokers hand out no id twice. One that has just started has none at first. */

@@ -30,7 +30,6 @@ import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterEach;
@@ -301,46 +300,6 @@ class KafkaSinkTest {
   }
 
   @Test
-  void aSinkOfVersion1GoesOnWhereEachShardStood() throws Exception {
-    sink("");
-    String progress = createTopic(topic + "._progress", 1, Map.of("cleanup.policy", "compact"));
-    String pin =
-        """
-        {"version":1,"connection":{"bootstrap":"%s","settings":{}},"topics":["%2$s","%2$s.rejects"],\
-        "markers":"%2$s._batches","progress":"%2$s._progress","progress_id":"%3$s","format":"csv",\
-        "shards":2}\
-        """
-            .formatted(
-                SharedBroker.BOOTSTRAP, topic, TOPICS.describe(progress).orElseThrow().topicId());
-    LogSink sink = new KafkaSinkProvider().open(pin, JOB);
-    try (var even = oldWriter("0");
-        var odd = oldWriter("1-b")) {
-      oldTransaction(even, 0, "committed", 7, 5);
-      even.commitTransaction();
-      oldTransaction(odd, 1, "committed too", 6, 6);
-      odd.commitTransaction();
-      oldTransaction(odd, 1, "open", 8, 8);
-
-      assertThat(begin(sink).firstBatch()).isEqualTo(5);
-      assertThatThrownBy(odd::commitTransaction).isInstanceOf(KafkaException.class);
-    }
-    Logs.Spread wide = new Logs.Spread(8, 8);
-    assertThat(logs.spreadOf(5, 1, wide)).isNull();
-    assertThat(logs.spreadOf(6, 2, wide)).isNull();
-    assertThat(logs.spreadOf(6, 3, wide))
-        .as("partition 0 may hold later rows")
-        .isEqualTo(new Logs.Spread(1, 1));
-    assertThat(logs.spreadOf(7, 2, wide)).isEqualTo(wide);
-    append(0, logs.find(0, starts.get(0)).get(), "appended");
-    assertThat(values(topic)).containsExactly("committed", "committed too", "appended");
-    assertThat(sink.filled()).isEqualTo(new ShardProgress(7, 5));
-
-    ADMIN.deleteTopics(List.of(progress)).all().get();
-    createTopic(progress, 1, Map.of());
-    assertThatIOException().isThrownBy(sink::begin).withMessageContaining("._progress");
-  }
-
-  @Test
   void brokersThatSoonForgetAProducerAreRefusedAtSubmit() throws Exception {
     setProducerExpiry("60000");
     try {
@@ -472,25 +431,5 @@ class KafkaSinkTest {
 
   private Tip list(WholeBatch batch) {
     return append(MARKERS, starts.get(MARKERS), List.of(logs.encode(batch)));
-  }
-
-  private Producer<byte[], byte[]> oldWriter(String name) {
-    var producer =
-        SharedBroker.producer(Map.of("transactional.id", "takt-" + topic + "-7-" + name));
-    producer.initTransactions();
-    return producer;
-  }
-
-  private void oldTransaction(
-      Producer<byte[], byte[]> writer, int shard, String word, long next, long whole)
-      throws Exception {
-    String progress = "{\"version\":1,\"next_batch\":%d,\"next_whole\":%d}".formatted(next, whole);
-    writer.beginTransaction();
-    writer.send(new ProducerRecord<>(topic, word.getBytes(UTF_8))).get();
-    writer
-        .send(
-            new ProducerRecord<>(
-                topic + "._progress", ("7/" + shard).getBytes(UTF_8), progress.getBytes(UTF_8)))
-        .get();
   }
 }

@@ -21,7 +21,9 @@ record SimLogs(SimSink sink, String address) implements LogSink, Logs {
   public Opening begin() throws IOException {
     require(sink.reaches(address));
     return new Opening(
-        "made by " + address, 0, Collections.nCopies(sink.logCount(), new Tip(0, 0, 0)));
+        "made by " + address,
+        sink.opensAt(),
+        Collections.nCopies(sink.logCount(), new Tip(0, 0, 0)));
   }
 
   @Override

@@ -59,6 +59,7 @@ public final class SimSink {
   private long troubleUntilMs;
   private long lossAcceptedBefore;
   private boolean acceptsRepeats;
+  private long opensAt;
   private boolean hasRival;
   private boolean hasDetour;
   private final Map<String, Long> reachMs = new HashMap<>();
@@ -132,6 +133,15 @@ public final class SimSink {
     int end = partition.highWatermark();
     partition.append(end, List.of(new Entry(null, value.getBytes(UTF_8), -1)));
     partition.replicateUpTo(end + 1);
+  }
+
+  /** Has the sink say at its opening that it has all batches before this one. */
+  public void openAt(long batch) {
+    opensAt = batch;
+  }
+
+  long opensAt() {
+    return opensAt;
   }
 
   /** From now on, another job from the same export has made every claim first. */

@@ -239,6 +239,20 @@ class SinkLossTest {
     assertThatThrownBy(run::finish).hasMessageContaining("log 1 of the sink has rows");
   }
 
+  /** As when a job of 0dc1a56 is resumed after its successor, which went on with its progress. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5_000})
+  void aJobFailsIfItsSinkOpensWithBatchesThatItHasNotPublished(int awayMs) {
+    submit(1_000, SETTINGS);
+    sink.openAt(30);
+    setCutOff(true);
+    trial.sim().runFor(awayMs);
+    setCutOff(false);
+
+    assertThatThrownBy(run::finish).hasMessageContaining("failed: the sink has batches up to 29");
+    assertThat(sink.seen(0) + sink.seen(1) + sink.seen(2)).isZero();
+  }
+
   private void submit(int batches, Settings settings) {
     run = Runs.paced(trial, new Fraud(500), Traffic.steady(6, batches, 10), settings);
     sink = Sinks.add(trial, run.owner(), new SimSink.Layout(PARTITIONS, true, 1_000, 2, 1 << 20));
