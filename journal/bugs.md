@@ -189,4 +189,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N193 | An Avro map lost entries whose keys parse to one value | [map keys that collide](N193-map-keys-that-collide.md) | `MisfitsTest` | fixed |
 | N194 | `set` confirmed values that it had changed | [parameters that set changed](N194-parameters-that-set-changed.md) | `NewParameterTest` | fixed |
 | N195 | Times in a recursive Avro schema were rejected | [units in recursive schemas](N195-units-in-recursive-schemas.md) | `MisfitsTest` | fixed |
+| N196 | An upgrade that added a part to a nested binary record misread waiting records | [parts added to binary fields](N196-parts-added-to-binary-fields.md) | `InputFieldsTest` | fixed |
+| N197 | An upgrade that was tried again made healthy workers drop their state | [second try of an upgrade](N197-second-try-of-an-upgrade.md) | `LiveUpgradeTest` | fixed |
+| N198 | An HTTP read waited 30 s for the metastore, and not 4 s | [http reads without a metastore](N198-http-reads-without-a-metastore.md) | `StatusPageTest` | fixed |
 | P55 | the upgrade from ef2796fd stops all nodes | [protocol 3](protocol-3.md) | `VersionsTest` | open |

@@ -42,6 +42,10 @@ public final class MetastoreReads {
     this.breakdown = breakdown;
   }
 
+  public MetastoreReads withPatience(Duration limit) {
+    return new MetastoreReads(world, limit, breakdown);
+  }
+
   public Optional<Leader> leader() {
     return read(MetastorePaths.LEADER, Leader.FORMAT);
   }

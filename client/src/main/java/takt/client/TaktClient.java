@@ -114,7 +114,7 @@ public final class TaktClient implements AutoCloseable {
    * @param job the name of the job that the request is about, or empty for any
    */
   public String waitingFor(String job) {
-    MetastoreReads brief = new MetastoreReads(world, BRIEF_PATIENCE, breakdown);
+    MetastoreReads brief = catalog.withPatience(BRIEF_PATIENCE);
     try {
       return Waits.get(standstills.ask(brief.leader())).about(job);
     } catch (UnavailableException e) {

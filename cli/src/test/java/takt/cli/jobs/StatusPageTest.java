@@ -208,6 +208,12 @@ class StatusPageTest {
       browser.awaitText("jobs wait for the metastore");
       assertThat(HttpClient.newHttpClient().send(metrics, BodyHandlers.ofString()).body())
           .contains("takt_job_waiting{name=\"waiting\"} 1");
+      HttpRequest rows =
+          HttpRequest.newBuilder(metrics, (name, value) -> true)
+              .uri(URI.create(url + "/v1/jobs/waiting/outputs/decisions"))
+              .build();
+      assertThat(HttpClient.newHttpClient().send(rows, BodyHandlers.ofString()).body())
+          .contains("the metastore has not answered for 4 s");
     } finally {
       majority.forEach(cluster()::resume);
     }

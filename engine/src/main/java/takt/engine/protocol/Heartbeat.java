@@ -70,7 +70,7 @@ public record Heartbeat(
    * @param session new each time the worker loads the job, and so forgets its state; 0 while it
    *     loads
    * @param warmsUp whether the job is too heavy for cold code, so that loading includes a warm-up
-   * @param preloaded the revision of a {@link Preload} that it is done with, or 0
+   * @param preloaded the number of a {@link Preload} that it is done with, or 0
    * @param hold one that it keeps
    * @param started the fence of the attempt that it runs
    * @param plannedThrough the last batch that it has a plan for
@@ -82,7 +82,7 @@ public record Heartbeat(
       int loginHash,
       long session,
       boolean warmsUp,
-      int preloaded,
+      long preloaded,
       @Nullable Hold hold,
       Fence started,
       long plannedThrough,

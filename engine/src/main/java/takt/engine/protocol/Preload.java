@@ -7,6 +7,9 @@ import takt.engine.job.JobSpec;
 /**
  * Tells a worker that a running job is about to be upgraded to this code. Its heartbeat says when
  * it is ready for that.
+ *
+ * @param number tells this order from that of a refused upgrade, which had the same revision
  */
 @Message(tag = 123)
-public record Preload(long epoch, JobSpec spec, long originMs, Map<String, String> parameters) {}
+public record Preload(
+    long epoch, long number, JobSpec spec, long originMs, Map<String, String> parameters) {}

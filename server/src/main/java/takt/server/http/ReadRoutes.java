@@ -18,6 +18,7 @@ import takt.client.JobReader;
 import takt.client.JobStatus;
 import takt.client.Json;
 import takt.client.JsonRows;
+import takt.client.MetastoreReads;
 import takt.client.NotFoundException;
 import takt.client.Reading;
 import takt.client.RowExport;
@@ -62,6 +63,7 @@ final class ReadRoutes {
       long longestStepMs) {}
 
   private final TaktClient client;
+  private final MetastoreReads catalog;
   private final LongPolls polls;
   private final Turns lookups =
       new Turns(MAX_LOOKUPS, TURN_WAIT, "the metastore is slow or does not answer; try again");
@@ -74,6 +76,7 @@ final class ReadRoutes {
 
   ReadRoutes(TaktClient client) {
     this.client = client;
+    catalog = client.catalog().withPatience(STALL_LIMIT);
     polls = new LongPolls(this::recentStatus, client::watchCommits);
   }
 
@@ -82,7 +85,7 @@ final class ReadRoutes {
     routes.add(
         "GET",
         "/v1/jobs/{name}",
-        request -> request.reply(200, client.inspect(request.path("name"))));
+        request -> request.reply(200, client.inspect(existing(request).name())));
     routes.add("GET", "/v1/jobs/{name}/batches", this::batches, QUERY);
     routes.add("GET", "/v1/jobs/{name}/outputs/{output}", this::rows, QUERY);
     routes.add("GET", "/v1/jobs/{name}/explanation", this::explain, "last", "late_ms");
@@ -91,7 +94,7 @@ final class ReadRoutes {
   private void explain(Request request) throws IOException {
     long last = request.number("last", Explanation.USUAL_BATCHES, Long.MAX_VALUE);
     long lateMs = request.number("late_ms", Explanation.USUAL_LATE_MS, Long.MAX_VALUE);
-    request.reply(200, client.explain(request.path("name"), last, lateMs));
+    request.reply(200, client.explain(existing(request).name(), last, lateMs));
   }
 
   private void batches(Request request) throws IOException {
@@ -106,7 +109,7 @@ final class ReadRoutes {
   }
 
   private void writeBatches(JobReader reader, OutputStream out) throws IOException {
-    Roster roster = client.catalog().roster();
+    Roster roster = catalog.roster();
     for (Batch batch = reader.next(); batch != null; batch = reader.next()) {
       BatchLine line =
           new BatchLine(
@@ -151,6 +154,10 @@ final class ReadRoutes {
     return reader;
   }
 
+  private JobSpec existing(Request request) {
+    return lookUp(() -> catalog.jobOrThrow(request.path("name"))).spec();
+  }
+
   private <T> T lookUp(Supplier<T> question) {
     try (Turns.Turn unused = lookups.take()) {
       return question.get();
@@ -163,7 +170,7 @@ final class ReadRoutes {
     long through = request.number("through_batch", Long.MAX_VALUE, Long.MAX_VALUE);
     long waitMs = request.number("wait_ms", 0, MAX_WAIT_MS);
     String name = request.path("name");
-    JobSpec spec = lookUp(() -> client.catalog().jobOrThrow(name)).spec();
+    JobSpec spec = existing(request);
     long from = asked < 0 ? spec.firstBatch() : asked;
     JobStatus job = lookUp(() -> recentStatus(name));
     if (waitMs > 0 && !LongPolls.isOver(job, from)) {
@@ -194,12 +201,12 @@ final class ReadRoutes {
   }
 
   private JobRecord recentJob(String name) {
-    return client.catalog().job(name).orElseGet(() -> client.catalog().jobOrThrow(name));
+    return catalog.job(name).orElseGet(() -> catalog.jobOrThrow(name));
   }
 
   private JobStatus recentStatus(String name) {
     JobRecord job = recentJob(name);
-    return JobStatus.of(job, client.catalog().head(job));
+    return JobStatus.of(job, catalog.head(job));
   }
 
   private static boolean wantsJson(Request request) {

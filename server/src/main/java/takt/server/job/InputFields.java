@@ -160,14 +160,7 @@ public record InputFields(
                 .formatted(before + 1, name, fields.get(before).name(), name));
       }
     }
-    for (String fact : earlier.layout) {
-      if (!layout.contains(fact)) {
-        throw new IllegalArgumentException(
-            ("in the topic's binary records, field %s, and in the new code not; keep each field's"
-                    + " type and parts, and add enum constants at the end")
-                .formatted(fact));
-      }
-    }
+    BinaryLayout.requireSuccession(earlier.layout, layout);
     return new InputFields(fields, cells.stream().skip(fields.size()).toList(), layout);
   }
 }

@@ -57,8 +57,14 @@ class InputFieldsTest {
     record Shifted(Prepended kind, List<Way> ways, long fee) {}
     record Turned(Kind kind, List<Back> ways, long fee) {}
     record Retyped(Kind kind, List<Way> ways, double fee) {}
+    record Longer(long from, long to, long via) {}
+    record Widened(Kind kind, List<Longer> ways, long fee) {}
+    record Added(Kind kind, List<Way> ways, long fee, Way home) {}
     InputFields first = binary(First.class);
 
+    assertThatThrownBy(() -> binary(Widened.class).after(first))
+        .hasMessageContaining("2[].3 is via");
+    assertThat(binary(Added.class).after(first)).isEqualTo(binary(Added.class));
     assertThat(binary(Grown.class).after(first)).isEqualTo(binary(Grown.class));
     assertThatThrownBy(() -> binary(Shifted.class).after(first))
         .hasMessageContaining("1 has DEBIT at 0");

@@ -3,6 +3,7 @@ package takt.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -13,6 +14,7 @@ import takt.engine.job.JobRecord;
 import takt.engine.job.Settings;
 import takt.engine.log.Manifest;
 import takt.engine.protocol.Hold;
+import takt.sim.cluster.SimJob;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;
@@ -58,6 +60,30 @@ class LiveUpgradeTest {
   @Test
   void workersThatHoldForALostLeaderGoOnWithTheOldCode() {
     Run run = submit(Settings.Twin.OFF, 150).until(10);
+    loseLeaderInAnUpgrade(run);
+    assertThat(run.finish().manifests()).allMatch(manifest -> manifest.revision() == 0);
+  }
+
+  /** The workers still have the first try's code, under the same revision. */
+  @Test
+  void aSecondTryWithOtherOptionsEndsNoAttempt() {
+    Run run = submit(Settings.Twin.OFF, 250).until(10);
+    loseLeaderInAnUpgrade(run);
+    Fence before = run.until(120).ledger().record().fence();
+    SimJob job = run.owner().job();
+
+    assertThat(
+            Runs.refusalOf(
+                trial,
+                admin -> admin.upgrade(job.name(), job.name(), job.jar(), Map.of("takt.drop", ""))))
+        .isNull();
+
+    JobRecord after = run.until(200).ledger().record();
+    assertThat(after.spec().code().revision()).isEqualTo(1);
+    assertThat(after.fence()).isEqualTo(before);
+  }
+
+  private void loseLeaderInAnUpgrade(Run run) {
     run.owner().upgrade();
     boolean[] asked = {false};
     trial
@@ -70,9 +96,7 @@ class LiveUpgradeTest {
                 trial.sim().after(0, trial.cluster().leader().machine()::freeze);
               }
             });
-    run.finish();
-    assertThat(asked[0]).isTrue();
-    assertThat(run.manifests()).allMatch(manifest -> manifest.revision() == 0);
+    trial.await(() -> asked[0], 10_000, () -> "no worker was asked to hold");
   }
 
   private static boolean isHold(byte[] message) {

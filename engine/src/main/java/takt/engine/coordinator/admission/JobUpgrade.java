@@ -190,14 +190,14 @@ public final class JobUpgrade {
   }
 
   private void preload(Tried tried) {
-    Preloading.run(term, job.record(), tried.spec(), () -> install(tried));
+    Preloading.run(term, job.record(), tried.spec(), preload -> install(tried, preload));
   }
 
   private JobRecord withArchive(JobRecord now) {
     return archive == null ? now : now.withArchive(archive);
   }
 
-  private void install(Tried tried) {
+  private void install(Tried tried, long preload) {
     Code code = tried.spec().code();
     Runnable withAStop = () -> job.change(token, now -> replaced(now, tried), done);
     if (sharesState && keepsSink(tried)) {
@@ -205,6 +205,7 @@ public final class JobUpgrade {
           .begin(
               new LiveUpgrade.Request(
                   code,
+                  preload,
                   now -> isAsChecked(now) && hasRoom(withArchive(now).succeededBy(code, 0)),
                   now ->
                       token.addedTo(

@@ -31,6 +31,7 @@ public final class LiveUpgrade {
   /**
    * An upgrade whose code the workers have preloaded.
    *
+   * @param preload the number of the order for that
    * @param fits whether a record is still the one that it was checked against
    * @param change its further changes of the record
    * @param done called once all input that is still to come will meet the new code
@@ -38,6 +39,7 @@ public final class LiveUpgrade {
    */
   record Request(
       Code to,
+      long preload,
       Predicate<JobRecord> fits,
       UnaryOperator<JobRecord> change,
       Runnable done,
@@ -174,6 +176,6 @@ public final class LiveUpgrade {
 
   private Hold holdOf(Proposal now, Fence fence) {
     return new Hold(
-        term.epoch(), owner.record().id(), fence, now.request().to().revision(), now.lastBatch());
+        term.epoch(), owner.record().id(), fence, now.request().preload(), now.lastBatch());
   }
 }

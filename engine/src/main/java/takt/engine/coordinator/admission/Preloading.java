@@ -1,6 +1,7 @@
 package takt.engine.coordinator.admission;
 
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import takt.base.Roster;
 import takt.engine.coordinator.LeaderTerm;
 import takt.engine.job.JobRecord;
@@ -26,19 +27,21 @@ final class Preloading {
     this.order = order;
   }
 
-  /** Calls back at once for a job that no pause can make late. */
-  static void run(LeaderTerm term, JobRecord job, JobSpec next, Runnable done) {
+  /** Calls back with the {@link Preload#number}; at once for a job that no pause can make late. */
+  static void run(LeaderTerm term, JobRecord job, JobSpec next, LongConsumer done) {
+    long number = term.context().clock().millis();
     if (job.state() != JobState.RUNNING || !job.hasSchedule()) {
-      done.run();
+      done.accept(number);
     } else {
       new Preloading(
               term,
               new Preload(
                   term.epoch(),
+                  number,
                   next,
                   job.originMs(),
                   Parameter.valuesAt(job.parameters(), Long.MAX_VALUE)))
-          .await(done);
+          .await(() -> done.accept(number));
     }
   }
 
@@ -68,7 +71,7 @@ final class Preloading {
             seat -> {
               Heartbeat heartbeat = term.context().heartbeatTable().of(roster.member(seat));
               Heartbeat.Job state = heartbeat == null ? null : heartbeat.job(order.spec().id());
-              return state != null && state.preloaded() != order.spec().code().revision();
+              return state != null && state.preloaded() != order.number();
             })
         .toArray();
   }

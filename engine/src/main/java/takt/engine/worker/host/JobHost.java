@@ -57,6 +57,7 @@ public final class JobHost {
   private @Nullable LaneWatch watch;
   private @Nullable WarmUp warmUp;
   private @Nullable NextCode next;
+  private long nextNumber;
   private @Nullable Hold hold;
   private @Nullable SourceAccess access;
   private long session;
@@ -107,7 +108,7 @@ public final class JobHost {
         spec.loginHash(),
         session,
         warmUp != null && warmUp.isNeeded(),
-        next != null && next.isSettled() ? next.spec().code().revision() : 0,
+        next != null && next.isSettled() ? nextNumber : 0,
         hold,
         running == null ? Fence.NONE : fence,
         running == null ? -1 : running.plannedThrough(),
@@ -118,14 +119,18 @@ public final class JobHost {
 
   public void preload(Preload order) {
     boolean known = next != null && next.spec().equals(order.spec());
-    if (scope.isOpen() && !known && order.spec().code().revision() > spec.code().revision()) {
-      dropNext();
-      NextCode made = new NextCode(node, order);
-      next = made;
+    if (scope.isOpen()
+        && !(known && nextNumber == order.number())
+        && order.spec().code().revision() > spec.code().revision()) {
+      if (!known) {
+        dropNext();
+        next = new NextCode(node, order);
+      }
+      nextNumber = order.number();
       scope.after(
           WarmUpTuning.PRELOAD_KEPT_MS,
           () -> {
-            if (made.equals(next)) {
+            if (nextNumber == order.number()) {
               dropNext();
             }
           });
@@ -134,8 +139,7 @@ public final class JobHost {
   }
 
   public void hold(Hold asked) {
-    boolean isReady =
-        next != null && next.isReady() && next.spec().code().revision() == asked.revision();
+    boolean isReady = next != null && next.isReady() && nextNumber == asked.preload();
     if (isReady
         && hold == null
         && attempt != null
