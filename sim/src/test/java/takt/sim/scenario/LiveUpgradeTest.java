@@ -75,7 +75,8 @@ class LiveUpgradeTest {
     assertThat(
             Runs.refusalOf(
                 trial,
-                admin -> admin.upgrade(job.name(), job.name(), job.jar(), Map.of("takt.drop", ""))))
+                admin ->
+                    admin.upgrade(job.name(), job.name(), job.jar(), Map.of("note", "second"))))
         .isNull();
 
     JobRecord after = run.until(200).ledger().record();
