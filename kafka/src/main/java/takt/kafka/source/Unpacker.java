@@ -157,7 +157,8 @@ final class Unpacker implements AutoCloseable {
           throw new InvalidRecordException("a record is longer than it says");
         }
         if (offset >= from) {
-          keep(in, offset, baseTimeMs + (brokersTime ? 0 : laterMs), valueBytes, into);
+          long stampMs = baseTimeMs + (brokersTime ? 0 : laterMs);
+          keep(in, offset, ArrivalNotes.timeMs(stampMs, batch.maxTimestamp()), valueBytes, into);
           weightBytes += Math.max(leastBytes, (long) valueBytes + CutRules.RECORD_OVERHEAD_BYTES);
         }
         take(in, (int) (end - passedBytes - in.position()), null, 0);
