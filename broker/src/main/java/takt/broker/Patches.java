@@ -226,8 +226,6 @@ final class Patches {
 
   private static void guard(ClassNode log) {
     redirect(log, "/LocalLog", "read", Guards.class);
-    redirect(log, "/LocalLog", "append", ArrivalNotes.class);
-    callFirst(method(log, "append"), Opcodes.ALOAD, 2, call(ArrivalNotes.class, "enter"));
     callFirst(method(log, "append"), Opcodes.ALOAD, 2, call(Guards.class, "admit"));
     callFirst(
         method(log, "assignEpochStartOffset"), Opcodes.ILOAD, 1, call(LedgerHooks.class, "lead"));

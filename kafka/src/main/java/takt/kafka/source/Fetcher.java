@@ -45,7 +45,6 @@ final class Fetcher implements FetchThread.Work {
     this.topic = topic;
     this.partitions = partitions;
     this.clockMs = clockMs;
-    ArrivalNotes.readerBegins(clockMs.getAsLong());
     pauses = new BrokerPauses(partitions.graceMs());
     fetches = new Fetches(wire, topic, clockMs, pauses);
     for (Position at : from) {

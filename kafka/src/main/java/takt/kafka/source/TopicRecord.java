@@ -23,7 +23,7 @@ record TopicRecord(long offset, long timeMs, byte[] bytes, int start, int length
       return start;
     }
     CRC32C crc = new CRC32C();
-    crc.update(ByteBuffer.allocate(Long.BYTES).putLong(offset).flip());
+    crc.update(ByteBuffer.allocate(2 * Long.BYTES).putLong(offset).putLong(timeMs).flip());
     crc.update(bytes, start, length);
     return 1 + (int) (crc.getValue() % Marks.MAX_WITNESS);
   }

@@ -157,8 +157,7 @@ final class Unpacker implements AutoCloseable {
           throw new InvalidRecordException("a record is longer than it says");
         }
         if (offset >= from) {
-          long stampMs = baseTimeMs + (brokersTime ? 0 : laterMs);
-          keep(in, offset, ArrivalNotes.timeMs(stampMs, batch.maxTimestamp()), valueBytes, into);
+          keep(in, offset, baseTimeMs + (brokersTime ? 0 : laterMs), valueBytes, into);
           weightBytes += Math.max(leastBytes, (long) valueBytes + CutRules.RECORD_OVERHEAD_BYTES);
         }
         take(in, (int) (end - passedBytes - in.position()), null, 0);
