@@ -22,6 +22,8 @@ A review of the code found that the topic's ends had the same fault: Kafka's adm
 
 Requests for a job that does not run now count towards a handover too, unless all jobs that run on the same brokers wait.
 
+In the same cuts, requests were served, and their rows were all in the sink after 22 s, or 19 s with a takeover. Those for a stopped job were served after 33 s.
+
 **Cost.** For each source, the leader reads the metastore twice a second instead of the group: the job's head, its sinks' progress, and the manifest if the job has moved on. If the brokers are really down and no job runs on them, requests for a
 stopped job cause a needless takeover, at most once in 10 minutes for each coordinator.
 

@@ -13,6 +13,8 @@ Two more ways to the same end have been found since, and fixed: [a fetch that is
 
 **Still open.** If even the smallest fetch takes longer than `request.timeout.ms`, the reader gets nothing, and its worker is left out. Until such an answer comes, the broker looks exactly like one that is cut off from this worker,
 which must cost the worker its place within seconds. A fetch holds at least one of the producer's batches for each partition, so large batches in many partitions reach that point sooner.
+A longer timeout alone would not end it. After 2.5 s without an answer a wire takes the broker for out of reach, so the reader drops the fetch for another copy's, and sinks in the process move their leads. After 4 s the worker is left out. All three would have to learn that
+this broker is slow. That was not tried.
 
 **Cost.** A worker that loses the brokers while it catches up is left out up to 1 s later. One that fetches a backlog slowly is kept.
 

@@ -40,11 +40,13 @@ is asked for again. While held-up records keep coming, each begins a wait as lon
 
 A stock producer sent a record every 20 ms to one of four partitions, with the usual grace. One broker, two workers and all other nodes shared 3 cores.
 
-| | before | now |
+| in two runs each, the second on a busier machine | before | now |
 | --- | --- | --- |
-| late, of 1,200 records, in 30 pauses of 120 to 220 ms | 77 | 0 |
-| p99 from a batch's close to its commit, with those pauses | 266 ms | 321 ms |
-| the same without pauses | 93 ms | 98 ms |
+| late, of 1,200 records, in 30 pauses of 120 to 220 ms | 77 and 95 | 0 and 5 |
+| p99 from a batch's close to its commit, with those pauses | 266 and 301 ms | 321 and 403 ms |
+| the same without pauses, in three runs | 93, 177 and 216 ms | 98, 205 and 220 ms |
+
+Why those 5 were late was not traced.
 
 At first a held-up record began only another grace. With three brokers on those cores, 325 records were then late against 359. There each of the producer's requests took 30 to 50 ms, and it was 300 ms behind between the pauses too, so that setup shows
 little. A lone record in each of 40 pauses was never late, with or without the fix.
@@ -57,12 +59,26 @@ In each case every record is scored once, and all jobs on the topic agree throug
 | --- | --- | --- |
 | another producer's later record gets into the partition first | yes, a broker that holds up only one of them | No. A batch takes a range of offsets, so the record cannot be in an earlier batch than one before it. The log itself differs from the calm run's. |
 | its producer is held up for over 35 s, or by something that the reader cannot see, or needs longer than the wait to send what a pause held up | only with a `request.timeout.ms` above the default, overloaded brokers, or a cut between a broker and the producer alone | No. Until the record comes, the brokers answer exactly as for a partition without producers, whose batch must close. Any bound lets a record come after it. |
-| it is late by itself, and comes while the job is down or behind | yes, any worker's fault | Not on stock Kafka: the log is the same bytes whether the record came on time or late, and a calm run gives those two different batches. See below for Takt's brokers. |
+| it is late by itself, and comes while the job is down or behind | yes, any worker's fault | Not on stock Kafka: the log is the same bytes whether the record came on time or late, and a calm run gives those two different batches. On Takt's brokers, [notes of arrival](#notes-of-arrival) moved other records instead. |
 
-Takt's brokers could note each record's arrival, which would settle the third case while only workers fail. It has not been built. The note must be replicated with the record, and Kafka's record batch has no free field: its
-highest timestamp drives retention and the search by time, and a header would change users' records. Nor would it settle a broker's fault. A record that arrives 3 s after its timestamp belongs in the
-batch of its arrival if its producer was slow, and in that of its timestamp if the broker held it up, and the broker cannot tell which. Notes alone would not even match a calm run while only workers fail. That puts a late record after whichever seal happened to be stored last, which depends on its readers' timing and not only on
-the arrival. So calm runs too would have to cut by the notes, which changes what every job computes and brings the case of the broker's fault back. This is reasoning; no prototype was made.
+### Notes of arrival
+
+A prototype (a6e83cb6, removed in 32d6f0e8) had Takt's brokers note each batch's arrival in its highest timestamp, which followers copy. A record that came late then counted as of its arrival, less the grace. Readers used the notes
+either always, or only for what came while they were away. Two jobs read one topic with `cuts=none`, on one broker. These records, of 30, were not where a calm run has them, in one run each:
+
+| the records and the fault | no notes | always | only while away |
+| --- | --- | --- | --- |
+| 1 s late; no fault | 0 | 0 | 0 |
+| 1 s late; the job is stopped | 30 | 0 | 1 |
+| on time; the broker is frozen for 1.2 s | 0 | 30 | 0 |
+| on time; the broker is frozen, and the job is stopped | 0 | 30 | 30 |
+
+So notes move punctual records to keep late ones in place. No rule can get both the second row and the last right, unless the broker knows why a record came when it did. Take a record that is stamped at 0 s and arrives at 1 s, while the job is down
+and the broker is frozen until then. It may have been sent at once, or just before it arrived. Every node sees the same in both cases, and a calm run puts it in the batch of 0 s in the first and of 1 s in the second.
+
+A broker that noted its own pauses, changes of leader and stalled followers could narrow that to the times of those faults. That was not built. It would still miss a cut between the broker and a producer, and calm runs would have to cut by the notes to
+agree exactly, which changes what every job computes. Kafka's record batch also has no free field: its highest timestamp drives retention and the search by time for every other consumer, and a header would change users' records.
+
 `LogAppendTime` makes the arrival the timestamp, for those who can do without
 their producers'. With it and a broker frozen for 6 s, none of 400,000 records was late.
 
@@ -74,6 +90,10 @@ A quiet partition costs one more fetch for each batch. A hiccup of its broker or
 
 On a topic with an idle partition, a stall of 250 ms or more lasts twice as long, up to 5 s more, and that includes a reader's slow first answer. A worker that is new to a job cannot know when a lead moved. If a broker has been
 frozen or without power for long, and one of its partitions has had no record since, such a worker holds the job for 35 s, once; for a killed broker, 2 s.
+
+A worker's failure stalls no broker, so it begins such a wait only through a slow first answer to a new reader, or a pause of the worker that is too short to have it replaced. Three workers read a topic with three idle partitions of four, with all nodes on 3 cores. Each
+run killed a worker twice, and froze one for 1 s and for 3 s. Batches were under 400 ms again after at most 1.9 s with one broker, and 4.8 s with three, which filled those cores. It takes a first answer of about 4 s, on a starved machine, to come near 10 s.
+That wait was not capped, since the reader cannot tell its own slow start from a broker that holds producers up.
 
 At first a worker that waited for over 4 s was left out of the job, as if it could not reach the brokers. That cost a rebuild and a twin, and lost what its reader knew of the stall. A reader now says that it waits by
 choice (`SourceReader.isPatient`), and that time does not count against its worker.
