@@ -110,28 +110,47 @@ record KafkaSink(PinnedSink pinned, SinkContext job) implements LogSink {
     }
   }
 
+  /** Also counts what went to one of the topics under another address. */
   @Override
   public ShardProgress filled() throws IOException {
-    KafkaConnection connection = pinned.connection();
-    try (Topics topics = new Topics(connection)) {
-      Header ours = Marker.header(job.jobId());
-      AtomicReference<ShardProgress> found = new AtomicReference<>(ShardProgress.START);
-      BackwardSearch.read(
-          connection,
-          pinned.markers(),
-          end(topics, pinned.markers()),
-          record -> {
-            if (Arrays.asList(record.headers().toArray()).contains(ours)) {
-              long next = Marker.decode(record.value()).lastBatch() + 1;
-              found.set(new ShardProgress(next, next));
-            }
-          },
-          () -> !ShardProgress.START.equals(found.get()));
-      String old = pinned.base() + "._progress";
-      return ShardProgress.START.equals(found.get()) && topics.exists(old)
-          ? OldProgress.read(connection, old, end(topics, old), 1, job.jobId()).get(0)
-          : Objects.requireNonNull(found.get());
+    try (Topics topics = new Topics(pinned.connection())) {
+      ShardProgress found = filled(topics, pinned.base());
+      for (int i = 0; i < pinned.topics().size() && found.equals(ShardProgress.START); i++) {
+        String topic = pinned.topics().get(i);
+        String base = TopicNames.otherBase(pinned.base(), topic, job.outputs().get(i).name());
+        if (base != null && topics.exists(base + "._batches") && hasRecords(topics, topic)) {
+          found = filled(topics, base);
+        }
+      }
+      return found;
     }
+  }
+
+  private boolean hasRecords(Topics topics, String name) throws IOException {
+    int partitions = describe(topics, name).partitions().size();
+    return TopicEnds.of(pinned.connection(), name, partitions).stream().anyMatch(end -> end > 0);
+  }
+
+  private ShardProgress filled(Topics topics, String base) throws IOException {
+    KafkaConnection connection = pinned.connection();
+    String markers = base + "._batches";
+    Header ours = Marker.header(job.jobId());
+    AtomicReference<ShardProgress> found = new AtomicReference<>(ShardProgress.START);
+    BackwardSearch.read(
+        connection,
+        markers,
+        end(topics, markers),
+        record -> {
+          if (Arrays.asList(record.headers().toArray()).contains(ours)) {
+            long next = Marker.decode(record.value()).lastBatch() + 1;
+            found.set(new ShardProgress(next, next));
+          }
+        },
+        () -> !ShardProgress.START.equals(found.get()));
+    String old = base + "._progress";
+    return ShardProgress.START.equals(found.get()) && topics.exists(old)
+        ? OldProgress.read(connection, old, end(topics, old), 1, job.jobId()).get(0)
+        : Objects.requireNonNull(found.get());
   }
 
   /** Whether the markers are an exported job's alone, which a pin of ef2796fd does not say. */

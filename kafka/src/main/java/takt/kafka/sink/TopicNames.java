@@ -49,6 +49,16 @@ record TopicNames(String base, @Nullable String main) {
     return new TopicNames(base, without.get(0));
   }
 
+  /** The base of another sink that would give an output the same topic, if there can be one. */
+  static @Nullable String otherBase(String base, String topic, String output) {
+    if (!topic.equals(base)) {
+      return topic;
+    }
+    return base.endsWith("." + output)
+        ? base.substring(0, base.length() - output.length() - 1)
+        : null;
+  }
+
   List<String> topicsOf(SinkContext job) {
     return job.outputs().stream()
         .map(output -> output.name().equals(main) ? base : base + "." + output.name())

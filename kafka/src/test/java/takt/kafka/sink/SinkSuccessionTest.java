@@ -14,9 +14,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import takt.api.connector.LogException;
+import takt.api.connector.LogSink;
 import takt.api.connector.Logs.Tip;
 import takt.api.connector.SinkContext;
+import takt.kafka.SharedBroker;
 
 /** How a job from an export goes on in the exported job's topics. */
 @Timeout(120)
@@ -61,6 +65,24 @@ class SinkSuccessionTest {
     createTopic(topic + ".audits", 1, Map.of());
     assertThat(PinnedSink.read(provider.pinFrom(address(topic, ""), "", UPGRADED)).topics())
         .containsExactly(topic + ".audits", topic, topic + ".rejects");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', .words, 4", ".words, '', 4", "'', .other, 0", "'', .audits, 0"})
+  void aTopicCountsAsFilledUnderEachAddressThatGivesItTheOutput(
+      String before, String after, long nextBatch) throws Exception {
+    SinkContext first = before.isEmpty() ? UPGRADED : OpenSink.JOB;
+    SinkContext second = after.isEmpty() ? UPGRADED : OpenSink.JOB;
+    LogSink old = provider.open(provider.pin(address(topic + before, ""), first), first);
+    LogSink.Opening opening = OpenSink.patiently(old::begin);
+    try (var sink = new OpenSink("", "", opening, PatientLogs.of(old.open(opening.plan())))) {
+      sink.list(sink.start(sink.listLog()), 3);
+    }
+    SharedBroker.send(topic + ".words", 0, System.currentTimeMillis(), "row");
+
+    String next = provider.pin(address(topic + after, ""), second);
+
+    assertThat(provider.open(next, second).filled().nextBatch()).isEqualTo(nextBatch);
   }
 
   @Test
