@@ -40,13 +40,13 @@ is asked for again. While held-up records keep coming, each begins a wait as lon
 
 A stock producer sent a record every 20 ms to one of four partitions, with the usual grace. One broker, two workers and all other nodes shared 3 cores.
 
-| in two runs each, the second on a busier machine | before | now |
+| each figure is one run, and all but the first were on a busier machine | before | now |
 | --- | --- | --- |
-| late, of 1,200 records, in 30 pauses of 120 to 220 ms | 77 and 95 | 0 and 5 |
-| p99 from a batch's close to its commit, with those pauses | 266 and 301 ms | 321 and 403 ms |
-| the same without pauses, in three runs | 93, 177 and 216 ms | 98, 205 and 220 ms |
+| late, of 1,200 records, in 30 pauses of 120 to 220 ms | 77 and 95 | 0, 5, 1, 0 and 0 |
+| p99 from a batch's close to its commit, with those pauses | 266 and 301 ms | 321, 403, 360, 363 and 382 ms |
+| the same without pauses | 93, 177 and 216 ms | 98, 205, 220 and 176 ms |
 
-Why those 5 were late was not traced.
+Until the run with 5, a second late answer, from a broker that was still busy, made the reader forget the records of the first pause. The two now count as one. Whether that is what made those 5 late, and why the 1 was, was not traced.
 
 At first a held-up record began only another grace. With three brokers on those cores, 325 records were then late against 359. There each of the producer's requests took 30 to 50 ms, and it was 300 ms behind between the pauses too, so that setup shows
 little. A lone record in each of 40 pauses was never late, with or without the fix.

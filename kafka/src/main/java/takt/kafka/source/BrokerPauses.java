@@ -47,7 +47,8 @@ final class BrokerPauses {
   void answered(Node from, long askedAtMs, int holdMs, long nowMs) {
     Broker broker = broker(from);
     if (broker.delays.excessMs(nowMs - askedAtMs - holdMs) >= halfGraceMs()) {
-      broker.fromMs = askedAtMs;
+      // A broker is busy after a pause, and may be late again before it has taken all in.
+      broker.fromMs = askedAtMs < settledAtMs(from) ? broker.fromMs : askedAtMs;
       broker.toMs = nowMs;
       long waitMs = Math.min(2 * halfGraceMs(), nowMs - askedAtMs);
       broker.graceEndMs = Math.max(broker.graceEndMs, nowMs + waitMs);

@@ -50,6 +50,14 @@ class BrokerPausesTest {
   }
 
   @Test
+  void soItDoesAfterASecondShorterPause() {
+    pauses.answered(BROKER, 1_000, 0, 1_200);
+    pauses.answered(BROKER, 1_200, 0, 1_230);
+    give(1_010, 1_240);
+    assertThat(pauses.settledAtMs(BROKER)).isEqualTo(1_470);
+  }
+
+  @Test
   void oldRecordsDoNot() {
     pauses.answered(BROKER, 1_000, 0, 1_200);
     give(500, 1_240);
