@@ -9,6 +9,12 @@ public final class ShuffleTuning {
   public static final int LONGEST_LINE = 8;
 
   /**
+   * Batches that are run again share a shuffle only up to this many bytes on one worker. That is a
+   * sixteenth of the largest frame, and takes far longer than the shuffle's rounds of messages.
+   */
+  public static final long JOINED_BYTES_A_WORKER = 64 << 20;
+
+  /**
    * A frame is asked for once it lags by this, plus 1.25 x its sender's usual lag. Little of the
    * latency goal is lost by then.
    */

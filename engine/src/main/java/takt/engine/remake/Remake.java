@@ -23,6 +23,7 @@ import takt.engine.log.LogReader;
 import takt.engine.log.Manifest;
 import takt.engine.meta.Scope;
 import takt.engine.policy.RemakeTuning;
+import takt.engine.policy.ShuffleTuning;
 import takt.engine.protocol.AttemptStart;
 import takt.engine.remake.RemakeMessages.Answer;
 import takt.engine.remake.RemakeMessages.Outcome;
@@ -64,6 +65,7 @@ final class Remake {
 
   private final Deque<Manifest> manifests = new ArrayDeque<>();
   private final Set<BlockId> awaited = new HashSet<>();
+  private final RoundBytes roundBytes = new RoundBytes();
   private final RemakeTakers takers;
   private final PendingPuts puts;
 
@@ -333,6 +335,7 @@ final class Remake {
       through = mismatch == null ? through : running.get(i).batch() - 1;
     }
     if (!running.isEmpty()) {
+      roundBytes.measured(running, outcome.madeBytes());
       confirmedThrough = Math.max(confirmedThrough, through);
     }
     running = List.of();
@@ -409,6 +412,7 @@ final class Remake {
   private List<Manifest> takeRound(int workers, boolean keepsRows) {
     List<Manifest> round = new ArrayList<>();
     long records = 0;
+    double bytes = 0;
     while (!manifests.isEmpty()
         && isDue(next)
         && round.size() < RemakeTuning.ROUND_BATCHES
@@ -418,6 +422,10 @@ final class Remake {
         && (keepsRows || makesState || next <= confirmedThrough)
         && (round.isEmpty() || round.get(0).revision() == manifests.element().revision())) {
       Manifest manifest = manifests.element();
+      bytes += manifest.isSkipped() ? 0 : roundBytes.of(manifest, workers);
+      if (!round.isEmpty() && bytes > ShuffleTuning.JOINED_BYTES_A_WORKER) {
+        break;
+      }
       if (manifest.owners().length > 0) {
         ownedFrom = Math.min(ownedFrom, manifest.batch());
       }

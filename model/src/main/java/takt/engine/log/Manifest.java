@@ -47,6 +47,11 @@ public record Manifest(
     return lastBatch > batch;
   }
 
+  /** Whether a committed batch's totals have its bytes, which earlier releases did not count. */
+  public boolean recordsItsBytes() {
+    return committedBy > 0;
+  }
+
   public Manifest committed(long attempt, long timeMs, Holdup wait) {
     return edit(
         draft -> {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
 import takt.base.Metastore;
+import takt.base.StoredFormat;
 import takt.engine.log.Head;
 import takt.engine.log.LogSegment;
 import takt.engine.log.Manifest;
@@ -40,14 +41,22 @@ final class EarlierReleases {
 
   /** Release ef2796fd left out some notes after checkpoints. */
   static void forgetOwners(Run run, LongPredicate ofBatch) {
+    changeTail(run, m -> ofBatch.test(m.batch()) ? m.withOwners(new byte[0]) : m);
+  }
+
+  /** Neither release recorded a batch's bytes, or the attempt that committed it. */
+  static void forgetBytes(Run run) {
+    StoredFormat<LogSegment> old = new StoredFormat<>("old", 2, LogSegment.class);
+    changeTail(run, m -> old.decode(old.encode(new LogSegment(List.of(m), List.of()))).manifests().get(0));
+  }
+
+  private static void changeTail(Run run, UnaryOperator<Manifest> change) {
     UnaryOperator<byte[]> without =
         bytes -> {
           List<Manifest> all = LogSegment.FORMAT.decode(bytes).manifests();
           return LogSegment.FORMAT.encode(
               new LogSegment(
-                  all.stream()
-                      .map(m -> ofBatch.test(m.batch()) ? m.withOwners(new byte[0]) : m)
-                      .toList(),
+                  all.stream().map(change).toList(),
                   List.of()));
         };
     whileDown(

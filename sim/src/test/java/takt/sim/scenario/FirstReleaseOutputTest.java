@@ -86,7 +86,7 @@ class FirstReleaseOutputTest {
     hit.start();
   }
 
-  private static void assertServedAsBefore(
+  static void assertServedAsBefore(
       Trial trial, List<BlockRef> all, Map<BlockRef, byte[]> before) {
     Map<BlockRef, byte[]> after = fetch(trial, "at" + trial.sim().unixMs(), all);
     for (BlockRef block : all) {
@@ -102,7 +102,7 @@ class FirstReleaseOutputTest {
         .await(() -> run.ledger().record().state() == JobState.STOPPED, 10_000, () -> "it runs");
   }
 
-  private static Map<BlockRef, byte[]> fetch(Trial trial, String name, List<BlockRef> all) {
+  static Map<BlockRef, byte[]> fetch(Trial trial, String name, List<BlockRef> all) {
     List<Blocks> client = new ArrayList<>();
     trial.cluster().add(name, name, world -> client.add(RosterFollower.blocks(world)));
     trial.sim().runFor(3_000);

@@ -18,6 +18,7 @@ import takt.engine.log.Digests;
 import takt.engine.log.Manifest;
 import takt.engine.policy.ModeTuning;
 import takt.engine.policy.RecoveryTuning;
+import takt.engine.policy.ShuffleTuning;
 import takt.engine.protocol.AttemptLayout;
 import takt.engine.protocol.AttemptStart;
 import takt.engine.protocol.CheckpointOrder;
@@ -103,24 +104,34 @@ final class StartWriter {
                 Collectors.groupingBy(
                     chunk -> layout.seatOfGroup(Shelves.groupOf(chunk.id().shelf()))));
     long lanes = layout.rebuilt().stream().map(g -> layout.laneOfGroup()[g]).distinct().count();
-    double lanesShare =
-        (double) layout.rebuilt().cardinality() / layout.laneOfGroup().length / lanes;
+    double rebuiltShare = (double) layout.rebuilt().cardinality() / layout.laneOfGroup().length;
+    double lanesShare = rebuiltShare / lanes;
+    double workersShare = rebuiltShare / Math.max(1, rebuildingSeats.cardinality());
     int mostBatches = ModeTuning.of(fenced.job().mode()).stretchBatches();
     List<List<Lineage>> stretches = new ArrayList<>();
     List<Lineage> open = new ArrayList<>();
     double records = 0;
+    double bytes = 0;
     for (Manifest m : manifests.stream().filter(m -> m.batch() > from && !m.isSkipped()).toList()) {
+      // A batch of an earlier release may be of any size, and so is replayed alone.
+      double itsBytes =
+          m.recordsItsBytes()
+              ? m.totals().bytesOfAWorker(workersShare)
+              : ShuffleTuning.JOINED_BYTES_A_WORKER;
       if (stretches.isEmpty()
+          || bytes + itsBytes > ShuffleTuning.JOINED_BYTES_A_WORKER
           || open.size() == mostBatches
           || records >= RecoveryTuning.STRETCH_RECORDS_A_LANE) {
         open = new ArrayList<>();
         stretches.add(open);
         records = 0;
+        bytes = 0;
       }
       Lineage lineage = lineage(m.batch(), m, rebuilt);
       lineage.cuts().keySet().forEach(rereadingSeats::set);
       open.add(lineage);
       records += lanesShare * m.totals().records();
+      bytes += itsBytes;
     }
     rebuilding =
         new Rebuilding(

@@ -43,6 +43,7 @@ final class BatchSums {
   private long nextInput = Cut.ENDED;
   private long nextWork = Long.MAX_VALUE;
   private long sizeBytes;
+  private long receivedBytes;
   private Holdup holdup = Holdup.NONE;
 
   BatchSums(int stages, int lanes) {
@@ -81,6 +82,7 @@ final class BatchSums {
 
   void shuffled(Shuffle.Delivery delivery) {
     totals = totals.plus(new Totals(0, 0, 0, 0, 0, delivery.frames()));
+    receivedBytes += Parcels.sizeBytes(delivery.parcels());
     took(delivery.slowest());
   }
 
@@ -135,7 +137,7 @@ final class BatchSums {
       boolean keptHalfFull) {
     long busyMicros = Arrays.stream(busyNanos).max().orElse(0) / 1000;
     return new Receipt(
-        totals,
+        totals.withBytes(sizeBytes, receivedBytes),
         errors,
         outputDigest,
         made.digests(),

@@ -1,0 +1,30 @@
+package takt.engine.remake;
+
+import java.util.List;
+import takt.engine.log.Manifest;
+import takt.engine.policy.ShuffleTuning;
+
+/**
+ * Foresees how many bytes a batch adds to the busiest worker of a round. An earlier release did not
+ * record that, so its batches are taken to be like the last ones that were made, and at first to
+ * fill a round.
+ */
+final class RoundBytes {
+  private double bytesABatch = ShuffleTuning.JOINED_BYTES_A_WORKER;
+  private double bytesARecord = ShuffleTuning.JOINED_BYTES_A_WORKER;
+
+  double of(Manifest batch, int workers) {
+    return batch.recordsItsBytes()
+        ? batch.totals().bytesOfAWorker(1.0 / workers)
+        : Math.max(bytesABatch, bytesARecord * batch.totals().records());
+  }
+
+  /** Hears how many bytes all workers have made in a round. */
+  void measured(List<Manifest> round, long madeBytes) {
+    long records = round.stream().mapToLong(batch -> batch.totals().records()).sum();
+    bytesABatch = (double) madeBytes / round.size();
+    if (records > 0) {
+      bytesARecord = (double) madeBytes / records;
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package takt.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import takt.api.Job;
+import takt.api.StateSpec;
+import takt.engine.job.Settings;
+import takt.engine.policy.ShuffleTuning;
+import takt.sim.input.Traffic;
+import takt.sim.scenario.Runs.Run;
+import takt.sim.workload.Row;
+import takt.sim.workload.Workload;
+import takt.simworld.Simulation;
+import takt.store.BlockRef;
+
+/** Batches of few records and many bytes are run again in frames that stay small. */
+class LargeRecordsTest {
+  private static final Settings SELDOM = Runs.settings(50, 600_000, Settings.Shuffling.DIRECT);
+
+  /** Shuffles a megabyte for each record, and writes the record. */
+  private record Images() implements Workload {
+    public record Ref(long id) {}
+
+    public record Image(long id, byte[] pixels) {}
+
+    @Override
+    public Job job() {
+      return (pipeline, options) ->
+          pipeline
+              .source(Ref.class)
+              .map(Image.class, ref -> new Image(ref.id(), new byte[1 << 20]))
+              .keyBy(image -> image.id())
+              .map(
+                  StateSpec.of("seen", Long.class),
+                  Ref.class,
+                  (image, seen, context) -> {
+                    seen.set(1L);
+                    return new Ref(image.id());
+                  })
+              .output("refs");
+    }
+
+    @Override
+    public Record decode(long bits) {
+      return new Ref(bits);
+    }
+
+    @Override
+    public PlainLoop newLoop(long intervalMs) {
+      return (batch, records, parameters) ->
+          records.stream().map(input -> Row.of("refs", input.bits())).toList();
+    }
+  }
+
+  private final Trial trial = new Trial(new Simulation(1), keepingAllParcels(Shape.of(3)));
+  private final Run run = Runs.paced(trial, new Images(), Traffic.steady(1, 56, 4), SELDOM);
+  private int largestMessageBytes;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void inAReplay(boolean ofAnEarlierRelease) {
+    run.until(50);
+    assertThat(run.ledger().head().checkpoint().batch()).isNegative();
+    watchMessages();
+    restart(ofAnEarlierRelease);
+    run.until(55);
+
+    requireSmallMessages();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void inARemake(boolean ofAnEarlierRelease) {
+    run.finish();
+    List<BlockRef> all = run.manifests().stream().flatMap(m -> m.blocks().stream()).toList();
+    Map<BlockRef, byte[]> before = FirstReleaseOutputTest.fetch(trial, "before", all);
+    restart(ofAnEarlierRelease);
+    LostCopiesTest.restartLosing(trial, name -> name.contains("OUTPUT"));
+    watchMessages();
+
+    FirstReleaseOutputTest.assertServedAsBefore(trial, all, before);
+    requireSmallMessages();
+  }
+
+  /** A worker that runs out of room for them asks for a checkpoint, which shortens the replay. */
+  private static Shape keepingAllParcels(Shape usual) {
+    return new Shape(3, 1, 1, 2, usual.copies(), 1 << 30, usual.machine(), usual.hotRecordsPerMs());
+  }
+
+  private void restart(boolean afterAnEarlierRelease) {
+    if (afterAnEarlierRelease) {
+      EarlierReleases.forgetBytes(run);
+    } else {
+      LostCopiesTest.restartLosing(trial, name -> false);
+    }
+  }
+
+  private void watchMessages() {
+    trial
+        .sim()
+        .network()
+        .tap(
+            (from, to, message) ->
+                largestMessageBytes = Math.max(largestMessageBytes, message.length));
+  }
+
+  private void requireSmallMessages() {
+    assertThat((long) largestMessageBytes)
+        .isBetween(1L << 20, ShuffleTuning.JOINED_BYTES_A_WORKER / 2);
+  }
+}
