@@ -37,6 +37,9 @@ import takt.runtime.Parcel;
  * stay valid, until their key is {@linkplain #forgetThrough forgotten}.
  */
 public final class FrameTransport {
+  /** The most that a frame may carry. The rest of a message is for what frames it. */
+  public static final long MOST_BYTES = Network.MAX_MESSAGE_BYTES - (1 << 20);
+
   static final byte[] NO_BODY = new byte[0];
 
   /** Hears of peers that do not answer. */
@@ -117,7 +120,7 @@ public final class FrameTransport {
       return;
     }
     long sizeBytes = frame.sizeBytes();
-    if (sizeBytes > Network.MAX_MESSAGE_BYTES - (1 << 20)) {
+    if (sizeBytes > MOST_BYTES) {
       throw new JobFailedException(
           "one batch sends "
               + (sizeBytes >> 20)

@@ -44,13 +44,22 @@ public record Totals(
   }
 
   public Totals withErrorDebt(long debt) {
-    return new Totals(records, rejects, late, lateForWindows, outputBytes, frames, debt, madeBytes, busiestBytes);
+    return new Totals(
+        records, rejects, late, lateForWindows, outputBytes, frames, debt, madeBytes, busiestBytes);
   }
 
   /** For one worker's part in a batch. */
   public Totals withBytes(long made, long received) {
     return new Totals(
-        records, rejects, late, lateForWindows, outputBytes, frames, errorDebt, made, made + received);
+        records,
+        rejects,
+        late,
+        lateForWindows,
+        outputBytes,
+        frames,
+        errorDebt,
+        made,
+        made + received);
   }
 
   /**

@@ -47,7 +47,8 @@ final class EarlierReleases {
   /** Neither release recorded a batch's bytes, or the attempt that committed it. */
   static void forgetBytes(Run run) {
     StoredFormat<LogSegment> old = new StoredFormat<>("old", 2, LogSegment.class);
-    changeTail(run, m -> old.decode(old.encode(new LogSegment(List.of(m), List.of()))).manifests().get(0));
+    changeTail(
+        run, m -> old.decode(old.encode(new LogSegment(List.of(m), List.of()))).manifests().get(0));
   }
 
   private static void changeTail(Run run, UnaryOperator<Manifest> change) {
@@ -55,9 +56,7 @@ final class EarlierReleases {
         bytes -> {
           List<Manifest> all = LogSegment.FORMAT.decode(bytes).manifests();
           return LogSegment.FORMAT.encode(
-              new LogSegment(
-                  all.stream().map(change).toList(),
-                  List.of()));
+              new LogSegment(all.stream().map(change).toList(), List.of()));
         };
     whileDown(
         run,

@@ -86,8 +86,7 @@ class FirstReleaseOutputTest {
     hit.start();
   }
 
-  static void assertServedAsBefore(
-      Trial trial, List<BlockRef> all, Map<BlockRef, byte[]> before) {
+  static void assertServedAsBefore(Trial trial, List<BlockRef> all, Map<BlockRef, byte[]> before) {
     Map<BlockRef, byte[]> after = fetch(trial, "at" + trial.sim().unixMs(), all);
     for (BlockRef block : all) {
       assertThat(RowDifference.of(before.get(block), List.of(after.get(block))))

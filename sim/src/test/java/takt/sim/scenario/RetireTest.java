@@ -2,15 +2,20 @@ package takt.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import takt.base.Roster;
 import takt.engine.coordinator.Admin;
 import takt.engine.job.Settings;
 import takt.engine.protocol.Machine;
+import takt.runtime.Lane;
 import takt.runtime.Splitting;
 import takt.sim.cluster.SimNode;
 import takt.sim.input.Traffic;
@@ -50,6 +55,39 @@ class RetireTest {
         () -> "the new workers did not join");
     retireWhileAway(trial, old, added);
     trial.readAll(run.owner());
+  }
+
+  /** Each key group that moves seems to have 1,100 MiB more, which take only one of memory. */
+  @Test
+  void stateThatFitsNoFrameIsRebuiltFromTheCheckpoint() {
+    Trial trial = Runs.cluster(1, 4);
+    byte[][] pieces = new byte[1100][];
+    Arrays.fill(pieces, new byte[1 << 20]);
+    AtomicInteger inflated = new AtomicInteger();
+    AtomicBoolean isLeaving = new AtomicBoolean();
+    Spy.onLanes(
+        trial,
+        (call, args) -> {
+          if (isLeaving.get() && call.equals("handOver")) {
+            inflated.incrementAndGet();
+            ((Lane.ChunkSink) args[1]).accept((int) args[0], Unpooled.wrappedBuffer(pieces));
+          }
+          return true;
+        });
+    Run run =
+        Runs.paced(
+                trial,
+                new Fraud(500),
+                Traffic.steady(12, 300, 3),
+                Runs.settings(50, 1_000, Settings.Shuffling.DIRECT).withSpread(4))
+            .until(45);
+    SimNode worker = trial.cluster().workers().get(0);
+    isLeaving.set(true);
+    trial.cluster().ask(admin -> admin.retire(worker.id()), (none, failure) -> {});
+    trial.await(
+        () -> trial.cluster().standing(worker) == Roster.Standing.GONE, 60_000, () -> "it stays");
+    run.finish();
+    assertThat(inflated).hasPositiveValue();
   }
 
   /** `takt retire` asks once, and then waits until the worker is gone. */

@@ -80,7 +80,7 @@ public final class Attempt implements Committer.Host {
     Scope failing = scope.catching(onFailure::accept);
     context = new AttemptContext(node, failing, localState, puts, start, layout, this::suspect);
     ShuffleRoutes routes = context.transport.routes();
-    preparation = new StatePreparation(context);
+    preparation = new StatePreparation(context, onFailure);
     tailBytes = start.plan().tailBytes();
     committer =
         routes.isRoot()

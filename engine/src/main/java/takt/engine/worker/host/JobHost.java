@@ -32,6 +32,7 @@ import takt.engine.shuffle.Parcels;
 import takt.engine.shuffle.ShuffleFrame;
 import takt.engine.worker.WorkerContext;
 import takt.engine.worker.batch.Attempt;
+import takt.engine.worker.replay.StateDroppedException;
 import takt.runtime.JobFailedException;
 import takt.runtime.UserIoException;
 
@@ -461,7 +462,7 @@ public final class JobHost {
     if (attempt != null) {
       if (cause instanceof UserIoException) {
         requireNonNull(watch).metOutage(message);
-      } else if (!fatal) {
+      } else if (!fatal && !(cause instanceof StateDroppedException)) {
         attempt.reads().failed(requireNonNull(access), message);
       }
       attempt.halt();

@@ -7,12 +7,14 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import takt.engine.meta.Countdown;
 import takt.engine.policy.RecoveryTuning;
 import takt.engine.protocol.AttemptStart;
 import takt.engine.shuffle.FrameKeys;
+import takt.engine.shuffle.FrameTransport;
 import takt.engine.shuffle.Parcels;
 import takt.engine.worker.batch.AttemptContext;
 import takt.engine.worker.checkpoint.CheckpointTaker;
@@ -27,14 +29,16 @@ import takt.store.placement.Shelves;
  */
 public final class StatePreparation {
   private final AttemptContext context;
+  private final Consumer<Exception> onFailure;
 
   /** Handed-over state, which a taker may ask for again until the first batch is committed. */
   private final List<Parcel> given = new ArrayList<>();
 
   private final Deque<Deque<BlockRef>> toLoad = new ArrayDeque<>();
 
-  public StatePreparation(AttemptContext context) {
+  public StatePreparation(AttemptContext context, Consumer<Exception> onFailure) {
     this.context = context;
+    this.onFailure = onFailure;
   }
 
   /**
@@ -83,15 +87,7 @@ public final class StatePreparation {
     byTaker.forEach(
         (taker, moves) -> {
           List<Parcel> chunks = new ArrayList<>();
-          Runnable one =
-              Countdown.of(
-                  moves.size(),
-                  () ->
-                      context.transport.send(
-                          context.transport.routes().rankOfSeat(taker),
-                          handoverKey(),
-                          chunks,
-                          new byte[0]));
+          Runnable one = Countdown.of(moves.size(), () -> send(taker, chunks));
           for (AttemptStart.Move move : moves) {
             context.lanes.run(
                 context.localState.laneOf(move.group()),
@@ -106,6 +102,16 @@ public final class StatePreparation {
                 Parcels::release);
           }
         });
+  }
+
+  private void send(int taker, List<Parcel> chunks) {
+    long sizeBytes = Parcels.sizeBytes(chunks);
+    if (sizeBytes > FrameTransport.MOST_BYTES) {
+      onFailure.accept(new StateDroppedException(sizeBytes));
+    } else {
+      context.transport.send(
+          context.transport.routes().rankOfSeat(taker), handoverKey(), chunks, new byte[0]);
+    }
   }
 
   private static List<Parcel> handOver(Lane lane, int group) {
