@@ -22,7 +22,7 @@ class LargeRecordsTest {
   private static final Settings SELDOM = Runs.settings(50, 600_000, Settings.Shuffling.DIRECT);
 
   /** Shuffles a megabyte for each record, and writes the record. */
-  private record Images() implements Workload {
+  record Images() implements Workload {
     public record Ref(long id) {}
 
     public record Image(long id, byte[] pixels) {}
