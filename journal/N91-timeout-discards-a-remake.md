@@ -11,7 +11,14 @@ Reading a round's input into memory first would allow a pause between tries, but
 
 **Cost.** A worker that alone has lost its source is left out later, by up to the time that the remake had run and one more timeout.
 
-**Open.** The tester of this fix found the same in a recovery's rebuild of state, which reads through the attempt's own reader (`LaneInput`). With all checkpoints lost and one timeout in 200 reads, a job of 500 batches committed nothing in 150 s.
-That reader also serves the live batches and is asked from the loop, so it cannot simply be opened anew. No fix was tried. Nothing is lost, and the job goes on once the source answers.
+**The same in a rebuild.** The tester of this fix found it in a recovery's rebuild of state. With all checkpoints lost and one timeout in 200 reads, a job of 500 batches committed nothing in 150 s.
+A lane now replaces its reader in the same way (`Rereads`). That reader also serves the live batches, but the loop asks it nothing until the replay is over.
 
-**Tests.** `LostCopiesTest.aRemakeKeepsItsProgressWhenTheSourceTimesOut`. `soDoesARebuildOfTheState` is expected to fail.
+The remake's bound would not do here. Kafka's timeout is 15 s, so a rebuild that meets one in its first 15 s would still begin anew each time. A lane therefore tries for as long as its attempt lasts.
+Once it has waited as long as the rebuild had run, its worker says that it cannot reach the source, and the coordinator leaves it out unless over half of the workers say so. Only that, or a read
+that fails within a second, has the rebuild begin anew. Each new try counts as progress for the watchdog, which would otherwise take a source in the job's jar for stuck code.
+
+That costs a worker that alone has lost its source in a long rebuild: it is left out later, by up to the time that the rebuild had run. Live batches are not touched, and nothing was timed.
+
+**Tests.** `LostCopiesTest.aRemakeKeepsItsProgressWhenTheSourceTimesOut`, `soDoesARebuildOfTheState` and `aRebuildOutlastsOutagesThatAreLongerThanItHasRun`. `SilentSourceTest` shows on real
+processes that such a worker is left out; the simulator runs a lane's task in one piece, so its loop never sees the wait.

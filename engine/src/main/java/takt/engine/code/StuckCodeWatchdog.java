@@ -1,6 +1,7 @@
 package takt.engine.code;
 
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import takt.base.Strand;
@@ -20,6 +21,7 @@ public final class StuckCodeWatchdog {
 
   private final Strand strand;
   private final Supplier<@Nullable Activity> activity;
+  private final AtomicBoolean hasGotOn = new AtomicBoolean();
   private long task;
   private @Nullable Activity last;
   private int looks;
@@ -41,7 +43,7 @@ public final class StuckCodeWatchdog {
    */
   public int look() {
     long now = strand.task();
-    boolean sameTask = now != 0 && now == task;
+    boolean sameTask = !hasGotOn.getAndSet(false) && now != 0 && now == task;
     task = now;
     Activity current = now == 0 ? null : activity.get();
     String place = sameTask ? strand.placeInJob() : "";
@@ -56,6 +58,11 @@ public final class StuckCodeWatchdog {
     }
     last = current;
     return looks;
+  }
+
+  /** Hears, on any thread, of progress that the activity does not show. */
+  public void gotOn() {
+    hasGotOn.set(true);
   }
 
   /** Names the stage, the record and the call at which the code stands. */

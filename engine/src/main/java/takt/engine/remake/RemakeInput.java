@@ -12,61 +12,30 @@ import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import takt.api.connector.InputLostException;
 import takt.api.connector.Position;
 import takt.api.connector.ReaderContext;
 import takt.api.connector.RecordSink;
 import takt.api.connector.Source;
 import takt.api.connector.SourceReader;
+import takt.engine.meta.Scope;
+import takt.engine.reread.Rereads;
 
 /** Reads some of a source's partitions again, from one recorded cut to the next. */
 final class RemakeInput implements Closeable {
-  /** Passes a cut's records on once, however often they are read. */
-  private static final class Once implements RecordSink {
-    private final RecordSink into;
-    private long passed;
-    private long seen;
-
-    Once(RecordSink into) {
-      this.into = into;
-    }
-
-    @Override
-    public void accept(long offset, byte[] bytes, int start, int length) {
-      if (countRepeats(1) == 0) {
-        into.accept(offset, bytes, start, length);
-      }
-    }
-
-    @Override
-    public void acceptAll(long firstOffset, byte[] bytes, int start, int size, int count) {
-      int repeats = countRepeats(count);
-      if (repeats < count) {
-        into.acceptAll(firstOffset + repeats, bytes, start + repeats * size, size, count - repeats);
-      }
-    }
-
-    private int countRepeats(int count) {
-      int repeats = (int) Math.min(count, passed - seen);
-      seen += count;
-      passed = Math.max(passed, seen);
-      return repeats;
-    }
-  }
-
   private final int[] partitions;
   private final ReaderContext context;
   private final Map<Integer, Position> positions = new HashMap<>();
-  private final SourcePatience patience;
+  private final Scope scope;
+  private final Rereads rereads;
   private @Nullable Source source;
   private @Nullable SourceReader reader;
 
   /**
    * @param from a partition that is not listed stands at its start
    */
-  RemakeInput(
-      int[] partitions, List<Position> from, ReaderContext context, SourcePatience patience) {
-    this.patience = patience;
+  RemakeInput(int[] partitions, List<Position> from, ReaderContext context, Scope scope) {
+    this.scope = scope;
+    rereads = new Rereads(scope, this::renew);
     this.partitions = partitions;
     this.context = context;
     from.forEach(cut -> positions.put(cut.partition(), cut));
@@ -94,28 +63,18 @@ final class RemakeInput implements Closeable {
       Position from = requireNonNull(positions.get(to.partition()));
       RecordSink sink = sinks.apply(to.partition());
       if (to.offset() > from.offset()) {
-        reread(from, to, new Once(sink));
+        rereads.read(requireNonNull(reader), from, to, sink);
       }
       positions.put(to.partition(), to);
     }
   }
 
-  /** After a timeout, a new reader begins at the cut's start. */
-  private void reread(Position from, Position to, Once sink) throws IOException {
-    long firstTryAtMs = patience.nowMs();
-    while (true) {
-      long triedAtMs = patience.nowMs();
-      try {
-        requireNonNull(reader).reread(from, to, sink);
-        return;
-      } catch (IOException e) {
-        if (e instanceof InputLostException || !patience.allowsAnother(firstTryAtMs, triedAtMs)) {
-          throw e;
-        }
-        sink.seen = 0;
-        open(requireNonNull(source));
-      }
+  private SourceReader renew(Rereads.Timeout timeout) throws IOException {
+    if (scope.millis() > timeout.patientUntilMs()) {
+      throw timeout.cause();
     }
+    open(requireNonNull(source));
+    return requireNonNull(reader);
   }
 
   @Override

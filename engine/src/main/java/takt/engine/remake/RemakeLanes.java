@@ -25,6 +25,7 @@ import takt.engine.job.Parameter;
 import takt.engine.log.Digests;
 import takt.engine.log.Manifest;
 import takt.engine.log.Owners;
+import takt.engine.meta.Scope;
 import takt.engine.protocol.AttemptLayout;
 import takt.engine.remake.RemakeMessages.Invite;
 import takt.engine.remake.RemakeMessages.Round;
@@ -132,7 +133,7 @@ final class RemakeLanes {
       int seat,
       ByteBufAllocator allocator,
       LongSupplier clockMs,
-      SourcePatience patience) {
+      Scope scope) {
     this.layout = layout;
     this.allocator = allocator;
     job = invite.job();
@@ -150,7 +151,7 @@ final class RemakeLanes {
                 .toArray(),
             invite.base().cuts(),
             job.readerContext(clockMs, () -> {}),
-            patience);
+            scope);
   }
 
   /** Goes on after a batch with this revision of the code. */

@@ -114,7 +114,7 @@ final class RemakePart {
             seat,
             remakeContext.world().allocator(),
             remakeContext.clock()::millis,
-            new SourcePatience(scope));
+            scope);
     thread =
         new RemakeThread(scope, remakeContext, job.spec().name(), lanes, hasRoomFor, onTrouble);
     new LossWatch(

@@ -43,6 +43,8 @@ public final class SimLog {
   private final Set<Runnable> waiting = new LinkedHashSet<>();
   private final List<SimMachine> misled = new ArrayList<>();
   private int partitions;
+  private long answersForMs = 1;
+  private long answersEveryMs = 1;
   private long countingNanos;
   private long costNanos = 2_000;
   private long overloadNanos;
@@ -167,8 +169,15 @@ public final class SimLog {
     timeOutEvery = rereads;
   }
 
+  /** Has every read of a past cut time out in that way, but for a while in each period. */
+  public void answerRereadsOnly(long forMs, long everyMs) {
+    answersForMs = forMs;
+    answersEveryMs = everyMs;
+  }
+
   boolean timesOut(int reread) {
-    return reread == timeOutEvery;
+    return reread == timeOutEvery
+        || Simulation.strandNanos() / 1_000_000 % answersEveryMs >= answersForMs;
   }
 
   /**

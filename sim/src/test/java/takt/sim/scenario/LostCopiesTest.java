@@ -19,7 +19,6 @@ import takt.engine.job.Settings;
 import takt.engine.log.Checkpoint;
 import takt.engine.log.Manifest;
 import takt.engine.meta.MetastorePaths;
-import takt.knownbugs.KnownBug;
 import takt.sim.check.RosterFollower;
 import takt.sim.cluster.SimNode;
 import takt.sim.input.Traffic;
@@ -167,7 +166,6 @@ class LostCopiesTest {
   }
 
   @Test
-  @KnownBug(id = "N91", failsWith = "the rebuild never ends")
   void soDoesARebuildOfTheState() {
     long committed = run.until(300).ledger().head().committed();
     restartLosing(name -> name.contains("CHECKPOINT"));
@@ -177,6 +175,20 @@ class LostCopiesTest {
         () -> run.ledger().head().committed() > committed + 10,
         120_000,
         () -> "the rebuild never ends");
+    run.finish();
+  }
+
+  @Test
+  void aRebuildOutlastsOutagesThatAreLongerThanItHasRun() {
+    long committed = run.until(300).ledger().head().committed();
+    restartLosing(name -> name.contains("CHECKPOINT"));
+    run.owner().job().log().setCost(3_000_000);
+    run.owner().job().log().answerRereadsOnly(1_500, 20_000);
+    trial.await(
+        () -> run.ledger().head().committed() > committed + 10,
+        400_000,
+        () -> "the rebuild never ends");
+    run.finish();
   }
 
   @Test

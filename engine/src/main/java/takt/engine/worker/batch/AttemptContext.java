@@ -110,7 +110,9 @@ public final class AttemptContext {
                     .numbers()
                     .filter(p -> groups[lane].get(Routing.groupOfPartition(p, keyGroups)))
                     .toArray(),
-                start));
+                start,
+                scope,
+                lanes.watchdog(lane)::gotOn));
   }
 
   /** The index on this worker of a lane that is numbered across the cluster. */

@@ -25,7 +25,9 @@ import takt.api.connector.RecordSink;
 import takt.api.connector.Source;
 import takt.api.connector.SourceReader;
 import takt.engine.job.JobRecord;
+import takt.engine.meta.Scope;
 import takt.engine.protocol.AttemptStart;
+import takt.engine.reread.Rereads;
 import takt.runtime.Lane;
 import takt.runtime.Remainder;
 import takt.runtime.input.CombinedSource;
@@ -96,14 +98,26 @@ public final class LaneInput {
   private final int[] partitions;
   private final NavigableMap<Integer, Position> live = new TreeMap<>();
   private final Map<Integer, Position> replayed = new HashMap<>();
+  private final Rereads rereads;
+  private final Runnable gotOn;
+  private @Nullable ReaderContext context;
   private volatile @Nullable SourceReader reader;
+
+  /** Set from a timeout in the replay until that cut has been read. */
+  private volatile Rereads.@Nullable Timeout timeout;
 
   /** Where the last whole batch ended. Any thread may read it. */
   private volatile Cuts last;
 
   private volatile long lastBatch;
 
-  LaneInput(Source source, int[] partitions, AttemptStart start) {
+  /**
+   * @param scope the attempt's
+   * @param gotOn hears that a call of the source has returned, though the lane's task goes on
+   */
+  LaneInput(Source source, int[] partitions, AttemptStart start, Scope scope, Runnable gotOn) {
+    rereads = new Rereads(scope, this::renew);
+    this.gotOn = gotOn;
     this.source = source;
     job = start.job();
     this.partitions = partitions;
@@ -119,16 +133,39 @@ public final class LaneInput {
   }
 
   LaneInput open(ReaderContext context) throws IOException {
+    this.context = context;
     for (int partition : partitions) {
       live.computeIfAbsent(partition, source::start);
     }
     last = new Cuts(List.copyOf(live.values()), 0, 0, List.of());
     if (!live.isEmpty()) {
-      reader =
-          CombinedSource.openForJob(
-              source, List.copyOf(live.values()), context, job.partitionSet());
+      reader = newReader();
     }
     return this;
+  }
+
+  private SourceReader newReader() throws IOException {
+    return CombinedSource.openForJob(
+        source, List.copyOf(live.values()), requireNonNull(context), job.partitionSet());
+  }
+
+  /**
+   * The loop asks a reader nothing until the replay is over, so it can be replaced. The tries last
+   * as long as the attempt: only the coordinator can tell whether another worker would do better.
+   */
+  private SourceReader renew(Rereads.Timeout latest) throws IOException {
+    timeout = latest;
+    gotOn.run();
+    close();
+    reader = null;
+    SourceReader fresh = newReader();
+    reader = fresh;
+    return fresh;
+  }
+
+  /** Called on the loop. */
+  Rereads.@Nullable Timeout timeout() {
+    return timeout;
   }
 
   /** Called on the loop. */
@@ -195,7 +232,8 @@ public final class LaneInput {
         Position from = replayed.getOrDefault(to.partition(), source.start(to.partition()));
         RecordSink sink = sinks.apply(to.partition());
         if (to.offset() > from.offset()) {
-          requireNonNull(reader).reread(from, to, sink);
+          rereads.read(requireNonNull(reader), from, to, sink);
+          timeout = null;
         }
         replayed.put(to.partition(), to);
       }

@@ -3,6 +3,7 @@ package takt.engine.worker.batch;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import takt.engine.reread.Rereads;
 import takt.engine.worker.host.SourceAccess;
 
 /**
@@ -12,6 +13,8 @@ import takt.engine.worker.host.SourceAccess;
 public final class ReadWatch {
   private static final String OPENING = "the source to open";
 
+  private static final String FAILED = "the source, which failed with: ";
+
   private final AttemptContext context;
   private final BatchSchedule schedule;
 
@@ -19,6 +22,7 @@ public final class ReadWatch {
   private final List<LaneInput> laneInputs;
 
   private long readThrough;
+  private boolean replayWaits;
 
   ReadWatch(AttemptContext context, BatchSchedule schedule) {
     this.context = context;
@@ -35,6 +39,9 @@ public final class ReadWatch {
   /** Call only while {@link #isActive}. */
   public void review(SourceAccess access) {
     noteProgress(access);
+    if (reviewReplay(access)) {
+      return;
+    }
     LaneInput unready = schedule.unreadyInput();
     if (unready == null) {
       laneInputs.stream()
@@ -61,8 +68,39 @@ public final class ReadWatch {
   public void failed(SourceAccess access, String message) {
     if (isActive()) {
       noteProgress(access);
-      access.isStuck(nextRead(slowest()), "the source, which failed with: " + message);
+      access.isStuck(nextRead(slowest()), FAILED + message);
     }
+  }
+
+  /**
+   * Returns whether a replay waits for the source. That counts against this worker only once the
+   * wait has cost more than the replay would lose by beginning anew without it.
+   */
+  private boolean reviewReplay(SourceAccess access) {
+    LaneInput waiting = null;
+    Rereads.Timeout oldest = null;
+    for (LaneInput laneInput : laneInputs) {
+      Rereads.Timeout its = laneInput.timeout();
+      if (its != null && (oldest == null || its.patientUntilMs() < oldest.patientUntilMs())) {
+        waiting = laneInput;
+        oldest = its;
+      }
+    }
+    if (waiting == null || oldest == null) {
+      if (replayWaits) {
+        replayWaits = false;
+        access.works();
+      }
+      return false;
+    }
+    replayWaits = true;
+    String what = FAILED + oldest.cause().getMessage();
+    if (context.scope.millis() > oldest.patientUntilMs()) {
+      access.isStuck(nextRead(waiting), what);
+    } else {
+      access.isPatient(what);
+    }
+    return true;
   }
 
   /**

@@ -105,7 +105,7 @@ public final class Lanes {
     return outOfMemory;
   }
 
-  StuckCodeWatchdog watchdog(int index) {
+  public StuckCodeWatchdog watchdog(int index) {
     return watchdogs[index];
   }
 
