@@ -22,7 +22,6 @@ import takt.engine.log.Published;
 import takt.engine.meta.MetastoreCalls;
 import takt.engine.meta.Scope;
 import takt.engine.policy.CommitTuning;
-import takt.engine.policy.ModeTuning;
 import takt.engine.protocol.AttemptLayout;
 import takt.engine.protocol.AttemptStart;
 import takt.engine.protocol.CheckpointOrder;
@@ -107,6 +106,7 @@ public final class Committer {
   private final NavigableMap<Long, Finished> finished = new TreeMap<>();
   private final Map<Long, Ending> advances = new HashMap<>();
   private final EmptyBatches empty;
+  private final CommitWindow window;
 
   /** Null in a second twin, which neither seals the log nor takes checkpoints. */
   private @Nullable LogSealer sealer;
@@ -120,7 +120,6 @@ public final class Committer {
 
   private long checkpointed;
   private long next;
-  private long limit;
   private long sequence;
   private long reportedThrough = Long.MIN_VALUE;
 
@@ -185,7 +184,7 @@ public final class Committer {
     policy = new CheckpointPolicy(scope, clock, job, host.firstRevision(), root, order);
     punctuality = new Punctuality(scope, clock, job);
     next = start.committed().batch() + 1;
-    limit = start.committed().batch() + CommitTuning.MIN_WINDOW;
+    window = new CommitWindow(job, clock, empty, policy, start.committed().batch());
     scope.execute(this::announce);
     scope.every(
         CommitTuning.STALL_REPORT_MS,
@@ -246,7 +245,7 @@ public final class Committer {
     long end =
         worksWithoutInput || batch < next ? batch : empty.afterFirstShuffle(batch, nextInput);
     if (end > batch) {
-      limit = Math.max(limit, end + CommitTuning.MIN_WINDOW);
+      window.leapsTo(end);
       announce();
     }
   }
@@ -413,11 +412,7 @@ public final class Committer {
       confirmed.forEach(entry -> empty.committed(entry.manifest()));
       leapCarry = last.leap() ? last.manifest().carry() : null;
       maybeOrderCheckpoint();
-      int window =
-          Math.min(
-              CommitTuning.MAX_WINDOW, ModeTuning.of(job.mode()).writesAhead() * confirmed.size());
-      long useful = Math.min(empty.usefulWindow(done), Math.max(leastWindow(), window));
-      limit = Math.max(limit, done + useful);
+      window.committed(done, confirmed.size());
     }
     announce();
     boolean first = owesFirstReport && !confirmed.isEmpty();
@@ -443,32 +438,14 @@ public final class Committer {
         && head.checkpoint().batch() < log.confirmed()
         && policy.isDue(log.confirmed(), head, host.copiesDoubt())) {
       orderCheckpoint(
-          OwnerNotes.checkpointBatch(Math.max(limit, head.committed()), log.role()), false);
+          OwnerNotes.checkpointBatch(Math.max(window.limit(), head.committed()), log.role()),
+          false);
     }
   }
 
   private void orderCheckpoint(long batch, boolean awaited) {
     order = policy.order(batch, log.head(), host.copiesDoubt(), host.rosterVersion(), awaited);
     owners.checkpointOrdered(batch);
-  }
-
-  /**
-   * The least number of batches that workers may run beyond the last commit. An unpaced job gets
-   * twice the usual, since most of those are queued on its lanes. A job in a deep backlog gets as
-   * many as are overdue, up to {@link CommitTuning#WINDOW_WORK_MS} of work, or its lanes would idle
-   * while light batches cross the network.
-   */
-  private int leastWindow() {
-    if (!job.mode().paced()) {
-      return 2 * CommitTuning.MIN_WINDOW;
-    }
-    long shallow = log.confirmed() + 2 * CommitTuning.MIN_WINDOW;
-    if (!job.isBehind(shallow, clock.millis())) {
-      return CommitTuning.MIN_WINDOW;
-    }
-    long deep = (clock.millis() - job.closesAtMs(shallow)) / job.spec().settings().intervalMs();
-    long light = Math.min(CommitTuning.MAX_WINDOW, policy.batchesIn(CommitTuning.WINDOW_WORK_MS));
-    return (int) Math.max(CommitTuning.MIN_WINDOW, Math.min(deep, light));
   }
 
   private void announce() {
@@ -488,7 +465,7 @@ public final class Committer {
         new CommitNews(
             ++sequence,
             done,
-            limit,
+            window.limit(),
             hasEnded(),
             leapCarry,
             empty.announced(),
