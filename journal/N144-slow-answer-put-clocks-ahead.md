@@ -14,7 +14,12 @@ most goes to the least, since a late batch is harmless and an early one is not. 
 **Cost.** A corrected clock is behind by the answer's way back, and not centred. If a node's clock was ahead and the node itself pauses before an epoch's
 first answer, it is behind by the whole pause until the next answer, and not by half. No format or message changed. Nothing was timed.
 
-**What is left.** A clock that is already ahead by less than a slow answer's round trip stays so until a quicker one, since that answer does not show it.
-A node asks every 150 ms at the start of an epoch.
+**A clock that was ahead already.** One that was ahead by less than a slow answer's round trip stayed so until a quicker one: a machine's own time before its first answer, or the
+old time after a leader had set another. A test showed it with 30 and 100 ms. Each setting of the time now begins a *timeline*, which answers name and later leaders inherit. A clock that no
+answer of this timeline has set is no guide, and goes to the least unless it is within 10 ms of that.
+
+Going to the least at every answer would need no timeline. But one slow answer after a takeover would then set a right clock back, and if that node led next, the whole cluster's with it.
+
+This adds 8 bytes to `TimeIs`. A new process whose first answer is slow on its way back is behind by that much until a quicker one, even if its machine's time was right.
 
 **Tests.** `SlowTimeAnswerTest`, and the seed in `SeedsTest`.

@@ -36,6 +36,9 @@ public final class ClusterClock {
   @Message(tag = 124)
   record TimeAsked(long asker, long sentMicros) {}
 
+  /**
+   * @param timeline names the {@link #set} from which the leader's time has run on
+   */
   @Message(tag = 125)
   record TimeIs(
       long asker,
@@ -43,7 +46,8 @@ public final class ClusterClock {
       long clusterMicros,
       long aheadMs,
       ClockJumps jumps,
-      boolean isGuess) {}
+      boolean isGuess,
+      long timeline) {}
 
   /** Asks any node what its clocks say. */
   @Message(tag = 500)
@@ -65,10 +69,13 @@ public final class ClusterClock {
     /**
      * Moves an offset only as far as it is proven wrong. One that is ahead by more than a drift is
      * no guide, and becomes the least, since a clock that is ahead closes batches early.
+     *
+     * @param isGuide whether the offset comes from answers of this timeline. If not, it is enough
+     *     that it may be ahead.
      */
-    long correct(long offsetMicros) {
+    long correct(long offsetMicros, boolean isGuide) {
       long mostMicros = leastMicros + roundTripMicros;
-      return offsetMicros > mostMicros + DRIFT_MICROS
+      return offsetMicros > (isGuide ? mostMicros : leastMicros) + DRIFT_MICROS
           ? leastMicros
           : Math.max(leastMicros, Math.min(mostMicros, offsetMicros));
     }
@@ -81,6 +88,7 @@ public final class ClusterClock {
   private final List<Runnable> waiting = new ArrayList<>();
   private boolean isSet;
   private boolean isGuess;
+  private long timeline;
   private volatile ClockJumps jumps = ClockJumps.NONE;
   private volatile long offsetMicros;
 
@@ -102,7 +110,8 @@ public final class ClusterClock {
           if (isSet) {
             messenger.send(
                 from,
-                new TimeIs(m.asker(), m.sentMicros(), micros(), aheadMs, jumpsByNow(), isGuess));
+                new TimeIs(
+                    m.asker(), m.sentMicros(), micros(), aheadMs, jumpsByNow(), isGuess, timeline));
           }
         });
     messenger.on(
@@ -176,6 +185,7 @@ public final class ClusterClock {
   /** Sets a clock that no leader has set, or a leader's that was a guess. */
   public void set(long unixMs, boolean guess) {
     isGuess = guess;
+    timeline = asker + localMicros();
     long now = offsetMicros;
     offsetMicros = now + 1000 * (unixMs - millis());
     becomeSet();
@@ -233,15 +243,17 @@ public final class ClusterClock {
     }
     long roundTrip = localMicros() - answer.sentMicros();
     jumps = answer.jumps(); // Before the time moves, since other threads read both.
-    if (isGuess && !answer.isGuess()) {
-      samples.clear(); // The leader may have corrected its time.
+    boolean isGuide = isSet && timeline == answer.timeline();
+    if (!isGuide) {
+      samples.clear();
+      timeline = answer.timeline();
     }
     samples.add(new Sample(roundTrip, answer.clusterMicros() - answer.sentMicros() - roundTrip));
     if (samples.size() > SAMPLES) {
       samples.remove();
     }
     Sample best = Collections.min(samples, Comparator.comparingLong(Sample::roundTripMicros));
-    offsetMicros = best.correct(offsetMicros);
+    offsetMicros = best.correct(offsetMicros, isGuide);
     aheadMs = answer.aheadMs();
     isGuess = answer.isGuess();
     becomeSet();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.base.Messenger;
@@ -15,7 +16,7 @@ import takt.simworld.Simulation;
 class SlowTimeAnswerTest {
   /** The pause ends before the second question, so the slow answer is the epoch's only one. */
   @ParameterizedTest
-  @ValueSource(longs = {0, -5, 200, -3_600_000, 3_600_000})
+  @ValueSource(longs = {0, -5, 30, 100, 200, -3_600_000, 3_600_000})
   void aPausedLeadersAnswerPutsNoClockAhead(long offMs) {
     Simulation sim = new Simulation(1);
     SimMachine paused = sim.addMachine("c0");
@@ -30,6 +31,30 @@ class SlowTimeAnswerTest {
     paused.freeze();
     worker.loop().execute(() -> follower.follow("c0", 2));
     sim.runFor(140);
+    paused.thaw();
+    sim.runFor(5);
+    assertThat(follower.millis() - leader.millis()).isBetween(-1L, 1L);
+  }
+
+  /** The answer waits at the follower, and so allows a time that is 140 ms earlier. */
+  @Test
+  void aSlowAnswerSetsNoClockBackThatThisTimeHasSet() {
+    Simulation sim = new Simulation(1);
+    SimMachine leading = sim.addMachine("c0");
+    ClusterClock leader = clockOf(sim, leading.start());
+    SimMachine paused = sim.addMachine("w0");
+    SimProcess worker = paused.start();
+    ClusterClock follower = clockOf(sim, worker);
+    leader.set(sim.unixMs(), false);
+    worker.loop().execute(() -> follower.follow("c0", 1));
+    sim.runFor(2_000);
+
+    leading.freeze();
+    worker.loop().execute(() -> follower.follow("c0", 2));
+    sim.runFor(2);
+    paused.freeze();
+    leading.thaw();
+    sim.runFor(138);
     paused.thaw();
     sim.runFor(5);
     assertThat(follower.millis() - leader.millis()).isBetween(-1L, 1L);
