@@ -20,13 +20,28 @@ public final class CsvRows implements RowWriter {
   private static final byte[] FALSE = "false".getBytes(US_ASCII);
   private static final byte[] EMPTY = {};
 
+  /** What becomes of a null in an output of one text column, where {@code ""} is a value. */
+  public enum LoneNull {
+    /** It throws {@link TaktException} before that row, since many parsers skip a blank line. */
+    REFUSED,
+    BLANK_LINE,
+    /** For sinks, whose rows must keep their bytes. */
+    LIKE_EMPTY_TEXT
+  }
+
   private final OutputSchema schema;
+  private final LoneNull loneNull;
   private final OutputSchema.Type[] types;
   private final OutputStream out;
   private final byte[] buffer = new byte[64 << 10];
   private int used;
 
   public CsvRows(OutputSchema schema, OutputStream out) {
+    this(schema, out, LoneNull.REFUSED);
+  }
+
+  public CsvRows(OutputSchema schema, OutputStream out, LoneNull loneNull) {
+    this.loneNull = loneNull;
     this.schema = schema;
     this.out = out;
     types =
@@ -54,7 +69,7 @@ public final class CsvRows implements RowWriter {
       if (!row.isNull(column)) {
         value(row, column);
       } else if (types.length == 1) {
-        text(EMPTY); // Parsers skip a blank line.
+        onlyNull();
       }
     }
     put('\n');
@@ -65,6 +80,17 @@ public final class CsvRows implements RowWriter {
     out.write(buffer, 0, used);
     used = 0;
     out.flush();
+  }
+
+  private void onlyNull() {
+    if (types[0] != OutputSchema.Type.TEXT || loneNull == LoneNull.LIKE_EMPTY_TEXT) {
+      text(EMPTY); // Parsers skip a blank line.
+    } else if (loneNull == LoneNull.REFUSED) {
+      throw new TaktException(
+          ("the output '%s' has a null in its only column. In CSV that is a blank line, which many"
+                  + " readers skip; give --blank-nulls if yours does not, or read JSON over HTTP")
+              .formatted(schema.name()));
+    }
   }
 
   private void value(RowReader row, int column) {

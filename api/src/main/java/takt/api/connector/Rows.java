@@ -35,6 +35,9 @@ public interface Rows {
   /** The row as a JSON object in UTF-8, with its columns' names as keys. */
   byte[] json();
 
-  /** The row as {@code takt read} prints it, in UTF-8, without a line end. */
+  /**
+   * The row as {@code takt read} prints it, in UTF-8, without a line end. If its only column is
+   * null, that is {@code ""}, as for an empty text; {@link #isNull} tells them apart.
+   */
   byte[] csv();
 }

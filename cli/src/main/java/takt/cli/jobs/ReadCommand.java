@@ -3,9 +3,9 @@ package takt.cli.jobs;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import takt.client.BatchExport;
-import takt.client.CsvRows;
 import takt.client.JobReader;
 import takt.client.Reading;
 import takt.client.RowExport;
@@ -46,6 +46,8 @@ public final class ReadCommand extends JobCommand {
       description = "Prints batches as they are committed, until the job ends.")
   boolean follow;
 
+  @Mixin CsvOptions csv = new CsvOptions();
+
   @Override
   void run(TaktClient client) throws IOException {
     if (batches == (output != null)) {
@@ -60,9 +62,9 @@ public final class ReadCommand extends JobCommand {
         BatchExport.run(reader, stdout());
       } else {
         OutputSchema schema = reader.output(output);
-        new CsvRows(schema, stdout()).header().flush();
+        csv.rows(schema, stdout()).header().flush();
         int threads = Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors());
-        new RowExport(reader, schema, out -> new CsvRows(schema, out), stdout()).run(threads);
+        new RowExport(reader, schema, out -> csv.rows(schema, out), stdout()).run(threads);
       }
     }
   }

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import takt.client.CsvRows;
 import takt.client.ExportFolder;
@@ -62,6 +63,8 @@ public final class ReplayCommand extends JobCommand {
       order = 5,
       description = "An export of the job, to start from if the cluster has no nearer checkpoint.")
   @Nullable Path from;
+
+  @Mixin CsvOptions printing = new CsvOptions();
 
   @Override
   void run(TaktClient client) throws IOException {
@@ -117,9 +120,8 @@ public final class ReplayCommand extends JobCommand {
                 .getBytes(UTF_8));
   }
 
-  private static OfflineReplay.Listener rows(OutputSchema schema, OutputStream out)
-      throws IOException {
-    CsvRows csv = new CsvRows(schema, out);
+  private OfflineReplay.Listener rows(OutputSchema schema, OutputStream out) throws IOException {
+    CsvRows csv = printing.rows(schema, out);
     csv.header().flush();
     RowReader row = new RowReader(schema);
     return (batch, records, digest, revision, rows) -> {

@@ -19,7 +19,6 @@ import takt.client.CsvRows;
 import takt.client.JobReader;
 import takt.client.Reading;
 import takt.client.RowExport;
-import takt.knownbugs.KnownBug;
 import takt.runtime.OutputSchema;
 import takt.runtime.RowReader;
 
@@ -261,9 +260,8 @@ class ModelTest {
     takt("cancel", "--name", "loading").ok();
   }
 
-  /** Readers of CSV skip a blank line, so a row cannot be one empty field. */
+  /** Readers of CSV skip a blank line, so a row is one empty field only on request. */
   @Test
-  @KnownBug(id = "N129", failsWith = "a null and an empty text")
   void aNullInAnOutputOfOneColumnDiffersFromAnEmptyText() throws IOException {
     String body =
         """
@@ -274,9 +272,12 @@ class ModelTest {
     String source = new SampleTraffic(5, 1).unpaced();
     takt("submit", "--name", "notes", "" + jar, "--source", source, "--wait").ok();
 
-    assertThat(takt("read", "--name", "notes", "--output", "notes").rows().stream().distinct())
-        .as("a null and an empty text")
-        .hasSize(2);
+    takt("read", "--name=notes", "--output=notes").failsWith("a null", "--blank-nulls");
+    takt("replay", "--name=notes", "--output=notes", "--from-batch=0", "--to-batch=9")
+        .failsWith("a null", "--blank-nulls");
+    assertThat(takt("read", "--name=notes", "--output=notes", "--blank-nulls").rows())
+        .hasSize((int) Shared.client().job("notes").records())
+        .containsOnly("", "\"\"");
   }
 
   private String loop(String name) throws IOException {

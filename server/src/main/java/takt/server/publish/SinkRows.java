@@ -48,7 +48,10 @@ final class SinkRows extends RowCursor {
     int count = columns();
     if (spellings[count] == null) {
       OutputSchema written = new OutputSchema(schema.name(), schema.columns().subList(0, count));
-      spellings[count] = new Spelling(new JsonRows(written, line), new CsvRows(written, line));
+      spellings[count] =
+          new Spelling(
+              new JsonRows(written, line),
+              new CsvRows(written, line, CsvRows.LoneNull.LIKE_EMPTY_TEXT));
     }
     return spellings[count];
   }
