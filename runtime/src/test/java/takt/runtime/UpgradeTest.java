@@ -22,9 +22,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import takt.api.Job;
+import takt.api.ListSpec;
 import takt.api.Options;
 import takt.api.Pipeline;
 import takt.api.StateSpec;
+import takt.api.Stream;
 import takt.api.connector.Semantics;
 import takt.runtime.Lines.Line;
 import takt.runtime.state.DropCounts;
@@ -95,6 +97,35 @@ class UpgradeTest {
         lane.undoAfter(0);
       }
     }
+  }
+
+  @Test
+  void aListThatMovesToAnotherStageIsNotShared() {
+    Program second = withListInStep(2);
+    List<String> stages = second.stages(second.firstCarry());
+
+    assertThat(withListInStep(2).sharesStateWith(second.shape(), stages)).isTrue();
+    assertThat(withListInStep(1).sharesStateWith(second.shape(), stages)).isFalse();
+    withListInStep(1).checkUpgrade(second.shape());
+  }
+
+  private static Program withListInStep(int owner) {
+    Job job =
+        Lines.job(
+            lines -> {
+              Stream<String> texts = lines.map(String.class, Line::text);
+              for (int step = 1; step <= 2; step++) {
+                var keyed = texts.keyBy(String.class, text -> text);
+                texts =
+                    (step == owner ? keyed.with(ListSpec.of("recent", Long.class)) : keyed)
+                        .map(
+                            StateSpec.of("step" + step, Long.class),
+                            String.class,
+                            (text, state, context) -> text);
+              }
+              return texts;
+            });
+    return new Lines.Run(job, 2, Semantics.LATEST).program;
   }
 
   /** Runs a batch of one line, and gives the value of its one row. */

@@ -15,6 +15,7 @@ import takt.runtime.state.StoreShape;
  * @param sources each makes the steps that follow one of the inputs, in stage 0 of phase 0
  * @param phases a batch runs the stages of one phase; a stage is a list of operators
  * @param splittable the scans whose hot keys may be split
+ * @param storeStages the stage that uses each of the stores
  * @param outputs the job's own, without {@code rejects}
  * @param looksUp whether it reads a broadcast table
  * @param overlap the most sliding windows that one record lies in, or 1
@@ -28,6 +29,7 @@ public record Plan(
     List<Splittable> splittable,
     List<Setting<?>> settings,
     List<StoreShape> stores,
+    List<Integer> storeStages,
     List<Output> outputs,
     Output rejects,
     Feedback feedback,

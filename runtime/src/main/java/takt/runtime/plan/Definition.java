@@ -72,6 +72,10 @@ public final class Definition implements Pipeline {
   private final Map<String, JsonParameter> parameters = new LinkedHashMap<>();
   private final Map<String, FileParameter> files = new LinkedHashMap<>();
   private final List<StoreShape> stores = new ArrayList<>();
+
+  /** Of each store. The stores that are not listed yet belong to the next operator. */
+  private final List<Integer> storeStages = new ArrayList<>();
+
   private final List<Resource<?>> resources = new ArrayList<>();
   private final List<Output> outputs = new ArrayList<>();
   private final List<Runnable> lastSteps = new ArrayList<>();
@@ -200,8 +204,13 @@ public final class Definition implements Pipeline {
    * @param opener makes a lane's task, once the whole definition is known
    */
   Site addOperator(int phase, int stage, String name, Function<Stage, Operator.Task> opener) {
+    placeNewStores(stage);
     operators(phase, stage).add(new Named(name, opener));
     return new Site(phase, stage, operators(phase, stage).size() - 1);
+  }
+
+  private void placeNewStores(int stage) {
+    storeStages.addAll(Collections.nCopies(stores.size() - storeStages.size(), stage));
   }
 
   /** Where the next operator of this stage will be. */
@@ -226,6 +235,7 @@ public final class Definition implements Pipeline {
     return edge;
   }
 
+  /** Call it, and {@link #addOwnStore}, just before adding the operator that uses the store. */
   StoreShape addStore(StoreShape shape) {
     claim("state", shape.name());
     return addOwnStore(shape);
@@ -301,6 +311,7 @@ public final class Definition implements Pipeline {
       feedback = TimeFeedback.CLOCK_ONLY;
     }
     finished = true;
+    placeNewStores(0); // Only those of addFixed can be left, and they hold nothing.
 
     Plan plan =
         new Plan(
@@ -311,6 +322,7 @@ public final class Definition implements Pipeline {
             feedback.iterates() ? List.of() : splittable,
             settings,
             stores,
+            storeStages,
             outputs,
             new Output(Output.REJECTS, codecs.of(Output.Reject.class), true),
             feedback,

@@ -1,11 +1,14 @@
 package takt.runtime.plan;
 
+import static java.util.Objects.requireNonNull;
 import static takt.runtime.plan.Definition.require;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import takt.runtime.Drops;
 import takt.runtime.OutputSchema;
 import takt.runtime.codec.Shapes;
@@ -19,6 +22,7 @@ import takt.runtime.time.TimeFeedback;
  * All of a job that outlasts an upgrade. Stored as JSON.
  *
  * @param oneZero whether {@code -0.0} is the key {@code 0.0}; false in version 1
+ * @param storeStages the stage that uses each of the stores; null before version 3
  */
 public record JobShape(
     int version,
@@ -26,8 +30,9 @@ public record JobShape(
     String carry,
     List<Typed> parameters,
     List<OutputSchema> outputs,
-    boolean oneZero) {
-  static final int VERSION = 2;
+    boolean oneZero,
+    @Nullable List<Integer> storeStages) {
+  static final int VERSION = 3;
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /**
@@ -74,10 +79,23 @@ public record JobShape(
     }
   }
 
+  /**
+   * Whether both can work on the same stores. Each store must stay in its stage, since a batch's
+   * first stages can run before the last ones of the batch before.
+   */
   boolean hasStateOf(JobShape other) {
-    return Set.copyOf(stores).equals(Set.copyOf(other.stores))
+    return other.storeStages != null
+        && stageByStore().equals(other.stageByStore())
         && carry.equals(other.carry)
         && oneZero == other.oneZero;
+  }
+
+  private Map<StoreShape, Integer> stageByStore() {
+    Map<StoreShape, Integer> stages = new HashMap<>();
+    for (int index = 0; index < stores.size(); index++) {
+      stages.put(stores.get(index), requireNonNull(storeStages).get(index));
+    }
+    return stages;
   }
 
   /** The user's name for the state, window or join that a store is a part of. */

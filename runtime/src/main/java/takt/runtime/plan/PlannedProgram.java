@@ -253,7 +253,8 @@ final class PlannedProgram implements Program {
         plan.feedback().shape(),
         types,
         outputs,
-        !plan.semantics().hasSignedZeroKeys());
+        !plan.semantics().hasSignedZeroKeys(),
+        plan.storeStages());
   }
 
   @Override
