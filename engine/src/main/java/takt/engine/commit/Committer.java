@@ -72,6 +72,9 @@ public final class Committer {
     /** The revision of the code that runs a batch. */
     int revisionAt(long batch);
 
+    /** The last batch that is sure to run the same revision as this one, as far as is known now. */
+    long lastBatchOfRevisionAt(long batch);
+
     /** The oldest revision that is known to keep its state as the latest does. */
     int firstRevision();
   }
@@ -156,7 +159,7 @@ public final class Committer {
     owners = new OwnerNotes(layout, start.committed().batch());
     reader = LogReader.ofLineage(scope, puts.blocks(), job.id());
     storeDelay = new TwinStoreDelay(job);
-    empty = new EmptyBatches(job, clock);
+    empty = new EmptyBatches(job, clock, host::lastBatchOfRevisionAt);
     owesFirstReport = layout.seats().length > Grid.DIRECT_LIMIT;
     checkpointed = start.firstDone();
     log =
@@ -202,6 +205,10 @@ public final class Committer {
 
   public void hastenCheckpoint(long batch) {
     policy.want(batch);
+  }
+
+  public boolean maySkipBeyond(long batch) {
+    return empty.maySkipBeyond(batch);
   }
 
   public Heartbeat.Commits state() {

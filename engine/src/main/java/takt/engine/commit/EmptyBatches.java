@@ -2,6 +2,7 @@ package takt.engine.commit;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import takt.api.connector.Cut;
 import takt.engine.job.JobRecord;
 import takt.engine.log.Manifest;
@@ -10,8 +11,9 @@ import takt.engine.protocol.ClusterClock;
 
 /**
  * Decides which runs of empty batches are committed without being run. One rule holds throughout: a
- * run ends before the next batch that may have work, and has closed by the clock. What differs is
- * when the committer learns of the run.
+ * run ends before the next batch that may have work, has closed by the clock, and stays within one
+ * revision, since only its own code knows when it has work. What differs is when the committer
+ * learns of the run.
  *
  * <ul>
  *   <li>In a job that feeds back, with the batch's result. No worker has gone on, so any run will
@@ -33,12 +35,20 @@ final class EmptyBatches {
 
   private final JobRecord job;
   private final ClusterClock clock;
+  private final LongUnaryOperator lastOfRevision;
   private final List<CommitNews.Leap> announced = new ArrayList<>();
 
   /** The last batch that this attempt has committed without running it, if there is one. */
   private long lastSkipped = Long.MIN_VALUE;
 
-  EmptyBatches(JobRecord job, ClusterClock clock) {
+  /** No run that has been decided on goes beyond this batch. */
+  private long furthest = Long.MIN_VALUE;
+
+  /**
+   * @param lastOfRevision see {@link Committer.Host#lastBatchOfRevisionAt}
+   */
+  EmptyBatches(JobRecord job, ClusterClock clock, LongUnaryOperator lastOfRevision) {
+    this.lastOfRevision = lastOfRevision;
     this.job = job;
     this.clock = clock;
   }
@@ -46,6 +56,10 @@ final class EmptyBatches {
   /** The leaps that workers are told of, and that are not committed yet. */
   List<CommitNews.Leap> announced() {
     return List.copyOf(announced);
+  }
+
+  boolean maySkipBeyond(long batch) {
+    return furthest > batch;
   }
 
   void committed(Manifest manifest) {
@@ -112,6 +126,11 @@ final class EmptyBatches {
     if (job.mode().paced()) {
       last = Math.min(last, job.batchesClosedBy(clock.millis()) - 1);
     }
-    return last > batch + tooFew && last < Long.MAX_VALUE - 1 ? last : batch;
+    last = Math.min(last, lastOfRevision.applyAsLong(batch));
+    if (last <= batch + tooFew || last >= Long.MAX_VALUE - 1) {
+      return batch;
+    }
+    furthest = Math.max(furthest, last);
+    return last;
   }
 }

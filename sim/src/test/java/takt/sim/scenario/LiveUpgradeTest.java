@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.Map;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -18,6 +19,8 @@ import takt.sim.cluster.SimJob;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;
+import takt.sim.workload.Timed;
+import takt.sim.workload.Workload;
 
 /** New code takes over the live state at a batch. Each revision has digests of its own. */
 class LiveUpgradeTest {
@@ -98,6 +101,31 @@ class LiveUpgradeTest {
               }
             });
     trial.await(() -> asked[0], 10_000, () -> "no worker was asked to hold");
+  }
+
+  /** The old code cannot know when the new one has work. A short pause makes a run to skip. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noRunOfEmptyBatchesIsSkippedAcrossAnUpgrade(boolean feedsBack) {
+    Settings brisk =
+        new Settings(
+                10, 50, Settings.AUTOMATIC, 1_000, Settings.DAY_MS, Settings.Shuffling.DIRECT, true)
+            .withTwin(Settings.Twin.OFF);
+    Workload workload = feedsBack ? new Timed(5, 1_000) : new Fraud(500);
+    Run run =
+        Runs.paced(trial, workload, Traffic.steady(8, 2, 2).withPauses(1, 3_000), brisk)
+            .until(2_000);
+    long lastOld = upgrade(run, 1);
+    run.until(lastOld - 20);
+    trial.cluster().workers().forEach(worker -> worker.machine().freeze());
+    run.sim().runFor(350);
+    trial.cluster().workers().forEach(worker -> worker.machine().thaw());
+
+    List<Manifest> skipped = run.finish().manifests().stream().filter(Manifest::isSkipped).toList();
+    assertThat(skipped)
+        .as("the skipped runs")
+        .noneMatch(its -> its.batch() <= lastOld + 1 && its.lastBatch() > lastOld)
+        .anyMatch(its -> its.lastBatch() == lastOld);
   }
 
   private static boolean isHold(byte[] message) {

@@ -140,7 +140,7 @@ public final class Attempt implements Committer.Host {
     context.scope.run(() -> schedule.plan(plan.throughBatch()));
   }
 
-  /** Promises to start no batch after this one. Returns false if it already has. */
+  /** Promises to start or skip no batch after this one. Returns false if it already has. */
   public boolean holdAfter(long batch) {
     return schedule.holdAfter(batch);
   }
@@ -193,6 +193,11 @@ public final class Attempt implements Committer.Host {
   @Override
   public int revisionAt(long batch) {
     return context.localState.revisions().at(batch).number();
+  }
+
+  @Override
+  public long lastBatchOfRevisionAt(long batch) {
+    return Math.min(schedule.heldAfter(), context.localState.revisions().lastBatchAt(batch));
   }
 
   @Override

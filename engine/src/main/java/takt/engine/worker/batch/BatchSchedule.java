@@ -85,10 +85,14 @@ final class BatchSchedule implements BatchRun.Listener {
   }
 
   boolean holdAfter(long batch) {
-    if (next - 1 <= batch) {
+    if (next - 1 <= batch && (committer == null || !committer.maySkipBeyond(batch))) {
       heldAfter = batch;
     }
     return heldAfter == batch;
+  }
+
+  long heldAfter() {
+    return heldAfter;
   }
 
   void liftHold() {

@@ -82,6 +82,15 @@ public final class Revisions {
     return found;
   }
 
+  /** The last batch of the revision that runs this one, or {@link Long#MAX_VALUE}. */
+  public long lastBatchAt(long batch) {
+    return running.stream()
+        .mapToLong(Revision::afterBatch)
+        .filter(last -> last >= batch)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
   public Revision latest() {
     return at(Long.MAX_VALUE);
   }
