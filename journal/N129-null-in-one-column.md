@@ -1,8 +1,16 @@
-# N129: in one column of CSV, a null looks like an empty text
+# N129: in one column of CSV, a null looked like an empty text
 
-**How it showed.** A tester of the connectors found it by reading, and a test shows it. `takt read` prints a null as an empty field, but as `""` if the output has one column.
+**How it showed.** A tester of the connectors found it by reading, and a test showed it. `takt read` prints a null as an empty field, but printed `""` if the output had one column.
 
-**Why it stays.** Such a row has only two spellings: `""`, which is the empty text's, and a blank line. Takt's own reader of files skips a blank line, and so does Python's `csv.DictReader`.
-Losing rows in silence would be worse than the bug. JSON over HTTP and the Java client tell the two apart, and so does CSV for every other type than text.
+**Cause.** Such a row has only two spellings: `""`, which is the empty text's, and a blank line. Takt's own reader of files skips a blank line, and so does Python's `csv.DictReader`.
+For any other type than text, `""` is no value and so is clear.
 
-**Test.** `ModelTest.aNullInAnOutputOfOneColumnDiffersFromAnEmptyText` is expected to fail.
+**Fix.** No spelling is right for every reader, so `takt read`, `takt replay` and CSV over HTTP stop before such a row. The ways on are JSON, or `--blank-nulls` for a reader that takes
+a blank line. A third spelling, such as one space, would be read as a text. In Kafka a record is a row however short it is, so there the null is an empty value.
+
+**What stays.** The Kafka sink of an earlier release's job keeps `""`. A batch's rows are published in the order of their bytes and resumed by their count, so another spelling could repeat
+or skip rows of a batch that was begun or has to be refilled. `Rows.csv()` keeps it too, for the same reason; a sink of your own has `isNull`.
+
+**Cost.** A command that printed `""` for such a null now fails without the flag. Over HTTP, an answer whose rows have begun is cut without a message. A new CSV sink with such an output is pinned in version 3.
+
+**Tests.** `ModelTest.aNullInAnOutputOfOneColumnDiffersFromAnEmptyText` and `RowEncodingTest.inCsvALoneNullIsAnEmptyValue`. `soItIsForAJobOfAnEarlierRelease` is expected to fail.
