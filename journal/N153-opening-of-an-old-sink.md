@@ -11,8 +11,6 @@ A review of the code found the reverse. If 0dc1a56 itself had gone on, in the su
 **Fix.** An opening that inherits finds the line's last marker among the last 10,000 offsets (`EarlierMarkers`). If that is of a batch which the job has yet to list, its first look begins there, and fails the job before any row.
 And before an opening is stored, the last batch that it passes over must be one that an earlier release has committed (`OpeningCheck`). A resume fails again in both cases.
 
-**Left.** A job of 0dc1a56 that has itself committed past its successor's batches under that release is not noticed.
-
 **Cost.** Such an opening takes four more requests, and reads up to 10,000 markers if other jobs have listed since. A user's `LogSink` whose opening skips batches that the job has not published now fails it.
 
 **Tests.** `SinkOfVersion1Test.aSinkOfVersion1IsRefusedAtTheMarkersOfAnotherOpening` and `SinkLossTest.aJobFailsIfItsSinkOpensWithBatchesThatItHasNotPublished`.

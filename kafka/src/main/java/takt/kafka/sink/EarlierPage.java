@@ -67,31 +67,23 @@ record EarlierPage(List<Long> offsets, long checksum, Map<String, Long> topics) 
     return Long.valueOf(identity).equals(topics.get(topic));
   }
 
-  /** The jobs of this page and of all before it. Empty if one of the pages is lost. */
-  Optional<List<EarlierJob>> readAll(KafkaConnection connection, String topic) throws IOException {
+  /** Empty if the page is lost. */
+  Optional<Content> read(KafkaConnection connection, String topic) throws IOException {
     try (Topics known = new Topics(connection)) {
       if (known.describe(topic).isEmpty()) {
         return Optional.empty();
       }
     }
-    List<EarlierJob> jobs = new ArrayList<>();
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (TopicLink link = new TopicLink(connection, topic, 1)) {
       SinkPartition pages = new SinkPartition(link, topic, 0);
-      for (EarlierPage page = this; page != null; ) {
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        for (long offset : page.offsets) {
-          bytes.writeBytes(
-              connection.await("read " + pages, Tries.of(() -> valueAt(pages, offset))));
-        }
-        if (checksumOf(bytes.toByteArray()) != page.checksum) {
-          return Optional.empty();
-        }
-        Content content = Pins.read(bytes.toString(UTF_8), VERSION, Content.class);
-        jobs.addAll(content.jobs());
-        page = content.before();
+      for (long offset : offsets) {
+        bytes.writeBytes(connection.await("read " + pages, Tries.of(() -> valueAt(pages, offset))));
       }
     }
-    return Optional.of(jobs);
+    return checksumOf(bytes.toByteArray()) == checksum
+        ? Optional.of(Pins.read(bytes.toString(UTF_8), VERSION, Content.class))
+        : Optional.empty();
   }
 
   /** Has no bytes if there is no such record. */

@@ -216,7 +216,7 @@ final class GapWatch implements AutoCloseable {
   private void planWithPages(SinkPartition partition, GapReading reading)
       throws ExecutionException {
     try {
-      if (earlier.readPages()) {
+      if (earlier.readPages(topic.name(), reading.extent.identity())) {
         plan(partition.index(), reading.extent, reading.authors.get(0).tip());
       } else {
         report(

@@ -52,7 +52,7 @@ class EarlierJobsTest {
 
     assertThat(sink.pinned().length()).isLessThan(13_000);
     WatchedJobs watched = new WatchedJobs(PinnedSink.read(sink.pinned()));
-    assertThat(OpenSink.patiently(watched::readPages)).isTrue();
+    assertThat(OpenSink.patiently(() -> watched.readPages(topic, two.identity()))).isTrue();
     assertThat(watched.atHand()).as("the earlier jobs that are watched").hasSize(jobs);
     assertThat(look().get().entries()).isZero();
   }
@@ -84,8 +84,12 @@ class EarlierJobsTest {
     succeed(two, 2, WIDEST);
     ADMIN.deleteTopics(List.of(topic, topic + "._earlier")).all().get();
     createTopic(topic, 1, Map.of());
+    Tip empty = look().get();
+    assertThat(empty.entries()).isZero();
 
-    assertThat(look().get().entries()).isZero();
+    two = sink.append(empty, "c", "d");
+    succeed(two, 1, WIDEST);
+    assertThat(look().get().entries()).as("with a page of the new topic").isZero();
   }
 
   @Test

@@ -3,6 +3,7 @@ package takt.kafka.sink;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static takt.kafka.SharedBroker.address;
 import static takt.kafka.SharedBroker.consume;
 import static takt.kafka.SharedBroker.createTopic;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,6 +23,7 @@ import takt.api.connector.LogSink;
 import takt.api.connector.Logs.Tip;
 import takt.api.connector.SinkContext;
 import takt.kafka.SharedBroker;
+import takt.knownbugs.KnownBug;
 
 /** How a job from an export goes on in the exported job's topics. */
 @Timeout(120)
@@ -83,6 +86,40 @@ class SinkSuccessionTest {
     String next = provider.pin(address(topic + after, ""), second);
 
     assertThat(provider.open(next, second).filled().nextBatch()).isEqualTo(nextBatch);
+  }
+
+  @Test
+  @KnownBug(id = "N120", failsWith = "a look after a forgotten opening")
+  void aForgottenOpeningIsNoticedThoughItHasListedNothing() throws Exception {
+    try (OpenSink sink = OpenSink.begin(topic, "")) {
+      sink.append(sink.start(0), "row");
+      assertOpensInVain(sink);
+    }
+  }
+
+  @Test
+  @KnownBug(id = "N120", failsWith = "a look after a forgotten opening")
+  void orThoughOthersHaveListedMuchSince() throws Exception {
+    try (OpenSink sink = OpenSink.begin(topic, "");
+        var others = SharedBroker.producer(Map.of())) {
+      sink.list(sink.start(sink.listLog()), 0);
+      for (int marker = 0; marker < 10_001; marker++) {
+        var unused = others.send(new ProducerRecord<>(topic + "._batches", new byte[1]));
+      }
+      others.flush();
+      assertOpensInVain(sink);
+    }
+  }
+
+  private void assertOpensInVain(OpenSink forgotten) throws Exception {
+    LogSink restored = provider.open(forgotten.pinned(), OpenSink.JOB);
+    LogSink.Opening opening = OpenSink.patiently(restored::begin);
+    try (var sink = new OpenSink("", "", opening, PatientLogs.of(restored.open(opening.plan())))) {
+      Throwable refusal = catchThrowable(() -> List.of(0, sink.listLog()).forEach(sink::start));
+      assertThat(String.valueOf(refusal))
+          .as("a look after a forgotten opening")
+          .contains("before a restore");
+    }
   }
 
   @Test
