@@ -12,6 +12,4 @@ revisions that the record still refers to. A jar or file on its way into the rec
 
 A replaced file, or the jar of a refused upgrade, stays until its revision leaves the list. The messages with trim marks have grown by two fields. `LargeJarTest` shows that jars go, and that a file in use stays.
 
-**The consumers' stall of 29 s is not explained.** It was seen once on ef2796fd, with the leader of each role frozen for 35 s, and was put down to the consumers' own timeout. That is unlikely:
-they gave up on a broker after 3 s, and refreshed their metadata every 2 s. Only the check's producer had Kafka's default of 30 s. The round was run again with the same seed on three crowded cores, and shows nothing,
-since the sink was two minutes late even without a fault. Today that fault can hold a job for 35 s by design, while it [waits for its producers](W16-faults-move-records.md). No test shows the stall of 29 s.
+**The consumers' stall of 29 s** has [a page of its own](C19-stall-of-29-seconds.md).
