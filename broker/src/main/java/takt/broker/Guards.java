@@ -103,6 +103,13 @@ public final class Guards {
     if (batch == null || (batch.offset() > offset && skips(log, offset, batch.offset()))) {
       return false;
     }
+    // An offset that is too low leaves a gap after its batch, as compaction does. Each later batch
+    // of this fetch is compared with the one before it anyway.
+    Batch second = segment.at(batch.end());
+    if (batch.nextOffset() < (second == null ? endOffset : second.offset())
+        && overlapsEarlier(found, segment, batch)) {
+      return false;
+    }
     while (batch.end() <= end) {
       if (batch.nextOffset() > endOffset || !(fresh || segment.matchesChecksum(batch))) {
         return false;
@@ -118,6 +125,18 @@ public final class Guards {
       batch = next;
     }
     return true;
+  }
+
+  /** Whether a batch begins before its segment does, or before the batch in front of it ends. */
+  private static boolean overlapsEarlier(LogSegment holder, KafkaSegment segment, Batch batch)
+      throws IOException {
+    long least = holder.baseOffset();
+    for (Batch earlier = segment.at(holder.offsetIndex().lookup(batch.offset() - 1).position());
+        earlier != null && earlier.position() < batch.position();
+        earlier = segment.at(earlier.end())) {
+      least = earlier.nextOffset();
+    }
+    return batch.offset() < least;
   }
 
   /**

@@ -1,6 +1,7 @@
 package takt.broker;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -154,6 +156,44 @@ class DurabilityTest {
       intact.add("record 601");
       assertThat(consume()).isEqualTo(intact);
       assertThat(new LogFolder(brokers.dir(0)).copy(TOPIC + "-0", false).end()).isEqualTo(102);
+    }
+  }
+
+  /**
+   * The batch still holds the offset that is asked for, and the gap after it could be compaction's.
+   */
+  @Test
+  void aReaderIsNotServedABatchWhoseOffsetIsTooLow(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path root) throws Exception {
+    try (BrokerProcesses brokers = new BrokerProcesses(root, 1)) {
+      startWithTopic(brokers);
+      produce(6);
+      var partition = new TopicPartition(TOPIC, 0);
+      Map<String, Object> lingering = new HashMap<>(client);
+      lingering.put("linger.ms", 60_000);
+      try (var producer =
+          new KafkaProducer<>(lingering, new StringSerializer(), new StringSerializer())) {
+        for (int batch = 0; batch < 2; batch++) {
+          var one = producer.send(new ProducerRecord<>(TOPIC, 0, null, "one"));
+          var two = producer.send(new ProducerRecord<>(TOPIC, 0, null, "two"));
+          producer.flush();
+          assertThat(two.get().offset()).isEqualTo(one.get().offset() + 1);
+        }
+      }
+      Path segment = KafkaSegment.path(new LogFolder(brokers.dir(0)).path(TOPIC + "-0"), 0);
+      try (var file = new RandomAccessFile(segment.toFile(), "rw");
+          var batches = new KafkaSegment(segment)) {
+        file.seek(requireNonNull(batches.at(0)).end());
+        file.writeLong(0);
+      }
+      try (var consumer =
+          new KafkaConsumer<>(client, new StringDeserializer(), new StringDeserializer())) {
+        consumer.assign(List.of(partition));
+        consumer.seek(partition, 1);
+        while (!Files.readString(root.resolve("0.txt")).contains(segment + " is damaged")) {
+          assertThat(consumer.poll(Duration.ofMillis(100))).isEmpty();
+        }
+      }
     }
   }
 
