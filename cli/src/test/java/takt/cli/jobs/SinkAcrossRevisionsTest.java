@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -16,8 +17,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.api.connector.SinkProvider;
+import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
+import takt.engine.job.SinkRoute;
 import takt.engine.meta.MetastorePaths;
+import takt.engine.publish.ShardBound;
 import takt.engine.publish.SinkUsers;
 
 /** A jar's own sink through upgrades and exports. */
@@ -45,6 +49,7 @@ class SinkAcrossRevisionsTest {
         public takt.api.connector.Sink open(String pinned, takt.api.connector.SinkContext job) {
           var file = java.nio.file.Path.of(pinned, "" + job.jobId());
           var hold = file.resolveSibling("hold-" + job.jobName()).toFile();
+          stall(file.resolveSibling("open-" + job.jobName()));
           if (pinned.endsWith("halves")) return new Halves(file.getParent(), job.jobName());
           return shard -> new takt.api.connector.ShardWriter() {
             { if (hold.length() > 0) throw new IllegalStateException("held"); }
@@ -52,7 +57,9 @@ class SinkAcrossRevisionsTest {
             public takt.api.connector.ShardProgress claimedAt() { return new takt.api.connector.ShardProgress(next, next); }
             public void write(long batch, int output, takt.api.connector.Rows rows) {
               if (batch >= %d) throw new IllegalStateException("a bug");
+              stall(file.resolveSibling("write-" + job.jobName()));
             }
+            public void close() { new java.io.File(file + ".closed").mkdir(); }
             public void commit(takt.api.connector.ShardProgress progress) throws java.io.IOException {
               if (hold.exists()) throw new java.io.IOException("held");
               var staged = java.nio.file.Files.createTempFile(file.getParent(), "", "");
@@ -60,6 +67,15 @@ class SinkAcrossRevisionsTest {
               java.nio.file.Files.move(staged, file, java.nio.file.StandardCopyOption.ATOMIC_MOVE);
             }
           };
+        }
+      }
+
+      /** Waits while the file exists, whatever interrupts it, and leaves a sign of that. */
+      static void stall(java.nio.file.Path file) {
+        while (java.nio.file.Files.exists(file)) {
+          new java.io.File(file + ".stalled").mkdir();
+          java.util.concurrent.locks.LockSupport.parkNanos(10_000_000);
+          Thread.interrupted();
         }
       }
 
@@ -193,6 +209,43 @@ class SinkAcrossRevisionsTest {
     assertThat(client().job("restored").state()).isEqualTo(JobState.FAILED);
     assertThat(client().job("restored").failure()).contains("batch " + forgotten, "restored");
     assertThat(progress).hasContent("" + (forgotten + 1));
+  }
+
+  @Test
+  void theFloorOfASinkIsStoredBeforeTheSinkIsOpened() throws IOException {
+    Path stall = Files.createFile(folder.resolve("open-floored"));
+    JobRecord job = submitStalling("floored");
+    try {
+      Shared.await(
+          "the floor", () -> boundAt(SinkRoute.of(job).get(0).boundPath(job.id())).isPresent());
+    } finally {
+      Files.delete(stall);
+    }
+    takt("stop", "--name=floored").ok();
+  }
+
+  /** A deletion lists the job's entries first, and is refused if one has been added since. */
+  @Test
+  void aJobThatHasEndedGetsNoNewBound() throws IOException {
+    Path stall = Files.createFile(folder.resolve("write-ended"));
+    JobRecord job = submitStalling("ended");
+    Shared.await("a write", () -> Files.exists(folder.resolve("write-ended.stalled")));
+    takt("cancel", "--name=ended").ok();
+    Files.delete(stall);
+
+    Shared.await("the writer's end", () -> Files.exists(folder.resolve(job.id() + ".closed")));
+    assertThat(boundAt(SinkRoute.of(job).get(0).boundPath(job.id(), 0))).isEmpty();
+  }
+
+  private JobRecord submitStalling(String name) throws IOException {
+    String source = "--source=" + new SampleTraffic(3, 600).paced();
+    takt("submit", "--name=" + name, jar(name, Integer.MAX_VALUE), source, "--sink=marks:" + folder)
+        .ok();
+    return client().catalog().jobOrThrow(name);
+  }
+
+  private static Optional<ShardBound> boundAt(String path) {
+    return client().catalog().readLatest(path, ShardBound.FORMAT);
   }
 
   @Test

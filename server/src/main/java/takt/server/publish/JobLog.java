@@ -2,6 +2,7 @@ package takt.server.publish;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -89,8 +90,28 @@ final class JobLog {
 
   /** False if the entry has changed since it was read, or the outcome is unknown. */
   boolean replace(String path, Metastore.@Nullable Found before, byte[] bytes) throws IOException {
-    List<Metastore.Change> changes =
-        List.of(MetastorePaths.stillExists(job.id()), MetastoreCalls.put(path, before, bytes));
+    return write(MetastoreCalls.put(path, before, bytes));
+  }
+
+  /**
+   * Like {@link #replace}, for an entry that is deleted with the job. Such a one is made only while
+   * the job is active, since a deletion lists them first.
+   */
+  boolean replaceOwn(String path, Metastore.@Nullable Found before, byte[] bytes)
+      throws IOException {
+    if (before != null) {
+      return replace(path, before, bytes);
+    }
+    String jobPath = MetastorePaths.job(job.spec().name());
+    Metastore.Found record = recent(jobPath).orElse(null);
+    return record != null
+        && JobRecord.FORMAT.decode(record.data()).state().isActive()
+        && write(new Metastore.Check(jobPath, record.version()), new Metastore.Create(path, bytes));
+  }
+
+  private boolean write(Metastore.Change... own) throws IOException {
+    List<Metastore.Change> changes = new ArrayList<>(List.of(own));
+    changes.add(MetastorePaths.stillExists(job.id()));
     Metastore.Outcome outcome = await((scope, answer) -> world.metastore().write(changes, answer));
     return outcome == Metastore.Outcome.DONE;
   }
@@ -121,13 +142,9 @@ final class JobLog {
     if (before != null && Published.FORMAT.decode(before.data()).throughBatch() >= throughBatch) {
       return true;
     }
-    List<Metastore.Change> changes =
-        List.of(
-            new Metastore.Check(jobPath, record.orElseThrow().version()),
-            MetastorePaths.stillExists(job.id()),
-            MetastoreCalls.put(path, before, Published.FORMAT.encode(new Published(throughBatch))));
-    Metastore.Outcome outcome = await((scope, answer) -> world.metastore().write(changes, answer));
-    return outcome == Metastore.Outcome.DONE;
+    return write(
+        new Metastore.Check(jobPath, record.orElseThrow().version()),
+        MetastoreCalls.put(path, before, Published.FORMAT.encode(new Published(throughBatch))));
   }
 
   private boolean isOurAttempt(JobRecord stored) {

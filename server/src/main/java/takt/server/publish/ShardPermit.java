@@ -37,7 +37,7 @@ final class ShardPermit {
       return ShardBound.FORMAT.decode(found.data()).nextBatch();
     }
     long floor = Math.max(log.job().spec().firstBatch(), log.inheritedThrough() + 1);
-    if (!log.replace(path, null, ShardBound.FORMAT.encode(new ShardBound(floor)))) {
+    if (!log.replaceOwn(path, null, ShardBound.FORMAT.encode(new ShardBound(floor)))) {
       throw notStored();
     }
     return floor;
@@ -59,7 +59,7 @@ final class ShardPermit {
     }
     long next = isBehind ? Math.max(batch, log.head().shownCommitted(log.job().mode()) + 1) : batch;
     byte[] bytes = ShardBound.FORMAT.encode(new ShardBound(next));
-    if (log.replace(path, stored, bytes)) {
+    if (log.replaceOwn(path, stored, bytes)) {
       int before = stored == null ? Metastore.NO_VERSION : stored.version();
       stored = new Metastore.Found(bytes, Metastore.versionAfter(before));
       nextBatch = next;

@@ -75,6 +75,9 @@ final class SinkFiller {
 
   /** Starts what belongs to this place. False if that is to be tried again. */
   boolean start(Place at) {
+    if (sink == null && at.first() && at.rank() == 0) {
+      storeFloor();
+    }
     try {
       Sink open = sink != null ? sink : code.openSink(log.job().spec(), route);
       sink = open;
@@ -105,12 +108,11 @@ final class SinkFiller {
           this,
           at.rank(),
           new WatchedWriter.Stall("the sink to be opened, which fails with " + e, true));
-      storeFloor();
       return false;
     }
   }
 
-  /** One try; the next follows the next failure to open the sink, or precedes a claim. */
+  /** One try, since the sink may take long to open. Each claim tries again. */
   private void storeFloor() {
     try {
       ShardPermit.floorOf(log, route);
