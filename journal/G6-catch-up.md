@@ -11,6 +11,9 @@ failure in that time costs the usual recovery. Any three losses in two minutes [
 **Open.** `LatenessTest` shows the busy cluster, the second failure, and a worker that returns with cold code, which it models as a slow machine. All three are expected to fail.
 The other stalls below need real brokers and a compiler, and no simulated run shows them.
 
+One seed of the storm, 17100275 at cfa8ba0a, misses its catch-up. Power losses kept a job from committing anything of its backlog of 11,000 batches. It then committed about 1,400 a second,
+and was still late 10 s after the last fault. Only a faster catch-up would help, so the storm's limit stays as it is.
+
 | stall | worst answer | what was seen |
 | --- | --- | --- |
 | about 5 s after a killed broker is started again, for 1 s | 0.4 to 0.7 s | Commits are on time. That broker takes 2 to 3 cores, most of it to compile and to load its logs. |

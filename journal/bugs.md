@@ -16,7 +16,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | L9 | `retire` ended too early, or hung | [retire](L9-retire.md) | `RetireTest` | fixed |
 | L10 | brokers lost topics | [brokers lose topics](L10-brokers-lose-topics.md) | `LostMetadataTest`, `ClusterIdChoiceTest` | fixed |
 | L11 | a new secret stopped the brokers | [new secret stops brokers](L11-new-secret-stops-brokers.md) | `ClusterIdChoiceTest` | fixed |
-| L12 | the sink missed lost rows | [inherited rows](L12-inherited-rows.md), [lost sink rows](L12-lost-sink-rows.md) | `SinkTipsTest`, `SinkLossTest`, `SinkOnFailingBrokersTest` | fixed; exports of earlier releases are impossible, and only 64 earlier jobs or 300 KB of them are watched |
+| L12 | the sink missed lost rows | [inherited rows](L12-inherited-rows.md), [lost sink rows](L12-lost-sink-rows.md) | `SinkTipsTest`, `SinkLossTest`, `SinkOnFailingBrokersTest`, `EarlierJobsTest` | fixed; exports of earlier releases are impossible |
 | L13 | offsets were trusted for content | [ingest into new topic](L13-ingest-into-new-topic.md), [other records at known offsets](L13-other-records-at-known-offsets.md) | `OtherRecordsTest`, `ExportsTest`, `AppenderTest` | fixed |
 | L14 | `delete` erased a shared group | [shared group](L14-shared-group.md) | `HoldsAndGroupsTest` | fixed |
 | L15 | a cut read looked whole in HTTP/1.0 | [http10 cut read](L15-http10-cut-read.md) | `GuardsTest` | fixed |
@@ -36,7 +36,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | W13 | input was changed in silence | [input changed in silence](W13-input-changed-in-silence.md) | `MisfitsTest`, `FilesTest`, `ChangedFilesTest`, `TimeUnitsTest` | fixed; nothing can vouch for a large file that was copied before an earlier release's job began |
 | W14 | joins, sums, maps and the test kit | [joins sums maps and the test kit](W14-joins-sums-maps-and-the-test-kit.md) | `OneEntryForManyTest`, `LargeSumsTest`, `SmallPromisesTest` | fixed |
 | W15 | a repeat without a key is scored twice | [resend without key](W15-resend-without-key.md) | `AppenderTest` | impossible |
-| W16 | a fault moves records to other batches | [faults move records](W16-faults-move-records.md) | `PartitionEndsTest`, `AgreementTest` | narrowed; two cases are impossible; pauses under 250 ms, and a late record while the job is down, are open |
+| W16 | a fault moves records to other batches | [faults move records](W16-faults-move-records.md) | `FormerLeadersTest`, `PausedLeaderTest`, `AgreementTest` | narrowed; two cases are impossible; a late record while the job is down is open, since notes of arrival moved other records instead |
 | C1 | an expiring list ended every worker | [expiring list](C1-expiring-list.md) | `ExpiringListTest` | fixed |
 | C2 | an oversized record ended every coordinator | [oversized record](C2-oversized-record.md) | `ContainmentTest` | fixed |
 | C3 | a job's code stopped the cluster | [error from a sink](C3-error-from-a-sink.md), [job ends nodes](C3-job-ends-nodes.md), [ends without a trace](C3-ends-without-a-trace.md) | `ContainmentTest`, `UnrulyCodeTest`, `OwnSinkTest`, `UntracedEndsTest` | fixed; a failure at the first end without a trace is impossible; such a job may first end every worker, and ends that are tied to no record are open |
@@ -55,7 +55,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | C16 | a reader hung on remade output | [remade size](C16-remade-size.md) | `RemadeBlocksTest` | fixed |
 | C17 | a replay got another batch's parameters | [step race](C17-step-race.md) | `StepRaceTest` | fixed |
 | C18 | a job conflicted with its own cuts | [own cut](C18-own-cut.md) | `EarlyCutTest` | fixed |
-| C19 | waits, holds and old jars | [hold outlives delete](C19-hold-outlives-delete.md), [waits and old jars](C19-waits-and-old-jars.md) | `UnrulyCodeTest`, `HoldsAndGroupsTest`, `LargeJarTest` | fixed; the consumers' one stall of 29 s is not explained, and has no test |
+| C19 | waits, holds and old jars | [hold outlives delete](C19-hold-outlives-delete.md), [waits and old jars](C19-waits-and-old-jars.md), [stall of 29 s](C19-stall-of-29-seconds.md) | `UnrulyCodeTest`, `HoldsAndGroupsTest`, `LargeJarTest`, `SlowConnectionsTest` | fixed; Kafka's own consumer can stall alike, and the manual names the setting against that |
 | G1 | idle connections shut others out | [idle connections to brokers](G1-idle-connections-to-brokers.md), [silent connections to a member](G1-silent-connections-to-a-member.md), [unfinished http requests](G1-unfinished-http-requests.md) | `HealthPortTest`, `SilentConnectionsTest`, `LobbyTest` | fixed |
 | G2 | other users read brokers' records | [brokers open to other users](G2-brokers-open-to-other-users.md) | `OtherUsersTest`, `LoopbackPeersTest`, `KafkaAddressTest` | fixed |
 | G3 | health checks and `status` lied | [health checks](G3-health-checks.md) | `GuardsTest`, `HealthPortTest` | fixed |
@@ -131,9 +131,9 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N73 | `resume` reported success for a job that was still stopping | [resumed but stopping](N73-resumed-but-stopping.md) | `UserCodeTest` | fixed |
 | N74 | kills during an outage failed a sound jar | [kills during an outage](N74-kills-during-an-outage.md) | `UntracedEndsTest` | fixed |
 | N75 | two waits for producers added up to 70 s | [waits added up](N75-waits-added-up.md) | `ProducerPatienceTest` | fixed |
-| N76 | a job waited for producers whose records could not be late | [needless wait](N76-needless-wait.md) | `PartitionEndsTest` | fixed |
+| N76 | a job waited for producers whose records could not be late | [needless wait](N76-needless-wait.md) | `FormerLeadersTest` | fixed |
 | N77 | an earlier release's job failed on a file that nobody had touched | [untouched file refused](N77-untouched-file-refused.md) | `ChangedFilesTest` | fixed |
-| N78 | a batch that took over 4 s to fetch was begun anew for ever | [large batch begun anew](N78-large-batch-begun-anew.md) | `PartitionEndsTest`, `FetchesTest` | narrowed; a broker that answers no fetch in time is open |
+| N78 | a batch that took over 4 s to fetch was begun anew for ever | [large batch begun anew](N78-large-batch-begun-anew.md) | `BacklogFetchesTest`, `FetchesTest` | narrowed; a broker that answers no fetch in time is open |
 | N80 | a front went back to wrong times | [way back to wrong times](N80-way-back-to-wrong-times.md) | `WrongTimesInOldDataTest` | fixed |
 | N81 | one poison record in many windows stopped a job | [poison in many windows](N81-poison-in-many-windows.md) | `PoisonTest` | fixed for several steps; open for several keys |
 | N82 | a batch kept an outage's rejects | [batch not taken back](N82-batch-not-taken-back.md) | `PassingFaultsTest` | fixed |
@@ -145,12 +145,12 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N88 | checkpoints then stopped | [clocks set back](N86-clocks-set-back.md) | `ClockSetBackTest` | fixed |
 | N89 | output then did not expire | [clocks set back](N86-clocks-set-back.md) | `ClockSetBackTest` | fixed |
 | N90 | a cut-off worker was then never left out | [clocks set back](N86-clocks-set-back.md) | `ClockSetBackTest` | fixed |
-| N91 | a source's timeout discarded a remake | [timeout discards a remake](N91-timeout-discards-a-remake.md) | `LostCopiesTest` | fixed for output; open for a rebuild of state |
+| N91 | a source's timeout discarded a remake or a rebuild | [timeout discards a remake](N91-timeout-discards-a-remake.md) | `LostCopiesTest`, `SilentSourceTest` | fixed |
 | N92 | a paused job named too few full disks | [stale count of full disks](N92-stale-count-of-full-disks.md) | `DiskRoomTest` | fixed |
 | N95 | a metastore member refused its own sound folder | [snapshot at an epoch's start](N95-snapshot-at-an-epochs-start.md) | `HistoryTest` | fixed |
 | N96 | a resend across two changes of leader was called out of order | [batch to another leader](N96-batch-to-another-leader.md) | `SequenceGapsTest` | fixed |
 | N97 | a fetch that was too large to arrive was sent again for ever | [fetch too large to arrive](N97-fetch-too-large-to-arrive.md) | `FetchesTest` | fixed |
-| N98 | a worker that passed over aborted records seemed stuck | [aborted backlog](N98-aborted-backlog.md) | `PartitionEndsTest` | fixed |
+| N98 | a worker that passed over aborted records seemed stuck | [aborted backlog](N98-aborted-backlog.md) | `BacklogFetchesTest` | fixed |
 | N99 | a request that was stored in part was told that nothing was | [nothing was stored](N99-nothing-was-stored.md) | `IngestUpgradesTest`, `AppenderTest` | fixed |
 | N111 | a repeat with a key was stored again after a trim | [repeat after a trim](N111-repeat-after-a-trim.md) | `AppenderTest` | fixed |
 | N112 | ingest dropped a column that resembled a field | [ingest dropped a column](N112-ingest-dropped-a-column.md) | `BodiesTest` | fixed |
@@ -161,16 +161,16 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N117 | `set` or an upgrade applied to a part of an iterative job's batch 0 | [set during a load](N117-set-during-a-load.md) | `ModelTest` | fixed |
 | N118 | `takt state` named a wrong batch of an iterative job | [state named another batch](N118-state-named-another-batch.md) | `ModelTest` | fixed |
 | N119 | `takt state` showed an expired key after an upgrade | [state showed an expired key](N119-state-showed-an-expired-key.md) | `UpgradeTest` | fixed |
-| N120 | after a restore a Kafka sink dropped rows of new batches | [sink after a restore](N120-sink-after-a-restore.md) | `SinkLossTest`, `SinkTipsTest` | fixed, the job fails by name; open for rows of a batch that was never listed |
-| N121 | ingest stood still while a broker was out of the leader's reach | [ingest out of reach](N121-ingest-out-of-reach.md) | `LeaderOutOfReachTest`, `StrandingTest`, `HandOverTest`, `GroupOutOfReachTest` | fixed, but open for the broker that keeps the job's group |
+| N120 | after a restore a Kafka sink dropped rows of new batches | [sink after a restore](N120-sink-after-a-restore.md) | `SinkLossTest`, `SinkTipsTest`, `SinkOnFailingBrokersTest`, `SinkSuccessionTest` | fixed, the job fails by name; open for a forgotten opening that listed nothing, or lies 10,000 markers back |
+| N121 | ingest stood still while a broker was out of the leader's reach | [ingest out of reach](N121-ingest-out-of-reach.md) | `LeaderOutOfReachTest`, `StrandingTest`, `HandOverTest`, `GroupOutOfReachTest`, `InputProgressTest`, `KafkaJobsTest` | fixed |
 | N122 | a Java reader that had been interrupted ended early | [interrupted reader](N122-interrupted-reader.md) | `ModelTest` | fixed |
 | N123 | an upgrade deleted the output of a job that 0dc1a56 left stopped | [upgrade expired old output](N123-upgrade-expired-old-output.md) | `StoredFormatsTest` | fixed |
 | N124 | rows came twice after a broker and a publisher crashed together | [forgotten at once](N124-forgotten-at-once.md) | `SinkLossTest` | fixed |
 | N125 | output that a twin committed just after its promotion could not be made again | [owners after a promotion](N125-owners-after-a-promotion.md) | `TwinsTest`, `FirstReleaseOutputTest` | fixed; where ef2796fd's last note has expired, it is E9's case of 0dc1a56 |
 | N126 | a quiet job took an upgrade that could not open its file | [quiet upgrade](N126-quiet-upgrade.md) | `ModelTest` | fixed |
 | N127 | input was trimmed under a group that had not committed yet | [group without a commit](N127-group-without-a-commit.md) | `HoldsAndGroupsTest` | fixed |
-| N128 | an upgrade could swap the fields of a binary topic | [binary fields moved](N128-binary-fields-moved.md) | `IngestUpgradesTest`, `InputFieldsTest` | fixed; open for an earlier release's job that has not run since |
-| N129 | in one column of CSV a null looks like an empty text | [null in one column](N129-null-in-one-column.md) | `ModelTest` | impossible in CSV without losing rows |
+| N128 | an upgrade could swap the fields of a binary topic | [binary fields moved](N128-binary-fields-moved.md) | `IngestUpgradesTest`, `InputFieldsTest` | fixed; impossible for an option's value in an earlier release's export |
+| N129 | in one column of CSV a null looked like an empty text | [null in one column](N129-null-in-one-column.md) | `ModelTest`, `RowEncodingTest` | fixed or refused; open for an earlier release's sink and `Rows.csv()` |
 | N130 | a list's iterator missed elements added after the list was empty | [iterator of an emptied list](N130-iterator-of-an-emptied-list.md) | `StepsTest` | fixed |
 | N131 | a stored map kept the old order of its enum keys | [map of reordered constants](N131-map-of-reordered-constants.md) | `UpgradeTest` | fixed |
 | N132 | a value that an upgrade had grown past 16 MB broke the undo log | [undo of a grown value](N132-undo-of-a-grown-value.md) | `UpgradeTest` | fixed |
@@ -182,7 +182,24 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N141 | a job waited if a twin or a new attempt came before its first look | [writers give notice](N140-writers-give-notice.md) | `OtherPublishersTest` | fixed |
 | N142 | a job that ef2796fd took from an export failed at the exported job's markers | [exported markers](N142-exported-markers.md) | `SinkTipsTest` | fixed |
 | N144 | a paused leader's answer put the workers' clocks ahead | [slow answer put clocks ahead](N144-slow-answer-put-clocks-ahead.md) | `SlowTimeAnswerTest`, `SeedsTest` | fixed |
-| N147 | a sink waits a minute for a new topic on a broker that is out of reach | [new topic out of reach](N147-new-topic-out-of-reach.md) | `GroupOutOfReachTest` | open |
+| N147 | a sink waits a minute for a new topic on a broker that is out of reach | [new topic out of reach](N147-new-topic-out-of-reach.md) | `GroupOutOfReachTest` | fixed |
+| N150 | a sink of thousands of partitions gave no rows | [wide sink](N150-wide-sink-gave-no-rows.md) | `TopicLinkTest` | fixed |
+| N151 | a wide sink outgrew its entries in the metastore | [wide sink's entries](N151-wide-sink-outgrew-its-entries.md) | `AppendProgressTest`, `EarlierJobsTest`, `PublishingTest`, `SinkLimitsTest` | fixed |
+| N152 | a hung try of the sink kept a worker out | [hung try](N152-hung-try-kept-a-worker-out.md) | `PublishingTest` | fixed |
+| N153 | a job of 0dc1a56 opened a sink that another had filled since | [opening of an old sink](N153-opening-of-an-old-sink.md) | `SinkOfVersion1Test`, `SinkLossTest` | fixed, the job fails by name |
+| N154 | a job from an export could fill an output's topic a second time | [another address](N154-topic-under-another-address.md) | `SinkSuccessionTest` | fixed |
+| N155 | a healthy job failed for a page about other topics | [page of other topics](N155-page-of-other-topics.md) | `EarlierJobsTest` | fixed |
+| N160 | a new reader did not wait for a frozen former leader that was still listed as in sync | [frozen but in sync](N160-frozen-but-in-sync.md) | `FormerLeadersTest` | fixed |
+| N170 | a job from an export could decode its topic differently | [export with another decoder](N170-export-with-another-decoder.md) | `TopicReadingTest` | fixed; impossible for an earlier release's export |
+| N171 | a refused submit from an export left the job importing | [refused import stayed](N171-refused-import-stayed.md) | `ModelTest` | fixed |
+| N172 | a live upgrade that moved a list gave wrong rows | [list moved](N172-list-moved-in-a-live-upgrade.md) | `UpgradeTest` | fixed |
+| N173 | empty batches were skipped across a live upgrade | [leap across an upgrade](N173-leap-across-an-upgrade.md) | `LiveUpgradeTest` | fixed |
+| N180 | two damaged brokers restarted at once | [two repairs at once](N180-two-repairs-at-once.md) | `RepairTurnTest` | fixed |
+| N181 | input was trimmed under groups without an assignment | [groups without an assignment](N181-groups-without-an-assignment.md) | `SubscriptionsTest` | fixed |
+| N182 | a flipped bit took restarts of Kafka to mend | [a restart for a flipped bit](N182-a-restart-for-a-flipped-bit.md) | `SegmentRepairTest`, `DurabilityTest` | fixed |
+| N183 | large records overran a replay or a remake | [large records](N183-large-records-in-a-replay.md) | `LargeRecordsTest` | fixed; narrowed for a remake of an earlier release's batches |
+| N184 | a hand-over of over 1 GiB failed the job | [state that fits no frame](N184-state-that-fits-no-frame.md) | `RetireTest` | fixed |
+| N185 | a broker served a batch whose offset was too low | [offset too low](N185-offset-too-low-served.md) | `DurabilityTest` | fixed |
 | N190 | `retire` gave up the last copy of a block | [retiring workers that are down](N190-retiring-workers-that-are-down.md) | `RetireTest` | fixed |
 | N191 | After a restore, a `Sink` of the user's lost and repeated rows | [own sink after a restore](N191-own-sink-after-a-restore.md) | `SinkAcrossRevisionsTest` | fixed |
 | N192 | A nested Protobuf message after a map field was read as its neighbour | [nested protobuf types](N192-nested-protobuf-types.md) | `MisfitsTest` | fixed |

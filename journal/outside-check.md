@@ -442,4 +442,19 @@ The machine was crowded throughout, so these runs do not judge P8. [The cost of 
 | one broker out of Takt's reach | b8eb0465 | | **P45 broken:** the rest of N121, and [N147](N147-new-topic-out-of-reach.md). |
 | 10,000 seeds of the simulator | b8eb0465 | from 9300000 | **One failed:** [N144](N144-slow-answer-put-clocks-ahead.md). |
 | 10,000 more | 3db0fe1a | from 9500000 | All passed. |
-| the brokers' slow tests, at a load of up to 195 | 480320f8 | | **`nothingAcknowledgedIsLostWhenOldSegmentsAreDamaged` failed:** two damaged brokers restarted together and left no quorum, so a segment was not mended within its 10 s. The cause is not established. The others of `DurabilityTest` and `DeadBranchTest` passed, and `FileSweepTest` was ended after 12 minutes. |
+| the brokers' slow tests, at a load of up to 195 | 480320f8 | | **`nothingAcknowledgedIsLostWhenOldSegmentsAreDamaged` failed:** two damaged brokers restarted together and left no quorum, so a segment was not mended within its 10 s. The causes are [N180](N180-two-repairs-at-once.md) and [N182](N182-a-restart-for-a-flipped-bit.md). The others of `DurabilityTest` and `DeadBranchTest` passed, and `FileSweepTest` was ended after 12 minutes. |
+
+## From 318db575 on
+
+Four testers took the promises, the core, the connectors and the operator's tools, and found 16 bugs. Others then tried to break each fix. The machine was crowded again, but for the last row.
+
+| run | commit | seed | result |
+| --- | --- | --- | --- |
+| `check --short --stock-kafka`, with twins | 318db575 | 231425 | Goals 1 to 4 kept. **Goal 5 missed,** with brokers that logged at DEBUG by the tester's mistake. |
+| 15 scenes of drills | 318db575 | 610937, 610939 | Kept, but for P19, P23 and P55, which are broken as known. `reach` on unchanged Kafka was stopped at its start. |
+| two storms with a second checker, one on unchanged Kafka | 318db575 | 771203, 905517 | Kept. |
+| aimed drills | 318db575 | 448121, 448122 | E8, E10, E17, E18 and N121 shown as known. **P30 broken:** [N198](N198-http-reads-without-a-metastore.md). |
+| timed faults and `retire`, on unchanged Kafka | 318db575 | 518733 | **p99 37 s, catch-up 50 s,** with a fifth of the CPU kept back. The script failed before it judged the answers. |
+| a third checker, without twins and with | 318db575 | 362981, 362982 | All 5.5 million answers right in the first; the second ended before its judge. **P8 and P9 missed:** the sink was over a minute behind. |
+| its round with an old broker's disk, alone | e1c5d8bf | 362981 | **Missed again.** The sink had fallen behind before the fault, while commits caught up. |
+| that round on a quiet machine of 32 cores, three times each | ef2796fd, 32d6f0e8 | 362981 | All kept. The calm p99 was 200 to 220 ms on both. The longest stall was 3.3 to 3.8 s on ef2796fd, and 2.3 to 2.4 s afterwards. |
