@@ -2,9 +2,12 @@ package takt.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -15,12 +18,14 @@ import takt.engine.job.JobRecord;
 import takt.engine.job.Settings;
 import takt.engine.log.Manifest;
 import takt.engine.protocol.Hold;
+import takt.runtime.Step;
 import takt.sim.cluster.SimJob;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;
 import takt.sim.workload.Timed;
 import takt.sim.workload.Workload;
+import takt.simworld.SimMachine;
 
 /** New code takes over the live state at a batch. Each revision has digests of its own. */
 class LiveUpgradeTest {
@@ -126,6 +131,40 @@ class LiveUpgradeTest {
         .as("the skipped runs")
         .noneMatch(its -> its.batch() <= lastOld + 1 && its.lastBatch() > lastOld)
         .anyMatch(its -> its.lastBatch() == lastOld);
+  }
+
+  /** A stored upgrade of ef2796fd may have moved a store to an earlier stage. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWorkerEndsTheOldCodesBatchesBeforeItBeginsTheNewOnes(boolean inAReplay) {
+    long[] lastOld = {Long.MAX_VALUE};
+    Set<SimMachine> onNewCode = new HashSet<>();
+    List<Long> overtaken = new ArrayList<>();
+    Spy.onLanes(
+        trial,
+        (call, args) -> {
+          if (call.startsWith("run") && args[0] instanceof Step step) {
+            SimMachine machine = trial.sim().currentMachine();
+            if (step.batch() > lastOld[0]) {
+              onNewCode.add(machine);
+            } else if (onNewCode.contains(machine)) {
+              overtaken.add(step.batch());
+            }
+          }
+          return true;
+        });
+    Settings alone = Settings.DEFAULT.withTwin(Settings.Twin.OFF);
+    Run run = Runs.paced(trial, new Fraud(500), Traffic.steady(8, 150, 2), alone).until(10);
+    long last = upgrade(run, 1);
+    run.until(inAReplay ? last + 5 : last - 3);
+    trial.cluster().workers().forEach(worker -> worker.machine().kill());
+    run.sim().runFor(2_000);
+    lastOld[0] = last;
+    trial.cluster().workers().forEach(worker -> worker.start());
+    run.until(last + 40);
+
+    assertThat(onNewCode).isNotEmpty();
+    assertThat(overtaken).as("old batches that ran after new ones").isEmpty();
   }
 
   private static boolean isHold(byte[] message) {

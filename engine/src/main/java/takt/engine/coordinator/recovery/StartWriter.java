@@ -112,6 +112,7 @@ final class StartWriter {
     List<Lineage> open = new ArrayList<>();
     double records = 0;
     double bytes = 0;
+    int revision = -1;
     for (Manifest m : manifests.stream().filter(m -> m.batch() > from && !m.isSkipped()).toList()) {
       // A batch of an earlier release may be of any size, and so is replayed alone.
       double itsBytes =
@@ -119,6 +120,7 @@ final class StartWriter {
               ? m.totals().bytesOfAWorker(workersShare)
               : ShuffleTuning.JOINED_BYTES_A_WORKER;
       if (stretches.isEmpty()
+          || m.revision() != revision
           || bytes + itsBytes > ShuffleTuning.JOINED_BYTES_A_WORKER
           || open.size() == mostBatches
           || records >= RecoveryTuning.STRETCH_RECORDS_A_LANE) {
@@ -132,6 +134,7 @@ final class StartWriter {
       open.add(lineage);
       records += lanesShare * m.totals().records();
       bytes += itsBytes;
+      revision = m.revision();
     }
     rebuilding =
         new Rebuilding(

@@ -115,6 +115,14 @@ public final class AttemptContext {
                 lanes.watchdog(lane)::gotOn));
   }
 
+  /**
+   * Whether a batch's first stages may run before an earlier one's last. Two revisions may not,
+   * since ef2796fd let a live upgrade move a store to another stage.
+   */
+  public boolean mayOverlap(long earlier, long later) {
+    return later <= localState.revisions().lastBatchAt(earlier);
+  }
+
   /** The index on this worker of a lane that is numbered across the cluster. */
   public int local(int lane) {
     return lane % layout.laneStride();

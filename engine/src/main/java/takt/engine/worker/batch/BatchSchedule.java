@@ -214,6 +214,7 @@ final class BatchSchedule implements BatchRun.Listener {
         || next > Math.min(limit, plannedThrough)
         || next > heldAfter
         || computing.size() >= overlap()
+        || (!computing.isEmpty() && !context.mayOverlap(computing.get(0).step().batch(), next))
         || !(lastHasRead || mayReadAhead())
         || isFull()) {
       return;

@@ -110,7 +110,11 @@ final class StretchRun {
         before == null
             || before.parts.size() == before.stretch.stages()
             || (!context.program.iterates() && before.parts.size() > stage);
-    if (bundles == null || !inTurn) {
+    boolean awaitsEarlierCode =
+        before != null
+            && !before.isComputed()
+            && !context.mayOverlap(before.lastBatch(), lastBatch());
+    if (bundles == null || !inTurn || awaitsEarlierCode) {
       return;
     }
     input = null;
