@@ -136,10 +136,29 @@ public final class Broker implements Closeable {
   /** Kafka ends the process when a write fails. If the disk is just full, only Kafka need stop. */
   private void halt(int status, @Nullable String message) {
     if (DiskReserve.of(folder.root()) != DiskReserve.NONE) {
-      Runtime.getRuntime().halt(status);
+      try {
+        doubtSealsIfStarting();
+      } finally {
+        Runtime.getRuntime().halt(status);
+      }
     }
     askForRestart("its disk is full");
     throw new IllegalStateException("the disk is full");
+  }
+
+  /**
+   * Kafka may read sealed segments as it starts, for its memory of producers, and ends the process
+   * at their damage. It would do so at every start, unless the next one finds that damage first.
+   */
+  private void doubtSealsIfStarting() {
+    if (kafka == null) {
+      try {
+        folder.doubtSeals();
+        LOG.warn("Kafka did not start. Start this broker again, and it checks every segment first");
+      } catch (IOException e) {
+        LOG.warn("Kafka did not start, and the seals in {} could not be marked", folder, e);
+      }
+    }
   }
 
   private void stop() {

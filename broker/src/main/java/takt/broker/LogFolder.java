@@ -95,6 +95,21 @@ final class LogFolder implements Donor {
     }
   }
 
+  /** Has the next start read every segment. The seals still say which segments there must be. */
+  void doubtSeals() throws IOException {
+    for (String log : partitions()) {
+      Seals seals = Seals.read(path(log));
+      if (!seals.bySegment().isEmpty()) {
+        seals
+            .bySegment()
+            .replaceAll(
+                (base, seal) ->
+                    new Seals.Seal(seal.sizeBytes(), seal.to(), Seals.Seal.DOUBTED, seal.spans()));
+        seals.write(path(log));
+      }
+    }
+  }
+
   /** A crash leaves the whole log or none of it. */
   synchronized void delete(String log) throws IOException {
     SmallFiles.move(path(log), replaced);

@@ -41,6 +41,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import takt.knownbugs.KnownBug;
 
 // -Dtakt.slow=true gains fault tests on real brokers' files. Off because they would lengthen every
 // build; their time was not measured. Turn it on after a change to the broker or to Kafka's
@@ -332,6 +333,39 @@ class DurabilityTest {
       brokers.awaitReady();
 
       assertThat(consume().equals(acknowledged)).as("all is read").isTrue();
+    }
+  }
+
+  /** Kafka indexes the mended segment, and then reads the sealed ones after it for producers. */
+  @Test
+  @EnabledIfSystemProperty(named = "takt.slow", matches = "true")
+  @KnownBug(id = "N186", failsWith = "[the first start has failed]")
+  void aBrokerStartsWithAShortSegmentBeforeADamagedOne(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path root) throws Exception {
+    try (BrokerProcesses brokers = new BrokerProcesses(root, 3)) {
+      startWithTopic(brokers);
+      fillSegments();
+      Path log = new LogFolder(brokers.dir(2)).path(TOPIC + "-0");
+      while (Seals.read(log).bySegment().size() < 3) {
+        Thread.sleep(100);
+      }
+      brokers.kill(2);
+      try (var cut = new RandomAccessFile(KafkaSegment.list(log).get(1).toFile(), "rw");
+          var zeroed = new RandomAccessFile(KafkaSegment.list(log).get(2).toFile(), "rw")) {
+        cut.setLength(cut.length() / 2);
+        zeroed.seek(zeroed.length() / 2);
+        zeroed.write(new byte[64 << 10]);
+      }
+      brokers.start(2);
+      while (!BrokerProbe.alive(brokers.ensemble, 2, Optional.empty())) {
+        // This starts it again once its process has ended.
+        brokers.start(2);
+        Thread.sleep(100);
+      }
+      assertThat(consume().equals(acknowledged)).as("all is read").isTrue();
+      assertThat(Files.readString(root.resolve("2.txt")).contains("fatal fault"))
+          .as("the first start has failed")
+          .isFalse();
     }
   }
 

@@ -146,6 +146,14 @@ class SegmentRepairTest {
     requireLeftAlone();
   }
 
+  @Test
+  void aStartReadsSegmentsWhoseSealsAreDoubted() throws IOException {
+    flip(0, BATCH_BYTES - 2);
+    assertThat(new LogFolder(brokers.dir(0)).survey(Folders.LOG, false).isWhole()).isTrue();
+    brokers.folder(0).doubtSeals();
+    assertThat(new LogFolder(brokers.dir(0)).survey(Folders.LOG, false).isWhole()).isFalse();
+  }
+
   private void requireLeftAlone() throws IOException {
     byte[] damaged = Files.readAllBytes(segment);
     assertThat(mend()).isFalse();
