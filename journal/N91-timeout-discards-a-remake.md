@@ -18,7 +18,11 @@ The remake's bound would not do here. Kafka's timeout is 15 s, so a rebuild that
 Once it has waited as long as the rebuild had run, its worker says that it cannot reach the source, and the coordinator leaves it out unless over half of the workers say so. Only that, or a read
 that fails within a second, has the rebuild begin anew. Each new try counts as progress for the watchdog, which would otherwise take a source in the job's jar for stuck code.
 
-That costs a worker that alone has lost its source in a long rebuild: it is left out later, by up to the time that the rebuild had run. Live batches are not touched, and nothing was timed.
+A tester of that fix froze a real broker for 32 s after every 10 s, and the rebuild still began anew in each outage. Only the worker that was in a fetch complained, so it looked alone.
+The simulator's test had passed because its loop never sees the wait. Now, once leaving a worker out has not brought a rebuild to its end, the coordinator waits for the next as long as the job has rebuilt
+since (`Exclusions`). The wait doubles, and so outlasts outages of any length after a few new beginnings. Having an idle worker try the same read would spare those too; it needs a new message, and was not tried.
 
-**Tests.** `LostCopiesTest.aRemakeKeepsItsProgressWhenTheSourceTimesOut`, `soDoesARebuildOfTheState` and `aRebuildOutlastsOutagesThatAreLongerThanItHasRun`. `SilentSourceTest` shows on real
+That costs a worker that alone has lost its source in a long rebuild: it is left out later, by up to the time that the rebuild had run, and a second such worker by up to the time since the first. Live batches are not touched, and nothing was timed.
+
+**Tests.** `LostCopiesTest.aRemakeKeepsItsProgressWhenTheSourceTimesOut`, `soDoesARebuildOfTheState` and `aRebuildOutlastsOutagesThatAreLongerThanItHasRun`. `ExclusionsTest` has the coordinator's part. `SilentSourceTest` shows on real
 processes that such a worker is left out; the simulator runs a lane's task in one piece, so its loop never sees the wait.

@@ -178,6 +178,7 @@ class LostCopiesTest {
     run.finish();
   }
 
+  /** Only the lanes' part: the loop never sees their wait here. ExclusionsTest has the rest. */
   @Test
   void aRebuildOutlastsOutagesThatAreLongerThanItHasRun() {
     long committed = run.until(300).ledger().head().committed();

@@ -22,6 +22,15 @@ public final class Exclusions {
 
   private final Map<Integer, Exclusion> bySeat = new TreeMap<>();
 
+  /** Whether a worker has been left out, and no attempt has got past its rebuild since. */
+  private boolean isFruitless;
+
+  /** How long attempts have been seen to rebuild since then. */
+  private long rebuiltMs;
+
+  private long lookedAtMs;
+  private boolean isRebuilding;
+
   public boolean has(int seat) {
     Exclusion exclusion = bySeat.get(seat);
     return exclusion != null && exclusion.out;
@@ -46,7 +55,27 @@ public final class Exclusions {
   }
 
   boolean isEmpty() {
-    return bySeat.isEmpty();
+    return bySeat.isEmpty() && !isFruitless;
+  }
+
+  /**
+   * Hears, before each review, whether the job's attempts all rebuild. Only a few workers read in a
+   * rebuild, so an outage for all looks like trouble of theirs, and leaving one out has it begin
+   * anew. If that has not helped, the next is waited for as long as the job has rebuilt since. So
+   * the wait soon outlasts outages of any length.
+   *
+   * @param rebuilding by attempt; empty between attempts
+   */
+  void noteAttempts(List<Boolean> rebuilding, long nowMs) {
+    isRebuilding = !rebuilding.isEmpty() && !rebuilding.contains(false);
+    if (rebuilding.contains(false)) {
+      isFruitless = false;
+      rebuiltMs = 0;
+    } else if (isFruitless && isRebuilding) {
+      // A longer gap is a time in which the job did not run, or the clock has jumped.
+      rebuiltMs += Math.max(0, Math.min(StragglerTuning.FEW_COMPLAIN_MS, nowMs - lookedAtMs));
+    }
+    lookedAtMs = nowMs;
   }
 
   /**
@@ -82,9 +111,12 @@ public final class Exclusions {
     List<Integer> excluded = new ArrayList<>();
     complaints.forEach(
         (seat, reason) -> {
+          long waitedMs = nowMs - reason.sinceMs();
           if (!has(seat)
-              && (nowMs - reason.sinceMs() >= patienceMs || (few && outElsewhere.test(seat)))) {
+              && (waitedMs >= patienceMs || (few && outElsewhere.test(seat)))
+              && (!isRebuilding || waitedMs >= rebuiltMs - waitedMs)) {
             add(seat, nowMs);
+            isFruitless = true;
             excluded.add(seat);
           }
         });

@@ -221,11 +221,18 @@ public record ReadyWorkers(
     if (complaints.isEmpty() && exclusions.isEmpty()) {
       return false;
     }
-    int workers = term.roster().seats(Roster.Standing::answers).length;
+    int[] seats = term.roster().seats(Roster.Standing::answers);
+    exclusions.noteAttempts(
+        Arrays.stream(seats)
+            .mapToObj(seat -> Optional.ofNullable(stateOn(seat)).map(Heartbeat.Job::committer))
+            .flatMap(Optional::stream)
+            .map(Heartbeat.Commits::rebuilding)
+            .toList(),
+        term.context().clock().millis());
     List<Integer> excluded =
         exclusions.review(
             complaints,
-            workers,
+            seats.length,
             seat -> term.jobs().stream().anyMatch(job -> job.goesOnWithout(seat)),
             term.context().clock().millis());
     for (int seat : excluded) {
