@@ -11,7 +11,7 @@ the batch. So a worker is taken to get the busiest one's bytes and its share of 
 Earlier releases recorded no bytes. A replay is planned ahead, so it runs their batches one at a time, which happens only until the first checkpoint after the upgrade. A remake may have days of them. It begins with one batch,
 and takes the next ones to have as many bytes, for each batch and each record, as the last round had.
 
-**What is left.** In a remake of an earlier release's batches, records that suddenly grow can still overfill a round: it takes a round that turns out over 16 times as large as foreseen. That has no test.
+**What is left.** In a remake of an earlier release's batches, records that suddenly grow can still overfill a round: it takes a round that turns out over 16 times as large as foreseen. `LargeRecordsTest.inARemakeOfAnEarlierReleasesRecordsThatSuddenlyGrow` shows a round that overruns its bound, and is expected to fail.
 
 **Cost.** Two varints in each receipt and manifest, in the unreleased version 3 of the log's formats, and one in a remake's outcome. A job whose busiest worker handles over about 1 MiB a batch replays in shorter stretches. Neither that nor the first
 replay after an upgrade was timed.

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.api.Job;
 import takt.api.StateSpec;
 import takt.engine.job.Settings;
 import takt.engine.policy.ShuffleTuning;
+import takt.knownbugs.KnownBug;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Row;
@@ -21,8 +23,8 @@ import takt.store.BlockRef;
 class LargeRecordsTest {
   private static final Settings SELDOM = Runs.settings(50, 600_000, Settings.Shuffling.DIRECT);
 
-  /** Shuffles a megabyte for each record, and writes the record. */
-  record Images() implements Workload {
+  /** Shuffles a megabyte for each record from an offset on, and writes the record. */
+  record Images(long largeFrom) implements Workload {
     public record Ref(long id) {}
 
     public record Image(long id, byte[] pixels) {}
@@ -32,7 +34,9 @@ class LargeRecordsTest {
       return (pipeline, options) ->
           pipeline
               .source(Ref.class)
-              .map(Image.class, ref -> new Image(ref.id(), new byte[1 << 20]))
+              .map(
+                  Image.class,
+                  (ref, at) -> new Image(ref.id(), new byte[at.offset() < largeFrom ? 1 : 1 << 20]))
               .keyBy(image -> image.id())
               .map(
                   StateSpec.of("seen", Long.class),
@@ -57,16 +61,15 @@ class LargeRecordsTest {
   }
 
   private final Trial trial = new Trial(new Simulation(1), keepingAllParcels(Shape.of(3)));
-  private final Run run = Runs.paced(trial, new Images(), Traffic.steady(1, 56, 4), SELDOM);
   private int largestMessageBytes;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void inAReplay(boolean ofAnEarlierRelease) {
-    run.until(50);
+    Run run = submit(0).until(50);
     assertThat(run.ledger().head().checkpoint().batch()).isNegative();
     watchMessages();
-    restart(ofAnEarlierRelease);
+    restart(run, ofAnEarlierRelease);
     run.until(55);
 
     requireSmallMessages();
@@ -75,10 +78,24 @@ class LargeRecordsTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void inARemake(boolean ofAnEarlierRelease) {
+    remake(submit(0), ofAnEarlierRelease);
+  }
+
+  @Test
+  @KnownBug(id = "N183", failsWith = "[the largest message]")
+  void inARemakeOfAnEarlierReleasesRecordsThatSuddenlyGrow() {
+    remake(submit(8), true);
+  }
+
+  private Run submit(long largeFrom) {
+    return Runs.paced(trial, new Images(largeFrom), Traffic.steady(1, 56, 4), SELDOM);
+  }
+
+  private void remake(Run run, boolean ofAnEarlierRelease) {
     run.finish();
     List<BlockRef> all = run.manifests().stream().flatMap(m -> m.blocks().stream()).toList();
     Map<BlockRef, byte[]> before = FirstReleaseOutputTest.fetch(trial, "before", all);
-    restart(ofAnEarlierRelease);
+    restart(run, ofAnEarlierRelease);
     LostCopiesTest.restartLosing(trial, name -> name.contains("OUTPUT"));
     watchMessages();
 
@@ -91,7 +108,7 @@ class LargeRecordsTest {
     return new Shape(3, 1, 1, 2, usual.copies(), 1 << 30, usual.machine(), usual.hotRecordsPerMs());
   }
 
-  private void restart(boolean afterAnEarlierRelease) {
+  private void restart(Run run, boolean afterAnEarlierRelease) {
     if (afterAnEarlierRelease) {
       EarlierReleases.forgetBytes(run);
     } else {
@@ -110,6 +127,7 @@ class LargeRecordsTest {
 
   private void requireSmallMessages() {
     assertThat((long) largestMessageBytes)
+        .as("the largest message")
         .isBetween(1L << 20, ShuffleTuning.JOINED_BYTES_A_WORKER / 2);
   }
 }
