@@ -26,7 +26,7 @@ since such a row would otherwise turn up after the notice.
 
 **Left.** These repeat rows of the forgotten time, and drop none. A forgotten opening is missed if it listed nothing, or if other jobs have written 10,000 markers to the topic since. The restore forgets the producer id, and a row does not name its job. No fix was tried. One could claim batch 0 in `TOPIC._claims`, which every sink would then need.
 `SinkSuccessionTest` has a test for each that is expected to fail. A job from an export of the restored job
-does not look for unlisted rows, so give it a new sink. A broker that does not tell its own end is not asked to have it on all copies.
+does not look for unlisted rows, so give it a new sink. A broker that refuses for good to tell its own end is not asked to have it on all copies.
 
 **Cost.** A job whose sink is ahead of its backup fails after a restore. Each start of a publisher takes four more requests to the leader of `TOPIC._batches`, and writes no row while that is away. A write takes none more. That was not timed.
 The log segment has version 3, with one or two more bytes for each manifest. A first look at a partition takes one more request, which partitions share. A publisher that finds another attempt's rows reads the progress once more.

@@ -12,7 +12,7 @@
 **Fix.** Questions for offsets share a request (`SharedRequest`). A turn goes over 256 calls, and the others wait behind them. Silence counts from the leader's last answer.
 A request has 32 writes, and up to 256 while those take under an eighth of the timeout.
 
-With 5,001 partitions on one broker, and all nodes on three busy cores, 20,000 keyed rows were not listed after 125 s before the fix. With it they took 48 s, the next 20,000 took 13 s, and a stop 3 s. Each is one run.
+With 5,001 partitions on one broker, and all nodes on three busy cores, 20,000 keyed rows were not listed after 125 s before the fix, nor after 210 s on ef2796fd. With it they took 48 s, the next 20,000 took 13 s, and a stop 3 s. Each is one run.
 
 **Cost.** A publisher with over 32 partitions on one broker needs a few more requests for its first batches, and for all if the broker is slow. Narrower sinks write as before.
 

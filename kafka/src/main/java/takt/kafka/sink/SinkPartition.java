@@ -104,8 +104,8 @@ record SinkPartition(TopicLink link, String topic, int index) {
     if (link.firstOwnEnds.getOrDefault(index, -1L) == 0) {
       return extent();
     }
-    return ownEnd()
-        .handle((end, failure) -> end == null ? 0 : link.firstOwnEnds.merge(index, end, Math::min))
+    return ownEnd(true)
+        .thenApply(end -> link.firstOwnEnds.merge(index, end, Math::min))
         .thenCombine(
             extent(),
             (ownEnd, extent) -> {
@@ -287,7 +287,7 @@ record SinkPartition(TopicLink link, String topic, int index) {
    * seen with this write counts, and a later try finds the high watermark past it.
    */
   private CompletableFuture<?> requireBefore(LastWrite write, long end) {
-    return ownEnd()
+    return ownEnd(false)
         .thenAccept(
             ownEnd -> {
               Remembered first =
@@ -301,8 +301,10 @@ record SinkPartition(TopicLink link, String topic, int index) {
             });
   }
 
-  private CompletableFuture<Long> ownEnd() {
-    return offset(offsetCall(ListOffsetsRequest.LATEST_TIMESTAMP, DEBUGGING_REPLICA_ID));
+  /** If it may be refused, a refusal that would last gives 0. */
+  private CompletableFuture<Long> ownEnd(boolean mayBeRefused) {
+    return offset(
+        offsetCall(ListOffsetsRequest.LATEST_TIMESTAMP, DEBUGGING_REPLICA_ID), mayBeRefused);
   }
 
   private CompletionException unreplicated() {
@@ -317,6 +319,10 @@ record SinkPartition(TopicLink link, String topic, int index) {
   }
 
   private CompletableFuture<Long> offset(TopicLink.Call call) {
+    return offset(call, false);
+  }
+
+  private CompletableFuture<Long> offset(TopicLink.Call call, boolean mayBeRefused) {
     return ask(call, ListOffsetsResponse.class)
         .thenApply(
             answer -> {
@@ -325,6 +331,10 @@ record SinkPartition(TopicLink link, String topic, int index) {
                       .filter(each -> each.partitionIndex() == index)
                       .findFirst()
                       .orElseThrow();
+              var error = Errors.forCode(found.errorCode()).exception();
+              if (mayBeRefused && error != null && !(error instanceof RetriableException)) {
+                return 0L;
+              }
               check(found.errorCode(), null);
               return found.offset();
             });
