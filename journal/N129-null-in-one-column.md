@@ -6,11 +6,12 @@
 For any other type than text, `""` is no value and so is clear.
 
 **Fix.** No spelling is right for every reader, so `takt read`, `takt replay` and CSV over HTTP stop before such a row. The ways on are JSON, or `--blank-nulls` for a reader that takes
-a blank line. A third spelling, such as one space, would be read as a text. In Kafka a record is a row however short it is, so there the null is an empty value.
+a blank line. A third spelling, such as one space, would be read as a text. In Kafka a record is a row however short it is, so there the null is an empty value, as it is in `Rows.csv()`.
 
-**What stays.** The Kafka sink of an earlier release's job keeps `""`. A batch's rows are published in the order of their bytes and resumed by their count, so another spelling could repeat
-or skip rows of a batch that was begun or has to be refilled. `Rows.csv()` keeps it too, for the same reason; a sink of your own has `isNull`.
+**A wrong guess.** cfa8ba0a gave the empty value only to new jobs, for fear that other bytes would reorder a half-published batch. A tester of the fix saw that `RowOrder` goes by the columns' values,
+so every job gets it.
 
-**Cost.** A command that printed `""` for such a null now fails without the flag. Over HTTP, an answer whose rows have begun is cut without a message. A new CSV sink with such an output is pinned in version 3.
+**Cost.** A command that printed `""` for such a null now fails without the flag. Over HTTP, an answer whose rows have begun is cut without a message. A running job's sink changes its spelling
+with the release, and a sink of your own that joins rows into lines writes a blank one.
 
-**Tests.** `ModelTest.aNullInAnOutputOfOneColumnDiffersFromAnEmptyText` and `RowEncodingTest.inCsvALoneNullIsAnEmptyValue`. `soItIsForAJobOfAnEarlierRelease` is expected to fail.
+**Tests.** `ModelTest.aNullInAnOutputOfOneColumnDiffersFromAnEmptyText` and `KafkaJobsTest.aNullInACsvRowOfOneTextIsAnEmptyValue`.

@@ -24,9 +24,7 @@ public final class CsvRows implements RowWriter {
   public enum LoneNull {
     /** It throws {@link TaktException} before that row, since many parsers skip a blank line. */
     REFUSED,
-    BLANK_LINE,
-    /** For sinks, whose rows must keep their bytes. */
-    LIKE_EMPTY_TEXT
+    BLANK_LINE
   }
 
   private final OutputSchema schema;
@@ -83,7 +81,7 @@ public final class CsvRows implements RowWriter {
   }
 
   private void onlyNull() {
-    if (types[0] != OutputSchema.Type.TEXT || loneNull == LoneNull.LIKE_EMPTY_TEXT) {
+    if (types[0] != OutputSchema.Type.TEXT) {
       text(EMPTY); // Parsers skip a blank line.
     } else if (loneNull == LoneNull.REFUSED) {
       throw new TaktException(

@@ -36,8 +36,8 @@ public interface Rows {
   byte[] json();
 
   /**
-   * The row as {@code takt read} prints it, in UTF-8, without a line end. If its only column is
-   * null, that is {@code ""}, as for an empty text; {@link #isNull} tells them apart.
+   * The row as {@code takt read} prints it, in UTF-8, without a line end. It is empty if the row is
+   * one text column that is null.
    */
   byte[] csv();
 }

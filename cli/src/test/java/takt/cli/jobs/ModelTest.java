@@ -265,8 +265,10 @@ class ModelTest {
   void aNullInAnOutputOfOneColumnDiffersFromAnEmptyText() throws IOException {
     String body =
         """
-        pipeline.source(takt.jobs.Transaction.class)
-            .map(Note.class, txn -> new Note(txn.txnId() % 2 == 0 ? null : "")).output("notes");
+        var notes = pipeline.source(takt.jobs.Transaction.class)
+            .map(Note.class, txn -> new Note(txn.txnId() % 5 == 0 ? null : ""));
+        notes.output("notes");
+        notes.filter(note -> note.text() == null).map(Long.class, note -> 1L).output("nulls");
         """;
     Path jar = Jars.build(folder, "notes", "public record Note(String text) {}", body);
     String source = new SampleTraffic(5, 1).unpaced();
@@ -277,7 +279,9 @@ class ModelTest {
         .failsWith("a null", "--blank-nulls");
     assertThat(takt("read", "--name=notes", "--output=notes", "--blank-nulls").rows())
         .hasSize((int) Shared.client().job("notes").records())
-        .containsOnly("", "\"\"");
+        .containsOnly("", "\"\"")
+        .filteredOn(String::isEmpty)
+        .hasSameSizeAs(takt("read", "--name=notes", "--output=nulls").rows());
   }
 
   private String loop(String name) throws IOException {

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import takt.cli.jobs.Jars;
 import takt.client.ExportFolder;
 import takt.console.cluster.LocalNode;
 import takt.engine.job.JobState;
@@ -65,6 +66,24 @@ class KafkaJobsTest {
     cluster.client.catalog().jobs().stream()
         .filter(job -> job.state().isActive())
         .forEach(job -> cluster.client.cancel(job.spec().name()));
+  }
+
+  @Test
+  void aNullInACsvRowOfOneTextIsAnEmptyValue(@TempDir Path folder) throws IOException {
+    String body =
+        """
+        pipeline.source(In.class).map(Note.class, in -> new Note(in.n() == 0 ? null : "")).output("out");
+        """;
+    String records = "public record In(long n) {} public record Note(String text) {}";
+    byte[] jar = Files.readAllBytes(Jars.build(folder, "notes", records, body));
+    String source = cluster.address("notes-in?format=csv&partitions=1");
+    String sink = cluster.address("notes?format=csv");
+    cluster.client.submit(
+        new Submission("notes", "notes.jar", jar, Map.of(), source, sink, Settings.DEFAULT));
+    cluster.kcat("0\n1\n2\n", "-P", "-t", "notes-in");
+
+    assertThat(cluster.consume("notes", 3)).containsExactlyInAnyOrder("", "\"\"", "\"\"");
+    cluster.client.cancel("notes");
   }
 
   @Test

@@ -50,8 +50,7 @@ final class KafkaLogs implements Logs {
                     Format.named(pinned.format()),
                     job.outputs().get(topics.size()),
                     pinned.schemaIds() == null ? 0 : pinned.schemaIds().get(topics.size()),
-                    pinned.earlierSchemas() == null ? List.of() : pinned.earlierSchemas(),
-                    pinned.emptyNulls() != null),
+                    pinned.earlierSchemas() == null ? List.of() : pinned.earlierSchemas()),
                 pinned.key(),
                 planned.maxBatchBytes()));
       }

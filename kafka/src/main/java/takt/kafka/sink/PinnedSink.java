@@ -7,7 +7,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.SinkContext;
 import takt.connectors.Pins;
-import takt.connectors.format.Format;
 import takt.kafka.KafkaAddress;
 import takt.kafka.KafkaConnection;
 
@@ -24,9 +23,6 @@ import takt.kafka.KafkaConnection;
  * @param inherits true if the topics had the rows of an exported job, and otherwise null
  * @param earlierJobs those whose rows the topics may have, newest first; null if no export has said
  * @param earlierPage has the jobs before those, if there was no room for all
- * @param emptyNulls true if a null in a CSV row of one text column is an empty value, and otherwise
- *     null. Earlier releases wrote {@code ""}, and a batch that they began must keep its rows'
- *     order.
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 record PinnedSink(
@@ -43,8 +39,7 @@ record PinnedSink(
     @Nullable Accepted accepted,
     @Nullable Boolean inherits,
     @Nullable List<EarlierJob> earlierJobs,
-    @Nullable EarlierPage earlierPage,
-    @Nullable Boolean emptyNulls) {
+    @Nullable EarlierPage earlierPage) {
   private static final int VERSION = 3;
 
   /** The schema that an output had while it had this many columns. */
@@ -70,10 +65,7 @@ record PinnedSink(
         null,
         null,
         null,
-        null,
-        (address.format() == Format.CSV && job.outputs().stream().anyMatch(RowEncoding::isOneText))
-            ? true
-            : null);
+        null);
   }
 
   PinnedSink withSchemas(List<Integer> ids, List<EarlierSchema> earlier) {
@@ -114,8 +106,7 @@ record PinnedSink(
         accepted,
         inherits,
         earlierJobs,
-        earlierPage,
-        emptyNulls);
+        earlierPage);
   }
 
   Accepted acceptedOrNothing() {
@@ -156,10 +147,9 @@ record PinnedSink(
     return Pins.read(pinned, VERSION, PinnedSink.class);
   }
 
-  /** Version 3 only adds what is accepted or inherited, and {@link #emptyNulls}. */
+  /** Version 3 only adds what is accepted or inherited. */
   String write() throws IOException {
-    boolean isPlain =
-        accepted == null && inherits == null && earlierJobs == null && emptyNulls == null;
+    boolean isPlain = accepted == null && inherits == null && earlierJobs == null;
     return Pins.write(isPlain ? VERSION - 1 : VERSION, this);
   }
 

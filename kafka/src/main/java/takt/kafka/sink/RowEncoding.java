@@ -25,22 +25,18 @@ final class RowEncoding {
   private final Format format;
   private final List<Column> columns;
   private final FramedRows framed;
-  private final boolean emptyNulls;
 
   /** The schemas from before upgrades added columns, the narrowest first. */
   private final List<FramedRows> earlier = new ArrayList<>();
 
   /**
    * @param schemaId the output's in a registry, if the format has one
-   * @param emptyNulls see {@link PinnedSink#emptyNulls}
    */
   RowEncoding(
       Format format,
       SinkContext.Output output,
       int schemaId,
-      List<PinnedSink.EarlierSchema> earlierSchemas,
-      boolean emptyNulls) {
-    this.emptyNulls = emptyNulls;
+      List<PinnedSink.EarlierSchema> earlierSchemas) {
     this.format = format;
     columns = output.columns();
     framed = new FramedRows(format, output, schemaId);
@@ -55,21 +51,10 @@ final class RowEncoding {
   byte[] encode(Rows row) {
     return switch (format) {
       case JSON -> row.json();
-      case CSV -> emptyNulls && isLoneNullText(row) ? new byte[0] : row.csv();
+      case CSV -> row.csv();
       case BINARY -> binary(columns.subList(0, Math.min(columns.size(), row.columns())), row);
       case AVRO, PROTOBUF -> framedFor(row).encode(row);
     };
-  }
-
-  static boolean isOneText(SinkContext.Output output) {
-    return output.columns().size() == 1 && output.columns().get(0).type() == SinkContext.Type.TEXT;
-  }
-
-  /** A row keeps its number of columns when an upgrade adds some. */
-  private boolean isLoneNullText(Rows row) {
-    return Math.min(columns.size(), row.columns()) == 1
-        && columns.get(0).type() == SinkContext.Type.TEXT
-        && row.isNull(0);
   }
 
   /** The narrowest schema that holds the row. Later ones are all wider, so this never changes. */

@@ -50,8 +50,7 @@ final class SinkRows extends RowCursor {
       OutputSchema written = new OutputSchema(schema.name(), schema.columns().subList(0, count));
       spellings[count] =
           new Spelling(
-              new JsonRows(written, line),
-              new CsvRows(written, line, CsvRows.LoneNull.LIKE_EMPTY_TEXT));
+              new JsonRows(written, line), new CsvRows(written, line, CsvRows.LoneNull.BLANK_LINE));
     }
     return spellings[count];
   }
