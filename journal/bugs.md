@@ -145,7 +145,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N88 | checkpoints then stopped | [clocks set back](N86-clocks-set-back.md) | `ClockSetBackTest` | fixed |
 | N89 | output then did not expire | [clocks set back](N86-clocks-set-back.md) | `ClockSetBackTest` | fixed |
 | N90 | a cut-off worker was then never left out | [clocks set back](N86-clocks-set-back.md) | `ClockSetBackTest` | fixed |
-| N91 | a source's timeout discarded a remake or a rebuild | [timeout discards a remake](N91-timeout-discards-a-remake.md) | `LostCopiesTest`, `SilentSourceTest` | fixed |
+| N91 | a source's timeout discarded a remake or a rebuild | [timeout discards a remake](N91-timeout-discards-a-remake.md) | `LostCopiesTest`, `SilentSourceTest`, `ExclusionsTest` | fixed |
 | N92 | a paused job named too few full disks | [stale count of full disks](N92-stale-count-of-full-disks.md) | `DiskRoomTest` | fixed |
 | N95 | a metastore member refused its own sound folder | [snapshot at an epoch's start](N95-snapshot-at-an-epochs-start.md) | `HistoryTest` | fixed |
 | N96 | a resend across two changes of leader was called out of order | [batch to another leader](N96-batch-to-another-leader.md) | `SequenceGapsTest` | fixed |
@@ -170,7 +170,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N126 | a quiet job took an upgrade that could not open its file | [quiet upgrade](N126-quiet-upgrade.md) | `ModelTest` | fixed |
 | N127 | input was trimmed under a group that had not committed yet | [group without a commit](N127-group-without-a-commit.md) | `HoldsAndGroupsTest` | fixed |
 | N128 | an upgrade could swap the fields of a binary topic | [binary fields moved](N128-binary-fields-moved.md) | `IngestUpgradesTest`, `InputFieldsTest` | fixed; impossible for an option's value in an earlier release's export |
-| N129 | in one column of CSV a null looked like an empty text | [null in one column](N129-null-in-one-column.md) | `ModelTest`, `RowEncodingTest` | fixed or refused; open for an earlier release's sink and `Rows.csv()` |
+| N129 | in one column of CSV a null looked like an empty text | [null in one column](N129-null-in-one-column.md) | `ModelTest`, `KafkaJobsTest` | fixed in sinks, refused in reads |
 | N130 | a list's iterator missed elements added after the list was empty | [iterator of an emptied list](N130-iterator-of-an-emptied-list.md) | `StepsTest` | fixed |
 | N131 | a stored map kept the old order of its enum keys | [map of reordered constants](N131-map-of-reordered-constants.md) | `UpgradeTest` | fixed |
 | N132 | a value that an upgrade had grown past 16 MB broke the undo log | [undo of a grown value](N132-undo-of-a-grown-value.md) | `UpgradeTest` | fixed |
@@ -192,7 +192,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N160 | a new reader did not wait for a frozen former leader that was still listed as in sync | [frozen but in sync](N160-frozen-but-in-sync.md) | `FormerLeadersTest` | fixed |
 | N170 | a job from an export could decode its topic differently | [export with another decoder](N170-export-with-another-decoder.md) | `TopicReadingTest` | fixed; impossible for an earlier release's export |
 | N171 | a refused submit from an export left the job importing | [refused import stayed](N171-refused-import-stayed.md) | `ModelTest` | fixed |
-| N172 | a live upgrade that moved a list gave wrong rows | [list moved](N172-list-moved-in-a-live-upgrade.md) | `UpgradeTest` | fixed |
+| N172 | a live upgrade that moved a list gave wrong rows | [list moved](N172-list-moved-in-a-live-upgrade.md) | `UpgradeTest`, `LiveUpgradeTest` | fixed |
 | N173 | empty batches were skipped across a live upgrade | [leap across an upgrade](N173-leap-across-an-upgrade.md) | `LiveUpgradeTest` | fixed |
 | N180 | two damaged brokers restarted at once | [two repairs at once](N180-two-repairs-at-once.md) | `RepairTurnTest` | fixed |
 | N181 | input was trimmed under groups without an assignment | [groups without an assignment](N181-groups-without-an-assignment.md) | `SubscriptionsTest` | fixed |
@@ -200,6 +200,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N183 | large records overran a replay or a remake | [large records](N183-large-records-in-a-replay.md) | `LargeRecordsTest` | fixed; narrowed for a remake of an earlier release's batches |
 | N184 | a hand-over of over 1 GiB failed the job | [state that fits no frame](N184-state-that-fits-no-frame.md) | `RetireTest` | fixed |
 | N185 | a broker served a batch whose offset was too low | [offset too low](N185-offset-too-low-served.md) | `DurabilityTest` | fixed |
+| N186 | a broker with two damaged segments died at every start | [dies at every start](N186-dies-at-every-start.md) | `SegmentRepairTest`, `DurabilityTest` (slow) | narrowed: only the first start dies |
 | N190 | `retire` gave up the last copy of a block | [retiring workers that are down](N190-retiring-workers-that-are-down.md) | `RetireTest` | fixed |
 | N191 | After a restore, a `Sink` of the user's lost and repeated rows | [own sink after a restore](N191-own-sink-after-a-restore.md) | `SinkAcrossRevisionsTest` | fixed |
 | N192 | A nested Protobuf message after a map field was read as its neighbour | [nested protobuf types](N192-nested-protobuf-types.md) | `MisfitsTest` | fixed |

@@ -14,7 +14,7 @@ The two commits took turns on 16 cores of a quiet virtual machine with an AMD EP
 | cores that its workers used | 3.61, 3.71, 3.48 | 3.55, 3.54, 3.32 |
 
 At 91638867, which also checks each metastore entry that is read ([N57](N57-tree-in-memory.md)), the second command ran on 32 cores, in turn again. Its p99 was 164, 164 and 154 ms,
-against 206, 158 and 164 ms on ef2796fd.
+against 206, 158 and 164 ms on ef2796fd. At d79c0903, which also counts each batch's bytes ([N183](N183-large-records-in-a-replay.md)), it was 164, 162 and 161 ms, against 197, 155 and 168 ms.
 
 From Kafka to Kafka, `takt load` sent 500,000 records a second to 8 workers and 3 brokers on those 32 cores, and timed 30 s of calm. At 3db0fe1a the p99 was 286, 248 and 217 ms, and on ef2796fd 19,628, 218 and 216 ms.
 The host kept much CPU time back in ef2796fd's first run, and some in the next. Every answer was right.
