@@ -8,7 +8,7 @@ empty batches into runs, each of which is one marker. The surplus came out of la
 
 **Fix.** Before a publisher starts, it reads the markers beyond the stored tip (`Logs.listedAfter`) and holds them against the commit log (`ListingCheck`). A marker has its batch's digest, so it vouches for the rows.
 If one differs, or is of a batch that is not committed, the job fails and names the batch. Nothing is written or stored before the check, so a resume fails again. The way on is an export and a new sink.
-An opening starts its first look 10,000 offsets before the end of `TOPIC._batches`, and so meets the markers of an opening that the restore has forgotten.
+An opening starts its first look 10,000 offsets before the end of `TOPIC._batches`, or where that ended at the submit if that is earlier (`markers_end` in the pinned sink). It so meets the markers of an opening that the restore has forgotten.
 
 Going on in the same topic cannot give the right answer where the rows differ, since consumers have seen the others. Where only the runs of empty batches differ it could, but a marker's sequence would no longer follow from the commit log, on which
 every refill rests. Such a job fails too.
@@ -24,15 +24,25 @@ since such a row would otherwise turn up after the notice.
 | Have the first publisher store where its attempt began | An attempt may commit and end before that. |
 | **The attempt in the manifest** | Chosen. It needs nothing of the sink, so it covers a user's `LogSink` too. |
 
-**Left.** These repeat rows of the forgotten time, and drop none. A forgotten opening is missed if it listed nothing, or if other jobs have written 10,000 markers to the topic since. The restore forgets the producer id, and a row does not name its job. No fix was tried. One could claim batch 0 in `TOPIC._claims`, which every sink would then need.
+**Left.** These repeat rows of the forgotten time, and drop none. A forgotten opening is missed if it listed nothing, since the restore forgets the producer id, and a row does not name its job.
+It is also missed if an earlier release took the submit, and 10,000 markers of others have followed. The commit "Try a claim of batch 0, and reading all markers of an old pin" has an attempt at each, and the next takes them back.
+Each figure is of one run on three busy cores.
+
+| attempt | result | why it was taken back |
+| --- | --- | --- |
+| Claim batch 0 in `TOPIC._claims` | A second opening's claim is refused. | Every new sink creates one more topic and waits for it before its first row: 718 ms, where the first look and row took 139 ms. By reading, a healthy job would also publish nothing while that topic cannot be made, as with one of three brokers down under ZooKeeper. It was not run with real jobs. |
+| Read all markers if the pin has no `markers_end` | The opening is noticed. | The first look took 430 ms for a million markers in large record batches, and 93 ms without. A healthy job of 0dc1a56 would read all of its own before its next row: up to 60 million in a week of 10 ms batches, each in its own transaction. |
+
 `SinkSuccessionTest` has a test for each that is expected to fail. A job from an export of the restored job
 does not look for unlisted rows, so give it a new sink. A broker that refuses for good to tell its own end is not asked to have it on all copies.
 
 **Cost.** A job whose sink is ahead of its backup fails after a restore. Each start of a publisher takes four more requests to the leader of `TOPIC._batches`, and writes no row while that is away. A write takes none more. That was not timed.
+A submit asks once more where `TOPIC._batches` ends, and every new pinned sink has version 3, which ef2796fd does not read. An opening reads all that others have listed since the submit.
 The log segment has version 3, with one or two more bytes for each manifest. A first look at a partition takes one more request, which partitions share. A publisher that finds another attempt's rows reads the progress once more.
 Unlisted rows fail a restored job even if it would have made the same ones.
 It also failed a job that ef2796fd took from an export, until [N142](N142-exported-markers.md).
 
 **Tests.** `SinkLossTest.aRestoredJobFailsBeforeItWritesARowToASinkThatListsForgottenBatches`, and in `SinkTipsTest` `theMarkersAfterATipAreReadWithTheirIndexes` and `aJobThatHasForgottenItsOpeningIsRefusedAtItsOwnMarkers`.
 For unlisted rows, in `SinkLossTest`: `norToOneThatHasOnlyRowsOfAForgottenBatch`, `aForgottenRowIsNotTakenForTheJobsNextHoweverOftenThatIsResumed` and `norAfterAnAttemptThatHasCommittedAndNeverSeenTheSink`;
-and `SinkOnFailingBrokersTest.aFirstLookWaitsForARecordThatOnlyTheLeaderHas`.
+and in `SinkOnFailingBrokersTest`, `aFirstLookWaitsForARecordThatOnlyTheLeaderHas` and `aFirstLookFailsWhileTheLeadersOwnEndGoesUnanswered`.
+For markers far back, `SinkSuccessionTest.orThoughOthersHaveListedMuchSince`.

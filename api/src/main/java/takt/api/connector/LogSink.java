@@ -16,8 +16,15 @@ public interface LogSink extends Sink {
    * @param firstBatch the first batch that is not whole in the sink. The job fails if that passes
    *     over batches which neither an exported job nor an earlier release has committed.
    * @param tips one for each log, with no entries
+   * @param firstUnwritten the first batch from which on the sink has no rows. The job fails by the
+   *     same rule.
    */
-  record Opening(String plan, long firstBatch, List<Logs.Tip> tips) {}
+  record Opening(String plan, long firstBatch, List<Logs.Tip> tips, long firstUnwritten) {
+    /** For a sink that has rows only of whole batches. */
+    public Opening(String plan, long firstBatch, List<Logs.Tip> tips) {
+      this(plan, firstBatch, tips, firstBatch);
+    }
+  }
 
   /** Decides the logs of a job. Blocks, and may be called again if the result is not stored. */
   Opening begin() throws IOException;

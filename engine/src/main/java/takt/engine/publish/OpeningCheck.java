@@ -11,22 +11,22 @@ import takt.engine.meta.Scope;
 import takt.store.Blocks;
 
 /**
- * Makes sure that the batches which a sink has at its opening can be the job's. Only an earlier
- * release published without an opening, so it must have committed them. Others are of a job from an
- * export of this one, or from before a restore, and this job's rows would be dropped in their
- * place. Used on the loop.
+ * Makes sure that the batches of which a sink has rows at its opening can be the job's. Only an
+ * earlier release published without an opening, so it must have committed them. Others are of a job
+ * from an export of this one, or from before a restore, and this job's rows would be dropped in
+ * their place. Used on the loop.
  *
  * @param refused hears that the sink has other batches
  */
 record OpeningCheck(
     Scope scope, Blocks blocks, JobRecord job, ProgressStore store, Consumer<Throwable> refused) {
   /** It also passes once another opening is stored, since that one counts. */
-  void run(long firstBatch, Runnable passed) {
-    if (firstBatch <= job.spec().firstBatch()) {
+  void run(long firstUnwritten, Runnable passed) {
+    if (firstUnwritten <= job.spec().firstBatch()) {
       passed.run();
       return;
     }
-    long last = firstBatch - 1;
+    long last = firstUnwritten - 1;
     new MetastoreCalls(scope)
         .latest(
             MetastorePaths.head(job.id()),

@@ -315,19 +315,24 @@ public final class Publisher {
         });
   }
 
-  private AppendProgress openingOf(LogSink sink) throws IOException {
+  /** An opening as it is to be stored, and the first batch from which on the sink has no rows. */
+  private record Begun(AppendProgress opening, long firstUnwritten) {}
+
+  private Begun openingOf(LogSink sink) throws IOException {
     LogSink.Opening opening = sink.beginAt(job.spec().firstBatch());
     if (opening.tips().isEmpty()) {
       throw new IOException("the sink's opening has no logs");
     }
     long first = Math.max(opening.firstBatch(), job.spec().firstBatch());
-    return AppendProgress.opening(Objects.requireNonNull(opening.plan()), first, opening.tips());
+    return new Begun(
+        AppendProgress.opening(Objects.requireNonNull(opening.plan()), first, opening.tips()),
+        Math.max(first, opening.firstUnwritten()));
   }
 
-  private void store(AppendProgress opening) {
+  private void store(Begun begun) {
     Consumer<Boolean> tried = stored -> startAfter(stored ? 0 : Intervals.QUICK_LOOK_MS);
     new OpeningCheck(run, host.blocks(), job, store(), this::fail)
-        .run(opening.firstBatch(), () -> store().open(opening, tried));
+        .run(begun.firstUnwritten(), () -> store().open(begun.opening(), tried));
   }
 
   private ProgressStore store() {

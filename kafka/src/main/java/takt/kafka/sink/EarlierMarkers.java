@@ -1,10 +1,11 @@
 package takt.kafka.sink;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
 import takt.kafka.KafkaConnection;
@@ -16,7 +17,10 @@ import takt.kafka.KafkaConnection;
  * since they may be of a twin's opening, which then counts in its place. Blocks.
  */
 record EarlierMarkers(PinnedSink pinned, long jobId) {
-  /** A topic that other jobs have used can be long, and the first row waits for this reading. */
+  /**
+   * A topic that other jobs have used can be long, and the first row waits for this reading. It
+   * goes further back only to where the topic ended at the job's submit.
+   */
   private static final long LOOKED_BACK = 10_000;
 
   private static final int WIDENING = 16;
@@ -30,18 +34,17 @@ record EarlierMarkers(PinnedSink pinned, long jobId) {
     try (TopicLink link = new TopicLink(connection, pinned.markers(), 1)) {
       SinkPartition markers = new SinkPartition(link, pinned.markers(), 0);
       SinkPartition.Extent extent = connection.await("read " + markers, Tries.of(markers::extent));
-      long floor = Math.min(end, Math.max(extent.start(), end - LOOKED_BACK));
+      long wanted = Math.min(end - LOOKED_BACK, requireNonNullElse(pinned.markersEnd(), end));
+      long floor = Math.min(end, Math.max(extent.start(), wanted));
       if (!inherits) {
         return floor;
       }
       for (long to = end, width = 1; to > floor; to -= width, width *= WIDENING) {
         long from = Math.max(floor, to - width);
-        long before = to;
-        var found = Tries.of(() -> telling(markers, extent, from, before));
-        var last = connection.await("read " + markers, found).lastEntry();
+        var last = telling(markers, extent, from, to).lastEntry();
         if (last != null) {
           byte[] marker = last.getValue();
-          boolean isLater = marker.length > 0 && Marker.decode(marker).lastBatch() >= firstBatch;
+          boolean isLater = Marker.decode(marker).lastBatch() >= firstBatch;
           return isLater ? last.getKey() : end;
         }
       }
@@ -50,20 +53,21 @@ record EarlierMarkers(PinnedSink pinned, long jobId) {
   }
 
   /**
-   * By their offsets, the last marker of each of the line's record batches. A transaction has none.
-   * It is of 0dc1a56, and so from before any opening.
+   * By their offsets, the last marker of each record batch that has the line's header. Each fetch
+   * has its own tries, so that a quota does not have the reading begin again.
    */
-  private CompletableFuture<NavigableMap<Long, byte[]>> telling(
-      SinkPartition markers, SinkPartition.Extent extent, long from, long to) {
+  private NavigableMap<Long, byte[]> telling(
+      SinkPartition markers, SinkPartition.Extent extent, long from, long to) throws IOException {
     NavigableMap<Long, byte[]> found = new TreeMap<>();
-    return markers.scan(extent, from, to, batch -> note(batch, found)).thenApply(done -> found);
+    for (long next = from; next < to; ) {
+      long at = next;
+      var read = Tries.of(() -> markers.read(extent, at, batch -> note(batch, found)));
+      next = pinned.connection().await("read " + markers, read);
+    }
+    return found;
   }
 
   private void note(RecordBatch batch, NavigableMap<Long, byte[]> found) {
-    if (batch.isTransactional()) {
-      found.put(batch.baseOffset(), new byte[0]);
-      return;
-    }
     for (var record : batch) {
       if (record.hasValue() && Arrays.asList(record.headers()).contains(Marker.header(jobId))) {
         found.put(batch.baseOffset(), Utils.toArray(record.value()));

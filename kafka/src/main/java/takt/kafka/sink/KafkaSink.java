@@ -84,7 +84,8 @@ record KafkaSink(PinnedSink pinned, SinkContext job) implements LogSink {
       SinkPlan plan =
           new SinkPlan(
               newProducerId(), planned, old.stream().map(ShardProgress::nextBatch).toList());
-      return new Opening(plan.write(), nextWhole, tips);
+      long firstUnwritten = plan.oldShards().stream().reduce(nextWhole, Math::max);
+      return new Opening(plan.write(), nextWhole, tips, firstUnwritten);
     }
   }
 

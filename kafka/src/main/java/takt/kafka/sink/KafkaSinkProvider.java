@@ -26,6 +26,7 @@ import takt.connectors.registry.Registry;
 import takt.kafka.KafkaAddress;
 import takt.kafka.KafkaConnection;
 import takt.kafka.RegistrySettings;
+import takt.kafka.TopicEnds;
 import takt.kafka.TopicRisks;
 import takt.kafka.Topics;
 
@@ -157,7 +158,7 @@ public final class KafkaSinkProvider implements SinkProvider {
     KafkaSink sink = new KafkaSink(pinned, job);
     sink.reach();
     long unused = sink.newProducerId();
-    return pinned;
+    return pinned.submittedAt(TopicEnds.of(connection, pinned.markers(), 1).get(0));
   }
 
   /** Counts before any topic is made, since making so many partitions takes long. */

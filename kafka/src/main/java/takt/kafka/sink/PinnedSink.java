@@ -16,6 +16,8 @@ import takt.kafka.KafkaConnection;
  *
  * @param topics one for each of the job's outputs, in their order
  * @param markers the topic that lists whole batches
+ * @param markersEnd where the topic of markers ended at the submit, so that none of this job's lies
+ *     before it; null in a pin of an earlier release
  * @param key the column whose text is a record's key
  * @param schemaIds each topic's in the registry, if the format has one
  * @param earlierSchemas those that upgrades have replaced, oldest first
@@ -29,6 +31,7 @@ record PinnedSink(
     KafkaConnection connection,
     List<String> topics,
     String markers,
+    @Nullable Long markersEnd,
     String format,
     @Nullable String key,
     @Nullable List<Integer> schemaIds,
@@ -55,6 +58,7 @@ record PinnedSink(
         connection,
         names.topicsOf(job),
         names.base() + "._batches",
+        null,
         address.format().toString(),
         address.option("key").orElse(null),
         schemaIds,
@@ -68,20 +72,36 @@ record PinnedSink(
         null);
   }
 
+  PinnedSink submittedAt(long end) {
+    return changed(
+        connection, schemaIds, earlierSchemas, accepted, inherits, earlierJobs, earlierPage, end);
+  }
+
   PinnedSink withSchemas(List<Integer> ids, List<EarlierSchema> earlier) {
-    return changed(connection, ids, earlier, accepted, inherits, earlierJobs, earlierPage);
+    return changed(
+        connection, ids, earlier, accepted, inherits, earlierJobs, earlierPage, markersEnd);
   }
 
   PinnedSink with(KafkaConnection next, @Nullable Accepted more) {
-    return changed(next, schemaIds, earlierSchemas, more, inherits, earlierJobs, earlierPage);
+    return changed(
+        next, schemaIds, earlierSchemas, more, inherits, earlierJobs, earlierPage, markersEnd);
   }
 
   PinnedSink inheriting() {
-    return changed(connection, schemaIds, earlierSchemas, accepted, true, earlierJobs, earlierPage);
+    return changed(
+        connection,
+        schemaIds,
+        earlierSchemas,
+        accepted,
+        true,
+        earlierJobs,
+        earlierPage,
+        markersEnd);
   }
 
   PinnedSink after(@Nullable List<EarlierJob> jobs, @Nullable EarlierPage page) {
-    return changed(connection, schemaIds, earlierSchemas, accepted, inherits, jobs, page);
+    return changed(
+        connection, schemaIds, earlierSchemas, accepted, inherits, jobs, page, markersEnd);
   }
 
   private PinnedSink changed(
@@ -91,11 +111,13 @@ record PinnedSink(
       @Nullable Accepted accepted,
       @Nullable Boolean inherits,
       @Nullable List<EarlierJob> earlierJobs,
-      @Nullable EarlierPage earlierPage) {
+      @Nullable EarlierPage earlierPage,
+      @Nullable Long markersEnd) {
     return new PinnedSink(
         connection,
         topics,
         markers,
+        markersEnd,
         format,
         key,
         schemaIds,
@@ -147,9 +169,10 @@ record PinnedSink(
     return Pins.read(pinned, VERSION, PinnedSink.class);
   }
 
-  /** Version 3 only adds what is accepted or inherited. */
+  /** Version 3 only adds what is accepted or inherited, and {@link #markersEnd}. */
   String write() throws IOException {
-    boolean isPlain = accepted == null && inherits == null && earlierJobs == null;
+    boolean isPlain =
+        accepted == null && inherits == null && earlierJobs == null && markersEnd == null;
     return Pins.write(isPlain ? VERSION - 1 : VERSION, this);
   }
 

@@ -2,11 +2,13 @@ package takt.kafka.sink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,6 +22,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.RequestHeader;
 import takt.broker.Broker;
 import takt.broker.BrokerOptions;
 import takt.broker.Ensemble;
@@ -43,6 +48,7 @@ public final class OwnBrokers implements AutoCloseable {
   private final Map<String, String> security = new HashMap<>();
   private final Map<String, String> login = new HashMap<>();
   private final List<Broker> running = new ArrayList<>();
+  private volatile boolean dropsOwnEnds;
 
   /**
    * @param cutOff a broker's index, or -1
@@ -125,18 +131,44 @@ public final class OwnBrokers implements AutoCloseable {
     KafkaConnection.daemon("slow-port", new FutureTask<>(accepting)).start();
   }
 
-  private void join(Socket near, String host) throws IOException {
-    Socket far = new Socket(host, ports[PORTS * cutOff + 3]);
-    copy(near, far);
-    copy(far, near);
+  /** Whether a connection to the broker that is cut off ends when it is asked for its own end. */
+  void dropOwnEnds(boolean drops) {
+    dropsOwnEnds = drops;
   }
 
-  private static void copy(Socket from, Socket to) {
+  private void join(Socket near, String host) throws IOException {
+    Socket far = new Socket(host, ports[PORTS * cutOff + 3]);
+    copy(near, far, () -> security.isEmpty() ? copyRequests(near, far) : copyAll(near, far));
+    copy(far, near, () -> copyAll(far, near));
+  }
+
+  private static long copyAll(Socket from, Socket to) throws IOException {
+    return from.getInputStream().transferTo(to.getOutputStream());
+  }
+
+  private long copyRequests(Socket from, Socket to) throws IOException {
+    var in = new DataInputStream(from.getInputStream());
+    for (long copied = 0; ; copied++) {
+      byte[] request = in.readNBytes(in.readInt());
+      if (dropsOwnEnds && asksForOwnEnd(ByteBuffer.wrap(request))) {
+        return copied;
+      }
+      var framed = ByteBuffer.allocate(Integer.BYTES + request.length);
+      to.getOutputStream().write(framed.putInt(request.length).put(request).array());
+    }
+  }
+
+  private static boolean asksForOwnEnd(ByteBuffer request) {
+    return RequestHeader.parse(request).apiKey() == ApiKeys.LIST_OFFSETS
+        && request.getInt() == ListOffsetsRequest.DEBUGGING_REPLICA_ID;
+  }
+
+  private static void copy(Socket from, Socket to, Callable<Long> how) {
     Callable<Long> copying =
         () -> {
           try (from;
               to) {
-            return from.getInputStream().transferTo(to.getOutputStream());
+            return how.call();
           }
         };
     KafkaConnection.daemon("carrier", new FutureTask<>(copying)).start();

@@ -17,6 +17,8 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import takt.api.connector.LogSink;
 import takt.api.connector.LogSink.Opening;
 import takt.api.connector.Logs;
@@ -32,8 +34,10 @@ class SinkOfVersion1Test {
   private final String topic = SharedBroker.newName();
 
   /** As after a restore of a backup of 0dc1a56, whose progress no later release moves on. */
-  @Test
-  void aSinkOfVersion1IsRefusedAtTheMarkersOfAnotherOpening() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSinkOfVersion1IsRefusedAtTheMarkersOfAnotherOpening(boolean endsInTransaction)
+      throws Exception {
     LogSink sink = sinkOfVersion1();
     try (var writer = oldWriter("0")) {
       oldTransaction(writer, 0, "committed", 5, 5);
@@ -45,6 +49,13 @@ class SinkOfVersion1Test {
     }
     for (int stranger = 0; stranger < 20; stranger++) {
       SharedBroker.send(topic + "._batches", 0, System.currentTimeMillis(), "stranger");
+    }
+    if (endsInTransaction) {
+      try (var writer = oldWriter("stranger")) {
+        writer.beginTransaction();
+        writer.send(new ProducerRecord<>(topic + "._batches", new byte[1])).get();
+        writer.commitTransaction();
+      }
     }
 
     try (OpenSink open = begin(sink)) {
@@ -66,6 +77,7 @@ class SinkOfVersion1Test {
 
       open = begin(sink);
       assertThat(open.opening().firstBatch()).isEqualTo(5);
+      assertThat(open.opening().firstUnwritten()).isEqualTo(7);
       assertThatThrownBy(odd::commitTransaction).isInstanceOf(KafkaException.class);
     }
     Logs logs = open.logs();
@@ -86,6 +98,20 @@ class SinkOfVersion1Test {
     ADMIN.deleteTopics(List.of(progress)).all().get();
     createTopic(progress, 1, Map.of());
     assertThatIOException().isThrownBy(sink::begin).withMessageContaining("._progress");
+  }
+
+  @Test
+  void itsOpeningTellsOfRowsThatOnlyALaterShardHasWritten() throws Exception {
+    LogSink sink = sinkOfVersion1();
+    try (var odd = oldWriter("1")) {
+      oldTransaction(odd, 1, "committed", 9, 9);
+      odd.commitTransaction();
+    }
+
+    Opening opening = OpenSink.patiently(sink::begin);
+
+    assertThat(opening.firstBatch()).isZero();
+    assertThat(opening.firstUnwritten()).isEqualTo(9);
   }
 
   private LogSink sinkOfVersion1() throws Exception {

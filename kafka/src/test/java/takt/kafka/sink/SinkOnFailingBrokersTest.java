@@ -226,6 +226,29 @@ class SinkOnFailingBrokersTest {
     }
   }
 
+  /** Only that answer tells of such a record. */
+  @Test
+  void aFirstLookFailsWhileTheLeadersOwnEndGoesUnanswered() throws Exception {
+    try (OwnBrokers brokers = new OwnBrokers(dir, 1, 0)) {
+      brokers.start();
+      brokers.connectAfter(Duration.ZERO);
+      filled(brokers, "out").close();
+      try (TopicLink link = new TopicLink(brokers.outside(), "out", 1)) {
+        SinkPartition partition = new SinkPartition(link, "out", 0);
+        brokers.dropOwnEnds(true);
+        for (int look = 0; look < 3; look++) {
+          assertThat(patiently(() -> partition.extent().get()).end()).isEqualTo(4);
+          assertThat(catchThrowable(partition.extentWithEarlierWrites()::join))
+              .as("a look without the leader's own end")
+              .hasCauseInstanceOf(LogException.class);
+        }
+
+        brokers.dropOwnEnds(false);
+        assertThat(patiently(() -> partition.extentWithEarlierWrites().get()).end()).isEqualTo(4);
+      }
+    }
+  }
+
   @Test
   void aSinkBeginsThoughItsLeaderServesOnlyTheOtherBrokers() throws Exception {
     try (OwnBrokers brokers = new OwnBrokers(dir, 3, 2)) {

@@ -93,26 +93,57 @@ class SinkSuccessionTest {
   void aForgottenOpeningIsNoticedThoughItHasListedNothing() throws Exception {
     try (OpenSink sink = OpenSink.begin(topic, "")) {
       sink.append(sink.start(0), "row");
-      assertOpensInVain(sink);
+      assertOpensInVain(sink.pinned());
     }
   }
 
   @Test
-  @KnownBug(id = "N120", failsWith = "a look after a forgotten opening")
   void orThoughOthersHaveListedMuchSince() throws Exception {
-    try (OpenSink sink = OpenSink.begin(topic, "");
-        var others = SharedBroker.producer(Map.of())) {
-      sink.list(sink.start(sink.listLog()), 0);
-      for (int marker = 0; marker < 10_001; marker++) {
-        var unused = others.send(new ProducerRecord<>(topic + "._batches", new byte[1]));
-      }
-      others.flush();
-      assertOpensInVain(sink);
+    assertOpensInVain(buriedOpening());
+  }
+
+  @Test
+  @KnownBug(id = "N120", failsWith = "a look after a forgotten opening")
+  void alsoIfAnEarlierReleaseHasTakenTheSubmit() throws Exception {
+    assertOpensInVain(buriedOpening().replaceFirst(",\"markers_end\":\\d+", ""));
+  }
+
+  @Test
+  void aNewSinkOnALongTopicReadsNoFurtherBackThanItsLast10000Markers() throws Exception {
+    String pinned = provider.pin(address(topic, ""), OpenSink.JOB);
+    listForOthers();
+    try (OpenSink sink = OpenSink.begin(topic, "")) {
+      assertThat(sink.opening().tips().get(sink.listLog()).offset()).isOne();
+    }
+
+    LogSink late = provider.open(pinned, OpenSink.JOB);
+    LogSink.Opening opening = OpenSink.patiently(late::begin);
+    try (var sink = new OpenSink("", "", opening, PatientLogs.of(late.open(opening.plan())))) {
+      assertThat(sink.list(sink.start(sink.listLog()), 0).entries())
+          .as("the markers of a job that was submitted before those")
+          .isOne();
     }
   }
 
-  private void assertOpensInVain(OpenSink forgotten) throws Exception {
-    LogSink restored = provider.open(forgotten.pinned(), OpenSink.JOB);
+  /** Returns the job's pinned sink. */
+  private String buriedOpening() throws Exception {
+    try (OpenSink sink = OpenSink.begin(topic, "")) {
+      sink.list(sink.start(sink.listLog()), 0);
+      listForOthers();
+      return sink.pinned();
+    }
+  }
+
+  private void listForOthers() {
+    try (var others = SharedBroker.producer(Map.of())) {
+      for (int marker = 0; marker < 10_001; marker++) {
+        var unused = others.send(new ProducerRecord<>(topic + "._batches", new byte[1]));
+      }
+    }
+  }
+
+  private void assertOpensInVain(String pinned) throws Exception {
+    LogSink restored = provider.open(pinned, OpenSink.JOB);
     LogSink.Opening opening = OpenSink.patiently(restored::begin);
     try (var sink = new OpenSink("", "", opening, PatientLogs.of(restored.open(opening.plan())))) {
       Throwable refusal = catchThrowable(() -> List.of(0, sink.listLog()).forEach(sink::start));

@@ -23,7 +23,8 @@ record SimLogs(SimSink sink, String address) implements LogSink, Logs {
     return new Opening(
         "made by " + address,
         sink.opensAt(),
-        Collections.nCopies(sink.logCount(), new Tip(0, 0, 0)));
+        Collections.nCopies(sink.logCount(), new Tip(0, 0, 0)),
+        sink.firstUnwritten());
   }
 
   @Override

@@ -60,6 +60,7 @@ public final class SimSink {
   private long lossAcceptedBefore;
   private boolean acceptsRepeats;
   private long opensAt;
+  private long firstUnwritten;
   private boolean hasRival;
   private boolean hasDetour;
   private final Map<String, Long> reachMs = new HashMap<>();
@@ -138,6 +139,15 @@ public final class SimSink {
   /** Has the sink say at its opening that it has all batches before this one. */
   public void openAt(long batch) {
     opensAt = batch;
+  }
+
+  /** Has it say that it has some rows of the batches before this one. */
+  public void openWithRowsBefore(long batch) {
+    firstUnwritten = batch;
+  }
+
+  long firstUnwritten() {
+    return Math.max(opensAt, firstUnwritten);
   }
 
   long opensAt() {

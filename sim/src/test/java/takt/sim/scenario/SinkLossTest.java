@@ -245,6 +245,18 @@ class SinkLossTest {
   void aJobFailsIfItsSinkOpensWithBatchesThatItHasNotPublished(int awayMs) {
     submit(1_000, SETTINGS);
     sink.openAt(30);
+    assertOpeningFails(awayMs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5_000})
+  void orWithOnlySomeRowsOfThem(int awayMs) {
+    submit(1_000, SETTINGS);
+    sink.openWithRowsBefore(30);
+    assertOpeningFails(awayMs);
+  }
+
+  private void assertOpeningFails(int awayMs) {
     setCutOff(true);
     trial.sim().runFor(awayMs);
     setCutOff(false);
