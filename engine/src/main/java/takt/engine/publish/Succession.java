@@ -39,7 +39,7 @@ final class Succession {
     this.batch = batch;
     this.failed = failed;
     if (batch == 0 || batch == job.spec().firstBatch()) {
-      state = State.CONTESTED;
+      state = batch == 0 ? State.OURS : State.CONTESTED;
       return;
     }
     new MetastoreCalls(scope)

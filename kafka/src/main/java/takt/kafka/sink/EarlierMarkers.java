@@ -34,7 +34,7 @@ record EarlierMarkers(PinnedSink pinned, long jobId) {
     try (TopicLink link = new TopicLink(connection, pinned.markers(), 1)) {
       SinkPartition markers = new SinkPartition(link, pinned.markers(), 0);
       SinkPartition.Extent extent = connection.await("read " + markers, Tries.of(markers::extent));
-      long wanted = Math.min(end - LOOKED_BACK, requireNonNullElse(pinned.markersEnd(), 0L));
+      long wanted = Math.min(end - LOOKED_BACK, requireNonNullElse(pinned.markersEnd(), end));
       long floor = Math.min(end, Math.max(extent.start(), wanted));
       if (!inherits) {
         return floor;
