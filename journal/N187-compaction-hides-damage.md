@@ -4,4 +4,10 @@
 
 **Cause.** Only fetches were guarded. Kafka's cleaner reads segments directly, checks no checksum, and writes a new one for each batch from which it drops a record.
 
-**Test.** `GuardsTest.compactionGivesDamageNoNewChecksum`.
+**Fix.** `CleanerGuard` scans every segment that a cleaning may read before it begins, and checks the checksums again in each buffer that the cleaner reads. At damage the segment is suspected, and Kafka leaves that log uncompacted until the restart that mends it. Damage that was compacted before this fix cannot be found.
+
+Offsets have no checksum, and are checked only by the scan. So one that goes bad during that very cleaning is believed, and so is one [within a gap](N189-offset-within-a-gap.md).
+
+**Cost.** A cleaning reads its segments once more, and sums each buffer. That was not timed. A damaged log that no other broker can mend is no longer compacted, and grows.
+
+**Test.** `GuardsTest.compactionGivesDamageNoNewChecksum`, and the other cases of compaction there.

@@ -103,8 +103,16 @@ public final class Guards {
     if (batch == null || (batch.offset() > offset && skips(log, offset, batch.offset()))) {
       return false;
     }
+    return areSound(found, segment, batch, end, endOffset, fresh);
+  }
+
+  /** Checks the batches from one up to a position; if they are fresh, only their offsets. */
+  static boolean areSound(
+      LogSegment found, KafkaSegment segment, Batch first, long end, long endOffset, boolean fresh)
+      throws IOException {
+    Batch batch = first;
     // An offset that is too low leaves a gap after its batch, as compaction does. Each later batch
-    // of this fetch is compared with the one before it anyway.
+    // is compared with the one before it anyway.
     Batch second = segment.at(batch.end());
     if (batch.nextOffset() < (second == null ? endOffset : second.offset())
         && overlapsEarlier(found, segment, batch)) {
@@ -114,7 +122,7 @@ public final class Guards {
       if (batch.nextOffset() > endOffset || !(fresh || segment.matchesChecksum(batch))) {
         return false;
       }
-      if (batch.end() == sizeBytes) {
+      if (batch.end() == segment.sizeBytes()) {
         return true;
       }
       // A wrong offset overlaps a neighbour, so the batch after the last is looked at too.
@@ -174,11 +182,19 @@ public final class Guards {
         .orElse(logEnd);
   }
 
-  private static KafkaSegment open(LogSegment segment, long sizeBytes) {
+  static long endOffset(UnifiedLog log, LogSegment segment) {
+    return log.logSegments().stream()
+        .mapToLong(LogSegment::baseOffset)
+        .filter(base -> base > segment.baseOffset())
+        .findFirst()
+        .orElseGet(log::logEndOffset);
+  }
+
+  static KafkaSegment open(LogSegment segment, long sizeBytes) {
     return new KafkaSegment(segment.log().channel(), segment.baseOffset(), sizeBytes);
   }
 
-  private static Path pathOf(LogSegment segment) {
+  static Path pathOf(LogSegment segment) {
     return segment.log().file().toPath();
   }
 }

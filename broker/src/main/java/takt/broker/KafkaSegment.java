@@ -30,7 +30,11 @@ final class KafkaSegment implements Closeable {
   private static final int WINDOW_BYTES = 64 << 10;
 
   /** Where a batch lies, and what its head says. */
-  record Batch(long position, long end, long offset, long nextOffset, int epoch, int crc) {}
+  record Batch(long position, long end, long offset, long nextOffset, int epoch, int crc) {
+    boolean holds(long wanted) {
+      return offset <= wanted && wanted < nextOffset;
+    }
+  }
 
   /** Sound batches of one epoch that lie next to each other, from a position up to another. */
   record Piece(Span span, long position, long end) {}
@@ -120,6 +124,10 @@ final class KafkaSegment implements Closeable {
       before = batch;
     }
     return new Scan(pieces, whole);
+  }
+
+  long sizeBytes() {
+    return sizeBytes;
   }
 
   /** Reads a head alone. Null unless a batch of that length could lie here. */

@@ -62,7 +62,11 @@ final class Patches {
           "UnifiedLog",
           "OffsetPosition",
           Patches::guard);
-
+      define(
+          "org.apache.kafka.storage.internals.log.",
+          "Cleaner",
+          "OffsetPosition",
+          Patches::guardCleaning);
       define(
           "org.apache.kafka.storage.internals.log.",
           "LogSegment",
@@ -224,7 +228,30 @@ final class Patches {
         .insert(copyOf(self, self, settings, call(FetcherPause.class, "awaitQuorum")));
   }
 
+  private static void guardCleaning(ClassNode cleaner) {
+    method(cleaner, "doClean")
+        .instructions
+        .insert(copyOf(new VarInsnNode(Opcodes.ALOAD, 1), call(CleanerGuard.class, "check")));
+    redirect(cleaner, "/FileRecords", "readInto", CleanerGuard.class);
+  }
+
+  private static void guardTimes(ClassNode log) {
+    MethodNode search = method(log, "searchOffsetInLocalLog");
+    AbstractInsnNode find =
+        step(
+            search,
+            s -> s instanceof MethodInsnNode call && call.name.equals("findOffsetByTimestamp"));
+    search.instructions.insertBefore(find, new VarInsnNode(Opcodes.ALOAD, 0));
+    search.instructions.set(find, call(TimeGuard.class, "find"));
+    callFirst(
+        method(log, "fetchOffsetByTimestamp"),
+        Opcodes.LLOAD,
+        1,
+        call(TimeGuard.class, "checkLatest"));
+  }
+
   private static void guard(ClassNode log) {
+    guardTimes(log);
     redirect(log, "/LocalLog", "read", Guards.class);
     callFirst(method(log, "append"), Opcodes.ALOAD, 2, call(Guards.class, "admit"));
     callFirst(

@@ -140,7 +140,7 @@ final class RunningKafka implements AutoCloseable {
       throws IOException {
     for (UnifiedLog log : broker.logManager().allLogs()) {
       if (log.dir().toPath().equals(segment.getParent())) {
-        synchronized (hidden(log, UnifiedLog.class, "lock")) {
+        synchronized (lockOf(log)) {
           if (known.equals(segmentsOf(log).get(KafkaSegment.baseOffset(segment)))) {
             work.run();
             return true;
@@ -149,6 +149,10 @@ final class RunningKafka implements AutoCloseable {
       }
     }
     return false;
+  }
+
+  static Object lockOf(UnifiedLog log) {
+    return hidden(log, UnifiedLog.class, "lock");
   }
 
   private static Object hidden(Object owner, Class<?> type, String name) {

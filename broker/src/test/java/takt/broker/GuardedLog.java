@@ -104,6 +104,14 @@ final class GuardedLog implements AutoCloseable {
     return got;
   }
 
+  List<Long> offsets() {
+    List<Long> all = new ArrayList<>();
+    for (var segment : log.logSegments()) {
+      segment.log().records().forEach(record -> all.add(record.offset()));
+    }
+    return all;
+  }
+
   /** Gives -1 if no record is that late. */
   long offsetAt(long timeMs) {
     return log.fetchOffsetByTimestamp(timeMs, Optional.empty())

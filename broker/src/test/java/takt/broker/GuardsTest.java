@@ -1,16 +1,25 @@
 package takt.broker;
 
+import static org.apache.kafka.common.requests.ListOffsetsRequest.MAX_TIMESTAMP;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.errors.KafkaStorageException;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import takt.knownbugs.KnownBug;
 
 /** A bit flips in a closed segment, and Kafka reads it before the patrol does. */
@@ -32,18 +41,90 @@ class GuardsTest {
   }
 
   @Test
-  @KnownBug(id = "N187", failsWith = "the refusal")
   void compactionGivesDamageNoNewChecksum() throws Exception {
     log.append(1, "a", "b");
     log.append(2, "a");
     log.roll();
     log.flip(0, LAST_VALUE, 1);
-    requireRefused(() -> log.compact(() -> {}));
+    requireNotCompacted(() -> {});
     requireRefused(() -> log.fetch(0));
   }
 
+  /** The wrong offset would make the older value of its key the newest. */
   @Test
-  @KnownBug(id = "N188", failsWith = "the refusal")
+  void compactionBelievesNoDamagedOffset() throws Exception {
+    log.append(1, "a");
+    log.append(2, "a");
+    log.roll();
+    log.flip(0, OFFSET_LOW_BYTE, 1);
+    requireNotCompacted(() -> {});
+  }
+
+  @Test
+  void damageDuringACompactionEndsIt() throws Exception {
+    log.append(1, "a", "b");
+    log.append(2, "a");
+    log.roll();
+    var flipped = new AtomicBoolean();
+    requireNotCompacted(
+        () -> {
+          if (!flipped.getAndSet(true)) {
+            assertThatCode(() -> log.flip(0, LAST_VALUE, 1)).doesNotThrowAnyException();
+          }
+        });
+  }
+
+  /** Times go back and forth, and compaction leaves gaps. */
+  @Test
+  void aSoundLogIsCompactedAndSearchedByTime() throws Exception {
+    Random random = new Random(1);
+    List<Long> times = new ArrayList<>();
+    for (int batch = 1; batch <= 200; batch++) {
+      long timeMs = 5L * batch + random.nextInt(60);
+      log.append(timeMs, "a" + random.nextInt(40), "b" + random.nextInt(40));
+      times.addAll(List.of(timeMs, timeMs));
+      if (batch % 45 == 0) {
+        log.roll();
+        log.compact(() -> {});
+      }
+      List<Long> kept = log.offsets();
+      for (long wanted = batch % 7; wanted < 5L * batch + 70; wanted += 7) {
+        long least = wanted;
+        long first =
+            kept.stream().filter(at -> times.get(at.intValue()) >= least).findFirst().orElse(-1L);
+        assertThat(log.offsetAt(wanted)).isEqualTo(first);
+      }
+      assertThat(log.offsetAt(MAX_TIMESTAMP)).isNotNegative();
+    }
+    assertThat(log.offsets()).hasSizeLessThan(150);
+    assertThat(log.suspects()).isEmpty();
+  }
+
+  /** The places are in its length, format, newest timestamp and value. */
+  @ParameterizedTest
+  @ValueSource(ints = {11, 16, 41, LAST_VALUE})
+  void aLookUpByTimeBelievesNoDamagedBatch(int place) throws IOException {
+    appendTwentyBatches();
+    log.flip(10, place, 4);
+    requireRefused(() -> log.offsetAt(1_100));
+  }
+
+  @Test
+  void aLookUpByTimeBelievesNoDamagedIndex() throws IOException {
+    appendTwentyBatches();
+    int firstOffsetsLowByte = 11;
+    GuardedLog.flip(KafkaSegment.beside(log.firstSegment(), ".timeindex"), firstOffsetsLowByte, 16);
+    requireRefused(() -> log.offsetAt(1_040));
+  }
+
+  @Test
+  void aLookUpOfTheLatestRecordBelievesNoDamagedOffset() throws IOException {
+    appendTwentyBatches();
+    log.flip(19, OFFSET_LOW_BYTE, 32);
+    requireRefused(() -> log.offsetAt(MAX_TIMESTAMP));
+  }
+
+  @Test
   void aLookUpByTimeBelievesNoDamagedOffset() throws IOException {
     appendTwentyBatches();
     log.flip(10, OFFSET_LOW_BYTE, 64);
@@ -70,6 +151,12 @@ class GuardsTest {
       log.append(1_000 + 10 * batch, "a" + batch, "b" + batch);
     }
     log.roll();
+  }
+
+  private void requireNotCompacted(Runnable step) throws IOException {
+    assertThat(catchThrowable(() -> log.compact(step)))
+        .hasStackTraceContaining(CorruptRecordException.class.getName());
+    assertThat(log.suspects()).containsExactly(log.firstSegment());
   }
 
   private void requireRefused(ThrowingCallable read) throws IOException {
