@@ -7,14 +7,20 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import takt.engine.policy.ShuffleTuning;
 import takt.runtime.Parcel;
 
 /**
- * Packs the parcels of many batches into one for each lane, so that a single shuffle carries them.
- * A bundle is a {@link BufferSeries} whose keys are batches.
+ * Packs the parcels of many batches into a bundle for each lane, so that a single shuffle carries them.
+ * A bundle is a {@link BufferSeries} whose keys are batches. A lane with very many bytes gets
+ * several, since even one batch may have more for it than a buffer holds.
  */
 public final class Bundles {
-  private record Entry(long batch, ByteBuf bytes) {}
+  private record Entry(long batch, ByteBuf bytes) {
+    int sizeBytes() {
+      return bytes.readableBytes();
+    }
+  }
 
   private final Map<Integer, List<Entry>> byLane = new TreeMap<>();
 
@@ -28,10 +34,21 @@ public final class Bundles {
     List<Parcel> bundles = new ArrayList<>();
     byLane.forEach(
         (lane, entries) -> {
-          long sizeBytes = entries.stream().mapToLong(entry -> entry.bytes().readableBytes()).sum();
-          ByteBuf out = BufferSeries.allocate(allocator, entries.size(), sizeBytes);
-          entries.forEach(entry -> BufferSeries.append(out, entry.batch(), entry.bytes()));
-          bundles.add(new Parcel(lane, out));
+          int from = 0;
+          while (from < entries.size()) {
+            int to = from + 1;
+            long sizeBytes = entries.get(from).sizeBytes();
+            while (to < entries.size()
+                && sizeBytes + entries.get(to).sizeBytes() <= ShuffleTuning.JOINED_BYTES_A_WORKER) {
+              sizeBytes += entries.get(to++).sizeBytes();
+            }
+            ByteBuf out = BufferSeries.allocate(allocator, to - from, sizeBytes);
+            for (Entry entry : entries.subList(from, to)) {
+              BufferSeries.append(out, entry.batch(), entry.bytes());
+            }
+            bundles.add(new Parcel(lane, out));
+            from = to;
+          }
         });
     return bundles;
   }
