@@ -11,8 +11,8 @@ import takt.engine.policy.ShuffleTuning;
 import takt.runtime.Parcel;
 
 /**
- * Packs the parcels of many batches into a bundle for each lane, so that a single shuffle carries them.
- * A bundle is a {@link BufferSeries} whose keys are batches. A lane with very many bytes gets
+ * Packs the parcels of many batches into a bundle for each lane, so that a single shuffle carries
+ * them. A bundle is a {@link BufferSeries} whose keys are batches. A lane with very many bytes gets
  * several, since even one batch may have more for it than a buffer holds.
  */
 public final class Bundles {

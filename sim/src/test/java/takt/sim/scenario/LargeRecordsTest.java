@@ -2,8 +2,11 @@ package takt.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -60,6 +63,41 @@ class LargeRecordsTest {
     }
   }
 
+  /** Shuffles small records, and writes for each a megabyte of text that hardly compresses. */
+  record Pages() implements Workload {
+    public record Page(long id, String text) {}
+
+    private static String textOf(long id) {
+      byte[] noise = new byte[3 << 18];
+      new SplittableRandom(id).nextBytes(noise);
+      return Base64.getEncoder().encodeToString(noise);
+    }
+
+    @Override
+    public Job job() {
+      return (pipeline, options) ->
+          pipeline
+              .source(Images.Ref.class)
+              .keyBy(ref -> ref.id())
+              .map(
+                  StateSpec.of("seen", Long.class),
+                  Page.class,
+                  (ref, seen, context) -> new Page(ref.id(), textOf(ref.id())))
+              .output("pages");
+    }
+
+    @Override
+    public Record decode(long bits) {
+      return new Images.Ref(bits);
+    }
+
+    @Override
+    public PlainLoop newLoop(long intervalMs) {
+      return (batch, records, parameters) ->
+          records.stream().map(in -> Row.of("pages", in.bits(), textOf(in.bits()))).toList();
+    }
+  }
+
   private final Trial trial = new Trial(new Simulation(1), keepingAllParcels(Shape.of(3)));
   private int largestMessageBytes;
 
@@ -87,13 +125,38 @@ class LargeRecordsTest {
     remake(submit(8), true);
   }
 
+  /** The rounds that only lead up to the wanted batch keep no rows. */
+  @Test
+  void inARemakeOfAnEarlierReleasesLargeRowsFromALaterBatch() {
+    Run run = Runs.paced(trial, new Pages(), Traffic.steady(1, 48, 4), SELDOM.withSpread(1));
+    remake(run, true, batch -> batch == 3);
+  }
+
+  /** Live, it crossed no link. Its frames in a remake grow with it, and fail at 1 GiB. */
+  @Test
+  @KnownBug(id = "N175", failsWith = "[the largest message]")
+  void inARemakeOfOneLargeBatchThatRanOnOneWorker() {
+    int small = 5000; // With fewer, the rows would be in the manifest, and no block to lose.
+    Traffic oneBatch = Traffic.steady(1, 1, small + 150);
+    remake(Runs.paced(trial, new Images(small), oneBatch, SELDOM.withSpread(1)), false);
+  }
+
   private Run submit(long largeFrom) {
     return Runs.paced(trial, new Images(largeFrom), Traffic.steady(1, 56, 4), SELDOM);
   }
 
   private void remake(Run run, boolean ofAnEarlierRelease) {
+    remake(run, ofAnEarlierRelease, batch -> true);
+  }
+
+  private void remake(Run run, boolean ofAnEarlierRelease, LongPredicate isRead) {
     run.finish();
-    List<BlockRef> all = run.manifests().stream().flatMap(m -> m.blocks().stream()).toList();
+    List<BlockRef> all =
+        run.manifests().stream()
+            .filter(m -> isRead.test(m.batch()))
+            .flatMap(m -> m.blocks().stream())
+            .toList();
+    assertThat(all).isNotEmpty();
     Map<BlockRef, byte[]> before = FirstReleaseOutputTest.fetch(trial, "before", all);
     restart(run, ofAnEarlierRelease);
     LostCopiesTest.restartLosing(trial, name -> name.contains("OUTPUT"));
