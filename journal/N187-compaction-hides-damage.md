@@ -6,8 +6,8 @@
 
 **Fix.** `CleanerGuard` scans every segment that a cleaning may read before it begins, and checks the checksums again in each buffer that the cleaner reads. At damage the segment is suspected, and Kafka leaves that log uncompacted until the restart that mends it. Damage that was compacted before this fix cannot be found.
 
-Offsets have no checksum, and are checked only by the scan. So one that goes bad during that very cleaning is believed, and so is one [within a gap](N189-offset-within-a-gap.md).
+Offsets have no checksum, and are checked only by the scan. So it is repeated once the keys are mapped, and before segments are replaced. An offset that has moved [within a gap](N189-offset-within-a-gap.md) still passes.
 
-**Cost.** A cleaning reads its segments once more, and sums each buffer. That was not timed. A damaged log that no other broker can mend is no longer compacted, and grows.
+**Cost.** A cleaning reads its segments twice more, the uncompacted ones three times, and sums each buffer. That was not timed. A damaged log that no other broker can mend is no longer compacted, and grows.
 
 **Test.** `GuardsTest.compactionGivesDamageNoNewChecksum`, and the other cases of compaction there.

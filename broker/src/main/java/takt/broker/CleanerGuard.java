@@ -3,6 +3,7 @@ package takt.broker;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.List;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.record.internal.FileRecords;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -21,12 +22,27 @@ public final class CleanerGuard {
 
   /** Called before a cleaning. Kafka does not cut or drop the log until that has ended. */
   public static void check(LogToClean work) {
-    UnifiedLog log = work.log();
+    checkRange(work.log(), 0, work.firstUncleanableOffset());
+  }
+
+  /** Called again once the keys are mapped, since their offsets may have gone bad meanwhile. */
+  public static void checkRange(UnifiedLog log, long from, long to) {
+    requireWhole(log, log.logSegments(from, to));
+  }
+
+  /** Replaces {@link UnifiedLog#replaceSegments}, after which the old ones cannot be checked. */
+  public static void replaceSegments(UnifiedLog log, List<LogSegment> made, List<LogSegment> old)
+      throws IOException {
+    requireWhole(log, old);
+    log.replaceSegments(made, old);
+  }
+
+  private static void requireWhole(UnifiedLog log, List<LogSegment> segments) {
     Guards.Owner owner = Guards.OWNERS.get(log.parentDir());
     if (owner == null) {
       return;
     }
-    for (LogSegment segment : log.logSegments(0, work.firstUncleanableOffset())) {
+    for (LogSegment segment : segments) {
       if (!isWhole(log, segment)) {
         owner.scrubber().suspect(Guards.pathOf(segment));
         throw new CorruptRecordException(Guards.pathOf(segment) + " is damaged");
@@ -34,7 +50,7 @@ public final class CleanerGuard {
     }
   }
 
-  /** Replaces {@link FileRecords#readInto}, since a cleaning may go on long after its check. */
+  /** Replaces {@link FileRecords#readInto}, since one read may give other bytes than the next. */
   public static void readInto(FileRecords records, ByteBuffer buffer, int position)
       throws IOException {
     records.readInto(buffer, position);

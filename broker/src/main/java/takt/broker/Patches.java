@@ -233,6 +233,13 @@ final class Patches {
         .instructions
         .insert(copyOf(new VarInsnNode(Opcodes.ALOAD, 1), call(CleanerGuard.class, "check")));
     redirect(cleaner, "/FileRecords", "readInto", CleanerGuard.class);
+    beforeReturns(
+        method(cleaner, "buildOffsetMap"),
+        new VarInsnNode(Opcodes.ALOAD, 1),
+        new VarInsnNode(Opcodes.LLOAD, 2),
+        new VarInsnNode(Opcodes.LLOAD, 4),
+        call(CleanerGuard.class, "checkRange"));
+    redirect(cleaner, "/UnifiedLog", "replaceSegments", CleanerGuard.class);
   }
 
   private static void guardTimes(ClassNode log) {

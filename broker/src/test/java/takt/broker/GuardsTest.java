@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.errors.KafkaStorageException;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.knownbugs.KnownBug;
 
@@ -60,16 +61,18 @@ class GuardsTest {
     requireNotCompacted(() -> {});
   }
 
-  @Test
-  void damageDuringACompactionEndsIt() throws Exception {
+  /** The cleaner's first read maps the keys, and its second copies the records. */
+  @ParameterizedTest
+  @CsvSource({"1, -2", "2, -2", "1, 7", "2, 7"})
+  void damageDuringACompactionEndsIt(int read, int place) throws Exception {
     log.append(1, "a", "b");
     log.append(2, "a");
     log.roll();
-    var flipped = new AtomicBoolean();
+    var reads = new AtomicInteger();
     requireNotCompacted(
         () -> {
-          if (!flipped.getAndSet(true)) {
-            assertThatCode(() -> log.flip(0, LAST_VALUE, 1)).doesNotThrowAnyException();
+          if (reads.incrementAndGet() == read) {
+            assertThatCode(() -> log.flip(0, place, 1)).doesNotThrowAnyException();
           }
         });
   }
