@@ -12,7 +12,8 @@ failure in that time costs the usual recovery. Any three losses in two minutes [
 The other stalls below need real brokers and a compiler, and no simulated run shows them.
 
 One seed of the storm, 17100275 at cfa8ba0a, misses its catch-up. Power losses kept a job from committing anything of its backlog of 11,000 batches. It then committed about 1,400 a second,
-and was still late 10 s after the last fault. Only a faster catch-up would help, so the storm's limit stays as it is.
+and was still late 10 s after the last fault. So did 9803629 and 9806835 at 2e76cb5c, two of 10,000. Their jobs were resumed only seconds before the limit, and were still committing their backlogs.
+Only a faster catch-up would help, so the storm's limit stays as it is.
 
 | stall | worst answer | what was seen |
 | --- | --- | --- |

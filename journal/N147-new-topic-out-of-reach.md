@@ -12,3 +12,6 @@ In one run of the tester's case, the two sinks whose topic landed on that broker
 **Cost.** One more connection for each new topic.
 
 **Test.** `GroupOutOfReachTest.everyTopicCanBeMade`.
+
+**A second cause.** That test then failed once in CI. Kafka's client sends the request that makes a topic to a broker drawn by lot, and had drawn only the one out of reach until the call timed out.
+`TopicMaker` now tries four times. No test forces those draws.

@@ -161,7 +161,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N117 | `set` or an upgrade applied to a part of an iterative job's batch 0 | [set during a load](N117-set-during-a-load.md) | `ModelTest` | fixed |
 | N118 | `takt state` named a wrong batch of an iterative job | [state named another batch](N118-state-named-another-batch.md) | `ModelTest` | fixed |
 | N119 | `takt state` showed an expired key after an upgrade | [state showed an expired key](N119-state-showed-an-expired-key.md) | `UpgradeTest` | fixed |
-| N120 | after a restore a Kafka sink dropped rows of new batches | [sink after a restore](N120-sink-after-a-restore.md) | `SinkLossTest`, `SinkTipsTest`, `SinkOnFailingBrokersTest`, `SinkSuccessionTest` | fixed, the job fails by name; open for a forgotten opening that listed nothing, or lies 10,000 markers back |
+| N120 | after a restore a Kafka sink dropped rows of new batches | [sink after a restore](N120-sink-after-a-restore.md) | `SinkLossTest`, `SinkTipsTest`, `SinkOnFailingBrokersTest`, `SinkSuccessionTest` | fixed, the job fails by name; open for a forgotten opening that listed nothing, or lies 10,000 markers back in an earlier release's job |
 | N121 | ingest stood still while a broker was out of the leader's reach | [ingest out of reach](N121-ingest-out-of-reach.md) | `LeaderOutOfReachTest`, `StrandingTest`, `HandOverTest`, `GroupOutOfReachTest`, `InputProgressTest`, `KafkaJobsTest` | fixed |
 | N122 | a Java reader that had been interrupted ended early | [interrupted reader](N122-interrupted-reader.md) | `ModelTest` | fixed |
 | N123 | an upgrade deleted the output of a job that 0dc1a56 left stopped | [upgrade expired old output](N123-upgrade-expired-old-output.md) | `StoredFormatsTest` | fixed |
@@ -194,6 +194,8 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N171 | a refused submit from an export left the job importing | [refused import stayed](N171-refused-import-stayed.md) | `ModelTest` | fixed |
 | N172 | a live upgrade that moved a list gave wrong rows | [list moved](N172-list-moved-in-a-live-upgrade.md) | `UpgradeTest`, `LiveUpgradeTest` | fixed |
 | N173 | empty batches were skipped across a live upgrade | [leap across an upgrade](N173-leap-across-an-upgrade.md) | `LiveUpgradeTest` | fixed |
+| N174 | an earlier release's large rows could not be made again | [large rows](N174-large-rows-of-an-earlier-release.md) | `LargeRecordsTest` | fixed |
+| N175 | one batch that ran live could be too large to run again | [one large batch](N175-one-large-batch-run-again.md) | `BundlesTest`, `LargeRecordsTest` | fixed for a lane's 2 GiB; open for a frame's 1,023 MiB |
 | N180 | two damaged brokers restarted at once | [two repairs at once](N180-two-repairs-at-once.md) | `RepairTurnTest` | fixed |
 | N181 | input was trimmed under groups without an assignment | [groups without an assignment](N181-groups-without-an-assignment.md) | `SubscriptionsTest` | fixed |
 | N182 | a flipped bit took restarts of Kafka to mend | [a restart for a flipped bit](N182-a-restart-for-a-flipped-bit.md) | `SegmentRepairTest`, `DurabilityTest` | fixed |
@@ -201,6 +203,9 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N184 | a hand-over of over 1 GiB failed the job | [state that fits no frame](N184-state-that-fits-no-frame.md) | `RetireTest` | fixed |
 | N185 | a broker served a batch whose offset was too low | [offset too low](N185-offset-too-low-served.md) | `DurabilityTest` | fixed |
 | N186 | a broker with two damaged segments died at every start | [dies at every start](N186-dies-at-every-start.md) | `SegmentRepairTest`, `DurabilityTest` (slow) | narrowed: only the first start dies |
+| N187 | compaction gave damage a new checksum | [compaction hides damage](N187-compaction-hides-damage.md) | `GuardsTest` | fixed |
+| N188 | a look-up by time believed a damaged batch | [look-up by time](N188-look-up-by-time.md) | `GuardsTest` | fixed |
+| N189 | a batch whose offset has moved into a gap is served | [offset within a gap](N189-offset-within-a-gap.md) | `GuardsTest` | open |
 | N190 | `retire` gave up the last copy of a block | [retiring workers that are down](N190-retiring-workers-that-are-down.md) | `RetireTest` | fixed |
 | N191 | After a restore, a `Sink` of the user's lost and repeated rows | [own sink after a restore](N191-own-sink-after-a-restore.md) | `SinkAcrossRevisionsTest` | fixed |
 | N192 | A nested Protobuf message after a map field was read as its neighbour | [nested protobuf types](N192-nested-protobuf-types.md) | `MisfitsTest` | fixed |

@@ -446,7 +446,7 @@ The machine was crowded throughout, so these runs do not judge P8. [The cost of 
 
 ## From 318db575 on
 
-Four testers took the promises, the core, the connectors and the operator's tools, and found 16 bugs. Others then tried to break each fix. The machine was crowded again, but for the last row.
+Four testers took the promises, the core, the connectors and the operator's tools, and found 16 bugs. Others then tried to break each fix. The machine was crowded again, unless a row says otherwise.
 
 | run | commit | seed | result |
 | --- | --- | --- | --- |
@@ -458,3 +458,6 @@ Four testers took the promises, the core, the connectors and the operator's tool
 | a third checker, without twins and with | 318db575 | 362981, 362982 | All 5.5 million answers right in the first; the second ended before its judge. **P8 and P9 missed:** the sink was over a minute behind. |
 | its round with an old broker's disk, alone | e1c5d8bf | 362981 | **Missed again.** The sink had fallen behind before the fault, while commits caught up. |
 | that round on a quiet machine of 32 cores, three times each | ef2796fd, 32d6f0e8 | 362981 | All kept. The calm p99 was 200 to 220 ms on both. The longest stall was 3.3 to 3.8 s on ef2796fd, and 2.3 to 2.4 s afterwards. |
+| the third checker with 75 s of faults, on the quiet machine | 2e76cb5c | 730101 to 730103 | Two kept, with a calm p99 of 220 and 230 ms. **The third broke P41:** no answer for 36 s while nodes were frozen for 35 s. That fits [W16](W16-faults-move-records.md)'s wait, but its record was not examined. |
+| the scripts for 0dc1a56's faults and inputs | e57e4073 | | 20 of 23 held. **A flipped offset and lost output missed their time limits,** and the worker without brokers gave no verdict. The first two then held three times each on the quiet machine, at 2e76cb5c. |
+| 10,000 seeds of the simulator | 2e76cb5c | from 9800000 | **Two missed their catch-up:** [G6](G6-catch-up.md). |

@@ -11,11 +11,18 @@ import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicExistsException;
 
 /** Creates one topic, as safe as the brokers allow. */
 final class TopicMaker {
   private static final int COPIES = 3;
+
+  /**
+   * Kafka's client sends the request to a broker that it draws by lot, about three times in a call.
+   * With one of three out of reach, about one call in 30 times out.
+   */
+  private static final int TRIES = 4;
 
   private final Topics topics;
   private final String topic;
@@ -36,6 +43,7 @@ final class TopicMaker {
   void make() throws IOException {
     OptionalInt ours = topics.copiesIfOurs();
     ours.ifPresent(this::setCopies);
+    int timeouts = 0;
     while (true) {
       NewTopic wanted = new NewTopic(topic, partitions, (short) copies).configs(settings);
       try {
@@ -47,6 +55,9 @@ final class TopicMaker {
       } catch (KafkaFailure e) {
         if (e.is(TopicExistsException.class)) {
           return;
+        }
+        if (e.is(TimeoutException.class) && ++timeouts < TRIES) {
+          continue;
         }
         if (e.is(InvalidReplicationFactorException.class) && ours.isEmpty() && copies > 1) {
           requireSmallCluster(e);
