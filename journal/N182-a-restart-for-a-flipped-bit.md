@@ -1,6 +1,6 @@
 # N182: on a busy machine, a flipped bit kept its records unreadable for two restarts of Kafka
 
-**How it showed.** With [N180](N180-two-repairs-at-once.md) fixed, `DurabilityTest.nothingAcknowledgedIsLostWhenOldSegmentsAreDamaged` was run on three cores beside 15 busy loops, which is about
+**How it showed.** With [N180](N180-two-repairs-at-once.md) fixed, the slow test `DurabilityTest.nothingAcknowledgedIsLostWhenOldSegmentsAreDamaged` was run on three cores beside 15 busy loops, which is about
 the load under which it had failed. It failed again. The first broker's restart took 14.6 s, and the second broker's segments were not mended within their 10 s. Nothing was lost or served wrong.
 
 **Cause.** The only way to mend a segment was to start Kafka again, and damaged brokers must do that in turn. On three idle cores, the two restarts already used up to 7 s of the 10.

@@ -459,5 +459,6 @@ Four testers took the promises, the core, the connectors and the operator's tool
 | its round with an old broker's disk, alone | e1c5d8bf | 362981 | **Missed again.** The sink had fallen behind before the fault, while commits caught up. |
 | that round on a quiet machine of 32 cores, three times each | ef2796fd, 32d6f0e8 | 362981 | All kept. The calm p99 was 200 to 220 ms on both. The longest stall was 3.3 to 3.8 s on ef2796fd, and 2.3 to 2.4 s afterwards. |
 | the third checker with 75 s of faults, on the quiet machine | 2e76cb5c | 730101 to 730103 | Two kept, with a calm p99 of 220 and 230 ms. **The third broke P41:** no answer for 36 s while nodes were frozen for 35 s. That fits [W16](W16-faults-move-records.md)'s wait, but its record was not examined. |
-| the scripts for 0dc1a56's faults and inputs | e57e4073 | | 20 of 23 held. **A flipped offset and lost output missed their time limits,** and the worker without brokers gave no verdict. The first two then held three times each on the quiet machine, at 2e76cb5c. |
+| the scripts for 0dc1a56's faults and inputs | e57e4073 | | 20 of 23 held. **A flipped offset and lost output missed their time limits,** and the worker without brokers gave no verdict. The first two then held three times each on the quiet machine, at 2e76cb5c, and the third once the load had fallen. |
 | 10,000 seeds of the simulator | 2e76cb5c | from 9800000 | **Two missed their catch-up:** [G6](G6-catch-up.md). |
+| the reproductions of ef2796fd's bugs | e57e4073 | | E4's and W15's are broken as known. **One of C4's missed its limit,** with a stop of 30 s and every row; once the load had fallen it took 16 s. The others held. |

@@ -81,17 +81,17 @@ class SilentSourceTest {
         Jars.providing(
             Jars.build(folder, "silent", CLASSES, BODY), SourceProvider.class, "UserJob$Silent");
     Path first = folder.resolve("first");
-    takt("submit", "--name=silent", "" + jar, "--source=silent:" + first).ok();
-    Shared.awaitBatches("silent", 5);
+    takt("submit", "--name=mute", "" + jar, "--source=silent:" + first).ok();
+    Shared.awaitBatches("mute", 5);
     // A resume replays nothing if a checkpoint is at the last batch.
     while (!Files.exists(first)) {
-      client().cancel("silent");
-      client().resume("silent");
-      Shared.awaitBatches("silent", 5);
+      client().cancel("mute");
+      client().resume("mute");
+      Shared.awaitBatches("mute", 5);
     }
-    client().cancel("silent");
+    client().cancel("mute");
 
-    List<String> counts = takt("read", "--name=silent", "--output=out").rows();
+    List<String> counts = takt("read", "--name=mute", "--output=out").rows();
     assertThat(counts)
         .hasSizeGreaterThan(9)
         .isEqualTo(IntStream.rangeClosed(1, counts.size()).mapToObj(String::valueOf).toList());
