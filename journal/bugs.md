@@ -215,4 +215,5 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N196 | An upgrade that added a part to a nested binary record misread waiting records | [parts added to binary fields](N196-parts-added-to-binary-fields.md) | `InputFieldsTest` | fixed |
 | N197 | An upgrade that was tried again made healthy workers drop their state | [second try of an upgrade](N197-second-try-of-an-upgrade.md) | `LiveUpgradeTest` | fixed |
 | N198 | An HTTP read waited 30 s for the metastore, and not 4 s | [http reads without a metastore](N198-http-reads-without-a-metastore.md) | `StatusPageTest` | fixed |
+| N199 | Damage to a compacted segment's aborted transactions hid committed records | [aborts of a compacted segment](N199-aborts-of-a-compacted-segment.md) | `GuardsTest` | fixed |
 | P55 | the upgrade from ef2796fd stops all nodes | [protocol 3](protocol-3.md) | `VersionsTest` | open |

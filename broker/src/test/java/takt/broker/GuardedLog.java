@@ -15,12 +15,16 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.server.common.RequestLocal;
 import org.apache.kafka.server.storage.log.FetchIsolation;
 import org.apache.kafka.server.util.KafkaScheduler;
+import org.apache.kafka.storage.internals.log.AppendOrigin;
 import org.apache.kafka.storage.internals.log.Cleaner;
 import org.apache.kafka.storage.internals.log.LogConfig;
 import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
@@ -28,6 +32,7 @@ import org.apache.kafka.storage.internals.log.LogToClean;
 import org.apache.kafka.storage.internals.log.ProducerStateManagerConfig;
 import org.apache.kafka.storage.internals.log.SkimpyOffsetMap;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.apache.kafka.storage.internals.log.VerificationGuard;
 import org.apache.kafka.storage.internals.utils.Throttler;
 import org.apache.kafka.storage.log.metrics.BrokerTopicStats;
 
@@ -79,6 +84,33 @@ final class GuardedLog implements AutoCloseable {
     log.appendAsLeader(
         MemoryRecords.withRecords(Compression.NONE, records.toArray(SimpleRecord[]::new)), 0);
     log.updateHighWatermark(log.logEndOffset());
+  }
+
+  /** Appends a transaction of one record, and aborts it. */
+  void appendAborted(String key) throws IOException {
+    var record = new SimpleRecord(1, key.getBytes(UTF_8), key.getBytes(UTF_8));
+    log.appendAsLeader(
+        MemoryRecords.withTransactionalRecords(Compression.NONE, 9, (short) 0, 0, record), 0);
+    var abort = new EndTransactionMarker(ControlRecordType.ABORT, 0);
+    log.appendAsLeader(
+        MemoryRecords.withEndTransactionMarker(9, (short) 0, abort),
+        0,
+        AppendOrigin.COORDINATOR,
+        RequestLocal.noCaching(),
+        VerificationGuard.SENTINEL,
+        (short) 1);
+    log.updateHighWatermark(log.logEndOffset());
+  }
+
+  /** Where the aborted transactions begin, as a fetch from the start is told. */
+  List<Long> abortedFrom() throws IOException {
+    return log
+        .read(0, 1 << 16, FetchIsolation.TXN_COMMITTED, true)
+        .abortedTransactions
+        .orElseThrow()
+        .stream()
+        .map(aborted -> aborted.firstOffset())
+        .toList();
   }
 
   void roll() throws IOException {

@@ -51,6 +51,20 @@ class GuardsTest {
     requireRefused(() -> log.fetch(0));
   }
 
+  /** The wrong start would hide the record before the transaction. */
+  @Test
+  void aCompactedSegmentsAbortsAreNotReadFromItsFileLater() throws Exception {
+    log.append(1, "a");
+    log.appendAborted("b");
+    log.roll();
+    log.compact(() -> {});
+    int lowByteOfFirstOffset = 17;
+    GuardedLog.flip(
+        KafkaSegment.beside(log.firstSegment(), Indexes.ABORTS), lowByteOfFirstOffset, 1);
+
+    assertThat(log.abortedFrom()).containsExactly(1L);
+  }
+
   /** The wrong offset would make the older value of its key the newest. */
   @Test
   void compactionBelievesNoDamagedOffset() throws Exception {
