@@ -216,4 +216,6 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N197 | An upgrade that was tried again made healthy workers drop their state | [second try of an upgrade](N197-second-try-of-an-upgrade.md) | `LiveUpgradeTest` | fixed |
 | N198 | An HTTP read waited 30 s for the metastore, and not 4 s | [http reads without a metastore](N198-http-reads-without-a-metastore.md) | `StatusPageTest` | fixed |
 | N199 | Damage to a compacted segment's aborted transactions hid committed records | [aborts of a compacted segment](N199-aborts-of-a-compacted-segment.md) | `GuardsTest` | fixed |
+| N200 | A job with `start=TIME` can skip all existing input | [look up past a trimmed record](N200-look-up-past-a-trimmed-record.md) | `GuardsTest` | open |
+| N201 | A damaged time index can name a later batch of the same time | [time index names a later batch](N201-time-index-names-a-later-batch.md) | `GuardsTest` | open |
 | P55 | the upgrade from ef2796fd stops all nodes | [protocol 3](protocol-3.md) | `VersionsTest` | open |

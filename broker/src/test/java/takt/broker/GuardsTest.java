@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -160,6 +161,32 @@ class GuardsTest {
     assertThat(log.fetch(9)).containsExactly("9=d", "10=e", "11=last");
     log.flip(1, OFFSET_LOW_BYTE, 2);
     requireRefused(() -> log.fetch(8));
+  }
+
+  @Test
+  @KnownBug(id = "N200", failsWith = "the first record that is late enough")
+  void aLookUpByTimeGoesOnPastASegmentWhoseLatestRecordIsTrimmed() throws IOException {
+    log.append(9_000, "trimmed");
+    log.append(1_000, "early");
+    log.roll();
+    log.append(5_000, "wanted");
+    log.trimTo(1);
+
+    assertThat(log.offsetAt(2_000)).as("the first record that is late enough").isEqualTo(2);
+  }
+
+  @Test
+  @KnownBug(id = "N201", failsWith = "the refusal")
+  void aLookUpByTimeBelievesNoIndexThatNamesALaterBatchOfTheSameTime() throws IOException {
+    for (int batch = 0; batch < 20; batch++) {
+      log.append(1_000, "a" + batch);
+    }
+    log.roll();
+    assertThat(log.offsetAt(1_000)).isZero();
+    int secondIndexed = Files.readAllBytes(KafkaSegment.beside(log.firstSegment(), ".index"))[11];
+    GuardedLog.flip(KafkaSegment.beside(log.firstSegment(), ".timeindex"), 11, secondIndexed);
+
+    requireRefused(() -> log.offsetAt(1_000));
   }
 
   /** Batch n has the offsets 2n and 2n + 1, and the time 1,000 + 10n. */
