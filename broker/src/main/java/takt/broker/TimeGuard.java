@@ -20,7 +20,10 @@ public final class TimeGuard {
 
   private TimeGuard() {}
 
-  /** Replaces {@link LogSegment#findOffsetByTimestamp}. */
+  /**
+   * Replaces {@link LogSegment#findOffsetByTimestamp}. Kafka asks only the first segment that has
+   * reached the time, though it may have done so with records that are gone.
+   */
   public static Optional<TimestampAndOffset> find(
       LogSegment segment, long timeMs, long start, int maxRecordBytes, UnifiedLog log)
       throws IOException {
@@ -28,6 +31,25 @@ public final class TimeGuard {
     if (owner == null) {
       return segment.findOffsetByTimestamp(timeMs, start, maxRecordBytes);
     }
+    for (LogSegment each : log.logSegments()) {
+      if (each.largestTimestamp() >= timeMs) {
+        var found = findIn(each, timeMs, start, maxRecordBytes, log, owner);
+        if (found.isPresent()) {
+          return found;
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static Optional<TimestampAndOffset> findIn(
+      LogSegment segment,
+      long timeMs,
+      long start,
+      int maxRecordBytes,
+      UnifiedLog log,
+      Guards.Owner owner)
+      throws IOException {
     try {
       var found = segment.findOffsetByTimestamp(timeMs, start, maxRecordBytes);
       if (isSound(log, segment, timeMs, start, found)) {

@@ -164,7 +164,6 @@ class GuardsTest {
   }
 
   @Test
-  @KnownBug(id = "N200", failsWith = "the first record that is late enough")
   void aLookUpByTimeGoesOnPastASegmentWhoseLatestRecordIsTrimmed() throws IOException {
     log.append(9_000, "trimmed");
     log.append(1_000, "early");

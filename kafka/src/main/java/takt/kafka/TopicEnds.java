@@ -37,10 +37,16 @@ public final class TopicEnds {
   private final BrokerRequests wire;
   private final int partitions;
   private final boolean movesLead;
-  private final Map<Integer, Long> ends = new TreeMap<>();
+  private final long which;
+  private final Map<Integer, Topics.Offset> ends = new TreeMap<>();
   private final Map<Integer, Errors> refusals = new HashMap<>();
 
   private TopicEnds(BrokerRequests wire, int partitions, boolean movesLead) {
+    this(wire, partitions, movesLead, ListOffsetsRequest.LATEST_TIMESTAMP);
+  }
+
+  private TopicEnds(BrokerRequests wire, int partitions, boolean movesLead, long which) {
+    this.which = which;
     this.movesLead = movesLead;
     this.wire = wire;
     this.partitions = partitions;
@@ -68,7 +74,21 @@ public final class TopicEnds {
     return new TopicEnds(wire, partitions, false).await();
   }
 
+  /**
+   * Looks up a time, or the latest one, among all records of any copy, committed or not.
+   *
+   * @param which a timestamp, or {@link ListOffsetsRequest#MAX_TIMESTAMP}
+   */
+  public static List<Topics.Offset> lookUp(BrokerRequests wire, int partitions, long which)
+      throws IOException {
+    return new TopicEnds(wire, partitions, false, which).awaitAnswers();
+  }
+
   private List<Long> await() throws IOException {
+    return awaitAnswers().stream().map(Topics.Offset::offset).toList();
+  }
+
+  private List<Topics.Offset> awaitAnswers() throws IOException {
     long startNanos = System.nanoTime();
     long askAtNanos = startNanos;
     while (ends.size() < partitions) {
@@ -112,7 +132,7 @@ public final class TopicEnds {
           .add(
               new ListOffsetsPartition()
                   .setPartitionIndex(index)
-                  .setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP));
+                  .setTimestamp(which));
     }
     wanted.forEach(
         (broker, its) -> {
@@ -120,7 +140,7 @@ public final class TopicEnds {
           if (wire.isReady(broker)) {
             var topic = new ListOffsetsTopic().setName(wire.topic()).setPartitions(its);
             var request =
-                standIns.contains(broker)
+                standIns.contains(broker) || which != ListOffsetsRequest.LATEST_TIMESTAMP
                     ? toAnyCopy()
                     : ListOffsetsRequest.Builder.forConsumer(
                         false, IsolationLevel.READ_UNCOMMITTED);
@@ -147,7 +167,7 @@ public final class TopicEnds {
     }
     for (var each : answer.topics().get(0).partitions()) {
       if (each.errorCode() == Errors.NONE.code()) {
-        ends.put(each.partitionIndex(), each.offset());
+        ends.put(each.partitionIndex(), new Topics.Offset(each.offset(), each.timestamp()));
       } else {
         refusals.put(each.partitionIndex(), Errors.forCode(each.errorCode()));
         wire.refresh();

@@ -92,10 +92,12 @@ final class Beginning implements Fetches.Subject {
     if (start instanceof Time time) {
       // The ends are read first, so that a record written during the search is not skipped.
       List<Long> offsets = new ArrayList<>(stableEnds());
-      List<Long> found = offsets(OffsetSpec.forTimestamp(time.at().toEpochMilli()));
+      List<Topics.Offset> found =
+          TimeSearch.firstFrom(topics, topic.name(), offsets.size(), gaps, time.at().toEpochMilli());
       for (int partition = 0; partition < offsets.size(); partition++) {
-        if (found.get(partition) >= 0) {
-          offsets.set(partition, Math.min(offsets.get(partition), found.get(partition)));
+        long first = found.get(partition).offset();
+        if (first >= 0) {
+          offsets.set(partition, Math.min(offsets.get(partition), first));
         }
       }
       return offsets;

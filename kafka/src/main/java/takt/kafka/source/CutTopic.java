@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.TopicPartition;
@@ -68,7 +67,7 @@ final class CutTopic implements Closeable {
    * One topic of this name, identified by the id that a wire first finds. Offsets mean nothing in a
    * later one of the same name.
    */
-  static final class Incarnation implements Fetches.Subject {
+  static class Incarnation implements Fetches.Subject {
     private final BrokerRequests wire;
     private @Nullable Uuid id;
 
@@ -194,22 +193,17 @@ final class CutTopic implements Closeable {
             .filter(first -> first.offset() >= 0)
             .mapToLong(Topics.Offset::timeMs)
             .reduce(keptFromMs, Math::min);
-    Map<TopicPartition, OffsetSpec> firstKept = new HashMap<>();
-    for (TopicPartition log : Topics.partitions(pin.topic(), logs())) {
-      firstKept.put(log, OffsetSpec.forTimestamp(Math.max(0, neededMs - MARGIN.toMillis())));
-    }
-    var admin = links.topics().admin();
-    String doing = "trim topic '" + pin.topic() + "'";
+    long fromMs = Math.max(0, neededMs - MARGIN.toMillis());
+    var firstKept = TimeSearch.firstFrom(links.topics(), pin.topic(), logs(), false, fromMs);
     Map<TopicPartition, RecordsToDelete> spent = new HashMap<>();
-    pin.connection()
-        .await(doing, admin.listOffsets(firstKept).all())
-        .forEach(
-            (partition, found) -> {
-              if (found.offset() > 0) {
-                spent.put(partition, RecordsToDelete.beforeOffset(found.offset()));
-              }
-            });
-    pin.connection().await(doing, admin.deleteRecords(spent).all());
+    for (TopicPartition log : Topics.partitions(pin.topic(), firstKept.size())) {
+      long first = firstKept.get(log.partition()).offset();
+      if (first > 0) {
+        spent.put(log, RecordsToDelete.beforeOffset(first));
+      }
+    }
+    var deleted = links.topics().admin().deleteRecords(spent).all();
+    pin.connection().await("trim topic '" + pin.topic() + "'", deleted);
   }
 
   @Override

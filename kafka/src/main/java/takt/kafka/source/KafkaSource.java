@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -185,7 +184,7 @@ final class KafkaSource implements Source {
     int partitions = topic.verify();
     long nowMs = openedAtMs + (System.nanoTime() - openedAtNanos) / 1_000_000;
     if (hold().release(positions, nowMs) && cuts != null) {
-      var oldest = topic.topics().offsets(pinned.topic(), partitions, OffsetSpec.forTimestamp(0));
+      var oldest = TimeSearch.firstFrom(topic.topics(), pinned.topic(), partitions, topic.hasGaps(), 0);
       cuts.trim(oldest, nowMs - pinned.keepMs());
     }
   }

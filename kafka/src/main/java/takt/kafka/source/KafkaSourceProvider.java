@@ -98,7 +98,7 @@ public final class KafkaSourceProvider implements SourceProvider {
       }
       Beginning beginning = new Beginning(topics, topic, gaps, System.currentTimeMillis());
       List<Long> offsets = exported == null ? beginning.offsets(start, group) : List.of();
-      OriginChoice origins = new OriginChoice(topics, topic, System.currentTimeMillis());
+      OriginChoice origins = new OriginChoice(topics, topic, gaps, System.currentTimeMillis());
       TopicRange range = endMs.isPresent() ? beginning.rangeUntil(endMs.get()) : null;
       CutTopic.Pin cuts = null;
       if (range == null) {

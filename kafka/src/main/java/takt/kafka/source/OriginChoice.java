@@ -7,7 +7,6 @@ import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -31,13 +30,12 @@ final class OriginChoice {
   private final long nowMs;
   private final LongSummaryStatistics firstTimes;
 
-  OriginChoice(Topics topics, TopicDescription topic, long nowMs) throws IOException {
+  OriginChoice(Topics topics, TopicDescription topic, boolean gaps, long nowMs) throws IOException {
     this.topics = topics;
     this.topic = topic;
     this.nowMs = nowMs;
     firstTimes =
-        topics
-            .offsets(topic.name(), topic.partitions().size(), OffsetSpec.forTimestamp(OLDEST_MS))
+        TimeSearch.firstFrom(topics, topic.name(), topic.partitions().size(), gaps, OLDEST_MS)
             .stream()
             .filter(first -> first.offset() >= 0 && first.timeMs() <= nowMs)
             .mapToLong(Topics.Offset::timeMs)

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Uuid;
 import takt.api.connector.InputLostException;
@@ -88,10 +87,7 @@ final class RangeSeals implements Fetches.Subject {
       doubted();
       List<Long> ends = stored.endOffsets();
       var firsts =
-          topic
-              .links
-              .topics()
-              .offsets(topic.pin.topic(), ends.size(), OffsetSpec.forTimestamp(fromMs));
+          TimeSearch.firstFrom(topic.links.topics(), topic.pin.topic(), ends.size(), false, fromMs);
       for (int each = 0; each < ends.size(); each++) {
         long first = firsts.get(each).offset();
         logs.put(each, CutTopic.cursor(each, first < 0 ? ends.get(each) : first));

@@ -37,6 +37,12 @@ final class SealKeeper {
     /** Comes before the search, so that no seal written during the search is skipped. */
     FIND_END,
     FIND_FIRST,
+
+    /**
+     * Follows a search that found nothing, which {@link TimeSearch may be wrong} if a trimmed seal
+     * had reached the time. Seals are trimmed by time, so the oldest that is left then has too.
+     */
+    FIND_OLDEST,
     CATCH_UP,
     APPEND
   }
@@ -48,6 +54,9 @@ final class SealKeeper {
     Task task = Task.FIND_END;
     Cursor cursor;
 
+    /** Where to go on if the oldest seal, which is being fetched, is too early. */
+    @Nullable Cursor end;
+
     /** The request under way, unless that is a fetch. */
     @Nullable Request asked;
 
@@ -55,6 +64,40 @@ final class SealKeeper {
       this.content = content;
       partition = content.number;
       cursor = CutTopic.cursor(partition, 0);
+    }
+
+    long wanted() {
+      return switch (task) {
+        case FIND_END -> ListOffsetsRequest.LATEST_TIMESTAMP;
+        case FIND_OLDEST -> ListOffsetsRequest.EARLIEST_TIMESTAMP;
+        default -> content.fromMs();
+      };
+    }
+
+    /** Takes the answer to a look-up of what is {@link #wanted}. */
+    void found(long offset) {
+      if (task == Task.FIND_OLDEST && offset > 0 && offset < cursor.offset()) {
+        end = cursor;
+      }
+      if (task == Task.FIND_OLDEST ? end != null : offset >= 0) {
+        cursor = CutTopic.cursor(partition, offset);
+      }
+      if (task == Task.FIND_END) {
+        task = Task.FIND_FIRST;
+      } else {
+        task = task == Task.FIND_FIRST && offset < 0 ? Task.FIND_OLDEST : Task.CATCH_UP;
+      }
+    }
+
+    /** Returns whether these are the oldest seals, and show that the search was right. */
+    boolean skipsToEnd(List<TopicRecord> seals) {
+      if (end == null || seals.isEmpty()) {
+        return false;
+      }
+      boolean early = seals.get(0).timeMs() < content.fromMs();
+      cursor = early ? end : cursor;
+      end = null;
+      return early;
     }
   }
 
@@ -116,6 +159,9 @@ final class SealKeeper {
     requests.values().forEach(this::send);
     for (Fetches.Fetched fetched : fetches.poll(behind, unused -> Fetches.Hold.NONE)) {
       Log log = requireNonNull(logs.get(fetched.partition()));
+      if (log.skipsToEnd(fetched.messages())) {
+        continue;
+      }
       log.content.add(CutEntry.readAll(fetched.messages()));
       if (fetched.atEnd()) {
         log.task = Task.APPEND;
@@ -215,10 +261,7 @@ final class SealKeeper {
               new ListOffsetsPartition()
                   .setPartitionIndex(log.partition)
                   .setCurrentLeaderEpoch(wire.leaderEpoch(log.partition).orElse(-1))
-                  .setTimestamp(
-                      log.task == Task.FIND_END
-                          ? ListOffsetsRequest.LATEST_TIMESTAMP
-                          : log.content.fromMs()));
+                  .setTimestamp(log.wanted()));
     }
     return ListOffsetsRequest.Builder.forConsumer(true, IsolationLevel.READ_COMMITTED)
         .setTargetTimes(List.of(topic));
@@ -279,10 +322,7 @@ final class SealKeeper {
       delays.end(log.partition);
       CutEntry written = answer.request().entries().get(log.partition);
       if (written == null) {
-        if (outcome.offset() >= 0) {
-          log.cursor = CutTopic.cursor(log.partition, outcome.offset());
-        }
-        log.task = log.task == Task.FIND_END ? Task.FIND_FIRST : Task.CATCH_UP;
+        log.found(outcome.offset());
       } else if (outcome.offset() == log.cursor.offset()) {
         log.cursor.skipOwn();
         log.content.add(List.of(written));
