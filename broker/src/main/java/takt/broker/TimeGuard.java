@@ -93,6 +93,29 @@ public final class TimeGuard {
     }
   }
 
+  /**
+   * Whether the search begins after a batch that had reached the time. It could lie anywhere after
+   * the time index's entry before the one that the search believed.
+   */
+  private static boolean passesOver(
+      LogSegment segment, KafkaSegment file, long timeMs, long start, int position)
+      throws IOException {
+    long believedMs = segment.timeIndex().lookup(timeMs).timestamp();
+    long from = Math.max(segment.timeIndex().lookup(believedMs - 1).offset(), start);
+    for (long next = segment.offsetIndex().lookup(from).position(); next < position; ) {
+      Batch batch = next < 0 ? null : file.at(next);
+      if (batch == null || head(segment, batch).maxTimestamp() >= timeMs) {
+        return true;
+      }
+      next = batch.end();
+    }
+    return false;
+  }
+
+  private static RecordBatch head(LogSegment segment, Batch batch) {
+    return segment.log().batchesFrom((int) batch.position()).iterator().next();
+  }
+
   /** Follows Kafka's search, from the indexes' entries to the batch that has the answer. */
   private static boolean isSound(
       UnifiedLog log,
@@ -111,13 +134,14 @@ public final class TimeGuard {
         return position == 0 && segment.size() == 0;
       }
       long endOffset = Guards.endOffset(log, segment);
-      if (position > 0 && first.offset() > from) {
+      if ((position > 0 && first.offset() > from)
+          || (timed.offset() > start && passesOver(segment, file, timeMs, start, position))) {
         return false;
       }
       // An entry of the time index names the first batch that reached its time.
       boolean confirmed = timed.timestamp() == RecordBatch.NO_TIMESTAMP || timed.offset() < start;
       for (Batch batch = first; batch != null; batch = file.at(batch.end())) {
-        RecordBatch head = segment.log().batchesFrom((int) batch.position()).iterator().next();
+        RecordBatch head = head(segment, batch);
         confirmed |= head.maxTimestamp() == timed.timestamp() && batch.holds(timed.offset());
         if (batch.end() == file.sizeBytes()
             || (head.maxTimestamp() >= timeMs && batch.holds(answer))) {

@@ -92,13 +92,14 @@ class GuardsTest {
         });
   }
 
-  /** Times go back and forth, and compaction leaves gaps. */
-  @Test
-  void aSoundLogIsCompactedAndSearchedByTime() throws Exception {
+  /** Times go back and forth or stay the same, and compaction leaves gaps. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 70})
+  void aSoundLogIsCompactedAndSearchedByTime(int tickMs) throws Exception {
     Random random = new Random(1);
     List<Long> times = new ArrayList<>();
     for (int batch = 1; batch <= 200; batch++) {
-      long timeMs = 5L * batch + random.nextInt(60);
+      long timeMs = (5L * batch + random.nextInt(60)) / tickMs * tickMs;
       log.append(timeMs, "a" + random.nextInt(40), "b" + random.nextInt(40));
       times.addAll(List.of(timeMs, timeMs));
       if (batch % 45 == 0) {
@@ -175,7 +176,6 @@ class GuardsTest {
   }
 
   @Test
-  @KnownBug(id = "N201", failsWith = "the refusal")
   void aLookUpByTimeBelievesNoIndexThatNamesALaterBatchOfTheSameTime() throws IOException {
     for (int batch = 0; batch < 20; batch++) {
       log.append(1_000, "a" + batch);

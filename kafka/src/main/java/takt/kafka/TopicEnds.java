@@ -129,10 +129,7 @@ public final class TopicEnds {
       }
       wanted
           .computeIfAbsent(broker, any -> new ArrayList<>())
-          .add(
-              new ListOffsetsPartition()
-                  .setPartitionIndex(index)
-                  .setTimestamp(which));
+          .add(new ListOffsetsPartition().setPartitionIndex(index).setTimestamp(which));
     }
     wanted.forEach(
         (broker, its) -> {

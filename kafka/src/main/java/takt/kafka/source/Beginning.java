@@ -93,7 +93,8 @@ final class Beginning implements Fetches.Subject {
       // The ends are read first, so that a record written during the search is not skipped.
       List<Long> offsets = new ArrayList<>(stableEnds());
       List<Topics.Offset> found =
-          TimeSearch.firstFrom(topics, topic.name(), offsets.size(), gaps, time.at().toEpochMilli());
+          TimeSearch.firstFrom(
+              topics, topic.name(), offsets.size(), gaps, time.at().toEpochMilli());
       for (int partition = 0; partition < offsets.size(); partition++) {
         long first = found.get(partition).offset();
         if (first >= 0) {

@@ -184,7 +184,8 @@ final class KafkaSource implements Source {
     int partitions = topic.verify();
     long nowMs = openedAtMs + (System.nanoTime() - openedAtNanos) / 1_000_000;
     if (hold().release(positions, nowMs) && cuts != null) {
-      var oldest = TimeSearch.firstFrom(topic.topics(), pinned.topic(), partitions, topic.hasGaps(), 0);
+      var oldest =
+          TimeSearch.firstFrom(topic.topics(), pinned.topic(), partitions, topic.hasGaps(), 0);
       cuts.trim(oldest, nowMs - pinned.keepMs());
     }
   }
