@@ -8,7 +8,7 @@ had not replaced its copies.
 
 **Fix.** Such a worker stays in the roster as down and retiring. It is written off once every worker that answers reports that the holders have confirmed all blocks that
 it had when it learned of the current roster, and none misses a block. `blocksShort` could not serve, since it never reaches zero while a job writes. A worker that goes
-down during its retirement now leaves by the same rule. The rule assumes, as the guarantees do, that fewer disks than copies are away or emptied at once.
+down during its retirement now leaves by the same rule. Workers that have lost their disks count too; see [N220](N220-retire-after-emptied-disks.md).
 
 **Cost.** The command takes as long as the repair: 11 s in the tester's case. A heartbeat has one more field.
 

@@ -15,6 +15,8 @@ import java.util.stream.IntStream;
  *     Grid} and hold copies only of lineage, where the others are too few.
  * @param retiring the seats that were told to leave and have not left. One that goes down stays
  *     among them, and is {@link Standing#LEAVING} again when it is back.
+ * @param emptied the seats whose copies are gone, and not known to be replaced yet: the worker came
+ *     back with an empty or old disk, or was given up by force
  */
 @Message(tag = 3)
 public record Roster(
@@ -22,11 +24,12 @@ public record Roster(
     int copies,
     List<Member> members,
     @Since(2) BitSet spares,
-    @Since(3) BitSet retiring) {
+    @Since(3) BitSet retiring,
+    @Since(3) BitSet emptied) {
   public static final Roster EMPTY = new Roster(0, 1, List.of());
 
   public Roster(long version, int copies, List<Member> members) {
-    this(version, copies, members, new BitSet(), new BitSet());
+    this(version, copies, members, new BitSet(), new BitSet(), new BitSet());
   }
 
   /**
@@ -74,7 +77,7 @@ public record Roster(
 
   /** The same workers, as if each had cores of its own. */
   public Roster withoutSpares() {
-    return new Roster(version, copies, members, new BitSet(), retiring);
+    return new Roster(version, copies, members, new BitSet(), retiring, emptied);
   }
 
   /** An earlier release stored only the standing. */

@@ -5,7 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import takt.engine.policy.Intervals;
+import takt.engine.worker.Worker;
+import takt.engine.worker.WorkerConfig;
+import takt.knownbugs.KnownBug;
+import takt.sim.cluster.SimCluster;
+import takt.sim.cluster.SimLoader;
+import takt.sim.sink.SimPublishers;
+import takt.simworld.SimDisk;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -148,16 +160,147 @@ class RetireTest {
   void workersThatAreDownRetireOneAfterAnother() {
     Trial trial = Runs.cluster(1, 6);
     Run run = finished(trial);
+    holdersOfRows(trial, run).forEach(worker -> retireWhileDown(trial, worker));
+    trial.readAll(run.owner());
+  }
+
+  /** How the two other holders of a block come back without it. */
+  enum Loss {
+    EMPTY_DISKS,
+    OLD_DISKS,
+    EMPTY_DISKS_AND_NEW_COORDINATORS,
+    OLD_DISKS_OF_EARLIER_PROCESSES_AND_NEW_COORDINATORS,
+    GIVEN_UP_BY_FORCE
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aWorkerThatIsDownStaysWhileItMayHaveTheLastCopy(Loss loss) {
+    requireLastCopyKept(loss, loss.name().endsWith("COORDINATORS"));
+  }
+
+  @Test
+  @KnownBug(id = "N220", failsWith = "[the refusal]")
+  void alsoIfNoCoordinatorHasHeardTheProcessesThatRanOnTheOldDisks() {
+    requireLastCopyKept(Loss.OLD_DISKS, true);
+  }
+
+  private static void requireLastCopyKept(Loss loss, boolean restartsCoordinators) {
+    Trial trial = Runs.cluster(1, 6);
+    SimCluster cluster = trial.cluster();
+    trial.sim().runFor(2_000);
+    Map<SimNode, SimDisk.Snapshot> images = new HashMap<>();
+    cluster.workers().forEach(worker -> images.put(worker, worker.machine().disk().snapshot()));
+    Run run = finished(trial);
+    trial.sim().runFor(Intervals.WORKER_LEASE_MS);
+    List<SimNode> holders = holdersOfRows(trial, run);
+    SimNode last = holders.get(0);
+    kill(trial, holders);
+    if (restartsCoordinators) {
+      restartCoordinators(trial);
+    }
+    for (SimNode other : holders.subList(1, 3)) {
+      switch (loss) {
+        case EMPTY_DISKS, EMPTY_DISKS_AND_NEW_COORDINATORS -> {
+          other.machine().disk().wipe();
+          other.start();
+        }
+        case OLD_DISKS -> {
+          other.machine().disk().restore(images.get(other));
+          other.start();
+        }
+        case OLD_DISKS_OF_EARLIER_PROCESSES_AND_NEW_COORDINATORS -> {
+          other.machine().disk().restore(images.get(other));
+          startOnFolderOf(trial, other, 1);
+        }
+        case GIVEN_UP_BY_FORCE ->
+            assertThat(refusal(trial, admin -> admin.retireByForce(other.id()))).isEmpty();
+      }
+    }
+    trial.sim().runFor(20_000);
+    restartCoordinators(trial);
+
+    assertThat(refusal(trial, admin -> admin.retire(last.id())))
+        .as("the refusal")
+        .contains("last copy", "--force");
+    last.start();
+    trial.sim().runFor(20_000);
+    retireWhileDown(trial, last);
+    trial.readAll(run.owner());
+  }
+
+  @Test
+  void aRetirementThatIsUnderWayWaitsForTheLastCopyToo() {
+    Trial trial = Runs.cluster(1, 6);
+    Run run = finished(trial);
+    List<SimNode> holders = holdersOfRows(trial, run);
+    SimNode last = holders.get(0);
+    kill(trial, List.of(last));
+    assertThat(refusal(trial, admin -> admin.retire(last.id()))).isEmpty();
+    holders.subList(1, 3).forEach(RetireTest::restartEmpty);
+    trial.sim().runFor(30_000);
+    if (trial.cluster().standing(last) != Roster.Standing.GONE) {
+      last.start();
+      trial.await(
+          () -> trial.cluster().standing(last) == Roster.Standing.GONE, 20_000, () -> "it stays");
+      last.machine().kill();
+    }
+    trial.readAll(run.owner());
+  }
+
+  @Test
+  void disksThatWereFilledAgainOrOnlyRestartedHoldUpNoRetirement() {
+    Trial trial = Runs.cluster(1, 6);
+    Run run = finished(trial);
+    List<SimNode> holders = holdersOfRows(trial, run);
+    kill(trial, holders.subList(0, 1));
+    for (SimNode other : holders.subList(1, 3)) {
+      restartEmpty(other);
+      trial.sim().runFor(20_000);
+    }
+    Roster before = trial.cluster().roster();
+    for (SimNode worker : trial.cluster().workers()) {
+      if (worker.machine().isRunning()) {
+        startOnFolderOf(trial, worker, before.member(before.seatOf(worker.id())).incarnation());
+      }
+    }
+    trial.sim().runFor(3_000);
+    retireWhileDown(trial, holders.get(0));
+    trial.readAll(run.owner());
+  }
+
+  private static List<SimNode> holdersOfRows(Trial trial, Run run) {
     Roster roster = trial.cluster().roster();
     BlockRef rows =
         run.manifests().stream().flatMap(m -> m.blocks().stream()).findFirst().orElseThrow();
-    for (int seat : new BlockPlacement(roster).holders(rows.id().shelf())) {
-      String id = roster.member(seat).id();
-      trial.cluster().workers().stream()
-          .filter(worker -> worker.id().equals(id))
-          .forEach(worker -> retireWhileDown(trial, worker));
-    }
-    trial.readAll(run.owner());
+    return Arrays.stream(new BlockPlacement(roster).holders(rows.id().shelf()))
+        .mapToObj(seat -> roster.member(seat).id())
+        .flatMap(id -> trial.cluster().workers().stream().filter(w -> w.id().equals(id)))
+        .toList();
+  }
+
+  private static void restartEmpty(SimNode worker) {
+    worker.machine().kill();
+    worker.machine().disk().wipe();
+    worker.start();
+  }
+
+  /** A simulated folder does not name the last process that ran on it, as a real one does. */
+  private static void startOnFolderOf(Trial trial, SimNode worker, long incarnation) {
+    WorkerConfig config = new WorkerConfig(worker.id(), worker.host(), 1, 0).after(incarnation);
+    SimLoader loader = trial.cluster().loader();
+    worker.machine().kill();
+    new SimNode(
+            worker.machine(),
+            worker.host(),
+            world -> new Worker(world, config, loader, new SimPublishers(world, loader::sinksOf)))
+        .start();
+  }
+
+  private static void restartCoordinators(Trial trial) {
+    trial.cluster().coordinators().forEach(node -> node.machine().kill());
+    trial.cluster().coordinators().forEach(SimNode::start);
+    trial.sim().runFor(5_000);
   }
 
   @Test

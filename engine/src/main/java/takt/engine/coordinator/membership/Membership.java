@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import takt.base.Grid;
@@ -39,6 +40,7 @@ public final class Membership {
   private final Map<String, Integer> seats = new HashMap<>();
   private final Map<Integer, Long> arrivalsMs = new HashMap<>();
   private final BitSet retiring = new BitSet();
+  private final BitSet emptied = new BitSet();
   private final BitSet unannounced = new BitSet();
   private final Set<String> turnedAway = new HashSet<>();
   private Roster roster;
@@ -63,6 +65,7 @@ public final class Membership {
     wanted = new ArrayList<>(roster.members());
     IntStream.range(0, wanted.size()).forEach(seat -> seats.put(wanted.get(seat).id(), seat));
     IntStream.range(0, wanted.size()).filter(roster::isRetiring).forEach(retiring::set);
+    emptied.or(roster.emptied());
     changedAtMs = scope.millis();
     arrivedAtMs = changedAtMs;
   }
@@ -131,6 +134,9 @@ public final class Membership {
     failureDetector.heard(seat, heartbeat);
     if (known.incarnation() != self.incarnation()) {
       failureDetector.close(seat);
+      if (known.standing() != Standing.GONE && heartbeatTable.hasLostDisk(known)) {
+        emptied.set(seat);
+      }
       set(seat, self.with(whenWell(seat)), "has started");
     } else if (known.standing() == Standing.DOWN
         && heartbeat.disk().stalledMs() < FailureTuning.DISK_WELL_MS
@@ -224,15 +230,15 @@ public final class Membership {
     }
     Member member = wanted.get(seat);
     if (member.standing() == Standing.UP) {
-      requireOthers(worker, count(Standing.UP) - 1, "add a worker first");
-      requireSecondHost(seat);
+      rules().requireMayLeave(seat);
       retiring.set(seat);
       set(seat, member.with(Standing.LEAVING), "is leaving");
     } else if (member.standing() == Standing.DOWN) {
       if (forced) {
+        emptied.set(seat);
         writeOff(seat);
       } else {
-        requireDispensable(worker);
+        rules().requireDispensable(worker);
         retiring.set(seat);
         set(seat, member, "is written off once its copies are replaced");
       }
@@ -244,40 +250,8 @@ public final class Membership {
     set(seat, wanted.get(seat).with(Standing.GONE), "is written off");
   }
 
-  private void requireOthers(String worker, long others, String remedy) {
-    if (others < roster.copies()) {
-      throw new IllegalArgumentException(
-          "without %s, %d workers would be up to hold %d copies; %s"
-              .formatted(worker, others, roster.copies(), remedy));
-    }
-  }
-
-  private void requireSecondHost(int seat) {
-    List<Member> without = new ArrayList<>(wanted);
-    without.set(seat, wanted.get(seat).with(Standing.LEAVING));
-    if (lacksSecondHost(without) && !lacksSecondHost(wanted)) {
-      throw new IllegalArgumentException(
-          "without %s, only one host would have workers up; first start or retire those that are down"
-              .formatted(wanted.get(seat).id()));
-    }
-  }
-
-  private boolean lacksSecondHost(List<Member> members) {
-    return new Roster(0, roster.copies(), members, new BitSet(), retiring).lacksSecondHost();
-  }
-
-  private void requireDispensable(String worker) {
-    String force = "or give it up with --force if it is lost for good";
-    requireOthers(worker, count(Standing.UP), "add a worker first, " + force);
-    if (count(Standing.DOWN) >= roster.copies()) {
-      throw new IllegalArgumentException(
-          "%s is down, and the workers that are down (%d) may have every copy of a block; start them first, %s"
-              .formatted(worker, count(Standing.DOWN), force));
-    }
-  }
-
-  private long count(Standing standing) {
-    return wanted.stream().filter(member -> member.standing() == standing).count();
+  private RetirementRules rules() {
+    return new RetirementRules(roster.copies(), wanted, retiring, emptied);
   }
 
   private Standing whenWell(int seat) {
@@ -367,21 +341,21 @@ public final class Membership {
   }
 
   /**
-   * Whether no block needs the workers that are down. Each has a copy with one that answers, since
-   * fewer are down than there are copies, and those have made up the rest.
+   * Whether no block needs the workers that are down. Each has a copy with one that answers, and
+   * those have made up the rest.
    */
   private boolean hasReplacedCopies() {
-    return count(Standing.UP) >= roster.copies()
-        && count(Standing.DOWN) < roster.copies()
-        && wanted.stream()
-            .filter(member -> member.standing().answers())
-            .map(heartbeatTable::of)
-            .allMatch(
-                heartbeat ->
-                    heartbeat != null
-                        && isCurrent(heartbeat)
-                        && heartbeat.earlierBlocksPlaced()
-                        && heartbeat.missingBlocks().isEmpty());
+    return rules().canDoWithoutThoseDown()
+        && allReport(
+            heartbeat -> heartbeat.earlierBlocksPlaced() && heartbeat.missingBlocks().isEmpty());
+  }
+
+  /** Whether each worker that answers says so under the current roster. */
+  private boolean allReport(Predicate<Heartbeat> test) {
+    return wanted.stream()
+        .filter(member -> member.standing().answers())
+        .map(heartbeatTable::of)
+        .allMatch(heartbeat -> heartbeat != null && isCurrent(heartbeat) && test.test(heartbeat));
   }
 
   private boolean isCurrent(Heartbeat heartbeat) {
@@ -400,6 +374,10 @@ public final class Membership {
     if (down.length > 0 && hasReplacedCopies()) {
       IntStream.of(down).forEach(this::writeOff);
     }
+    if (!emptied.isEmpty() && !rules().mayLackLastCopy() && allReport(Heartbeat::earlierBlocksPlaced)) {
+      emptied.clear();
+      storeIn(0);
+    }
   }
 
   private void set(int seat, Member member, String what) {
@@ -411,11 +389,15 @@ public final class Membership {
       arrivalsMs.put(seat, arrivedAtMs);
     }
     term.context().events().add(ClusterView.Kind.WORKER, "", member.id() + " " + what);
+    // Each change is sent to every worker, so an arrival waits for others to share its write. A
+    // loss is stored at once.
+    storeIn(member.standing() == Standing.UP ? Math.min(wanted.size(), 500) : 0);
+  }
+
+  private void storeIn(long delayMs) {
     if (!writing) {
       writing = true;
-      // Each change is sent to every worker, so an arrival waits for others to share its write. A
-      // loss is stored at once.
-      scope.after(member.standing() == Standing.UP ? Math.min(wanted.size(), 500) : 0, this::store);
+      scope.after(delayMs, this::store);
     }
   }
 
@@ -430,7 +412,8 @@ public final class Membership {
             roster.copies(),
             List.copyOf(wanted),
             spares,
-            (BitSet) retiring.clone());
+            (BitSet) retiring.clone(),
+(BitSet) emptied.clone());
     byte[] bytes = MetastorePaths.ROSTER_FORMAT.encode(next);
     Metastore.Change change =
         storedVersion == Metastore.NO_VERSION
@@ -444,7 +427,7 @@ public final class Membership {
           storedVersion = Metastore.versionAfter(storedVersion);
           roster = next;
           changedAtMs = scope.millis();
-          if (!wanted.equals(next.members()) || !retiring.equals(next.retiring())) {
+          if (!wanted.equals(next.members()) || !retiring.equals(next.retiring()) || !emptied.equals(next.emptied())) {
             // Stores the further changes at once. Workers that fail together are found a moment
             // apart, and one recovery can then serve them all.
             scope.execute(this::store);
