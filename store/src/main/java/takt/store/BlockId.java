@@ -4,8 +4,8 @@ import takt.base.Fence;
 import takt.store.placement.Shelves;
 
 /**
- * A block's name. Two different blocks never have the same name, unless both are substitutes for
- * one block.
+ * A block's name. Two different blocks have the same name only if both are substitutes for one
+ * block, or if the metastore was put back from a copy between them.
  *
  * @param shelf decides, with the roster, which workers hold the copies; see {@link
  *     takt.store.placement.Shelves}
@@ -20,14 +20,6 @@ public record BlockId(long job, Fence fence, Kind kind, long batch, int shelf, i
     CODE
   }
 
-  /**
-   * The name under which output is stored once it has been made again. A substitute has the same
-   * rows in any order, and is served where the original is asked for and lacking.
-   */
-  public BlockId substitute() {
-    return index < 0 ? this : new BlockId(job, fence, kind, batch, shelf, ~index);
-  }
-
   /** Whether it is a part of a checkpoint's state, and not its index. */
   public boolean isChunk() {
     return kind == Kind.CHECKPOINT && index >= 0;
@@ -35,6 +27,10 @@ public record BlockId(long job, Fence fence, Kind kind, long batch, int shelf, i
 
   public boolean isSubstitute() {
     return kind == Kind.OUTPUT && index < 0;
+  }
+
+  BlockId withIndex(int other) {
+    return new BlockId(job, fence, kind, batch, shelf, other);
   }
 
   /** See {@link BlockRef#mirror}. */

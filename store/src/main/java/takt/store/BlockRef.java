@@ -12,8 +12,21 @@ public record BlockRef(BlockId id, int sizeBytes, int checksum) {
     return new BlockRef(id.mirror(), sizeBytes, checksum);
   }
 
+  /**
+   * The name under which output is stored once it has been made again. A substitute has the same
+   * rows in any order, and is served where the original is asked for and lacking.
+   */
+  public BlockId substitute() {
+    return id.withIndex(Substitutes.indexFor(id.index(), sizeBytes, checksum));
+  }
+
+  /** Whether a block of that name may be served for this one. */
+  public boolean isReplacedBy(BlockId other) {
+    return other.equals(substitute()) || other.equals(id.withIndex(~id.index()));
+  }
+
   /** For asking a holder whether it has this block of output or any substitute for it. */
   public BlockRef orSubstitute() {
-    return new BlockRef(id.substitute(), sizeBytes, checksum);
+    return new BlockRef(id.withIndex(~id.index()), sizeBytes, checksum);
   }
 }

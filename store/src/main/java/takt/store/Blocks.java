@@ -37,7 +37,7 @@ public interface Blocks {
   /**
    * Fetches a block from any worker that has a matching copy, and keeps trying until one does or it
    * is cancelled. The callback must release the bytes. Output that has no copy in reach is asked to
-   * be made again, and the bytes are then those of its {@link BlockId#substitute}.
+   * be made again, and the bytes are then those of its {@link BlockRef#substitute}.
    */
   Request get(BlockRef ref, Consumer<ByteBuf> found);
 

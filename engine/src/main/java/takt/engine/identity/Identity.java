@@ -57,7 +57,8 @@ public final class Identity {
     mark.list(
         names -> {
           files = names;
-          foundEmptyFolder = FolderMark.among(names).isEmpty() && SegmentFiles.jobsIn(names).isEmpty();
+          foundEmptyFolder =
+              FolderMark.among(names).isEmpty() && SegmentFiles.jobsIn(names).isEmpty();
           lease.load(names);
           look();
         });

@@ -109,7 +109,7 @@ final class LoneLosses {
   }
 
   private void subtracted(Undivided batch, BlockRef lost, Optional<byte[]> rest) {
-    rest.ifPresent(rows -> made.put(lost.id().substitute(), rows));
+    rest.ifPresent(rows -> made.put(lost.substitute(), rows));
     settled(batch, rest.isPresent());
   }
 

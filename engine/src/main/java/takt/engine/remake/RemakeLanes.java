@@ -248,20 +248,21 @@ final class RemakeLanes {
     if (manifest.blocks().isEmpty()) {
       return true; // Any rows were so few that they went into the manifest.
     }
-    Map<Integer, BlockId> expected = new TreeMap<>();
+    Map<Integer, BlockRef> expected = new TreeMap<>();
     for (BlockRef block : manifest.blocks()) {
       Integer lane = placed.firstGroupOfSeat().get(block.id().index());
       if (lane == null) {
         return false;
       } else if (state.isHere(lane)) {
-        expected.put(lane, block.id());
+        expected.put(lane, block);
       }
     }
     if (!expected.keySet().equals(rowsByLane.keySet())) {
       return false;
     }
     expected.forEach(
-        (lane, id) -> into.put(id.substitute(), joined(requireNonNull(rowsByLane.get(lane)))));
+        (lane, block) ->
+            into.put(block.substitute(), joined(requireNonNull(rowsByLane.get(lane)))));
     return true;
   }
 

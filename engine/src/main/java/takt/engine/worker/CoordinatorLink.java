@@ -261,7 +261,11 @@ public final class CoordinatorLink {
         ping,
         roster.version(),
         identity.lease().latest(),
-        new Heartbeat.Folder(identity.foundEmptyFolder(), formerIncarnation, identity.lease().firstStored(), identity.lease().lastStored()),
+        new Heartbeat.Folder(
+            identity.foundEmptyFolder(),
+            formerIncarnation,
+            identity.lease().firstStored(),
+            identity.lease().lastStored()),
         disk,
         store.hasPlacedEarlierBlocks(),
         stolenPercent,

@@ -51,7 +51,8 @@ final class UsualHolders {
 
   private static Roster allUp(Roster roster) {
     List<Member> members = roster.members().stream().map(UsualHolders::up).toList();
-    return new Roster(0, roster.copies(), members, roster.spares(), roster.retiring(), new BitSet());
+    return new Roster(
+        0, roster.copies(), members, roster.spares(), roster.retiring(), new BitSet());
   }
 
   private static Member up(Member member) {

@@ -153,7 +153,7 @@ class LinksTest {
     return writers.stream().filter(m -> m.address().startsWith("w")).findFirst().orElseThrow();
   }
 
-  private static boolean is(int tag, byte[] message) {
+  static boolean is(int tag, byte[] message) {
     return message[0] == 2 * tag;
   }
 

@@ -271,7 +271,7 @@ final class Downloads {
     void fetched(Route from, Fetched answer) {
       ByteBuf bytes = answer.bytes();
       BlockRef substitute = answer.substitute();
-      boolean isSubstitute = substitute != null && substitute.id().equals(ref.id().substitute());
+      boolean isSubstitute = substitute != null && ref.isReplacedBy(substitute.id());
       if (!Checksum.matches(substitute != null && isSubstitute ? substitute : ref, bytes)) {
         notHere(from);
         return;

@@ -40,7 +40,7 @@ public final class BlockCatalog {
   public List<IndexRun.Place> servable(BlockRef ref) {
     List<IndexRun.Place> places = copies(ref);
     if (ref.id().kind() == BlockId.Kind.OUTPUT && !hasSound(places)) {
-      equivalents(ref.id()).stream()
+      equivalents(ref).stream()
           .filter(place -> place.ref().id().isSubstitute())
           .forEach(places::add);
     } else if (ref.id().isChunk()) {
@@ -50,13 +50,13 @@ public final class BlockCatalog {
   }
 
   /** The copies of a block of output, and of its substitutes. */
-  List<IndexRun.Place> equivalents(BlockId id) {
-    return find(id, run -> run.findEquivalent(id));
+  List<IndexRun.Place> equivalents(BlockRef ref) {
+    return find(ref.id(), run -> run.findEquivalent(ref));
   }
 
   /** What counts as a copy. For a substitute, the original or another substitute does too. */
   public List<IndexRun.Place> counted(BlockRef ref) {
-    return ref.id().isSubstitute() ? equivalents(ref.id()) : copies(ref);
+    return ref.id().isSubstitute() ? equivalents(ref) : copies(ref);
   }
 
   /** Whether a sound copy is here. */

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import takt.base.Fence;
 import takt.store.BlockId;
 import takt.store.BlockRef;
+import takt.store.Substitutes;
 
 /**
  * The index of some blocks of one segment that share a {@link Key}: 20 bytes a block, in rows that
@@ -138,8 +139,10 @@ public final class IndexRun {
   }
 
   /** The last row of this output or of a substitute for it, or -1. */
-  int findEquivalent(BlockId id) {
-    return find(id.batch(), at -> rows[at + 1] == id.index() || rows[at + 1] == ~id.index());
+  int findEquivalent(BlockRef ref) {
+    return find(
+        ref.id().batch(),
+        at -> Substitutes.hasRowsOf(ref, rows[at + 1], rows[at + 2], rows[at + 3]));
   }
 
   private int find(long batch, IntPredicate matchesAt) {

@@ -167,7 +167,7 @@ public final class LocalBlocks implements BlockAppender.Owner {
   public void write(Block block, boolean isRepair, Consumer<Status> outcome) {
     BlockRef ref = block.ref();
     List<Place> rivals =
-        ref.id().isSubstitute() && !isRepair ? catalog.equivalents(ref.id()) : List.of();
+        ref.id().isSubstitute() && !isRepair ? catalog.equivalents(ref) : List.of();
     if (doubted.contains(ref)) {
       outcome.accept(Status.WRITING);
       return;

@@ -374,7 +374,9 @@ public final class Membership {
     if (down.length > 0 && hasReplacedCopies()) {
       IntStream.of(down).forEach(this::writeOff);
     }
-    if (!emptied.isEmpty() && !rules().mayLackLastCopy() && allReport(Heartbeat::earlierBlocksPlaced)) {
+    if (!emptied.isEmpty()
+        && !rules().mayLackLastCopy()
+        && allReport(Heartbeat::earlierBlocksPlaced)) {
       emptied.clear();
       storeIn(0);
     }
@@ -413,7 +415,7 @@ public final class Membership {
             List.copyOf(wanted),
             spares,
             (BitSet) retiring.clone(),
-(BitSet) emptied.clone());
+            (BitSet) emptied.clone());
     byte[] bytes = MetastorePaths.ROSTER_FORMAT.encode(next);
     Metastore.Change change =
         storedVersion == Metastore.NO_VERSION
@@ -427,7 +429,9 @@ public final class Membership {
           storedVersion = Metastore.versionAfter(storedVersion);
           roster = next;
           changedAtMs = scope.millis();
-          if (!wanted.equals(next.members()) || !retiring.equals(next.retiring()) || !emptied.equals(next.emptied())) {
+          if (!wanted.equals(next.members())
+              || !retiring.equals(next.retiring())
+              || !emptied.equals(next.emptied())) {
             // Stores the further changes at once. Workers that fail together are found a moment
             // apart, and one recovery can then serve them all.
             scope.execute(this::store);

@@ -1,0 +1,98 @@
+package takt.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBufUtil;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import takt.knownbugs.KnownBug;
+
+/** A substitute stands for one block, and not for another of the same name. */
+class SubstitutesTest {
+  private static final BlockId ID =
+      new BlockId(StoreCluster.JOB, StoreCluster.FENCE, BlockId.Kind.OUTPUT, 5, 9, 2);
+  private static final BlockRef LOST = new BlockRef(ID, 100, 0x89ABCDEF);
+  private static final BlockRef NAMESAKE = new BlockRef(ID, 100, 0x12345678);
+  private static final BlockId AS_EF2796FD_NAMED_IT = ID.withIndex(-3);
+
+  private final StoreCluster cluster = new StoreCluster(1, 4);
+
+  @Test
+  void itsStoredIndexNeverChanges() {
+    assertThat(LOST.substitute()).isEqualTo(ID.withIndex(0xBB7B3111));
+  }
+
+  @Test
+  void itIsServedOnlyForItsOriginal() {
+    byte[] rows = store(LOST.substitute());
+    assertThat(served(LOST)).containsExactly(rows);
+    assertThat(served(NAMESAKE)).isEmpty();
+    assertThat(isSound(LOST)).isTrue();
+    assertThat(isSound(NAMESAKE)).isFalse();
+  }
+
+  @Test
+  void itIsStoredThoughTheHoldersHaveANamesakeOfItsOriginal() {
+    store(ID);
+    assertThat(isSound(LOST)).isFalse();
+    byte[] rows = store(LOST.substitute());
+    assertThat(served(LOST)).containsExactly(rows);
+  }
+
+  @Test
+  void itIsDeclinedWhereItsOriginalIsSound() {
+    store(ID);
+    BlockRef original = cluster.written.get(0).ref;
+    store(original.substitute());
+    assertThat(cluster.disks()).allMatch(disk -> disk.stream().allMatch(original::equals));
+    assertThat(isSound(original)).isTrue();
+  }
+
+  @Test
+  void oneOfAnEarlierReleaseIsServedAndRepaired() {
+    byte[] rows = store(AS_EF2796FD_NAMED_IT);
+    StoreNode holder = cluster.holders(ID.shelf()).get(0);
+    holder.machine.kill();
+    holder.machine.disk().wipe();
+    cluster.restart(holder);
+    cluster.awaitOnHolders(cluster.copied(), 20_000);
+    assertThat(served(LOST)).containsExactly(rows);
+    assertThat(isSound(LOST)).isTrue();
+  }
+
+  @Test
+  @KnownBug(id = "N221", failsWith = "[served for a namesake]")
+  void oneOfAnEarlierReleaseIsServedOnlyForItsOriginal() {
+    store(AS_EF2796FD_NAMED_IT);
+    assertThat(served(NAMESAKE)).as("served for a namesake").isEmpty();
+  }
+
+  private byte[] store(BlockId id) {
+    cluster.put(cluster.outsider, id, 90);
+    cluster.awaitCopied(10_000);
+    return StoreCluster.content(id, 90);
+  }
+
+  private List<byte[]> served(BlockRef ref) {
+    List<byte[]> found = new ArrayList<>();
+    cluster.outsider.run(
+        () ->
+            cluster.outsider.client.get(
+                ref,
+                bytes -> {
+                  found.add(ByteBufUtil.getBytes(bytes));
+                  bytes.release();
+                }));
+    cluster.sim.runFor(5_000);
+    return found;
+  }
+
+  private boolean isSound(BlockRef ref) {
+    List<Boolean> answers = new ArrayList<>();
+    cluster.outsider.run(
+        () -> cluster.outsider.client.check(List.of(ref.orSubstitute()), () -> true, answers::add));
+    cluster.await("the check ends", 30_000, () -> !answers.isEmpty());
+    return answers.get(0);
+  }
+}
