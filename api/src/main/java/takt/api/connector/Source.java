@@ -33,6 +33,15 @@ public interface Source extends Closeable {
     return 0;
   }
 
+  /**
+   * Whether this bounded source is a part of a paced log, and repeats the cuts of a job that read
+   * that live. Its partitions then hold the watermark as they did there, by {@link #backlogEndMs}
+   * and the idle time, so that the rows are the same too. Does not block.
+   */
+  default boolean repeatsLiveCuts() {
+    return false;
+  }
+
   /** Whether batch b waits until {@code origin + (b + 1) * interval}. Does not block. */
   boolean paced();
 

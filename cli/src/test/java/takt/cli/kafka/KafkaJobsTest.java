@@ -86,6 +86,38 @@ class KafkaJobsTest {
     cluster.client.cancel("notes");
   }
 
+  /** Partition 1 pauses and then has a late record, and partition 2 never has one. */
+  @Test
+  void aRangeClosesItsWindowsInTheBatchesOfTheLiveJob(@TempDir Path folder) throws IOException {
+    String body =
+        """
+        pipeline.source(In.class)
+            .watermarks(In::t, java.time.Duration.ZERO, java.time.Duration.ofSeconds(1))
+            .keyBy(Long.class, in -> 0L)
+            .window("w", Windows.tumbling(java.time.Duration.ofSeconds(1)), In::t)
+            .aggregate(Aggregator.count(), Out.class, (key, window, n) -> new Out(window.startMs(), n))
+            .outputWithOrigin("out");
+        """;
+    String records = "public record In(long t) {} public record Out(long start, long n) {}";
+    byte[] jar = Files.readAllBytes(Jars.build(folder, "idle", records, body));
+    String source = cluster.address("idle-in?format=csv&partitions=3");
+    cluster.client.submit(
+        new Submission("idle", "idle.jar", jar, Map.of(), source, "store", Settings.DEFAULT));
+    cluster.kcat("1000\n", "-P", "-t", "idle-in", "-p", "1");
+    cluster.kcat("1000\n2000\n".repeat(10), "-P", "-t", "idle-in", "-p", "0");
+    BenchCluster.await("a window", () -> !cluster.stored("idle", "out").isEmpty());
+    List<String> live = cluster.stored("idle", "out");
+    cluster.kcat("1500\n", "-P", "-t", "idle-in", "-p", "1");
+    BenchCluster.await("the late record", () -> cluster.client.job("idle").records() == 22);
+
+    String range = cluster.address("idle-in?format=csv&end=latest");
+    cluster.client.submit(
+        new Submission("idle-again", "idle.jar", jar, Map.of(), range, "store", Settings.DEFAULT));
+    assertThat(cluster.client.awaitEnd("idle-again", status -> {}).state())
+        .isEqualTo(JobState.FINISHED);
+    assertThat(cluster.stored("idle-again", "out")).startsWith(live.toArray(String[]::new));
+  }
+
   @Test
   void kcatFeedsTheJobAndReadsWhatTheStoreHoldsThroughAStopAndNewPartitions() throws Exception {
     cluster.kcat(lines(0, 50) + "not json\n", "-P", "-t", "k-in", "-p", "0");

@@ -1,5 +1,7 @@
 package takt.kafka.source;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -110,6 +112,11 @@ final class KafkaSource implements Source {
   }
 
   @Override
+  public boolean repeatsLiveCuts() {
+    return bounded() && cuts != null && !pinned.isRangeWithoutCuts();
+  }
+
+  @Override
   public boolean hasArrivalTimes() {
     return true;
   }
@@ -167,9 +174,9 @@ final class KafkaSource implements Source {
     TopicRange range = pinned.range();
     if (range != null) {
       Replayer records = new Replayer(topic, from.size());
-      return cuts == null || pinned.isRangeWithoutCuts()
-          ? new RangeReader(range, rules, records)
-          : new SealedRangeReader(range, rules, records, cuts, from);
+      return repeatsLiveCuts()
+          ? new SealedRangeReader(range, rules, records, requireNonNull(cuts), from)
+          : new RangeReader(range, rules, records);
     }
     return KafkaReader.open(topic, shared, rules, from, context, keptBytes);
   }

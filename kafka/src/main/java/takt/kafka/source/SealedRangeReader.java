@@ -27,10 +27,14 @@ final class SealedRangeReader implements SourceReader {
 
     boolean ended;
 
+    /** Whether the seals have said since when jobs read it. Even an empty one holds watermarks. */
+    boolean isJoinKnown;
+
     Partition(Position from) {
       number = from.partition();
       sealer = new PartitionSealer(from, rules, due);
       at = from;
+      isJoinKnown = from.offset() > 0;
     }
 
     /** Gives the sealer seals and records, until the batch's end is known. */
@@ -38,7 +42,9 @@ final class SealedRangeReader implements SourceReader {
       sealer.cutFrom(batch);
       while (!ended) {
         TopicRecord next = peek();
-        if (next == null && sealer.heldBytes() == due.heldBytes()) {
+        if (next == null
+            && sealer.heldBytes() == due.heldBytes()
+            && (isJoinKnown || rules.openMs(batch) >= range.endMs())) {
           ended = true;
           due.reach(at.offset(), Cut.ENDED);
           seals.forget(number);
@@ -46,6 +52,7 @@ final class SealedRangeReader implements SourceReader {
           return;
         } else if (next == null || sealer.needsSeal(batch)) {
           List<Seal> more = seals.next(number);
+          isJoinKnown |= more.isEmpty() || more.stream().anyMatch(seal -> !seal.implied());
           long lastMs = Math.max(range.submitMs(), sealer.sealsFromMs());
           sealer.add(more.isEmpty() ? List.of(new Seal(Long.MAX_VALUE, lastMs)) : more);
         } else {
@@ -55,8 +62,25 @@ final class SealedRangeReader implements SourceReader {
       }
     }
 
+    /**
+     * A partition whose backlog goes on beyond the range held the live job's watermark, so it ends
+     * only with the range's last batch.
+     */
+    Cut withBacklog(Cut cut, long batch) throws IOException {
+      TopicRecord beyond = cut.nextBatch() == Cut.ENDED ? first() : null;
+      return beyond != null
+              && rules.batchAt(beyond.timeMs()) < rules.batchAt(rules.backlogEndMs())
+              && batch < rules.batchAt(range.endMs() - 1)
+          ? new Cut(cut.end(), rules.batchAt(range.endMs() - 1), cut.late())
+          : cut;
+    }
+
+    private @Nullable TopicRecord first() throws IOException {
+      return records.first(at, range.endOffsets().get(number));
+    }
+
     private @Nullable TopicRecord peek() throws IOException {
-      TopicRecord next = records.first(at, range.endOffsets().get(number));
+      TopicRecord next = first();
       return next == null || range.endsAt(next) ? null : next;
     }
   }
@@ -91,7 +115,7 @@ final class SealedRangeReader implements SourceReader {
     partition.reach(batch);
     DueRecords.Taken taken = partition.due.cut(batch, from);
     taken.handTo(into);
-    return taken.cut();
+    return partition.withBacklog(taken.cut(), batch);
   }
 
   @Override

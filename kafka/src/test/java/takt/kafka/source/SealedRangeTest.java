@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
@@ -73,6 +74,43 @@ class SealedRangeTest {
       try (ReaderRun range = new ReaderRun(topic, "end=latest").untilEnd()) {
         assertThat(range.records).isEqualTo(live.recoverUntil(2).records);
       }
+    }
+  }
+
+  @Test
+  void anEmptyPartitionJoinsWhenItJoinedTheLiveJob() throws Exception {
+    String topic = newTopic(1);
+    try (ReaderRun live = new ReaderRun(topic, "").untilNow()) {
+      send(topic, 0, System.currentTimeMillis(), "before");
+      long lastWithout = Marks.dueBatch(live.until(1).positions().get(0));
+      SharedBroker.ADMIN.createPartitions(Map.of(topic, NewPartitions.increaseTo(2))).all().get();
+      while (live.source.partitions() < 2) {
+        Thread.sleep(10);
+      }
+      live.reopen();
+      send(topic, 0, System.currentTimeMillis() + 150, "after");
+      live.until(2).untilNow();
+      try (ReaderRun range = new ReaderRun(topic, "end=latest").untilEnd()) {
+        assertThat(range.cuts.subList(1, range.cuts.size()))
+            .filteredOn(cut -> Marks.dueBatch(cut.get(0)) <= lastWithout)
+            .isNotEmpty()
+            .noneMatch(cut -> range.source.hasJoined(cut.get(1)));
+      }
+    }
+  }
+
+  @Test
+  void aBacklogThatGoesOnBeyondItEndsOnlyWithItsLastBatch() throws Exception {
+    String topic = newTopic(1);
+    long startMs = System.currentTimeMillis() / 1000 * 1000 - 60_000;
+    send(topic, 0, startMs, "inside");
+    send(topic, 0, startMs + 20_000, "outside");
+    String end = "end=" + Instant.ofEpochMilli(startMs + 10_000);
+    try (ReaderRun live = new ReaderRun(topic, "").until(2);
+        ReaderRun range = new ReaderRun(topic, end).until(1)) {
+      assertThat(range.originMs + (range.nextBatch() + 1) * ReaderRun.INTERVAL_MS)
+          .isEqualTo(startMs + 10_000);
+      assertThat(range.untilEnd().records).containsExactly(live.records.get(0));
     }
   }
 

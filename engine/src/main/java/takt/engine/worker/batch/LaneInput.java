@@ -183,15 +183,18 @@ public final class LaneInput {
   /**
    * What is left of a partition after a batch, for the watermark. Only input from before the
    * source's {@link Source#backlogEndMs} counts as backlog, even if later input has arrived too.
-   * Otherwise a delay or a backfill would change the watermark, and so the output.
+   * Otherwise a delay or a backfill would change the watermark, and so the output. For that reason
+   * too, a partition that {@linkplain Source#repeatsLiveCuts was live} is only quiet after its last
+   * record, unless the job goes on without an end of its own.
    */
   private Remainder remainder(int partition, long nextBatch) {
-    if (nextBatch == Cut.ENDED || !source.hasJoined(requireNonNull(live.get(partition)))) {
+    Source own = CombinedSource.memberOf(source, partition);
+    boolean hasEnded = nextBatch == Cut.ENDED && !(own.repeatsLiveCuts() && source.bounded());
+    if (hasEnded || !source.hasJoined(requireNonNull(live.get(partition)))) {
       return Remainder.NONE;
     }
-    Source own = CombinedSource.memberOf(source, partition);
     long endBatch = job.batchesClosedBy(own.backlogEndMs());
-    boolean backlog = own.paced() ? nextBatch < endBatch : own.bounded();
+    boolean backlog = (own.paced() || own.repeatsLiveCuts()) ? nextBatch < endBatch : own.bounded();
     return backlog ? Remainder.BACKLOG : Remainder.LIVE;
   }
 
