@@ -6,8 +6,8 @@ consumer got none of the committed records before the abort, and no error. The n
 **Cause.** A broker keeps aborted transactions in memory, since their file has no checksum. The cleaner writes a new segment's file past that memory, so it was read at
 its first use, however late.
 
-**Fix.** `CleanerGuard` reads it as the segment takes its place. Damage in the moment between the cleaner's write and that read would still be believed.
+**Fix.** The cleaner's writes go through that memory too. A first fix read the file as the segment took its place, and so believed damage that came during the compaction.
 
-**Cost.** One more read of a small file for each compacted segment.
+**Cost.** None.
 
-**Test.** `GuardsTest.aCompactedSegmentsAbortsAreNotReadFromItsFileLater`.
+**Test.** `GuardsTest.aCompactedSegmentsAbortsAreNotReadFromItsFileLater` and `aCompactedSegmentsAbortsAreNotReadBackFromItsFile`.

@@ -34,7 +34,7 @@ public final class CleanerGuard {
   public static void replaceSegments(UnifiedLog log, List<LogSegment> made, List<LogSegment> old)
       throws IOException {
     requireWhole(log, old);
-    // The cleaner has only just written these indexes, and they have no checksum.
+    // The cleaner has made known only those indexes that it wrote to.
     made.forEach(segment -> AbortedTransactions.of(segment.txnIndex()));
     log.replaceSegments(made, old);
   }

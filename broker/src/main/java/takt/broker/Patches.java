@@ -72,6 +72,11 @@ final class Patches {
           "LogSegment",
           "OffsetPosition",
           Patches::rememberAborts);
+      define(
+          "org.apache.kafka.storage.internals.log.",
+          "CleanedTransactionMetadata",
+          "OffsetPosition",
+          kept -> redirect(kept, "/TransactionIndex", "append", AbortedTransactions.class));
       define("kafka.server.", "RemoteLeaderEndPoint", "Server", Patches::cutBeforeFetching);
       define(
           "kafka.server.",

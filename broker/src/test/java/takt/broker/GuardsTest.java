@@ -28,6 +28,7 @@ import takt.knownbugs.KnownBug;
 class GuardsTest {
   private static final int OFFSET_LOW_BYTE = 7;
   private static final int LAST_VALUE = -2;
+  private static final int FIRST_ABORTED_LOW_BYTE = 17;
 
   private GuardedLog log;
 
@@ -59,10 +60,30 @@ class GuardsTest {
     log.appendAborted("b");
     log.roll();
     log.compact(() -> {});
-    int lowByteOfFirstOffset = 17;
     GuardedLog.flip(
-        KafkaSegment.beside(log.firstSegment(), Indexes.ABORTS), lowByteOfFirstOffset, 1);
+        KafkaSegment.beside(log.firstSegment(), Indexes.ABORTS), FIRST_ABORTED_LOW_BYTE, 1);
 
+    assertThat(log.abortedFrom()).containsExactly(1L);
+  }
+
+  @Test
+  void aCompactedSegmentsAbortsAreNotReadBackFromItsFile() throws Exception {
+    log.append(1, "a");
+    log.appendAborted("b");
+    log.roll();
+    log.append(1, "c");
+    log.roll();
+    Path made = KafkaSegment.beside(log.firstSegment(), Indexes.ABORTS + ".cleaned");
+    var flips = new AtomicInteger();
+    log.compact(
+        () -> {
+          if (made.toFile().length() > 0 && flips.getAndIncrement() == 0) {
+            assertThatCode(() -> GuardedLog.flip(made, FIRST_ABORTED_LOW_BYTE, 1))
+                .doesNotThrowAnyException();
+          }
+        });
+
+    assertThat(flips).hasPositiveValue();
     assertThat(log.abortedFrom()).containsExactly(1L);
   }
 
