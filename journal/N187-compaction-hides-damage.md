@@ -6,7 +6,7 @@
 
 **Fix.** `CleanerGuard` scans every segment that a cleaning may read before it begins, and checks the checksums again in each buffer that the cleaner reads. At damage the segment is suspected, and Kafka leaves that log uncompacted until the restart that mends it. Damage that was compacted before this fix cannot be found.
 
-Offsets have no checksum, and are checked only by the scan. So it is repeated once the keys are mapped, and before segments are replaced. An offset that has moved [within a gap](N189-offset-within-a-gap.md) still passes.
+Offsets have no checksum, and are checked only by the scan. So it is repeated once the keys are mapped, and before segments are replaced. An offset that has moved [within a gap](N189-offset-within-a-gap.md) needed a fix of its own.
 
 **Cost.** A cleaning reads its segments twice more, the uncompacted ones three times, and sums each buffer. That was not timed. A damaged log that no other broker can mend is no longer compacted, and grows.
 

@@ -1,18 +1,26 @@
-# N189: a batch whose offset has moved into a gap is served
+# N189: a batch whose offset had moved into a gap was served
 
-**How it showed.** A tester of the brokers' fixes cleared one bit in the offset of a batch that follows a gap in a compacted topic, on one broker of three. It said 468 for 500. kcat went on from 550, missed 32 records, and got 18 at wrong offsets. Nothing was logged, and a new scan passes the segment.
+**How it showed.** A tester of the brokers' fixes cleared one bit in the offset of a batch that follows a gap in a compacted topic, on one broker of three. It said 468 for 500. kcat went on from 550, missed 32 records, and got 18 at wrong offsets. Nothing was logged, and a new scan passed the segment.
 
-**Cause.** No checksum covers a batch's offset. `Guards` and `KafkaSegment.hasItsOffset` compare it with its neighbours', so any offset passes that keeps the batch between them. [N185](N185-offset-too-low-served.md) closed only the case of an overlap.
+**Cause.** No checksum covers a batch's offset. `Guards` and `KafkaSegment.hasItsOffset` compared it only with its neighbours', so any offset passed that kept the batch between them. [N185](N185-offset-too-low-served.md) closed only the case of an overlap.
 
-**State.** Open. Topics that are not compacted have no such gaps.
+**Fix.** A segment with gaps has a [list of them](../docs/formats/kafka.md#a-broker) beside it. A batch that has moved overlaps a neighbour or a listed gap, and every fetch, look-up and scan checks both.
+The list is taken from the batches as the cleaner or a follower stores them. A segment from a rebuild or an earlier release gets one when it passes its first scan, so a batch that had moved before that is not found.
 
-**Design of a fix.** Something besides the batch must say where the gaps are.
+The list must never condemn a sound log. It says only which offsets are absent, which stays true through any later compaction, and each entry has a checksum. So one that is old, short, damaged or missing
+just checks less. Only these could make it wrong:
 
-1. A seal lists its segment's gaps, as the position and offset of each batch that does not follow on the one before it. That is a new version of `seals`; an old file counts as empty and is made anew.
-2. The list is taken from the batches as the cleaner or a follower appends them, and stored before the cleaned segment is swapped in. A list made by a later scan would seal damage that came in between.
-3. `KafkaSegment.scan` takes the list, and accepts a gap only if it is listed. So the patrol, a start, a donor and the cleaner's check all see the batch as damaged, and the rebuild takes it from another broker.
-4. `Guards` does the same for each gap that a fetch or a look-up meets, from a copy in memory.
+| event | what keeps the list true |
+| --- | --- |
+| a compaction | The new list takes its place only after the segment has, and a reader opens the list before the segment. |
+| a truncation or a power loss, and then records from another leader | Every append first drops the gaps that end after its first offset. |
+| a rebuild | A fetched segment has no list, and a kept one's is cut where the next segment starts. |
 
-Kafka's offset index is not enough. It has only one batch in 4 KiB, and no checksum, so a damaged index would condemn a sound batch. A check at the fetch alone is not enough either: the restart that follows would find the segment whole, and could index the wrong offset.
+Options that were not built: positions and checksums of batches in the seal go stale at each compaction, and two batches can be the same byte for byte. Empty batches in the gaps need no list, but a follower
+whose log ends within one could not append it. Kafka's offset index has too few batches, and no checksum.
 
-**Test.** `GuardsTest.aBatchThatHasMovedIntoAGapIsNotServed`, expected to fail.
+A review of the same code found that a fetch from the gap at a segment's end passed over a first batch of the next segment whose offset had dropped. The check now covers every segment that a fetch passes.
+
+**Cost.** A new file, with 21 bytes for each gap, which earlier releases ignore. Each fetch asks for its size, and each append twice; if it is there they search it. That was not timed.
+
+**Test.** `GuardsTest.aBatchThatHasMovedIntoAGapIsNotServed`, `GapsTest` and `RebuildTest.aBatchThatHasMovedIntoAGapIsTakenFromAnotherCopy`.

@@ -13,8 +13,8 @@ import org.apache.kafka.storage.internals.log.TxnIndexSearchResult;
 /**
  * Keeps each segment's aborted transactions in memory, at about 60 bytes each. Kafka would read
  * them for every fetch from a file without a checksum, and damage there would show aborted records
- * or hide committed ones. Its segments and its cleaner call these methods in place of the index's own; see {@link
- * Patches}.
+ * or hide committed ones. Its segments and its cleaner call these methods in place of the index's
+ * own; see {@link Patches}.
  */
 public final class AbortedTransactions {
   private static final Map<TransactionIndex, List<AbortedTxn>> KNOWN =

@@ -3,7 +3,10 @@ package takt.broker;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.record.internal.FileRecords;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -18,6 +21,10 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
  * storage error it would try the same log again at once, and no other.
  */
 public final class CleanerGuard {
+  /** The gaps of the segments that are being made. */
+  private static final Map<LogSegment, GapWriter> DRAFTS =
+      Collections.synchronizedMap(new WeakHashMap<>());
+
   private CleanerGuard() {}
 
   /** Called before a cleaning. Kafka does not cut or drop the log until that has ended. */
@@ -30,13 +37,42 @@ public final class CleanerGuard {
     requireWhole(log, log.logSegments(from, to));
   }
 
-  /** Replaces {@link UnifiedLog#replaceSegments}, after which the old ones cannot be checked. */
+  /** Replaces {@link LogSegment#append}. */
+  public static void append(LogSegment made, long lastOffset, MemoryRecords records)
+      throws IOException {
+    made.append(lastOffset, records);
+    draft(made).add(records);
+  }
+
+  private static GapWriter draft(LogSegment made) throws IOException {
+    GapWriter draft = DRAFTS.get(made);
+    if (draft == null) {
+      draft = GapWriter.draft(Guards.pathOf(made), "made");
+      DRAFTS.put(made, draft);
+    }
+    return draft;
+  }
+
+  /**
+   * Replaces {@link UnifiedLog#replaceSegments}, after which the old ones cannot be checked. The
+   * cleaner makes one of them all.
+   */
   public static void replaceSegments(UnifiedLog log, List<LogSegment> made, List<LogSegment> old)
       throws IOException {
     requireWhole(log, old);
     // The cleaner has made known only those indexes that it wrote to.
     made.forEach(segment -> AbortedTransactions.of(segment.txnIndex()));
-    log.replaceSegments(made, old);
+    GapWriter gaps = draft(made.get(0));
+    DRAFTS.remove(made.get(0));
+    gaps.endAt(Guards.endOffset(log, old.get(old.size() - 1)));
+    synchronized (RunningKafka.lockOf(log)) {
+      // The new list would condemn the old segment, so it comes once that is gone for good.
+      log.replaceSegments(made, old);
+      gaps.install();
+      for (LogSegment merged : old.subList(1, old.size())) {
+        Gaps.delete(Guards.pathOf(merged));
+      }
+    }
   }
 
   private static void requireWhole(UnifiedLog log, List<LogSegment> segments) {
@@ -69,9 +105,9 @@ public final class CleanerGuard {
   }
 
   private static boolean isWhole(UnifiedLog log, LogSegment segment) {
-    try {
+    try (Gaps gaps = Gaps.of(segment)) {
       return Guards.open(segment, segment.size())
-          .scan(Guards.endOffset(log, segment), new Epochs(log.dir().toPath()))
+          .scan(Guards.endOffset(log, segment), new Epochs(log.dir().toPath()), gaps)
           .whole();
     } catch (IOException unreadable) {
       return false;

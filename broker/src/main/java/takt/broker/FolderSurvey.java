@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
@@ -31,6 +32,9 @@ final class FolderSurvey {
   private final List<Span> held = new ArrayList<>();
   private final NavigableSet<Long> gone = new TreeSet<>();
   private final Copy copy;
+
+  /** The segments with gaps that are not listed. */
+  private final Set<Path> unlisted = new HashSet<>();
 
   /**
    * Reads every segment that no seal vouches for.
@@ -94,13 +98,21 @@ final class FolderSurvey {
    */
   void prepare(String topic, long start) throws IOException {
     NavigableMap<Long, Seal> closed = new TreeMap<>();
+    GapWriter.clear(log, segments);
     for (var each : sound.entrySet()) {
       Seal seal = each.getValue().seal;
       if (seal.indexes() == Seal.DERIVED) {
         Indexes.delete(each.getValue().path);
       }
-      if (sound.higherKey(each.getKey()) != null) {
+      Path path = each.getValue().path;
+      Long next = sound.higherKey(each.getKey());
+      if (next != null) {
         closed.put(each.getKey(), seal);
+        // A rebuild may have put a segment into this one's last gap.
+        Gaps.cut(path, next);
+      }
+      if (unlisted.contains(path)) {
+        GapWriter.draftAsFound(path, next == null ? KafkaSegment.OPEN : next).install();
       }
     }
     // After a crash the newest segment may be only in the page cache, and the ledger is about to
@@ -129,6 +141,9 @@ final class FolderSurvey {
     List<Span> spans = new ArrayList<>();
     if (scan != null) {
       spans.addAll(scan.spans());
+      if (scan.unlisted()) {
+        unlisted.add(path);
+      }
     } else if (seal != null) {
       spans.addAll(seal.spans());
     }

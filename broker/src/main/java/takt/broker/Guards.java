@@ -110,6 +110,20 @@ public final class Guards {
   static boolean areSound(
       LogSegment found, KafkaSegment segment, Batch first, long end, long endOffset, boolean fresh)
       throws IOException {
+    try (Gaps gaps = Gaps.of(found)) {
+      return areSound(found, segment, gaps, first, end, endOffset, fresh);
+    }
+  }
+
+  private static boolean areSound(
+      LogSegment found,
+      KafkaSegment segment,
+      Gaps gaps,
+      Batch first,
+      long end,
+      long endOffset,
+      boolean fresh)
+      throws IOException {
     Batch batch = first;
     // An offset that is too low leaves a gap after its batch, as compaction does. Each later batch
     // is compared with the one before it anyway.
@@ -119,7 +133,9 @@ public final class Guards {
       return false;
     }
     while (batch.end() <= end) {
-      if (batch.nextOffset() > endOffset || !(fresh || segment.matchesChecksum(batch))) {
+      if (batch.nextOffset() > endOffset
+          || gaps.overlap(batch.offset(), batch.nextOffset())
+          || !(fresh || segment.matchesChecksum(batch))) {
         return false;
       }
       if (batch.end() == segment.sizeBytes()) {
@@ -151,10 +167,24 @@ public final class Guards {
    * Whether a reader would miss records, by a wrong index or offset. Compaction leaves gaps too.
    */
   private static boolean skips(LocalLog log, long from, long to) throws IOException {
-    LogSegment holder = log.segments().floorSegment(from).orElse(null);
-    if (holder == null) {
-      return false;
+    boolean first = true;
+    for (LogSegment holder : log.segments().values(from, to)) {
+      try (Gaps gaps = Gaps.of(holder)) {
+        if (skipsIn(holder, gaps, from, to, first)) {
+          return true;
+        }
+      }
+      first = false;
     }
+    return false;
+  }
+
+  /**
+   * @param first whether it is the segment that was asked. A later one may be about to go, with
+   *     batches that the first has just lost to a compaction.
+   */
+  private static boolean skipsIn(LogSegment holder, Gaps gaps, long from, long to, boolean first)
+      throws IOException {
     KafkaSegment segment = open(holder, holder.size());
     OffsetPosition indexed = holder.offsetIndex().lookup(from);
     Batch batch = segment.at(indexed.position());
@@ -167,7 +197,9 @@ public final class Guards {
     for (long least = holder.baseOffset();
         batch != null && batch.offset() < to;
         batch = segment.at(batch.end())) {
-      if (batch.offset() < least || batch.nextOffset() > from) {
+      if (batch.offset() < least
+          || (first && batch.nextOffset() > from)
+          || gaps.overlap(batch.offset(), batch.nextOffset())) {
         return true;
       }
       least = batch.nextOffset();

@@ -36,9 +36,9 @@ final class Indexes {
         : entries.position(size - TIME_BYTES);
   }
 
-  /** Links a segment and its indexes into another folder. */
+  /** Links a segment, its indexes and its gaps into another folder. */
   static void linkWithSegment(Path segment, Path into) throws IOException {
-    for (String suffix : List.of(KafkaSegment.SUFFIX, OFFSETS, TIMES, ABORTS)) {
+    for (String suffix : List.of(KafkaSegment.SUFFIX, OFFSETS, TIMES, ABORTS, Gaps.SUFFIX)) {
       Path file = KafkaSegment.beside(segment, suffix);
       if (Files.exists(file)) {
         Files.createLink(into.resolve(SmallFiles.name(file)), file);

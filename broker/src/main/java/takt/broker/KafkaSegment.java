@@ -39,8 +39,12 @@ final class KafkaSegment implements Closeable {
   /** Sound batches of one epoch that lie next to each other, from a position up to another. */
   record Piece(Span span, long position, long end) {}
 
-  /** What is sound in a file, and whether that is all of it. */
-  record Scan(List<Piece> pieces, boolean whole) {
+  /**
+   * What is sound in a file, and whether that is all of it.
+   *
+   * @param unlisted whether it has a gap that its {@link Gaps} lack
+   */
+  record Scan(List<Piece> pieces, boolean whole, boolean unlisted) {
     List<Span> spans() {
       return pieces.stream().map(Piece::span).toList();
     }
@@ -91,17 +95,19 @@ final class KafkaSegment implements Closeable {
   }
 
   static Scan scan(Path path, long endOffset, Epochs epochs) throws IOException {
-    try (KafkaSegment segment = new KafkaSegment(path)) {
-      return segment.scan(endOffset, epochs);
+    try (Gaps gaps = Gaps.of(path);
+        KafkaSegment segment = new KafkaSegment(path)) {
+      return segment.scan(endOffset, epochs, gaps);
     }
   }
 
   /** Checks every byte, and goes on after damage. Gaps within a file are left by compaction. */
-  Scan scan(long endOffset, Epochs epochs) throws IOException {
+  Scan scan(long endOffset, Epochs epochs, Gaps gaps) throws IOException {
     List<Piece> pieces = new ArrayList<>();
     Batch sound = new Batch(0, 0, baseOffset, baseOffset, Span.NO_EPOCH, 0);
     Batch before = sound;
     boolean whole = true;
+    boolean unlisted = false;
     for (long position = 0; position < sizeBytes; ) {
       Batch batch = at(position);
       if (batch == null || !matchesChecksum(batch)) {
@@ -110,9 +116,11 @@ final class KafkaSegment implements Closeable {
       } else {
         Batch previous = before != null && before.end == position ? before : null;
         Batch next = at(batch.end);
+        unlisted |= isUnlisted(sound.nextOffset, batch.offset, gaps);
         if (batch.offset >= sound.nextOffset
             && batch.epoch >= sound.epoch
             && hasItsOffset(previous, batch, next, endOffset)
+            && !gaps.overlap(batch.offset, batch.nextOffset)
             && hasItsEpoch(previous, batch, next, epochs)) {
           add(pieces, sound, batch);
           sound = batch;
@@ -123,7 +131,13 @@ final class KafkaSegment implements Closeable {
       }
       before = batch;
     }
-    return new Scan(pieces, whole);
+    unlisted |= endOffset != OPEN && isUnlisted(sound.nextOffset, endOffset, gaps);
+    return new Scan(pieces, whole, unlisted);
+  }
+
+  /** Looks only at both ends, where a batch could move in. */
+  private static boolean isUnlisted(long from, long to, Gaps gaps) {
+    return from < to && !(gaps.overlap(from, from + 1) && gaps.overlap(to - 1, to));
   }
 
   long sizeBytes() {
@@ -182,7 +196,7 @@ final class KafkaSegment implements Closeable {
 
   /**
    * Whether a batch's offset is right. No checksum covers it, so a neighbour must confirm it.
-   * Between the gaps that compaction leaves, it is enough that it fits.
+   * Between the gaps that compaction leaves, it is enough here that it fits.
    */
   private static boolean hasItsOffset(
       @Nullable Batch previous, Batch batch, @Nullable Batch next, long endOffset) {

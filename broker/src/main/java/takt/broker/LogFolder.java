@@ -227,8 +227,9 @@ final class LogFolder implements Donor {
     if (file == null) {
       return from;
     }
-    try (KafkaSegment segment = new KafkaSegment(file)) {
-      KafkaSegment.Scan scan = segment.scan(endOffset, new Epochs(path(log)));
+    try (Gaps gaps = Gaps.of(file);
+        KafkaSegment segment = new KafkaSegment(file)) {
+      KafkaSegment.Scan scan = segment.scan(endOffset, new Epochs(path(log)), gaps);
       boolean closed = endOffset != KafkaSegment.OPEN;
       if (closed && !scan.whole() && distrusted.add(file)) {
         forget(log);

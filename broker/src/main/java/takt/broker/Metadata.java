@@ -78,7 +78,7 @@ final class Metadata {
     Epochs epochs = new Epochs(log);
     for (Path file : KafkaSegment.list(log)) {
       try (KafkaSegment segment = new KafkaSegment(file)) {
-        for (Piece piece : segment.scan(KafkaSegment.OPEN, epochs).pieces()) {
+        for (Piece piece : segment.scan(KafkaSegment.OPEN, epochs, Gaps.none()).pieces()) {
           Span span = piece.span();
           Span last = spans.get(spans.size() - 1);
           if (span.to() > last.to() && span.epoch() >= last.epoch()) {
@@ -278,7 +278,7 @@ final class Metadata {
   /** Its batches lead from a header to a footer. */
   private static boolean isWhole(Path snapshot) throws IOException {
     try (KafkaSegment file = new KafkaSegment(snapshot, 0)) {
-      if (!file.scan(KafkaSegment.OPEN, new Epochs()).whole()) {
+      if (!file.scan(KafkaSegment.OPEN, new Epochs(), Gaps.none()).whole()) {
         return false;
       }
     }

@@ -244,6 +244,7 @@ final class Patches {
         new VarInsnNode(Opcodes.LLOAD, 2),
         new VarInsnNode(Opcodes.LLOAD, 4),
         call(CleanerGuard.class, "checkRange"));
+    redirect(cleaner, "/LogSegment", "append", CleanerGuard.class);
     redirect(cleaner, "/UnifiedLog", "replaceSegments", CleanerGuard.class);
   }
 
@@ -265,6 +266,7 @@ final class Patches {
   private static void guard(ClassNode log) {
     guardTimes(log);
     redirect(log, "/LocalLog", "read", Guards.class);
+    redirect(log, "/LocalLog", "append", GapWriter.class);
     callFirst(method(log, "append"), Opcodes.ALOAD, 2, call(Guards.class, "admit"));
     callFirst(
         method(log, "assignEpochStartOffset"), Opcodes.ILOAD, 1, call(LedgerHooks.class, "lead"));

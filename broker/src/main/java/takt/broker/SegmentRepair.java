@@ -47,7 +47,7 @@ final class SegmentRepair {
     this.known = known;
     this.peers = peers;
     log = segment.resolveSibling("");
-    Scan scan = Files.exists(segment) ? scan(segment) : new Scan(List.of(), false);
+    Scan scan = Files.exists(segment) ? scan(segment) : new Scan(List.of(), false, false);
     whole = scan.whole() && Files.size(segment) >= known.sizeBytes();
     sound = scan.pieces();
     long next = KafkaSegment.baseOffset(segment);

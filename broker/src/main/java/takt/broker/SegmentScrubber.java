@@ -140,6 +140,11 @@ final class SegmentScrubber implements AutoCloseable {
     Seals seals = Seals.read(log);
     var before = Map.copyOf(seals.bySegment());
     seals.bySegment().keySet().retainAll(segments.keySet());
+    for (long base : before.keySet()) {
+      if (!segments.containsKey(base)) {
+        Gaps.delete(KafkaSegment.path(log, base));
+      }
+    }
     for (var each : segments.entrySet()) {
       Path path = KafkaSegment.path(log, each.getKey());
       Known known = each.getValue();
@@ -152,7 +157,7 @@ final class SegmentScrubber implements AutoCloseable {
       } else if (known.to == KafkaSegment.OPEN) {
         seals.bySegment().remove(each.getKey());
       } else if (seal == null || !known.fits(seal)) {
-        KafkaSegment.Scan scan = KafkaSegment.scan(path, known.to, new Epochs(log));
+        KafkaSegment.Scan scan = scan(path, known);
         long checksum = Indexes.checksum(path);
         long indexes = scan.whole() && IndexCheck.passes(path) ? checksum : Seal.DOUBTED;
         if (!scan.whole()) {
@@ -194,7 +199,7 @@ final class SegmentScrubber implements AutoCloseable {
         readBytes += known.sizeBytes;
         nextReadNanos = System.nanoTime() + readBytes * 1_000_000_000 / BYTES_A_SECOND;
         // Compaction may index a segment anew and leave its size as it was.
-        if (!KafkaSegment.scan(path, known.to, new Epochs(log)).whole()
+        if (!scan(path, known).whole()
             || (!known.compacted
                 && seal.indexes() >= 0
                 && seal.indexes() != Indexes.checksum(path))) {
@@ -205,6 +210,15 @@ final class SegmentScrubber implements AutoCloseable {
     if (round.isEmpty()) {
       nextReadNanos = System.nanoTime() + BETWEEN_ROUNDS.toNanos();
     }
+  }
+
+  /** Also lists the gaps that a sound segment has had since an earlier release, or a crash. */
+  private KafkaSegment.Scan scan(Path segment, Known known) throws IOException {
+    var scan = KafkaSegment.scan(segment, known.to, new Epochs(segment.resolveSibling("")));
+    if (scan.whole() && scan.unlisted()) {
+      lock.ifUnchanged(segment, known, GapWriter.draftAsFound(segment, known.to)::install);
+    }
+    return scan;
   }
 
   private void raiseAlarm(Path segment, List<PeerBroker> serving) throws IOException {

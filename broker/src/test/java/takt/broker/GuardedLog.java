@@ -3,8 +3,10 @@ package takt.broker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -43,7 +45,7 @@ final class GuardedLog implements AutoCloseable {
   private final LogFolder folder;
   private final KafkaScheduler scheduler = new KafkaScheduler(1);
   private final RoomWatch room = new RoomWatch();
-  private final UnifiedLog log;
+  private UnifiedLog log;
 
   GuardedLog(Path root) throws IOException {
     brokers = new StoppedBrokers(root, 1);
@@ -56,25 +58,28 @@ final class GuardedLog implements AutoCloseable {
         folder.root().toString(),
         new Guards.Owner(room, patrol, folder.ledger(), new QuorumContact(System::nanoTime)));
     scheduler.startup();
-    log =
-        UnifiedLog.create(
-            Files.createDirectories(folder.path(Folders.LOG)).toFile(),
-            new LogConfig(
-                Map.of(
-                    "cleanup.policy", "compact",
-                    "index.interval.bytes", 200,
-                    "segment.index.bytes", 4_096)),
-            0,
-            0,
-            scheduler,
-            new BrokerTopicStats(),
-            Time.SYSTEM,
-            60_000,
-            new ProducerStateManagerConfig(60_000, false),
-            60_000,
-            new LogDirFailureChannel(1),
-            true,
-            Optional.of(Folders.TOPIC));
+    log = open();
+  }
+
+  private UnifiedLog open() throws IOException {
+    return UnifiedLog.create(
+        Files.createDirectories(folder.path(Folders.LOG)).toFile(),
+        new LogConfig(
+            Map.of(
+                "cleanup.policy", "compact",
+                "index.interval.bytes", 200,
+                "segment.index.bytes", 4_096)),
+        0,
+        0,
+        scheduler,
+        new BrokerTopicStats(),
+        Time.SYSTEM,
+        60_000,
+        new ProducerStateManagerConfig(60_000, false),
+        60_000,
+        new LogDirFailureChannel(1),
+        true,
+        Optional.of(Folders.TOPIC));
   }
 
   /** Appends one batch, whose records have their keys as values. */
@@ -85,6 +90,45 @@ final class GuardedLog implements AutoCloseable {
     log.appendAsLeader(
         MemoryRecords.withRecords(Compression.NONE, records.toArray(SimpleRecord[]::new)), 0);
     log.updateHighWatermark(log.logEndOffset());
+  }
+
+  /** Copies a leader's batches of one record each, which lie so far after the one before. */
+  void follow(String key, int... gaps) throws IOException {
+    var batches = new ByteArrayOutputStream();
+    long offset = log.logEndOffset();
+    for (int gap : gaps) {
+      var record = new SimpleRecord(1, key.getBytes(UTF_8), key.getBytes(UTF_8));
+      offset += gap;
+      batches.writeBytes(
+          Utils.toArray(MemoryRecords.withRecords(offset++, Compression.NONE, 0, record).buffer()));
+    }
+    log.appendAsFollower(MemoryRecords.readableRecords(ByteBuffer.wrap(batches.toByteArray())), 0);
+    log.updateHighWatermark(log.logEndOffset());
+  }
+
+  void truncateTo(long offset) {
+    log.truncateTo(offset);
+  }
+
+  /** Stops Kafka, prepares the folder as a start does if it is whole, and opens it again. */
+  void restart() throws IOException {
+    log.close();
+    FolderSurvey survey = survey();
+    if (survey.isWhole()) {
+      survey.prepare(PartitionStates.idFile(Folders.TOPIC), 0);
+    } else {
+      // A log that ends in a lone batch after a gap would be rebuilt, with new seals.
+      Files.deleteIfExists(folder.path(Folders.LOG).resolve(Seals.FILE));
+    }
+    log = open();
+  }
+
+  FolderSurvey survey() throws IOException {
+    return new FolderSurvey(folder.path(Folders.LOG), true, Set.of(), 0, RecordedLogEnd.NONE);
+  }
+
+  List<Path> segments() throws IOException {
+    return KafkaSegment.list(folder.path(Folders.LOG));
   }
 
   /** Appends a transaction of one record, and aborts it. */
@@ -120,6 +164,15 @@ final class GuardedLog implements AutoCloseable {
 
   void roll() throws IOException {
     log.roll();
+  }
+
+  /** As a follower does for a batch that follows a gap. */
+  void rollAt(long offset) throws IOException {
+    log.roll(Optional.of(offset));
+  }
+
+  long end() {
+    return log.logEndOffset();
   }
 
   /** Compacts the closed segments. The step runs whenever the cleaner is about to read. */

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import takt.knownbugs.KnownBug;
 
 /** A bit flips in a closed segment, and Kafka reads it before the patrol does. */
 class GuardsTest {
@@ -172,7 +171,6 @@ class GuardsTest {
   }
 
   @Test
-  @KnownBug(id = "N189", failsWith = "the refusal")
   void aBatchThatHasMovedIntoAGapIsNotServed() throws Exception {
     log.append(1, "first");
     log.append(2, "a", "b", "c", "d", "e");

@@ -127,6 +127,32 @@ class RebuildTest {
   }
 
   @Test
+  void aBatchThatHasMovedIntoAGapIsTakenFromAnotherCopy() throws IOException {
+    thinned = true;
+    byte[] whole = bytes(compacted("b"));
+    Path log = compacted("a");
+    int offsetsLowByte = 7;
+    GuardedLog.flip(KafkaSegment.path(log, 0), BATCH_BYTES + offsetsLowByte, 2);
+    rebuild("a", "b");
+
+    assertThat(bytes(log)).isEqualTo(whole);
+    assertThat(folder("a").survey(LOG, true).isWhole()).isTrue();
+    assertThat(Gaps.beside(KafkaSegment.path(log, 0))).hasSize(2 * Gaps.ENTRY_BYTES);
+  }
+
+  /** A log that has been through a start, and whose second batch lies between two gaps. */
+  private Path compacted(String broker) throws IOException {
+    Path log = log(broker, 6, EPOCHS);
+    Path first = KafkaSegment.path(log, 0);
+    Files.delete(first);
+    for (int offset : new int[] {0, 6, 10}) {
+      Folders.append(first, Folders.batch(offset, 5));
+    }
+    folder(broker).survey(LOG, true).prepare(PartitionStates.idFile(Folders.TOPIC), 0);
+    return log;
+  }
+
+  @Test
   void aCompactionThatACrashCutShortIsFinishedFirst() throws IOException {
     Path log = log("a", 3, EPOCHS);
     Path first = KafkaSegment.list(log).get(0);
