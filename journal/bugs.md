@@ -219,4 +219,5 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N200 | A job with `start=TIME` can skip all existing input | [look up past a trimmed record](N200-look-up-past-a-trimmed-record.md) | `GuardsTest` | open |
 | N201 | A damaged time index can name a later batch of the same time | [time index names a later batch](N201-time-index-names-a-later-batch.md) | `GuardsTest` | open |
 | N240 | a range closed its windows in other batches than the live job | [range held the watermark](N240-range-held-the-watermark.md) | `KafkaJobsTest`, `SealedRangeTest` | fixed |
+| N241 | a deposed leader acknowledged HTTP input that was then lost or cut short | [deposed leader took input](N241-deposed-leader-took-input.md) | `GuardsTest`, `MetastorePulseTest` | fixed |
 | P55 | the upgrade from ef2796fd stops all nodes | [protocol 3](protocol-3.md) | `VersionsTest` | open |

@@ -103,7 +103,7 @@ public final class HttpApi implements AutoCloseable {
     new JobRoutes(admin, client).addTo(routes);
     new ReadRoutes(client).addTo(routes);
     new StateRoutes(client).addTo(routes);
-    ingest = new Ingest(admin, client);
+    ingest = new Ingest(admin, client, pulse::epoch);
     ingest.addTo(routes);
     new WatchRoutes(admin, client, pulse).addTo(routes);
     new PageRoutes(client, pulse).addTo(routes);

@@ -10,8 +10,9 @@ import java.util.function.LongSupplier;
 import takt.platform.Daemons;
 
 /**
- * Asks whether a majority of the metastore answers now. Those who ask at the same time share one
- * question, so health checks, which need no secret, cannot crowd it. Thread-safe.
+ * Asks whether a majority of the metastore answers now. Those who ask while a question is under way
+ * share the next one. So no answer is older than its call, and health checks, which need no secret,
+ * cannot crowd the metastore. Thread-safe.
  */
 final class MetastorePulse {
   static final String SILENT = "no majority of the metastore answers this coordinator";
@@ -22,6 +23,9 @@ final class MetastorePulse {
   private final LongSupplier latestEpoch;
   private CompletableFuture<Long> question = CompletableFuture.completedFuture(0L);
 
+  /** Whether the latest question has yet to be put. */
+  private boolean isQueued;
+
   /**
    * @param latestEpoch blocks until a majority has answered
    */
@@ -31,8 +35,12 @@ final class MetastorePulse {
 
   /** The latest leader's epoch, or empty if the metastore is silent. */
   OptionalLong epoch() {
+    return epoch(PATIENCE);
+  }
+
+  OptionalLong epoch(Duration patience) {
     try {
-      return OptionalLong.of(ask().get(PATIENCE.toMillis(), TimeUnit.MILLISECONDS));
+      return OptionalLong.of(ask().get(patience.toMillis(), TimeUnit.MILLISECONDS));
     } catch (TimeoutException | ExecutionException e) {
       return OptionalLong.empty();
     } catch (InterruptedException e) {
@@ -50,11 +58,19 @@ final class MetastorePulse {
   }
 
   private synchronized CompletableFuture<Long> ask() {
-    if (question.isDone()) {
+    if (!isQueued) {
+      isQueued = true;
       question =
-          CompletableFuture.supplyAsync(
-              latestEpoch::getAsLong, task -> Daemons.start("metastore-pulse", task));
+          question.handleAsync(
+              (earlier, failure) -> put(), task -> Daemons.start("metastore-pulse", task));
     }
     return question;
+  }
+
+  private long put() {
+    synchronized (this) {
+      isQueued = false;
+    }
+    return latestEpoch.getAsLong();
   }
 }

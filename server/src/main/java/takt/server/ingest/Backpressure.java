@@ -66,11 +66,20 @@ final class Backpressure implements AutoCloseable {
     threads.execute(this::watch);
   }
 
-  /** Throws {@link NotLeaderException} on a standby, and {@link HttpError} if there is none. */
-  synchronized SourceBacklog of(String name, String source) throws IOException {
+  /**
+   * Throws {@link NotLeaderException} on a standby, and {@link HttpError} if there is none.
+   *
+   * @param epoch the latest since the request came. A leader of an earlier one is deposed, though
+   *     it may not have heard so, and what it knows of the job is out of date.
+   */
+  synchronized SourceBacklog of(String name, String source, long epoch) throws IOException {
+    ClusterView view = Answers.toQuestion(admin.clusterView());
+    if (view.epoch() < epoch) {
+      throw new NotLeaderException();
+    }
     // Asked anew each time, since the name may just have passed to a job with another topic.
     JobRecord job =
-        refresh().stream()
+        refresh(view).stream()
             .filter(each -> each.spec().name().equals(name))
             .findAny()
             .orElseThrow(() -> new HttpError(404, "the cluster has no job '" + name + "'"));
@@ -126,8 +135,12 @@ final class Backpressure implements AutoCloseable {
     }
   }
 
-  private synchronized List<JobRecord> refresh() throws IOException {
-    List<ClusterView.Job> views = Answers.toQuestion(admin.clusterView()).jobs();
+  private synchronized void refresh() throws IOException {
+    refresh(Answers.toQuestion(admin.clusterView()));
+  }
+
+  private List<JobRecord> refresh(ClusterView view) throws IOException {
+    List<ClusterView.Job> views = view.jobs();
     List<JobRecord> jobs = views.stream().map(ClusterView.Job::record).toList();
     watchJobs(views);
     Map<Key, SourceBacklog> deleted = new HashMap<>(backlogs);

@@ -22,8 +22,10 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -39,10 +41,14 @@ import takt.engine.coordinator.ClusterView;
 import takt.engine.coordinator.NotLeaderException;
 import takt.platform.Access;
 import takt.platform.ClusterSettings;
+import takt.server.ingest.Ingest;
 
 /** What a standby refuses by itself, over TLS. Its metastore is a socket that never answers. */
 @Timeout(60)
 class GuardsTest {
+  private static final ClusterView VIEW_OF_EPOCH_1 =
+      new ClusterView(1, 0, Roster.EMPTY, Map.of(), List.of(), List.of(), 0, 0);
+
   private static ServerSocket metastore;
   private static Access access;
   private static HttpApi api;
@@ -124,15 +130,52 @@ class GuardsTest {
 
   @Test
   void aCoordinatorWithoutTheMetastoreNeitherLeadsNorIsReady() throws Exception {
-    ClusterView own = new ClusterView(1, 0, Roster.EMPTY, Map.of(), List.of(), List.of(), 0, 0);
-    try (HttpApi leader = HttpApi.bind(access, "leader", "127.0.0.1", "127.0.0.1", 0)) {
-      leader.start(answering(CompletableFuture.completedFuture(own)));
+    try (HttpApi leader = leaderOfEpoch1()) {
       var request = HttpRequest.newBuilder(URI.create(leader.url() + "/health/leader")).build();
 
       assertThat(http.send(request, HttpResponse.BodyHandlers.ofString()).statusCode())
           .isEqualTo(503);
       assertThat(leader.whyCutOff()).contains("metastore");
     }
+  }
+
+  @Test
+  void norDoesItTakeInputByWhatItKnowsOfTheJobs() throws Exception {
+    try (HttpApi leader = leaderOfEpoch1()) {
+      assertThat(ingestAt(leader).statusCode()).isEqualTo(429);
+    }
+  }
+
+  /** The handler's own route stands in front, since this test's metastore never answers. */
+  @Test
+  void aLeaderOfAnEarlierEpochTakesNoInput() throws Exception {
+    AtomicLong latest = new AtomicLong(1);
+    Admin deposed = answering(CompletableFuture.completedFuture(VIEW_OF_EPOCH_1));
+    try (HttpApi leader = HttpApi.bind(access, "leader", "127.0.0.1", "127.0.0.1", 0);
+        Ingest ingest =
+            new Ingest(deposed, leader.client(), patience -> OptionalLong.of(latest.get()))) {
+      ingest.addTo(leader.routes());
+      leader.start(deposed);
+      assertThat(ingestAt(leader).body()).contains("has no job");
+
+      latest.set(2);
+      assertThat(ingestAt(leader).body()).contains("no coordinator leads");
+    }
+  }
+
+  private static HttpApi leaderOfEpoch1() {
+    HttpApi leader = HttpApi.bind(access, "leader", "127.0.0.1", "127.0.0.1", 0);
+    leader.start(answering(CompletableFuture.completedFuture(VIEW_OF_EPOCH_1)));
+    return leader;
+  }
+
+  private static HttpResponse<String> ingestAt(HttpApi leader) throws Exception {
+    return http.send(
+        HttpRequest.newBuilder(URI.create(leader.url() + "/v1/ingest/a"))
+            .header("Authorization", bearer())
+            .POST(HttpRequest.BodyPublishers.ofString("{}"))
+            .build(),
+        HttpResponse.BodyHandlers.ofString());
   }
 
   /** The API's port stands for a member, since it too waits for a TLS handshake. */
