@@ -61,6 +61,11 @@ final class CutLog {
     return members.stream().mapToLong(its -> its.held.sealsFromMs(its.numbers)).min().orElse(0);
   }
 
+  /** How far these readers and the stored seals have come. */
+  long sealedMs() {
+    return members.stream().mapToLong(its -> its.held.sealedMs(its.numbers)).min().orElse(0);
+  }
+
   /** Whether an entry's seals lie far beyond all that these readers have seen stored. */
   boolean leaps(CutEntry entry) {
     return entry.latestMs() - storedMs > ClockCheck.TOLERANCE_MS;

@@ -1,12 +1,22 @@
 package takt.kafka.source;
 
-/** The numbers that turn a partition's times into batches. */
-record CutRules(long originMs, long intervalMs, long graceMs, long capBytes, long backlogEndMs) {
+/**
+ * The numbers that turn a partition's times into batches.
+ *
+ * @param ownOriginMs when batch 0 would open if the job were new, and had only this source
+ * @param firstPartitions how many partitions the topic had at the submit
+ */
+record CutRules(long originMs, long intervalMs, long graceMs, long capBytes, long backlogEndMs, long ownOriginMs, int firstPartitions) {
   /** How far a timestamp may lie ahead of the clock, and so how long it may hold up others. */
   static final long AHEAD_MS = 200;
 
   /** What a record counts against the cap, beside its value. */
   static final int RECORD_OVERHEAD_BYTES = 32;
+
+  /** For a job's only source, whose topic had one partition. */
+  CutRules(long originMs, long intervalMs, long graceMs, long capBytes, long backlogEndMs) {
+    this(originMs, intervalMs, graceMs, capBytes, backlogEndMs, originMs, 1);
+  }
 
   /** The batch that a time falls in. All before the origin falls in batch 0. */
   long batchAt(long timeMs) {

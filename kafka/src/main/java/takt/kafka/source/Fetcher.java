@@ -54,7 +54,7 @@ final class Fetcher implements FetchThread.Work {
     ends = new PartitionEnds(wire, topic.history, pauses, cursors, clockMs);
     for (Position at : from) {
       if (!Marks.isUncut(at)) {
-        ends.resumes(at.partition(), partitions.sealsFromMs(List.of(at.partition())));
+        ends.resumes(at.partition(), partitions.sealedMs(List.of(at.partition())));
       }
     }
   }

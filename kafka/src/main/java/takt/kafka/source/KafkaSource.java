@@ -170,7 +170,9 @@ final class KafkaSource implements Source {
             job.intervalMs(),
             pinned.graceMs(),
             pinned.capBytes(),
-            pinned.backlogEndMs());
+            pinned.backlogEndMs(),
+            pinned.originMs(),
+            pinned.firstOffsets().size());
     TopicRange range = pinned.range();
     if (range != null) {
       Replayer records = new Replayer(topic, from.size());

@@ -15,6 +15,9 @@ import takt.api.connector.Position;
  * seal before it, and its own timestamp. The timestamp is ignored if it lies beyond the seal after
  * the record. A seal with a lower time than an earlier seal is ignored too. So whoever reads the
  * same seals makes the same batches. Clocks and the pace of fetches decide only what is proposed.
+ *
+ * <p>A source that a job adds has records from before its first batch. They go in that batch, but
+ * only for this job: no seal says so, since other jobs may have yet to cut them.
  */
 final class PartitionSealer {
   /** The most seals that are read ahead of the records. One fetch may exceed it. */
@@ -34,6 +37,9 @@ final class PartitionSealer {
   /** How often a seal names an offset that has not changed, for readers that missed it. */
   private static final long RESTATE_MS = 60_000;
 
+  /** The seals of so long a time include all of one such period, and so a named offset. */
+  private static final long LOOK_BACK_MS = 2 * RESTATE_MS;
+
   /** Brokers refuse an entry whose timestamp is an hour ahead. */
   private static final long MAX_UNTIL_MS = 1_800_000;
 
@@ -42,6 +48,13 @@ final class PartitionSealer {
 
   private final CutRules rules;
   private final boolean neverCut;
+
+  /**
+   * Whether its next records may be older than its start: the source is new to the job, or the cap
+   * has put them off. It then takes the seals from before its start too.
+   */
+  private final boolean mayHaveHistory;
+
   private final DueRecords due;
   private final Deque<TopicRecord> unsealed = new ArrayDeque<>();
   private long unsealedBytes;
@@ -50,10 +63,13 @@ final class PartitionSealer {
   /** The seals that the fetches have not reached. */
   private final Deque<Seal> ahead = new ArrayDeque<>();
 
+  /** No record counts as earlier than this. */
+  private long startMs;
+
   /** The last seal, or else one that stands for the reader's start. */
   private Seal last;
 
-  /** The seals before {@link #last}, without a gap. */
+  /** The seals from its start up to {@link #last}, without a gap. */
   private final Deque<Seal> earlier = new ArrayDeque<>();
 
   /** The highest offset that a stored seal has named, or -1 before the first seal. */
@@ -89,13 +105,20 @@ final class PartitionSealer {
     this.due = due;
     fetchedTo = from.offset();
     neverCut = Marks.isUncut(from);
-    timeMs = rules.openMs(Marks.dueBatch(from));
-    last = new Seal(from.offset(), timeMs);
+    mayHaveHistory = neverCut ? from.partition() < rules.firstPartitions() : Marks.isCapped(from);
+    startMs = rules.openMs(Marks.dueBatch(from));
+    timeMs = startMs;
+    last = standIn(from.offset());
   }
 
   /** Seals of an earlier time say nothing new. */
   long sealsFromMs() {
-    return last.timeMs();
+    return Math.max(last.timeMs(), startMs - LOOK_BACK_MS);
+  }
+
+  /** How far its start and the seals have come. */
+  long sealedMs() {
+    return Math.max(last.timeMs(), startMs);
   }
 
   /** Whether it takes no seals before {@link #cutFrom}, since its position names no batch. */
@@ -111,8 +134,9 @@ final class PartitionSealer {
     if (firstOpenMs == null) {
       firstOpenMs = rules.openMs(batch);
       if (neverCut) {
-        timeMs = firstOpenMs;
-        last = new Seal(last.offset(), timeMs);
+        startMs = firstOpenMs;
+        timeMs = startMs;
+        last = standIn(last.offset());
       }
     }
   }
@@ -139,10 +163,9 @@ final class PartitionSealer {
   void add(List<Seal> seals) {
     for (Seal seal : seals) {
       if (seal.timeMs() >= last.timeMs()) {
-        if (earlier.size() == REMEMBERED_SEALS) {
-          earlier.removeFirst();
+        if (seal.timeMs() >= startMs) {
+          rememberLast();
         }
-        earlier.add(last);
         last = new Seal(Math.max(seal.offset(), last.offset()), seal.timeMs(), seal.implied());
         ahead.add(last);
         storedOffset = Math.max(storedOffset, seal.offset());
@@ -154,7 +177,7 @@ final class PartitionSealer {
   /** The last seals that it has taken. The first may stand for its start. */
   List<Seal> lastSeals() {
     List<Seal> seals = new ArrayList<>(earlier);
-    seals.add(last);
+    seals.add(lastFromStart());
     return seals;
   }
 
@@ -168,7 +191,7 @@ final class PartitionSealer {
     if (firstOpenMs == null) {
       return null;
     }
-    if (lacksOwnStart()) {
+    if (lacksOwnStart() && !mayHaveHistory) {
       return new Seal(last.offset(), firstOpenMs);
     }
     long quietBatch = rules.batchAt(quietMs());
@@ -176,8 +199,8 @@ final class PartitionSealer {
       // Closes only the awaited batch, so a job that lags gives slow producers that much more time.
       quietBatch = Math.min(quietBatch, Math.max(batch + 1, rules.batchAt(rules.backlogEndMs())));
     }
-    long reachedMs = reachedMs(rules.openMs(quietBatch));
-    boolean closesBatch = rules.batchAt(reachedMs) > rules.batchAt(last.timeMs());
+    long reachedMs = reachedMs(Math.min(rules.openMs(quietBatch), quietMs()));
+    boolean closesBatch = rules.batchAt(reachedMs) > rules.batchAt(sealedMs());
     boolean fillsCap = !unsealed.isEmpty() && heldBytes() >= rules.capBytes();
     if (!ahead.isEmpty() || !(closesBatch || fillsCap)) {
       return null;
@@ -252,7 +275,7 @@ final class PartitionSealer {
 
   /** When the first batch ends that neither a record nor a seal has closed. */
   private long nextCloseMs() {
-    return rules.closeMs(rules.batchAt(reachedMs(quietMs())));
+    return rules.closeMs(rules.batchAt(Math.max(startMs, reachedMs(quietMs()))));
   }
 
   boolean hasRoomForSeals() {
@@ -261,7 +284,7 @@ final class PartitionSealer {
 
   /** An offset that a seal names and that the partition seems not to reach; else -1. */
   long missingOffset() {
-    return (!ahead.isEmpty() && quietMs() > last.timeMs()) ? last.offset() : -1;
+    return (!ahead.isEmpty() && quietMs() > sealedMs()) ? last.offset() : -1;
   }
 
   long heldRecords() {
@@ -278,6 +301,22 @@ final class PartitionSealer {
   private boolean lacksOwnStart() {
     return firstOpenMs != null
         && (last.timeMs() < firstOpenMs || (storedOffset < 0 && firstOpenMs > rules.originMs()));
+  }
+
+  /** Stands for the last seal until one has been read. */
+  private Seal standIn(long offset) {
+    return new Seal(offset, mayHaveHistory ? Math.min(startMs, rules.ownOriginMs()) : startMs);
+  }
+
+  private Seal lastFromStart() {
+    return last.timeMs() < startMs ? new Seal(last.offset(), startMs) : last;
+  }
+
+  private void rememberLast() {
+    if (earlier.size() == REMEMBERED_SEALS) {
+      earlier.removeFirst();
+    }
+    earlier.add(lastFromStart());
   }
 
   private long graceMs() {
@@ -316,7 +355,7 @@ final class PartitionSealer {
       if (seal.implied() && seal.offset() == 0) {
         due.isAbsent(rules.batchAt(timeMs), rules.batchAt(seal.timeMs()));
       }
-      timeMs = ahead.removeFirst().timeMs();
+      timeMs = Math.max(startMs, ahead.removeFirst().timeMs());
       due.reach(seal.offset(), rules.batchAt(timeMs));
     }
     newestMs = Long.MIN_VALUE;

@@ -285,6 +285,10 @@ final class ReaderPartitions {
     return sealers(numbers).mapToLong(PartitionSealer::sealsFromMs).min().orElseThrow();
   }
 
+  synchronized long sealedMs(List<Integer> numbers) {
+    return sealers(numbers).mapToLong(PartitionSealer::sealedMs).min().orElseThrow();
+  }
+
   synchronized boolean haveRoomForSeals(List<Integer> numbers) {
     return sealers(numbers).allMatch(PartitionSealer::hasRoomForSeals);
   }

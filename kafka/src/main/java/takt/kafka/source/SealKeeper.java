@@ -201,7 +201,7 @@ final class SealKeeper {
     }
     if (entry != null
         && (cuts.clock.isLimiting() || log.content.leaps(entry))
-        && !cuts.clock.allows(entry.latestMs(), log.content.fromMs(), clockMs)) {
+        && !cuts.clock.allows(entry.latestMs(), log.content.sealedMs(), clockMs)) {
       delays.postpone(log.partition, "the brokers' clock to reach this cluster's, which is ahead");
       return;
     }

@@ -38,8 +38,7 @@ final class SealedRangeReader implements SourceReader {
     }
 
     /** Gives the sealer seals and records, until the batch's end is known. */
-    void reach(long batch) throws IOException {
-      sealer.cutFrom(batch);
+    void reach(long batch, RangeSeals seals) throws IOException {
       while (!ended) {
         TopicRecord next = peek();
         if (next == null
@@ -53,7 +52,7 @@ final class SealedRangeReader implements SourceReader {
         } else if (next == null || sealer.needsSeal(batch)) {
           List<Seal> more = seals.next(number);
           isJoinKnown |= more.isEmpty() || more.stream().anyMatch(seal -> !seal.implied());
-          long lastMs = Math.max(range.submitMs(), sealer.sealsFromMs());
+          long lastMs = Math.max(range.submitMs(), sealer.sealedMs());
           sealer.add(more.isEmpty() ? List.of(new Seal(Long.MAX_VALUE, lastMs)) : more);
         } else {
           at = new Position(number, next.offset() + 1, 0);
@@ -88,20 +87,17 @@ final class SealedRangeReader implements SourceReader {
   private final TopicRange range;
   private final CutRules rules;
   private final Replayer records;
-  private final RangeSeals seals;
+  private final CutTopic cuts;
   private final Map<Integer, Partition> partitions = new HashMap<>();
+  private @Nullable RangeSeals stored;
 
   SealedRangeReader(
       TopicRange range, CutRules rules, Replayer records, CutTopic cuts, List<Position> from) {
     this.range = range;
     this.rules = rules;
     this.records = records;
+    this.cuts = cuts;
     from.forEach(at -> partitions.put(at.partition(), new Partition(at)));
-    long fromMs =
-        partitions.values().stream().mapToLong(its -> its.sealer.sealsFromMs()).min().orElse(0);
-    seals =
-        new RangeSeals(
-            cuts, requireNonNull(range.cuts()), List.copyOf(partitions.keySet()), fromMs);
   }
 
   @Override
@@ -112,7 +108,7 @@ final class SealedRangeReader implements SourceReader {
   @Override
   public Cut read(long batch, Position from, RecordSink into) throws IOException {
     Partition partition = requireNonNull(partitions.get(from.partition()));
-    partition.reach(batch);
+    partition.reach(batch, sealsFor(batch));
     DueRecords.Taken taken = partition.due.cut(batch, from);
     taken.handTo(into);
     return partition.withBacklog(taken.cut(), batch);
@@ -126,5 +122,18 @@ final class SealedRangeReader implements SourceReader {
   @Override
   public void close() {
     records.close();
+  }
+
+  /** Which seals are needed depends on the first batch that is cut. */
+  private RangeSeals sealsFor(long batch) {
+    if (stored == null) {
+      partitions.values().forEach(its -> its.sealer.cutFrom(batch));
+      long fromMs =
+          partitions.values().stream().mapToLong(its -> its.sealer.sealsFromMs()).min().orElse(0);
+      stored =
+          new RangeSeals(
+              cuts, requireNonNull(range.cuts()), List.copyOf(partitions.keySet()), fromMs);
+    }
+    return stored;
   }
 }

@@ -31,7 +31,7 @@ final class ReaderRun implements AutoCloseable {
   final SourceContext job;
   final String pinned;
   final Source source;
-  final long originMs;
+  long originMs;
 
   /** As "batch partition value". */
   final List<String> records = new ArrayList<>();
@@ -95,6 +95,14 @@ final class ReaderRun implements AutoCloseable {
     String address = SharedBroker.address(PinnedTopic.read(pinned).topic(), options);
     String facts = withFacts ? new KafkaSourceProvider().facts(pinned) : "";
     return new ReaderRun(address, UnaryOperator.identity(), this, facts);
+  }
+
+  /** Becomes a source beside another, whose job goes on with its next batch. */
+  ReaderRun beside(ReaderRun other) throws IOException {
+    originMs = other.originMs;
+    batch = other.batch;
+    reopen();
+    return this;
   }
 
   /** Does what {@code takt delete} does on the brokers. */

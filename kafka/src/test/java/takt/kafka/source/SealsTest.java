@@ -155,6 +155,52 @@ class SealsTest {
     }
   }
 
+  /** The records are in order and on time, so each has one right batch, whoever seals it. */
+  @Test
+  void aSourceThatIsAddedGetsItsHistoryFirstAndMovesNoRecordOfAnotherJob() {
+    for (int seed = 0; seed < 300; seed++) {
+      random = new Random(seed);
+      log.clear();
+      seals.clear();
+      endOffset = 0;
+      nowMs = ORIGIN_MS;
+      Reader other = new Reader(100, 1 << 20);
+      for (int burst = 0; burst < 6; burst++) {
+        for (int i = random.nextInt(30); i > 0; i--) {
+          nowMs += random.nextInt(40);
+          log.add(new TopicRecord(endOffset++, nowMs, new byte[0], 0, 0));
+        }
+        nowMs += 1_000;
+        for (int i = burst < seed % 8 ? 300 : 0; i > 0; i--) {
+          other.step(false);
+        }
+        other.sent.clear();
+        nowMs += 1_000;
+      }
+      long first = other.rules.batchAt(nowMs) - random.nextInt(60);
+      long capRecords = seed % 3 == 0 ? 7 : 1_000;
+      Reader added = new Reader(100, capRecords * CutRules.RECORD_OVERHEAD_BYTES);
+      added.batch = first;
+      for (int i = 0; i < 1_000; i++) {
+        added.step(true);
+      }
+      added.finish();
+      other.finish();
+      long batch = first;
+      long taken = 0;
+      for (TopicRecord message : log) {
+        long own = other.rules.batchAt(message.timeMs());
+        if (own > batch || taken == capRecords) {
+          batch = Math.max(own, batch + 1);
+          taken = 0;
+        }
+        taken++;
+        assertThat(other.batchOfOffset).as("seed %d", seed).containsEntry(message.offset(), own);
+        assertThat(added.batchOfOffset).as("seed %d", seed).containsEntry(message.offset(), batch);
+      }
+    }
+  }
+
   /** Some records are late, some are from the future, and some offsets are markers. */
   private void produce() {
     long errorMs =
