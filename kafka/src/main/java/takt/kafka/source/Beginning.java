@@ -9,7 +9,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -136,10 +135,8 @@ final class Beginning implements Fetches.Subject {
       throws IOException {
     String id = topic.topicId().toString();
     TopicFacts old = exported.isEmpty() ? null : TopicFacts.read(exported);
-    if (old != null
-        && old.topicId().equals(id)
-        && Objects.equals(TopicRange.endOf(old.range()), TopicRange.endOf(range))) {
-      return old;
+    if (old != null && old.topicId().equals(id)) {
+      return old.ending(range);
     }
     List<Long> whole = Collections.nCopies(topic.partitions().size(), 0L);
     return new TopicFacts(
@@ -180,7 +177,7 @@ final class Beginning implements Fetches.Subject {
   }
 
   TopicRange rangeUntil(long endMs) throws IOException {
-    return new TopicRange(stableEnds(), endMs, nowMs + CutRules.AHEAD_MS, null);
+    return new TopicRange(stableEnds(), endMs, nowMs + CutRules.AHEAD_MS, null, false);
   }
 
   /** Where the partitions end for a reader of committed records: before any open transaction. */

@@ -6,7 +6,14 @@ package takt.kafka.source;
  * @param ownOriginMs when batch 0 would open if the job were new, and had only this source
  * @param firstPartitions how many partitions the topic had at the submit
  */
-record CutRules(long originMs, long intervalMs, long graceMs, long capBytes, long backlogEndMs, long ownOriginMs, int firstPartitions) {
+record CutRules(
+    long originMs,
+    long intervalMs,
+    long graceMs,
+    long capBytes,
+    long backlogEndMs,
+    long ownOriginMs,
+    int firstPartitions) {
   /** How far a timestamp may lie ahead of the clock, and so how long it may hold up others. */
   static final long AHEAD_MS = 200;
 

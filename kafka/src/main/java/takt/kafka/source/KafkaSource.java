@@ -71,6 +71,14 @@ final class KafkaSource implements Source {
 
   @Override
   public void checkStart(List<Position> resumed) throws IOException {
+    TopicRange range = pinned.range();
+    // A range that goes by timestamps names no batch in its positions, and a live job does.
+    if (range != null && range.presumed() && !resumed.stream().allMatch(Marks::isUncut)) {
+      throw new IllegalArgumentException(
+          "the export is of an earlier release, so a range from it cannot follow the exported job's"
+              + " cuts, and could give other rows. Export the job with this release, leave out"
+              + " end=, or add cuts=none to cut the range by its timestamps alone");
+    }
     if (cuts != null && !cuts.pin.acceptsLoss()) {
       Map<Integer, Position> from = new TreeMap<>();
       IntStream.range(0, pinned.firstOffsets().size()).forEach(each -> from.put(each, start(each)));

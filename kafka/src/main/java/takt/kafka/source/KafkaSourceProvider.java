@@ -107,6 +107,8 @@ public final class KafkaSourceProvider implements SourceProvider {
         CutTopicSetup.Found found = CutTopicSetup.find(address, topic, origins);
         cuts = found == null ? null : found.pin();
         range = range.following(found == null ? null : found.stored());
+      } else if (exported.isEmpty() && !address.option("cuts").orElse("").equals("none")) {
+        range = range.presumedWithoutCuts();
       }
       TopicOrigin origin = cuts == null ? origins.ofRecords() : cuts.origin();
       TopicFacts facts;

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import takt.connectors.Pins;
 
@@ -43,10 +44,30 @@ record TopicFacts(
     return Pins.read(text, VERSION, TopicFacts.class);
   }
 
-  /** Whether an export's facts, which may be empty, are of a range that follows stored cuts. */
+  /** Whether a range from an export with these facts, which may be empty, follows stored cuts. */
   static boolean followsCuts(String text) throws IOException {
-    TopicRange range = text.isEmpty() ? null : read(text).range();
-    return range != null && range.cuts() != null;
+    if (text.isEmpty()) {
+      return false;
+    }
+    TopicRange range = read(text).range();
+    return range == null || range.cuts() != null;
+  }
+
+  /** For a job from this one's export, which ends so. The same end stays where it was. */
+  TopicFacts ending(@Nullable TopicRange asked) {
+    return Objects.equals(TopicRange.endOf(range), TopicRange.endOf(asked))
+        ? this
+        : new TopicFacts(
+            topicId,
+            firstOffsets,
+            firstWitnesses,
+            startMs,
+            originMs,
+            backlogEndMs,
+            asked,
+            timeUnits,
+            registryAddress,
+            reading);
   }
 
   /**

@@ -49,7 +49,8 @@ class AddedSourceTest {
       }
       long step = options.isEmpty() ? 0 : 1;
       assertThat(added.records).endsWith(main.nextBatch() + 3 * step + " 0 r3");
-      assertThat(behind.until(4).records).isEqualTo(List.of("0 0 r0", "5 0 r1", "10 0 r2", "15 0 r3"));
+      assertThat(behind.until(4).records)
+          .isEqualTo(List.of("0 0 r0", "5 0 r1", "10 0 r2", "15 0 r3"));
     }
   }
 

@@ -1,10 +1,12 @@
 package takt.kafka.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static takt.kafka.SharedBroker.ADMIN;
 import static takt.kafka.SharedBroker.newTopic;
 import static takt.kafka.SharedBroker.send;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -13,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import takt.api.connector.Position;
 
 /** A job from an export reads what the exported job would have. */
 @Timeout(120)
@@ -55,6 +58,58 @@ class ExportsTest {
     try (ReaderRun old = new ReaderRun(newTopic(1), "cuts=none").untilNow();
         ReaderRun heir = old.heir("cuts=none", true)) {
       assertThat(heir.source.backlogEndMs()).isEqualTo(old.source.backlogEndMs());
+    }
+  }
+
+  @Test
+  void aRangeFromALiveJobsExportFollowsItsCutsAndKeepsItsStart() throws Exception {
+    String topic = newTopic(2);
+    long startMs = System.currentTimeMillis();
+    String start = "start=" + Instant.ofEpochMilli(startMs);
+    try (ReaderRun live = new ReaderRun(topic, start).untilNow()) {
+      List<Position> exported = live.positions();
+      long batch = live.nextBatch();
+      send(topic, 0, startMs - 1_000, "before the start");
+      live.untilNow().untilNow().untilNow();
+      send(topic, 0, startMs, "late");
+      send(topic, 1, startMs - 1_000, "before the start");
+      List<String> records = List.copyOf(live.until(1).records);
+      try (ReaderRun heir = live.backAt(exported, batch).heir("end=latest", true).untilEnd()) {
+        assertThat(heir.records).isEqualTo(records);
+        assertThat(TopicFacts.of(PinnedTopic.read(heir.pinned)).ending(null))
+            .isEqualTo(TopicFacts.of(PinnedTopic.read(live.pinned)));
+      }
+    }
+  }
+
+  @Test
+  void aRangeFromALiveJobsExportIsRefusedOverLostCuts() throws Exception {
+    String topic = newTopic(1);
+    try (ReaderRun old = new ReaderRun(topic, "").untilNow();
+        ReaderRun own = new ReaderRun(topic, "cuts=none")) {
+      send(topic, 0, System.currentTimeMillis(), "a");
+      own.until(1).report();
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> old.heir("end=latest", true).close())
+          .withMessageContaining("accept=lost_cuts");
+    }
+  }
+
+  @Test
+  void withoutFactsARangeGoesOnFromARangeOrIfItAsksForItsTimestamps() throws Exception {
+    String topic = newTopic(1);
+    try (ReaderRun live = new ReaderRun(topic, "").untilNow()) {
+      send(topic, 0, System.currentTimeMillis(), "a");
+      send(topic, 0, System.currentTimeMillis(), "b");
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> live.heir("end=latest", false).close())
+          .withMessageContainingAll("earlier release", "cuts=none");
+      try (ReaderRun heir = live.heir("end=latest&cuts=none", false).untilEnd();
+          ReaderRun range = new ReaderRun(topic, "end=latest&cuts=none&cap_bytes=1").until(1);
+          ReaderRun rest = range.heir("end=latest", false).untilEnd()) {
+        assertThat(heir.values()).containsExactly("a", "b");
+        assertThat(rest.values()).containsExactly("b");
+      }
     }
   }
 

@@ -97,6 +97,14 @@ final class ReaderRun implements AutoCloseable {
     return new ReaderRun(address, UnaryOperator.identity(), this, facts);
   }
 
+  /** Stops, and stands where an earlier checkpoint did. */
+  ReaderRun backAt(List<Position> positions, long nextBatch) throws IOException {
+    pause();
+    cuts.add(positions);
+    batch = nextBatch;
+    return this;
+  }
+
   /** Becomes a source beside another, whose job goes on with its next batch. */
   ReaderRun beside(ReaderRun other) throws IOException {
     originMs = other.originMs;
