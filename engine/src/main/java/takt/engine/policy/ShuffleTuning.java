@@ -9,10 +9,25 @@ public final class ShuffleTuning {
   public static final int LONGEST_LINE = 8;
 
   /**
-   * Batches that are run again share a shuffle only up to this many bytes on one worker. That is a
-   * sixteenth of the largest frame, and takes far longer than the shuffle's rounds of messages.
+   * Batches that are run again share a shuffle only up to this many bytes on one worker. That needs
+   * little memory, and takes far longer than the shuffle's rounds of messages.
    */
   public static final long JOINED_BYTES_A_WORKER = 64 << 20;
+
+  /**
+   * A frame with more bytes in its parcels goes in pieces, of which this much is under way at once.
+   * That keeps a fast link busy, and holds up other messages on a slow one for under a second.
+   */
+  public static final int WHOLE_FRAME_BYTES = 16 << 20;
+
+  /** Several, so that the link does not idle while the next piece is asked for. */
+  public static final int PIECES_UNDER_WAY = 4;
+
+  /**
+   * The wait for a piece doubles each time it runs out, up to this factor, since pieces that are
+   * sent twice would further slow a link that is merely crowded.
+   */
+  public static final int PIECE_PATIENCE_GROWTH = 8;
 
   /**
    * A frame is asked for once it lags by this, plus 1.25 x its sender's usual lag. Little of the

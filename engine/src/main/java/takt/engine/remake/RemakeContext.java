@@ -24,7 +24,8 @@ public record RemakeContext(
     Blocks blocks,
     JobLoader loader,
     WaitReasons reasons,
-    LongSupplier liveStateBytes) {
+    LongSupplier liveStateBytes,
+    int wholeFrameBytes) {
   /** This worker's seat, or -1 before it has one. */
   int seat() {
     return roster.get().seatOf(workerId);

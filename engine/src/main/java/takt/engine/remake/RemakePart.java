@@ -104,6 +104,7 @@ final class RemakePart {
             job,
             remakeContext.roster(),
             routes,
+            remakeContext.wholeFrameBytes(),
             this::doubt);
     tree = new MergeTree(transport);
     puts = new RemakePuts(scope, remakeContext.blocks());

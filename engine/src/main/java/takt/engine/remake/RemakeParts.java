@@ -16,6 +16,7 @@ import takt.engine.remake.RemakeMessages.Answer;
 import takt.engine.remake.RemakeMessages.Dismiss;
 import takt.engine.remake.RemakeMessages.Invite;
 import takt.engine.remake.RemakeMessages.Trouble;
+import takt.engine.shuffle.LargeFrame;
 import takt.engine.shuffle.ShuffleFrame;
 
 /** A worker's parts in the remakes under way. It passes each message to the one that it is for. */
@@ -64,6 +65,10 @@ public final class RemakeParts {
           .messenger()
           .send(from, new ShuffleFrame.NotYet(ask.job(), ask.fence(), remakeContext.seat()));
     }
+  }
+
+  public void receive(Messenger.Route from, LargeFrame message) {
+    withPart(message.fence(), part -> part.transport().receive(from, message));
   }
 
   public void receive(ShuffleFrame.NotYet answer) {

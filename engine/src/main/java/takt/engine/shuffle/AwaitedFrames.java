@@ -12,6 +12,10 @@ import takt.engine.policy.ShuffleTuning;
 final class AwaitedFrames {
   final long key;
   final Map<Integer, ShuffleFrame> frames = new TreeMap<>();
+
+  /** The large frames that are on their way, by their senders' rank. */
+  final Map<Integer, FrameAssembly> assemblies = new TreeMap<>();
+
   Holdup slowest = Holdup.NONE;
   int[] senders = new int[0];
   @Nullable Consumer<FrameTransport.Arrived> done;
@@ -45,6 +49,17 @@ final class AwaitedFrames {
     return done != null
         && !frames.containsKey(sender)
         && Arrays.stream(senders).anyMatch(each -> each == sender);
+  }
+
+  /** Whether the pieces of a sender's frame keep coming, so that it need not be asked for. */
+  boolean isArriving(int sender) {
+    FrameAssembly assembly = assemblies.get(sender);
+    return assembly != null && !assembly.isStalled();
+  }
+
+  void release() {
+    frames.values().forEach(frame -> Parcels.release(frame.parcels()));
+    assemblies.values().forEach(FrameAssembly::release);
   }
 
   long waitedMs(long nowMs) {

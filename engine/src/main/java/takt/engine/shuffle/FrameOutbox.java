@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import takt.base.EventLoop;
 import takt.base.Messenger;
 import takt.engine.meta.Scope;
@@ -20,14 +21,32 @@ final class FrameOutbox {
 
   private static final class Sent {
     final ShuffleFrame frame;
+
+    /** What is sent in place of a large frame. */
+    final LargeFrame.@Nullable Offer offer;
+
     long patienceMs;
     long atMs;
     boolean detoured;
 
-    Sent(ShuffleFrame frame, long nowMs) {
+    Sent(ShuffleFrame frame, int wholeBytes, long nowMs) {
       this.frame = frame;
-      patienceMs = ShuffleTuning.WAY_MS + frame.sizeBytes() / ShuffleTuning.SLOW_LINK_BYTES_A_MS;
+      boolean isLarge = Parcels.sizeBytes(frame.parcels()) > wholeBytes;
+      offer = isLarge ? LargeFrame.Offer.of(frame, wholeBytes) : null;
+      patienceMs = ShuffleTuning.WAY_MS + sizeBytes() / ShuffleTuning.SLOW_LINK_BYTES_A_MS;
       atMs = nowMs;
+    }
+
+    Record message(boolean isDetour) {
+      if (offer != null) {
+        return offer;
+      }
+      return isDetour ? frame.forDetour() : frame;
+    }
+
+    /** Of its {@link #message}. */
+    long sizeBytes() {
+      return (offer == null ? frame : offer.head()).sizeBytes();
     }
 
     /**
@@ -44,12 +63,14 @@ final class FrameOutbox {
   private final Scope scope;
   private final Messenger messenger;
   private final PeerPaths[] peers;
+  private final int wholeBytes;
   private final NavigableMap<Long, Map<Integer, Sent>> sent = new TreeMap<>();
   private final List<Held> held = new ArrayList<>();
   private boolean holding;
   private EventLoop.Timer holdLimit = EventLoop.Timer.NONE;
 
-  FrameOutbox(Scope scope, Messenger messenger, PeerPaths[] peers) {
+  FrameOutbox(Scope scope, Messenger messenger, PeerPaths[] peers, int wholeBytes) {
+    this.wholeBytes = wholeBytes;
     this.scope = scope;
     this.messenger = messenger;
     this.peers = peers;
@@ -95,9 +116,7 @@ final class FrameOutbox {
       for (Map<Integer, Sent> later :
           sent.subMap(firstMissed, FrameKeys.FIRST_CHECKPOINT).values()) {
         Sent old = later.get(ask.asker());
-        if (old != null
-            && !old.detoured
-            && old.frame.sizeBytes() <= ShuffleTuning.BOTH_WAYS_BYTES) {
+        if (old != null && !old.detoured && old.sizeBytes() <= ShuffleTuning.BOTH_WAYS_BYTES) {
           sendAgain(old, way, nowMs);
         }
       }
@@ -105,13 +124,20 @@ final class FrameOutbox {
     return firstMissed < Long.MAX_VALUE;
   }
 
+  void sendPiece(Messenger.Route way, LargeFrame.Pull pull) {
+    Sent old = sent.getOrDefault(pull.key(), Map.of()).get(pull.asker());
+    if (old != null && old.offer != null) {
+      messenger.send(way, old.offer.cut(old.frame, pull.index()));
+    }
+  }
+
   private void sendAgain(Sent old, Messenger.Route way, long nowMs) {
     old.atMs = nowMs;
     old.detoured |= way.via() != null;
-    if (old.frame.sizeBytes() > ShuffleTuning.BOTH_WAYS_BYTES) {
+    if (old.sizeBytes() > ShuffleTuning.BOTH_WAYS_BYTES) {
       old.patienceMs = Math.min(2 * old.patienceMs, Math.max(old.patienceMs, 2000));
     }
-    messenger.send(way, way.via() == null ? old.frame : old.frame.forDetour());
+    messenger.send(way, old.message(way.via() != null));
   }
 
   void forget(long firstKey, long lastKey) {
@@ -127,11 +153,11 @@ final class FrameOutbox {
 
   private void dispatch(int rank, ShuffleFrame frame) {
     long nowMs = scope.millis();
-    Sent first = new Sent(frame, nowMs);
+    Sent first = new Sent(frame, wholeBytes, nowMs);
     sent.computeIfAbsent(frame.key(), key -> new HashMap<>()).put(rank, first);
-    messenger.send(peers[rank].address, frame);
+    messenger.send(peers[rank].address, first.message(false));
     Messenger.Route detour = peers[rank].detour(frame.key(), nowMs);
-    if (detour != null && frame.sizeBytes() <= ShuffleTuning.BOTH_WAYS_BYTES) {
+    if (detour != null && first.sizeBytes() <= ShuffleTuning.BOTH_WAYS_BYTES) {
       sendAgain(first, detour, nowMs);
     }
   }

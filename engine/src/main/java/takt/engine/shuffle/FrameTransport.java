@@ -33,11 +33,12 @@ import takt.runtime.Parcel;
  *
  * <p>Nothing is acknowledged. A sender keeps each frame until its batch is committed, and a
  * receiver that has waited too long asks for it through a third worker. A peer that answers on no
- * path is reported to the coordinator. Parcels that are sent are only lent, and those that arrive
- * stay valid, until their key is {@linkplain #forgetThrough forgotten}.
+ * path is reported to the coordinator. A {@link LargeFrame} goes in pieces. Parcels that are sent
+ * are only lent, and those that arrive stay valid, until their key is {@linkplain #forgetThrough
+ * forgotten}.
  */
 public final class FrameTransport {
-  /** The most that a frame may carry. The rest of a message is for what frames it. */
+  /** The most that a frame's body may have. The rest of a message is for what frames it. */
   public static final long MOST_BYTES = Network.MAX_MESSAGE_BYTES - (1 << 20);
 
   static final byte[] NO_BODY = new byte[0];
@@ -79,6 +80,9 @@ public final class FrameTransport {
   private long forgottenCheckpoints = FrameKeys.FIRST_CHECKPOINT - 1;
   private boolean ticking;
 
+  /**
+   * @param wholeBytes see {@link ShuffleTuning#WHOLE_FRAME_BYTES}
+   */
   public FrameTransport(
       Scope scope,
       Messenger messenger,
@@ -86,6 +90,7 @@ public final class FrameTransport {
       JobRecord job,
       Supplier<Roster> roster,
       ShuffleRoutes routes,
+      int wholeBytes,
       Doubts doubts) {
     this.scope = scope;
     this.messenger = messenger;
@@ -97,7 +102,7 @@ public final class FrameTransport {
     detours = new Detours(routes, roster, scope.world().random());
     peers = new PeerPaths[routes.size()];
     Arrays.setAll(peers, rank -> new PeerPaths(roster.get().member(routes.seat(rank)).address()));
-    outbox = new FrameOutbox(scope, messenger, peers);
+    outbox = new FrameOutbox(scope, messenger, peers, wholeBytes);
     for (int rank : routes.peers()) {
       scope.world().network().connect(peers[rank].address);
     }
@@ -119,12 +124,11 @@ public final class FrameTransport {
       receive(frame);
       return;
     }
-    long sizeBytes = frame.sizeBytes();
-    if (sizeBytes > MOST_BYTES) {
+    if (body.length > MOST_BYTES) {
       throw new JobFailedException(
           "one batch sends "
-              + (sizeBytes >> 20)
-              + " MiB from one worker to another, and the limit is 1023 MiB; use a shorter batch interval or more workers");
+              + (body.length >> 20)
+              + " MiB besides its records from one worker to another, and the limit is 1023 MiB; use a shorter batch interval");
     }
     if (!isForgotten(key)) {
       outbox.send(rank, frame);
@@ -150,10 +154,7 @@ public final class FrameTransport {
   }
 
   public void receive(ShuffleFrame frame) {
-    peers[frame.sender()].heard();
-    if (!frame.detoured()) {
-      peers[frame.sender()].heardDirectly();
-    }
+    heard(frame.sender(), frame.detoured());
     if (frame.key() == FrameKeys.NEWS) {
       onNews.accept(frame.body());
       return;
@@ -182,6 +183,52 @@ public final class FrameTransport {
     }
   }
 
+  public void receive(Messenger.Route from, LargeFrame message) {
+    if (message instanceof LargeFrame.Offer offer) {
+      offered(from, offer);
+    } else if (message instanceof LargeFrame.Pull pull) {
+      outbox.sendPiece(from, pull);
+    } else if (message instanceof LargeFrame.Piece piece) {
+      assemble(from, piece);
+    }
+  }
+
+  private void offered(Messenger.Route from, LargeFrame.Offer offer) {
+    int sender = offer.head().sender();
+    heard(sender, from.via() != null);
+    if (isForgotten(offer.head().key())) {
+      return;
+    }
+    AwaitedFrames wait = waits.computeIfAbsent(offer.head().key(), AwaitedFrames::new);
+    FrameAssembly assembly = wait.assemblies.get(sender);
+    if (assembly != null) {
+      assembly.offeredAgain(from);
+    } else if (!wait.frames.containsKey(sender)) {
+      wait.assemblies.put(sender, new FrameAssembly(scope, messenger, routes.self(), from, offer));
+    }
+  }
+
+  private void assemble(Messenger.Route from, LargeFrame.Piece piece) {
+    heard(piece.sender(), from.via() != null);
+    AwaitedFrames wait = waits.get(piece.key());
+    FrameAssembly assembly = wait == null ? null : wait.assemblies.get(piece.sender());
+    if (wait != null && assembly != null && assembly.add(from, piece)) {
+      wait.assemblies.remove(piece.sender());
+      try {
+        receive(assembly.frame(from.via() != null));
+      } finally {
+        assembly.release();
+      }
+    }
+  }
+
+  private void heard(int rank, boolean detoured) {
+    peers[rank].heard();
+    if (!detoured) {
+      peers[rank].heardDirectly();
+    }
+  }
+
   public void receive(Messenger.Route from, ShuffleFrame.Ask ask) {
     if (outbox.resend(from, ask) && from.via() != null) {
       askBack(from, ask.asker());
@@ -193,7 +240,7 @@ public final class FrameTransport {
    * stalls both ways.
    */
   private void askBack(Messenger.Route way, int rank) {
-    long[] keys = keys(waits.values().stream().filter(wait -> wait.lacks(rank)));
+    long[] keys = keys(rank, waits.values().stream().filter(wait -> wait.lacks(rank)));
     if (keys.length > 0) {
       messenger.send(way, newAsk(keys, false));
     }
@@ -245,8 +292,7 @@ public final class FrameTransport {
   }
 
   private static void drop(Map<Long, AwaitedFrames> some) {
-    some.values()
-        .forEach(wait -> wait.frames.values().forEach(frame -> Parcels.release(frame.parcels())));
+    some.values().forEach(AwaitedFrames::release);
     some.clear();
   }
 
@@ -292,7 +338,7 @@ public final class FrameTransport {
       boolean needsAnswer =
           its.stream().anyMatch(wait -> wait.waitedMs(nowMs) >= FailureTuning.NEEDS_ANSWER_MS);
       String via = detours.via(rank, peers[rank].asked(nowMs), its.get(0)::cameDirectlyFrom);
-      anySilent |= ask(rank, via, keys(its.stream()), needsAnswer);
+      anySilent |= ask(rank, via, keys(rank, its.stream()), needsAnswer);
     }
     if (anySilent) {
       // Asks some other peers too. If two workers accuse only each other, the coordinator cannot
@@ -326,7 +372,10 @@ public final class FrameTransport {
         job, fence, routes.self(), routes.seat(routes.self()), keys, clock.millis(), needsAnswer);
   }
 
-  private static long[] keys(Stream<AwaitedFrames> some) {
-    return some.limit(ShuffleTuning.KEYS_AN_ASK).mapToLong(wait -> wait.key).toArray();
+  private static long[] keys(int sender, Stream<AwaitedFrames> some) {
+    return some.filter(wait -> !wait.isArriving(sender))
+        .limit(ShuffleTuning.KEYS_AN_ASK)
+        .mapToLong(wait -> wait.key)
+        .toArray();
   }
 }

@@ -45,7 +45,11 @@ public record ShuffleFrame(
   public record NotYet(long job, Fence fence, int seat) {}
 
   ShuffleFrame forDetour() {
-    return new ShuffleFrame(job, fence, key, sender, sentAtMs, true, parcels, body);
+    return with(true, parcels);
+  }
+
+  ShuffleFrame with(boolean isDetoured, List<Parcel> others) {
+    return new ShuffleFrame(job, fence, key, sender, sentAtMs, isDetoured, others, body);
   }
 
   public long sizeBytes() {

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import takt.base.Fence;
@@ -25,6 +26,7 @@ import takt.engine.protocol.Preload;
 import takt.engine.remake.RemakeContext;
 import takt.engine.remake.RemakeParts;
 import takt.engine.remake.Remakes;
+import takt.engine.shuffle.LargeFrame;
 import takt.engine.shuffle.Neighbours;
 import takt.engine.shuffle.ShuffleFrame;
 import takt.engine.worker.host.JobHost;
@@ -78,7 +80,8 @@ public final class Worker {
                 blocks,
                 loader,
                 node.reasons(),
-                stateBytes));
+                stateBytes,
+                config.wholeFrameBytes()));
     new Neighbours(new Scope(world), config.id(), link::roster).start();
 
     link.on(Control.Load.class, Control.Load::epoch, this::load);
@@ -111,6 +114,12 @@ public final class Worker {
     messenger.on(
         ShuffleFrame.NotYet.class,
         (from, m) -> route(m.job(), m.fence(), () -> parts.receive(m), job -> job.receive(m)));
+    BiConsumer<Messenger.Route, LargeFrame> ofLargeFrame =
+        (from, m) ->
+            route(m.job(), m.fence(), () -> parts.receive(from, m), job -> job.receive(from, m));
+    messenger.on(LargeFrame.Offer.class, ofLargeFrame::accept);
+    messenger.on(LargeFrame.Pull.class, ofLargeFrame::accept);
+    messenger.on(LargeFrame.Piece.class, ofLargeFrame::accept);
     messenger.onBroken((address, refused) -> jobs.values().forEach(job -> job.linkBroke(address)));
   }
 

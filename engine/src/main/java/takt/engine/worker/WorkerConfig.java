@@ -1,5 +1,6 @@
 package takt.engine.worker;
 
+import takt.engine.policy.ShuffleTuning;
 import takt.engine.protocol.Machine;
 import takt.runtime.Splitting;
 
@@ -11,6 +12,7 @@ import takt.runtime.Splitting;
  * @param lanes threads that compute, for each job
  * @param keptBytes the most that a job keeps of sent parcels, off the heap, for a quick recovery
  * @param hotRecordsPerMs see {@link Splitting}
+ * @param wholeFrameBytes see {@link ShuffleTuning#WHOLE_FRAME_BYTES}
  * @param formerIncarnation of the last process that ran on its folder, or 0
  */
 public record WorkerConfig(
@@ -20,14 +22,18 @@ public record WorkerConfig(
     long keptBytes,
     Machine machine,
     int hotRecordsPerMs,
+    int wholeFrameBytes,
     long formerIncarnation) {
-  public WorkerConfig(
-      String id, String host, int lanes, long keptBytes, Machine machine, int hotRecordsPerMs) {
-    this(id, host, lanes, keptBytes, machine, hotRecordsPerMs, 0);
-  }
-
   public WorkerConfig(String id, String host, int lanes, long keptBytes, Machine machine) {
-    this(id, host, lanes, keptBytes, machine, Splitting.USUAL_RECORDS_PER_MS);
+    this(
+        id,
+        host,
+        lanes,
+        keptBytes,
+        machine,
+        Splitting.USUAL_RECORDS_PER_MS,
+        ShuffleTuning.WHOLE_FRAME_BYTES,
+        0);
   }
 
   public WorkerConfig(String id, String host, int lanes, long keptBytes) {
@@ -35,6 +41,7 @@ public record WorkerConfig(
   }
 
   public WorkerConfig after(long incarnation) {
-    return new WorkerConfig(id, host, lanes, keptBytes, machine, hotRecordsPerMs, incarnation);
+    return new WorkerConfig(
+        id, host, lanes, keptBytes, machine, hotRecordsPerMs, wholeFrameBytes, incarnation);
   }
 }

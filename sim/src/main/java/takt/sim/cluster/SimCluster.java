@@ -71,9 +71,22 @@ public final class SimCluster {
   }
 
   public SimNode addWorker(
-      String host, int lanes, long keptBytes, Machine machine, int hotRecordsPerMs) {
+      String host,
+      int lanes,
+      long keptBytes,
+      Machine machine,
+      int hotRecordsPerMs,
+      int wholeFrameBytes) {
     WorkerConfig config =
-        new WorkerConfig("w" + workers.size(), host, lanes, keptBytes, machine, hotRecordsPerMs);
+        new WorkerConfig(
+            "w" + workers.size(),
+            host,
+            lanes,
+            keptBytes,
+            machine,
+            hotRecordsPerMs,
+            wholeFrameBytes,
+            0);
     SimNode node =
         add(
             config.id(),

@@ -25,6 +25,9 @@ public final class Scenario {
 
   private static final long CATCH_UP_MS = 10_000;
 
+  /** Simulated jobs have too few records for a frame to be large by the usual measure. */
+  private static final int SMALL_FRAME_BYTES = 1000;
+
   private final Simulation sim;
   private final RandomGenerator random;
   private final Shape shape;
@@ -40,13 +43,19 @@ public final class Scenario {
     this.sim = sim;
     random = sim.newRandom();
     int few = random.nextInt(16) == 0 ? random.nextInt(7, 21) : random.nextInt(1, 7);
-    shape = Shape.random(random, workers == ANY_SIZE ? few : workers);
+    Shape drawn = Shape.random(random, workers == ANY_SIZE ? few : workers);
+    shape = cutsFrames(sim.seed()) ? drawn.cuttingFramesOver(SMALL_FRAME_BYTES) : drawn;
     stormMs = random.nextLong(3_000, shape.workers() > 6 ? 8_000 : 20_000);
     sluggish = random.nextInt(3) == 0;
     sim.network()
         .setLatency(50, sluggish ? Pick.of(random, 600L, 5_000L) : Pick.of(random, 100L, 600L));
     sim.setTaskTime(sluggish ? Pick.of(random, 200L, 3_000L) : 200);
     trial = new Trial(sim, shape);
+  }
+
+  /** This is not drawn, so that the seeds that tests name keep their storms. */
+  static boolean cutsFrames(long seed) {
+    return seed > 1000 && seed % 2 == 1;
   }
 
   public Trial trial() {

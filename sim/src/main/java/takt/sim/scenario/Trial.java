@@ -90,7 +90,8 @@ public final class Trial {
         1 + index % shape.lanes(),
         shape.keptBytes(),
         shape.machine(),
-        shape.hotRecordsPerMs());
+        shape.hotRecordsPerMs(),
+        shape.wholeFrameBytes());
   }
 
   /** Has a user submit a job, and a reader follow it. */

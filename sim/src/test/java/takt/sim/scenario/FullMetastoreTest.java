@@ -12,6 +12,7 @@ import takt.engine.coordinator.ClusterView;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
 import takt.engine.meta.MetastorePaths;
+import takt.engine.policy.ShuffleTuning;
 import takt.engine.policy.SpaceTuning;
 import takt.engine.protocol.Machine;
 import takt.sim.cluster.SimCluster;
@@ -80,7 +81,7 @@ class FullMetastoreTest {
   }
 
   private SimNode addWorkerOn(String host) {
-    return cluster.addWorker(host, 1, 0, Machine.UNKNOWN, 0);
+    return cluster.addWorker(host, 1, 0, Machine.UNKNOWN, 0, ShuffleTuning.WHOLE_FRAME_BYTES);
   }
 
   private void restartCoordinators(Runnable meanwhile) {

@@ -7,13 +7,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.api.Job;
 import takt.api.StateSpec;
+import takt.base.Message;
+import takt.base.MessageCodec;
 import takt.engine.job.Settings;
 import takt.engine.policy.ShuffleTuning;
+import takt.engine.shuffle.LargeFrame;
 import takt.knownbugs.KnownBug;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
@@ -24,6 +28,7 @@ import takt.store.BlockRef;
 
 /** Batches of few records and many bytes are run again in frames that stay small. */
 class LargeRecordsTest {
+  private static final int OFFER_TAG = LargeFrame.Offer.class.getAnnotation(Message.class).tag();
   private static final Settings SELDOM = Runs.settings(50, 600_000, Settings.Shuffling.DIRECT);
 
   /** Shuffles a megabyte for each record from an offset on, and writes the record. */
@@ -100,6 +105,7 @@ class LargeRecordsTest {
 
   private final Trial trial = new Trial(new Simulation(1), keepingAllParcels(Shape.of(3)));
   private int largestMessageBytes;
+  private long largestCutFrameBytes;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -111,18 +117,21 @@ class LargeRecordsTest {
     run.until(55);
 
     requireSmallMessages();
+    requireSmallFrames();
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void inARemake(boolean ofAnEarlierRelease) {
     remake(submit(0), ofAnEarlierRelease);
+    requireSmallFrames();
   }
 
   @Test
-  @KnownBug(id = "N183", failsWith = "[the largest message]")
+  @KnownBug(id = "N183", failsWith = "[the largest frame]")
   void inARemakeOfAnEarlierReleasesRecordsThatSuddenlyGrow() {
     remake(submit(8), true);
+    requireSmallFrames();
   }
 
   /** The rounds that only lead up to the wanted batch keep no rows. */
@@ -130,15 +139,16 @@ class LargeRecordsTest {
   void inARemakeOfAnEarlierReleasesLargeRowsFromALaterBatch() {
     Run run = Runs.paced(trial, new Pages(), Traffic.steady(1, 48, 4), SELDOM.withSpread(1));
     remake(run, true, batch -> batch == 3);
+    requireSmallFrames();
   }
 
-  /** Live, it crossed no link. Its frames in a remake grow with it, and fail at 1 GiB. */
+  /** Live, it crossed no link. Its frames in a remake grow with it, and go in pieces. */
   @Test
-  @KnownBug(id = "N175", failsWith = "[the largest message]")
   void inARemakeOfOneLargeBatchThatRanOnOneWorker() {
     int small = 5000; // With fewer, the rows would be in the manifest, and no block to lose.
     Traffic oneBatch = Traffic.steady(1, 1, small + 150);
     remake(Runs.paced(trial, new Images(small), oneBatch, SELDOM.withSpread(1)), false);
+    assertThat(largestCutFrameBytes).isGreaterThan(ShuffleTuning.JOINED_BYTES_A_WORKER / 2);
   }
 
   private Run submit(long largeFrom) {
@@ -184,8 +194,21 @@ class LargeRecordsTest {
         .sim()
         .network()
         .tap(
-            (from, to, message) ->
-                largestMessageBytes = Math.max(largestMessageBytes, message.length));
+            (from, to, message) -> {
+              largestMessageBytes = Math.max(largestMessageBytes, message.length);
+              if (LinksTest.is(OFFER_TAG, message)) {
+                int[] sizes = MessageCodec.decode(LargeFrame.Offer.class, message).sizesBytes();
+                largestCutFrameBytes =
+                    Math.max(largestCutFrameBytes, IntStream.of(sizes).asLongStream().sum());
+              }
+            });
+  }
+
+  /** Pieces keep messages small, but a worker needs the memory for the whole frame. */
+  private void requireSmallFrames() {
+    assertThat(largestCutFrameBytes)
+        .as("the largest frame")
+        .isLessThanOrEqualTo(ShuffleTuning.JOINED_BYTES_A_WORKER / 2);
   }
 
   private void requireSmallMessages() {

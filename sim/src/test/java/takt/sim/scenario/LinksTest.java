@@ -12,18 +12,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 import takt.base.Message;
 import takt.engine.job.Settings;
 import takt.engine.job.Settings.Shuffling;
+import takt.engine.shuffle.LargeFrame;
 import takt.engine.shuffle.ShuffleFrame;
 import takt.sim.input.SimLog;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;
 import takt.simworld.SimMachine;
+import takt.simworld.SimNetwork;
 import takt.simworld.Simulation;
 
 /** What the shuffle does about links that are dead or new, and machines that messages keep busy. */
 class LinksTest {
   private static final int PASS_ON_TAG = 1;
   private static final int FRAME_TAG = ShuffleFrame.class.getAnnotation(Message.class).tag();
+  private static final int PIECE_TAG = LargeFrame.Piece.class.getAnnotation(Message.class).tag();
   private static final Settings GRID = Runs.settings(AUTOMATIC, AUTOMATIC, Shuffling.GRID);
 
   @Test
@@ -43,6 +46,34 @@ class LinksTest {
     long faultMs = run.sim().unixMs();
     run.sim().network().cut(worker(trial, 0), worker(trial, 1));
     assertThat(run.finish().catchUpMs(faultMs)).isZero();
+    assertThat(run.ledger().head().writtenBy().attempt()).as("all in the first attempt").isOne();
+  }
+
+  /** The link dies as the first piece leaves, in one direction or in the other. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theRestOfALargeFrameGetsAroundADeadLink(boolean losesPulls) {
+    Trial trial = new Trial(new Simulation(1), Shape.of(3).cuttingFramesOver(200));
+    Run run = Runs.paced(trial, new Fraud(500), Traffic.steady(6, 45, 100), GRID).until(20);
+    List<SimMachine> sender = List.of(worker(trial, 0));
+    List<SimMachine> receiver = List.of(worker(trial, 1));
+    List<SimNetwork.Cut> cuts = new ArrayList<>();
+    SimNetwork network = run.sim().network();
+    network.tap(
+        (from, to, message) -> {
+          if (cuts.isEmpty()
+              && is(PIECE_TAG, message)
+              && sender.contains(from)
+              && to.equals(receiver.get(0).address())) {
+            cuts.add(
+                losesPulls
+                    ? network.cutOneWay(receiver, sender)
+                    : network.cutOneWay(sender, receiver));
+          }
+        });
+    long faultMs = run.sim().unixMs();
+    assertThat(run.finish().catchUpMs(faultMs)).isZero();
+    assertThat(cuts).hasSize(1);
     assertThat(run.ledger().head().writtenBy().attempt()).as("all in the first attempt").isOne();
   }
 

@@ -8,6 +8,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import takt.base.Roster;
 import takt.engine.job.JobState;
 import takt.engine.job.Settings;
+import takt.engine.policy.ShuffleTuning;
 import takt.engine.protocol.Machine;
 import takt.runtime.Splitting;
 import takt.sim.cluster.SimCluster;
@@ -28,7 +29,13 @@ class WrongHostClockTest {
     SimCluster cluster = trial.cluster();
     String host = cluster.coordinators().get(0).host();
     for (int i = 0; i < 4; i++) {
-      cluster.addWorker(host, 1, 1 << 20, Machine.UNKNOWN, Splitting.USUAL_RECORDS_PER_MS);
+      cluster.addWorker(
+          host,
+          1,
+          1 << 20,
+          Machine.UNKNOWN,
+          Splitting.USUAL_RECORDS_PER_MS,
+          ShuffleTuning.WHOLE_FRAME_BYTES);
     }
     trial.await(
         () -> cluster.roster().seats(Roster.Standing::answers).length == 6,

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.api.connector.ReaderContext;
+import takt.base.Messenger;
 import takt.engine.commit.CommitNews;
 import takt.engine.commit.Committer;
 import takt.engine.commit.Doubt;
@@ -28,6 +29,7 @@ import takt.engine.protocol.Control;
 import takt.engine.protocol.Heartbeat;
 import takt.engine.shuffle.FrameKeys;
 import takt.engine.shuffle.FrameTransport;
+import takt.engine.shuffle.LargeFrame;
 import takt.engine.shuffle.ShuffleFrame;
 import takt.engine.shuffle.ShuffleRoutes;
 import takt.engine.worker.WorkerContext;
@@ -128,6 +130,10 @@ public final class Attempt implements Committer.Host {
 
   public ReadWatch reads() {
     return reads;
+  }
+
+  public void receive(Messenger.Route from, LargeFrame message) {
+    context.scope.run(() -> context.transport.receive(from, message));
   }
 
   public void receive(ShuffleFrame frame) {

@@ -86,6 +86,7 @@ public final class AttemptContext {
             job,
             node.coordinators()::roster,
             new ShuffleRoutes(layout, seat),
+            node.config().wholeFrameBytes(),
             doubts);
     delays =
         new DelayReporter(scope, job, seat, layout.seats().length, node.coordinators()::tellLeader);

@@ -28,6 +28,7 @@ import takt.engine.protocol.Control;
 import takt.engine.protocol.Heartbeat;
 import takt.engine.protocol.Hold;
 import takt.engine.protocol.Preload;
+import takt.engine.shuffle.LargeFrame;
 import takt.engine.shuffle.Parcels;
 import takt.engine.shuffle.ShuffleFrame;
 import takt.engine.worker.WorkerContext;
@@ -288,6 +289,12 @@ public final class JobHost {
     if (ask.needsAnswer()) {
       node.messenger()
           .send(from, new ShuffleFrame.NotYet(spec.id(), fence, node.coordinators().seat()));
+    }
+  }
+
+  public void receive(Messenger.Route from, LargeFrame message) {
+    if (attempt != null && message.fence().equals(fence)) {
+      attempt.receive(from, message);
     }
   }
 

@@ -1,0 +1,92 @@
+package takt.engine.shuffle;
+
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+import takt.base.Fence;
+import takt.base.Message;
+import takt.engine.policy.ShuffleTuning;
+
+/**
+ * The messages that carry a frame whose parcels are too large to be sent at once. An {@link Offer}
+ * travels in its place, and the receiver pulls the pieces. Any of them may be lost or repeated.
+ */
+public sealed interface LargeFrame {
+  long job();
+
+  Fence fence();
+
+  /** All of a frame but its parcels' bytes, which are cut into pieces as if laid end to end. */
+  @Message(tag = 20)
+  record Offer(ShuffleFrame head, int[] lanes, int[] sizesBytes, int pieceBytes)
+      implements LargeFrame {
+    /** Hears of a stretch of one parcel. */
+    interface Slices {
+      void accept(int parcel, int offset, int length);
+    }
+
+    /**
+     * @param windowBytes how much of it may be under way at once
+     */
+    static Offer of(ShuffleFrame frame, int windowBytes) {
+      return new Offer(
+          frame.with(false, List.of()),
+          frame.parcels().stream().mapToInt(parcel -> parcel.lane()).toArray(),
+          frame.parcels().stream().mapToInt(parcel -> parcel.bytes().readableBytes()).toArray(),
+          windowBytes / ShuffleTuning.PIECES_UNDER_WAY);
+    }
+
+    @Override
+    public long job() {
+      return head.job();
+    }
+
+    @Override
+    public Fence fence() {
+      return head.fence();
+    }
+
+    int pieces() {
+      long totalBytes = 0;
+      for (int size : sizesBytes) {
+        totalBytes += size;
+      }
+      return Math.toIntExact((totalBytes + pieceBytes - 1) / pieceBytes);
+    }
+
+    void forEachSlice(int piece, Slices slices) {
+      long from = (long) piece * pieceBytes;
+      long to = from + pieceBytes;
+      long start = 0;
+      for (int parcel = 0; parcel < sizesBytes.length && start < to; parcel++) {
+        long first = Math.max(from, start);
+        long end = Math.min(to, start + sizesBytes[parcel]);
+        if (first < end) {
+          slices.accept(parcel, (int) (first - start), (int) (end - first));
+        }
+        start += sizesBytes[parcel];
+      }
+    }
+
+    /** A piece of the frame that is offered. It shares the parcels' bytes. */
+    Piece cut(ShuffleFrame frame, int index) {
+      List<ByteBuf> slices = new ArrayList<>();
+      forEachSlice(
+          index,
+          (parcel, offset, length) -> {
+            ByteBuf bytes = frame.parcels().get(parcel).bytes();
+            slices.add(bytes.slice(bytes.readerIndex() + offset, length));
+          });
+      return new Piece(job(), fence(), head.key(), head.sender(), index, slices);
+    }
+  }
+
+  /** Asks for one piece. */
+  @Message(tag = 21)
+  record Pull(long job, Fence fence, long key, int asker, int index) implements LargeFrame {}
+
+  /** Answers a {@link Pull}, with a slice of each parcel that has bytes in the piece. */
+  @Message(tag = 22)
+  record Piece(long job, Fence fence, long key, int sender, int index, List<ByteBuf> slices)
+      implements LargeFrame {}
+}
