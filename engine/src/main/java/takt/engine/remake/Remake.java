@@ -290,12 +290,13 @@ final class Remake {
   }
 
   private void troubled(Trouble trouble, int seat) {
+    boolean hasSmallerRounds = roundBytes.mayMend(trouble, running);
     if (trouble.kind() == Trouble.Kind.EARLIER_STATE) {
       bases.removeIf(
           base ->
               base.layers().stream().anyMatch(l -> l.index().id().batch() == trouble.subject()));
       begin(trouble.why());
-    } else if (takers.mayMend(trouble, seat)) {
+    } else if (takers.mayMend(trouble, seat) || hasSmallerRounds) {
       LOG.info("A replay of job {} begins anew, as {}", job.spec().name(), trouble.why());
       begin(trouble.why());
     } else {

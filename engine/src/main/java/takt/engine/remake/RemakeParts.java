@@ -68,7 +68,11 @@ public final class RemakeParts {
   }
 
   public void receive(Messenger.Route from, LargeFrame message) {
-    withPart(message.fence(), part -> part.transport().receive(from, message));
+    try {
+      withPart(message.fence(), part -> part.transport().receive(from, message));
+    } catch (OutOfMemoryError e) {
+      giveUp(message.fence(), RemakeThread.outOfMemory(remakeContext));
+    }
   }
 
   public void receive(ShuffleFrame.NotYet answer) {

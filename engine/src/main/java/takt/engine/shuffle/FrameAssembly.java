@@ -41,10 +41,15 @@ final class FrameAssembly {
     long windowBytes = (long) ShuffleTuning.PIECES_UNDER_WAY * offer.pieceBytes();
     patienceMs = ShuffleTuning.WAY_MS + windowBytes / ShuffleTuning.SLOW_LINK_BYTES_A_MS;
     longestPatienceMs = ShuffleTuning.PIECE_PATIENCE_GROWTH * patienceMs;
-    for (int i = 0; i < offer.lanes().length; i++) {
-      int size = offer.sizesBytes()[i];
-      ByteBuf bytes = scope.world().allocator().buffer(size, size).writerIndex(size);
-      parcels.add(new Parcel(offer.lanes()[i], bytes));
+    try {
+      for (int i = 0; i < offer.lanes().length; i++) {
+        int size = offer.sizesBytes()[i];
+        ByteBuf bytes = scope.world().allocator().buffer(size, size).writerIndex(size);
+        parcels.add(new Parcel(offer.lanes()[i], bytes));
+      }
+    } catch (OutOfMemoryError e) {
+      release();
+      throw e;
     }
     pullMore(way);
   }

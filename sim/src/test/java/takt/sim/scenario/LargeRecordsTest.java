@@ -2,9 +2,12 @@ package takt.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
@@ -18,7 +21,7 @@ import takt.base.MessageCodec;
 import takt.engine.job.Settings;
 import takt.engine.policy.ShuffleTuning;
 import takt.engine.shuffle.LargeFrame;
-import takt.knownbugs.KnownBug;
+import takt.runtime.Step;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Row;
@@ -127,10 +130,33 @@ class LargeRecordsTest {
     requireSmallFrames();
   }
 
+  /** Nothing foretells the size of the first round that has them. */
   @Test
-  @KnownBug(id = "N183", failsWith = "[the largest frame]")
   void inARemakeOfAnEarlierReleasesRecordsThatSuddenlyGrow() {
     remake(submit(8), true);
+  }
+
+  /** A worker has the memory for 16 batches that are under way together. */
+  @Test
+  void aRoundThatOutgrowsTheMemoryIsRunAgainBatchByBatch() {
+    Set<Long> underWay = new HashSet<>();
+    List<Long> failedAt = new ArrayList<>();
+    Spy.onLanes(
+        trial,
+        (call, args) -> {
+          if (call.equals("run")) {
+            underWay.clear();
+          } else if (call.equals("runFirst")
+              && underWay.add(((Step) args[0]).batch())
+              && underWay.size() > 16) {
+            underWay.clear();
+            failedAt.add(((Step) args[0]).batch());
+            throw new OutOfMemoryError("Direct buffer memory");
+          }
+          return true;
+        });
+    remake(submit(8), true);
+    assertThat(failedAt).isNotEmpty();
     requireSmallFrames();
   }
 
