@@ -11,17 +11,18 @@ failed with an integer overflow, as it does on ef2796fd. With 3.6 GB a batch, it
 **Fix, of the first.** `Bundles.pack` begins another bundle for a lane after 64 MiB. Its readers already took several for a lane, so no format changes, and it copies the same bytes as before. The tester's job now finishes with the
 right rows after a cancel and after a kill (one run each).
 
-**What is left.** The second. The remake or the job stops with the message above, and gives no wrong row. No fix was tried: it changes the way of every batch's frames, and needs fault tests at that size.
+**Fix, of the second.** A frame with over 16 MiB of parcels goes in pieces (`LargeFrame`). An offer with the parcels' lanes and sizes travels in its place, and is kept, asked for and sent again like any small frame.
+The receiver pulls pieces of 4 MiB, four at a time, and copies them into whole parcels (`FrameAssembly`). While pieces keep coming it does not ask for the frame. Once they stall it does, and pulls the missing ones along
+the way that the next offer comes. So the sender keeps no state for pieces, and no timer is new. Smaller frames have the same bytes and the same path as before.
 
-The best design is to send a large frame in pieces:
+That also lifts the limit from live batches. On a real cluster of three workers, the tester's job with 3.6 GB a batch had all 12,000 rows made again, and with 2.4 GB it finished after a cancel (one run each).
 
-- `FrameTransport.send` cuts the parcels into pieces of at most 16 MiB. Each has its number and their count.
-- `AwaitedFrames` holds a sender's pieces, and takes its frame to have come once all have, with the parcels in their order.
-- `FrameOutbox` keeps the pieces under their key. An ask names the first missing piece, so that a slow link is not sent gigabytes again. Only a few pieces are under way to one peer, so that heartbeats are not held up behind them.
+**Broadcast tables.** A table has at most 16 MiB, but goes to each lane once for each stage that reads it. So by the code, one frame could have outgrown the limit with over 64 such copies on a worker. They travel as parcels, and so now in pieces.
 
-That would also lift the limit from live batches, and from the overfull round that N183 leaves. The workers would still need the memory for the batch and its bundles.
+**The options that lost.** Pushing all pieces at once would overrun a link's queue of 256 MiB. Failing a live batch that shuffles over 1 GiB would stop jobs that run today, and not help what is committed. Remaking with the batch's first owners
+needs as many workers as it had.
 
-Two other designs do less. Failing a live batch that shuffles over 1 GiB would stop jobs that run today, and not help what is committed. Remaking with the batch's first owners needs as many workers as it had.
+**Cost.** Three messages in the unreleased protocol 3. A frame of over 16 MiB takes one more round trip and one more copy, and a lost piece is noticed after 0.85 s. Workers still need the memory for a batch and its bundles.
 
-**Tests.** `BundlesTest` for the first; without the fix, 72 MiB went in one bundle. `LargeRecordsTest.inARemakeOfOneLargeBatchThatRanOnOneWorker` is expected to fail. To need little memory, it does not reach the limit:
-it shows that a remake's messages grow with one batch, here of 150 MiB.
+**Tests.** `BundlesTest` for the first; without the fix, 72 MiB went in one bundle. For the second, `LargeRecordsTest.inARemakeOfOneLargeBatchThatRanOnOneWorker`. To need little memory, it does not reach the limit:
+without the fix, a remake's messages grow with one batch, here of 150 MiB. `LinksTest.theRestOfALargeFrameGetsAroundADeadLink` cuts a link between two pieces. In the storm's odd seeds over 1,000, frames of over 1,000 bytes go in pieces.

@@ -1,6 +1,6 @@
 # N220: `retire` gave up the last copy when the other holders had lost their disks
 
-**How it showed.** A review of the fix of [N190](N190-retiring-workers-that-are-down.md) found it, and the simulator confirmed it. One holder of a block is down, and the other two come back
+**How it showed.** A review of the fix of [N190](N190-retiring-workers-that-are-down.md) found it, and the simulator confirmed it. A tester of the operator's tools met it on a real cluster, where 240 of 2,400 rows were left. One holder of a block is down, and the other two come back
 with empty disks. `retire` then said that the first may go, and committed output was lost with its disk. So it did after two holders were given up with `--force`.
 
 **Cause.** The rule counted only workers that are down. A worker with an empty disk has no block to place, and so reported at once that all were placed.
