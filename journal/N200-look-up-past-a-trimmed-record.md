@@ -10,9 +10,10 @@ look-ups for the trimming of seals could keep too few or too many.
 
 **Fix.** `TimeGuard` goes on to later segments, for all clients of Takt's brokers. For other brokers, all blocking look-ups go through `TimeSearch`. It believes "none" only if the
 partition is empty or its latest timestamp is earlier, and otherwise reads from the partition's start up to the record. A consumer is not told the latest timestamp while that record is
-being replicated, so the second question is a replica's. `SealKeeper` must not block, and needs less: seals are trimmed by time, so "none" is wrong only if the oldest seal is late enough.
+being replicated, so the second question is a replica's. With three brokers and a busy partition, a consumer got no answer 40 times of 40, and a replica 8 times, so it asks up to 20 times. A first version took a
+replica's silence for a partition without timestamps, and so could still skip input; now the records must show that. `SealKeeper` must not block, and needs less: seals are trimmed by time, so "none" is wrong only if the oldest seal is late enough.
 
-**Cost.** A look-up that finds its records costs the same. One that does not takes up to six more requests, and a reader that finds no seal takes one more, and a fetch if seals have been trimmed.
+**Cost.** A look-up that finds its records costs the same. One that does not takes four more requests, or more on a busy partition, and a reader that finds no seal takes one more, and a fetch if seals have been trimmed.
 A submit reads a partition up to the wanted record, or whole, if a trimmed record was that late and Kafka finds none. Brokers before Kafka 3.0 cannot tell their latest timestamp, so
 there it reads any trimmed or compacted partition for which they find none. No such broker was tried.
 

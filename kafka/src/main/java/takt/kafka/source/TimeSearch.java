@@ -30,6 +30,9 @@ final class TimeSearch {
   private static final Logger LOG = LoggerFactory.getLogger(TimeSearch.class);
   private static final Offset NONE = new Offset(-1, -1);
 
+  /** How often a replica asks. On a busy partition, about one answer in five names no record. */
+  private static final int TRIES = 20;
+
   private final Topics topics;
   private final String topic;
   private final long timeMs;
@@ -40,6 +43,9 @@ final class TimeSearch {
 
   /** The partitions for which "none" may be wrong. */
   private final Set<Integer> doubted = new TreeSet<>();
+
+  /** Those of them whose latest timestamp is not known. */
+  private final Set<Integer> untold = new TreeSet<>();
 
   private TimeSearch(Topics topics, String topic, long timeMs, boolean gaps, List<Offset> answers)
       throws IOException {
@@ -53,6 +59,7 @@ final class TimeSearch {
     IntStream.range(0, found.size())
         .filter(at -> found.get(at).offset() < 0 && starts.get(at).offset() < ends.get(at).offset())
         .forEach(doubted::add);
+    untold.addAll(doubted);
   }
 
   /**
@@ -74,11 +81,13 @@ final class TimeSearch {
       return found;
     }
     try (BrokerRequests wire = new BrokerRequests(topics.connection(), topic)) {
-      if (!(tellsLatest && askAsReplica(wire)) && !gaps) {
-        doubted.removeIf(untrimmed -> starts.get(untrimmed).offset() == 0);
+      if (tellsLatest) {
+        askAsReplica(wire);
       }
       for (int partition : doubted) {
-        found.set(partition, read(wire, partition));
+        if (gaps || starts.get(partition).offset() > 0 || !untold.contains(partition)) {
+          found.set(partition, read(wire, partition));
+        }
       }
     }
     return found;
@@ -87,7 +96,7 @@ final class TimeSearch {
   /** Returns false for brokers before Kafka 3.0, which cannot tell their latest timestamp. */
   private boolean askAsConsumer() throws IOException {
     try {
-      take(ask(OffsetSpec.maxTimestamp()), ask(OffsetSpec.forTimestamp(timeMs)), false);
+      take(ask(OffsetSpec.maxTimestamp()), ask(OffsetSpec.forTimestamp(timeMs)));
       return true;
     } catch (KafkaFailure e) {
       if (!e.is(UnsupportedVersionException.class)) {
@@ -99,34 +108,35 @@ final class TimeSearch {
 
   /**
    * A consumer is not told of a record that is still being replicated, as the latest of a busy
-   * partition mostly is. Returns false if the brokers do not answer this way.
+   * partition mostly is. A replica misses only one that comes while it asks.
    */
-  private boolean askAsReplica(BrokerRequests wire) throws IOException {
+  private void askAsReplica(BrokerRequests wire) throws IOException {
     try {
-      take(
-          TopicEnds.lookUp(wire, found.size(), ListOffsetsRequest.MAX_TIMESTAMP),
-          TopicEnds.lookUp(wire, found.size(), timeMs),
-          !gaps);
-      return true;
+      for (int tries = 0; tries < TRIES && !untold.isEmpty(); tries++) {
+        take(
+            TopicEnds.lookUp(wire, found.size(), ListOffsetsRequest.MAX_TIMESTAMP),
+            TopicEnds.lookUp(wire, found.size(), timeMs));
+      }
     } catch (LogException e) {
       LOG.debug("The latest timestamps of {} are not known: {}", wire, e.getMessage());
-      return false;
     }
   }
 
   /**
    * @param firsts asked for after the latest, which may have come since the last look-up
-   * @param hidesNothing whether a partition without a latest record has no timestamps at all
    */
-  private void take(List<Offset> latest, List<Offset> firsts, boolean hidesNothing) {
+  private void take(List<Offset> latest, List<Offset> firsts) {
     for (int partition : List.copyOf(doubted)) {
       Offset first = firsts.get(partition);
       Offset last = latest.get(partition);
       if (first.offset() >= starts.get(partition).offset()) {
         found.set(partition, first.offset() < ends.get(partition).offset() ? first : NONE);
         doubted.remove(partition);
-      } else if (last.offset() < 0 ? hidesNothing : last.timeMs() < timeMs) {
+      } else if (last.offset() >= 0 && last.timeMs() < timeMs) {
         doubted.remove(partition);
+      }
+      if (last.offset() >= 0 || !doubted.contains(partition)) {
+        untold.remove(partition);
       }
     }
   }
@@ -136,7 +146,9 @@ final class TimeSearch {
     try (Fetches fetches = new Fetches(wire, subject(wire), System::currentTimeMillis)) {
       while (cursor.offset() < ends.get(partition).offset()) {
         List<TopicRecord> records = fetches.awaitRecords(cursor);
-        if (records.isEmpty()) {
+        // A producer may send no timestamps, and its partition then has no latest one.
+        boolean timeless = records.stream().allMatch(each -> each.timeMs() < 0);
+        if (records.isEmpty() || (timeless && untold.contains(partition))) {
           break;
         }
         for (TopicRecord each : records) {

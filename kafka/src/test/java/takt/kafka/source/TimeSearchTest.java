@@ -8,6 +8,9 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -46,7 +49,7 @@ class TimeSearchTest {
     topics = new Topics(new KafkaConnection(kafka.bootstrap, Map.of()));
     producer =
         new KafkaProducer<>(
-            Map.<String, Object>of("bootstrap.servers", kafka.bootstrap),
+            Map.<String, Object>of("bootstrap.servers", kafka.bootstrap, "linger.ms", 0),
             new ByteArraySerializer(),
             new ByteArraySerializer());
   }
@@ -60,7 +63,7 @@ class TimeSearchTest {
 
   @BeforeEach
   void create() throws Exception {
-    createRolling(topic);
+    create(topic, 1);
   }
 
   @Test
@@ -78,6 +81,36 @@ class TimeSearchTest {
         ReaderRun live = run(start)) {
       assertThat(range.untilEnd().records).containsExactly("15 0 wanted");
       assertThat(live.untilNow().records).containsExactly("15 0 wanted");
+    }
+  }
+
+  /** Kafka does not name a latest record that has come while it was asked. */
+  @Test
+  void aBusyPartitionIsSearchedToo() throws Exception {
+    String busy = SharedBroker.newName();
+    create(busy, 1_000_000);
+    producer.send(SharedBroker.record(busy, 0, past + 900, "trimmed")).get();
+    producer.send(SharedBroker.record(busy, 0, past, "too early")).get();
+    long laterMs = past + 2_000_000;
+    producer.send(SharedBroker.record(busy, 0, laterMs, "wanted")).get();
+    trim(busy, 1);
+    var done = new AtomicBoolean();
+    var load =
+        CompletableFuture.runAsync(
+            () -> {
+              for (int sent = 1; sent < 900_000 && !done.get(); sent++) {
+                var unused = producer.send(SharedBroker.record(busy, 0, laterMs + sent, ""));
+                LockSupport.parkNanos(20_000);
+              }
+            });
+    try {
+      for (int search = 0; search < 100; search++) {
+        assertThat(TimeSearch.firstFrom(topics, busy, 1, false, past + 500))
+            .containsExactly(new Offset(2, laterMs));
+      }
+    } finally {
+      done.set(true);
+      load.get();
     }
   }
 
@@ -126,7 +159,7 @@ class TimeSearchTest {
   @Test
   void laterJobsFindTheSealsAfterATrimmedSegment() throws Exception {
     String cuts = CutTopicSetup.name(topics.describe(topic).orElseThrow());
-    createRolling(cuts);
+    create(cuts, 1);
     try (ReaderRun live = run("").untilNow()) {
       long spent = topics.offsets(cuts, 1, OffsetSpec.latest()).get(0).offset();
       long laterMs = System.currentTimeMillis() + 1_000;
@@ -148,9 +181,9 @@ class TimeSearchTest {
     }
   }
 
-  /** A record begins a segment if it is later than the first of the last one. */
-  private static void createRolling(String name) throws Exception {
-    var made = new NewTopic(name, 1, (short) 1).configs(Map.of("segment.ms", "1"));
+  /** A record begins a segment if it is that much later than the first of the last one. */
+  private static void create(String name, long segmentMs) throws Exception {
+    var made = new NewTopic(name, 1, (short) 1).configs(Map.of("segment.ms", "" + segmentMs));
     topics.admin().createTopics(List.of(made)).all().get();
     while (topics.describe(name).isEmpty()) {
       Thread.sleep(10);
