@@ -24,20 +24,20 @@ since such a row would otherwise turn up after the notice.
 | Have the first publisher store where its attempt began | An attempt may commit and end before that. |
 | **The attempt in the manifest** | Chosen. It needs nothing of the sink, so it covers a user's `LogSink` too. |
 
-**Left.** These repeat rows of the forgotten time, and drop none. A forgotten opening is missed if it listed nothing, since the restore forgets the producer id, and a row does not name its job.
-It is also missed if an earlier release took the submit, and 10,000 markers of others have followed. The commit "Try a claim of batch 0, and reading all markers of an old pin" has an attempt at each, and the next takes them back.
-Each figure is of one run on three busy cores.
+**A forgotten opening that listed nothing** has no marker either. The restore forgets its producer id, and a row does not name its job. So a publisher claims an opening's first batch in `TOPIC._claims`, as a
+[job from an export](W5-sink-topics-and-rivals.md) does, and the second opening's claim is refused. The submit creates that topic beside the others. A first attempt left that to the claim, which then took 718 ms where the first look and row took 139 ms.
+If the topic is missing and cannot be made, as with one of three brokers down under ZooKeeper, the job goes on without a claim.
 
-| attempt | result | why it was taken back |
-| --- | --- | --- |
-| Claim batch 0 in `TOPIC._claims` | A second opening's claim is refused. | Every new sink creates one more topic and waits for it before its first row: 718 ms, where the first look and row took 139 ms. By reading, a healthy job would also publish nothing while that topic cannot be made, as with one of three brokers down under ZooKeeper. It was not run with real jobs. |
-| Read all markers if the pin has no `markers_end` | The opening is noticed. | The first look took 430 ms for a million markers in large record batches, and 93 ms without. A healthy job of 0dc1a56 would read all of its own before its next row: up to 60 million in a week of 10 ms batches, each in its own transaction. |
+**A pin of an earlier release** has no `markers_end`, so its opening reads `TOPIC._batches` backwards, all of it if need be (`EarlierMarkers`). A first attempt had each publisher's first look do that. Now only the opening reads, and stores where the looks begin.
+A try that fails or has read for 20 s is continued by that worker's next. A job of 0dc1a56 has up to 60 million markers of its own, without a header. Every opening comes after the last of them, so the reading ends there, or 10,000 offsets before the end if that is earlier.
 
-`SinkSuccessionTest` has a test for each that is expected to fail. A job from an export of the restored job
+**Left.** A forgotten opening that has neither claimed nor listed a batch is missed, and the rows of its first batch come twice; none is dropped. ef2796fd made such openings, and so does a job that cannot have `TOPIC._claims`.
+Nothing in the brokers tells those rows from another job's. `SinkSuccessionTest` has a test for it that is expected to fail. A job from an export of the restored job
 does not look for unlisted rows, so give it a new sink. A broker that refuses for good to tell its own end is not asked to have it on all copies.
 
 **Cost.** A job whose sink is ahead of its backup fails after a restore. Each start of a publisher takes four more requests to the leader of `TOPIC._batches`, and writes no row while that is away. A write takes none more. That was not timed.
 A submit asks once more where `TOPIC._batches` ends, and every new pinned sink has version 3, which ef2796fd does not read. An opening reads all that others have listed since the submit.
+Every sink has the topic `TOPIC._claims`, and each publisher's first row waits for a claim. A user's `LogSink` gets `claimFrom(0)`. A forgotten opening that claimed and wrote nothing fails the job too.
 The log segment has version 3, with one or two more bytes for each manifest. A first look at a partition takes one more request, which partitions share. A publisher that finds another attempt's rows reads the progress once more.
 Unlisted rows fail a restored job even if it would have made the same ones.
 It also failed a job that ef2796fd took from an export, until [N142](N142-exported-markers.md).
@@ -45,4 +45,5 @@ It also failed a job that ef2796fd took from an export, until [N142](N142-export
 **Tests.** `SinkLossTest.aRestoredJobFailsBeforeItWritesARowToASinkThatListsForgottenBatches`, and in `SinkTipsTest` `theMarkersAfterATipAreReadWithTheirIndexes` and `aJobThatHasForgottenItsOpeningIsRefusedAtItsOwnMarkers`.
 For unlisted rows, in `SinkLossTest`: `norToOneThatHasOnlyRowsOfAForgottenBatch`, `aForgottenRowIsNotTakenForTheJobsNextHoweverOftenThatIsResumed` and `norAfterAnAttemptThatHasCommittedAndNeverSeenTheSink`;
 and in `SinkOnFailingBrokersTest`, `aFirstLookWaitsForARecordThatOnlyTheLeaderHas` and `aFirstLookFailsWhileTheLeadersOwnEndGoesUnanswered`.
-For markers far back, `SinkSuccessionTest.orThoughOthersHaveListedMuchSince`.
+For the claim, `SinkLossTest.soDoesANewJob`, and in `SinkSuccessionTest` `aForgottenOpeningIsNoticedThoughItHasListedNothing` and `aNewSinkDoesNotWaitForATopicOfClaimsThatCannotBeMade`.
+For markers far back, there too `orThoughOthersHaveListedMuchSince`, `alsoIfAnEarlierReleaseHasTakenTheSubmit` and `thatReadingGoesOnWhereItsLastTryStoppedAndNoLookRepeatsIt`, and `SinkOfVersion1Test.itsOpeningDoesNotReadAllOfTheJobsOwnMarkers`.

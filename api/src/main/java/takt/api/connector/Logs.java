@@ -178,7 +178,9 @@ public interface Logs extends AutoCloseable {
    * Makes sure that no other job of the same {@link SinkContext#jobId} publishes from this batch
    * on, as one from the same export could. Of those that call it with one batch, the first wins,
    * and wins again if it calls again. The others fail with {@link LogException.Kind#LOST}. Takt
-   * calls it before it writes anything after a batch at which the job may have been exported.
+   * calls it before it writes anything after a batch at which the job may have been exported, and
+   * before an opening's first write. Another opening of the same job counts as another job, since a
+   * restore of the cluster may have forgotten it.
    */
   default CompletableFuture<Void> claimFrom(long batch) {
     return CompletableFuture.completedFuture(null);

@@ -11,8 +11,10 @@ import takt.engine.policy.PublishTuning;
 /**
  * Holds back a publisher's first write until it is certain that no other job goes on in the sink
  * from the same batch. An export is a checkpoint, so there can be such a job only if nothing after
- * this job's latest checkpoint is known to be published. The claim is made only once there is
- * something to write, so that a job which fails at once stands in nobody's way. Used on the loop.
+ * this job's latest checkpoint is known to be published. A restore of the cluster can make a job
+ * its own rival, by forgetting its opening, so an opening's first batch is claimed too. The claim
+ * is made only once there is something to write, so that a job which fails at once stands in
+ * nobody's way. Used on the loop.
  */
 final class Succession {
   private enum State {
@@ -24,22 +26,26 @@ final class Succession {
 
   private final Scope scope;
   private final OpenLogs openLogs;
+
+  /** The first that is not known to be published. */
   private final long batch;
+
   private final Consumer<Throwable> failed;
   private State state = State.UNKNOWN;
   private Runnable waiting = () -> {};
 
-  /**
-   * @param batch the first that is not known to be published
-   */
   Succession(
-      Scope scope, JobRecord job, OpenLogs openLogs, long batch, Consumer<Throwable> failed) {
+      Scope scope,
+      JobRecord job,
+      OpenLogs openLogs,
+      AppendProgress from,
+      Consumer<Throwable> failed) {
     this.scope = scope;
     this.openLogs = openLogs;
-    this.batch = batch;
+    batch = from.mark().nextBatch();
     this.failed = failed;
-    if (batch == 0 || batch == job.spec().firstBatch()) {
-      state = batch == 0 ? State.OURS : State.CONTESTED;
+    if (batch == from.firstBatch()) {
+      state = State.CONTESTED;
       return;
     }
     new MetastoreCalls(scope)

@@ -29,9 +29,13 @@ import takt.kafka.TopicEnds;
 import takt.kafka.Topics;
 
 /** A job's topics as a sink of logs. */
-record KafkaSink(PinnedSink pinned, SinkContext job) implements LogSink {
+record KafkaSink(PinnedSink pinned, SinkContext job, EarlierMarkers earlier) implements LogSink {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
   private static final long RETRY_MS = 50;
+
+  KafkaSink(PinnedSink pinned, SinkContext job) {
+    this(pinned, job, new EarlierMarkers(pinned, job, EarlierMarkers.TURN));
+  }
 
   @Override
   public Opening begin() throws IOException {
@@ -52,7 +56,6 @@ record KafkaSink(PinnedSink pinned, SinkContext job) implements LogSink {
               || old.stream().anyMatch(shard -> shard.nextBatch() > 0)
               || endsBefore(firstBatch);
       long nextWhole = old.isEmpty() ? 0 : old.get(0).nextWhole();
-      EarlierMarkers earlier = new EarlierMarkers(pinned, job.jobId());
       List<SinkPlan.Topic> planned = new ArrayList<>();
       List<Logs.Tip> tips = new ArrayList<>();
       List<TopicDescription> described = new ArrayList<>();

@@ -154,6 +154,8 @@ public final class KafkaSinkProvider implements SinkProvider {
         topics.requireAllowed(name, Set.of(AclOperation.READ, AclOperation.WRITE));
         checkRisks(topics, address, topic);
       }
+      // The job's first row waits for a claim, and should not wait for its topic too.
+      boolean unused = SinkClaims.prepareUnlessRefused(topics, pinned.claims());
     }
     KafkaSink sink = new KafkaSink(pinned, job);
     sink.reach();

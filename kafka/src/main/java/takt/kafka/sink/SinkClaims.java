@@ -17,6 +17,8 @@ import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import takt.api.connector.LogException;
 import takt.connectors.Pins;
 import takt.kafka.KafkaConnection;
@@ -26,10 +28,12 @@ import takt.kafka.Topics;
 
 /**
  * Decides which job goes on in a sink from a batch at which one was exported: the exported job, or
- * any of those that start from the export. Each appends a claim to a topic of one partition, and
+ * any of those that start from the export. It likewise decides between two openings of one job, of
+ * which a restore has forgotten the first. Each appends a claim to a topic of one partition, and
  * the first claim holds. Blocks.
  */
 record SinkClaims(PinnedSink pinned, long jobId) {
+  private static final Logger LOG = LoggerFactory.getLogger(SinkClaims.class);
   private static final int VERSION = 1;
 
   /**
@@ -55,12 +59,41 @@ record SinkClaims(PinnedSink pinned, long jobId) {
   }
 
   /**
+   * Creates the topic for a new sink, unless the brokers refuse. Under ZooKeeper they do while one
+   * of three is down. A topic that is missing has no claim that could stand in a job's way.
+   *
+   * @return whether the topic is there
+   */
+  static boolean prepareUnlessRefused(Topics topics, String topic) throws IOException {
+    try {
+      topics.createIfMissing(topic, 1, SETTINGS);
+      return true;
+    } catch (KafkaFailure | IllegalArgumentException e) {
+      if (topics.exists(topic)) {
+        return true;
+      }
+      LOG.warn(
+          "Without topic '{}', a restore of this cluster can repeat a job's first rows: {}",
+          topic,
+          e.getMessage());
+      return false;
+    }
+  }
+
+  /**
    * A login that may not create or use the topic claims nothing. No job from an export is accepted
    * with such a login, so it has no rival.
+   *
+   * @param isFirst whether the sink has no earlier batch, or only those of version 1. Such a claim
+   *     does not wait for a topic that cannot be made.
    */
-  void claim(long batch, Claim ours) throws IOException {
+  void claim(long batch, Claim ours, boolean isFirst) throws IOException {
     try (Topics topics = new Topics(pinned.connection())) {
-      topics.createIfMissing(pinned.claims(), 1, SETTINGS);
+      if (!isFirst) {
+        topics.createIfMissing(pinned.claims(), 1, SETTINGS);
+      } else if (!prepareUnlessRefused(topics, pinned.claims())) {
+        return;
+      }
       if (!topics.lacking(pinned.claims(), NEEDED).isEmpty()) {
         return;
       }
@@ -70,7 +103,7 @@ record SinkClaims(PinnedSink pinned, long jobId) {
       if (first.producerId() != ours.producerId()) {
         throw new LogException(
             LogException.Kind.LOST,
-            "another job, '%s', has taken over the sink's topic '%s' from batch %d, by the same export."
+            "another job, '%s', has taken over the sink's topic '%s' from batch %d, by the same export. Or this job has, before a restore of its cluster."
                 .formatted(first.job(), pinned.base(), batch),
             Writers.RIVAL_REMEDY
                 + " If that job is gone and has published nothing, delete the topic '%s' and resume this one."

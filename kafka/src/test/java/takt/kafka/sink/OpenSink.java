@@ -4,9 +4,13 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.locks.LockSupport;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import takt.api.connector.LogException;
 import takt.api.connector.LogSink;
 import takt.api.connector.Logs;
@@ -44,6 +48,32 @@ record OpenSink(String address, String pinned, LogSink.Opening opening, Logs log
     return open(address, next, opening);
   }
 
+  /** Opens the same job's sink anew, as after a restore that has forgotten this opening. */
+  OpenSink forgotten() throws IOException {
+    return open(address, pinned, patiently(new KafkaSinkProvider().open(pinned, JOB)::begin));
+  }
+
+  /** Tries until the claim is won or lost, as a publisher does. */
+  void claimFrom(long batch) throws IOException {
+    Optional<LogException> lost =
+        patiently(
+            () -> {
+              try {
+                logs.claimFrom(batch).get();
+                return Optional.empty();
+              } catch (ExecutionException e) {
+                if (e.getCause() instanceof LogException its
+                    && its.kind() == LogException.Kind.LOST) {
+                  return Optional.of(its);
+                }
+                throw e;
+              }
+            });
+    if (lost.isPresent()) {
+      throw lost.get();
+    }
+  }
+
   /** Lists a batch, closes this, and begins the publishing of a job from an export after it. */
   OpenSink succeed() throws IOException {
     list(start(listLog()), 0);
@@ -68,6 +98,15 @@ record OpenSink(String address, String pinned, LogSink.Opening opening, Logs log
     KafkaSinkProvider provider = new KafkaSinkProvider();
     String next = provider.pinFrom(address, facts, JOB);
     return open(address, next, patiently(provider.open(next, JOB)::begin));
+  }
+
+  /** Adds records of other jobs to the list of batches of a sink on the shared broker. */
+  static void listForOthers(String topic, int markers) {
+    try (var others = SharedBroker.producer(Map.of())) {
+      for (int marker = 0; marker < markers; marker++) {
+        var unused = others.send(new ProducerRecord<>(topic + "._batches", new byte[1]));
+      }
+    }
   }
 
   /** Tries again, as a publisher does. */

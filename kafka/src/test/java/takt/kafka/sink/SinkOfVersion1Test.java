@@ -18,12 +18,13 @@ import org.apache.kafka.common.KafkaException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import takt.api.connector.LogSink;
 import takt.api.connector.LogSink.Opening;
 import takt.api.connector.Logs;
 import takt.api.connector.ShardProgress;
 import takt.api.connector.SinkContext;
+import takt.api.connector.WholeBatch;
 import takt.kafka.SharedBroker;
 
 /** A sink that 0dc1a56 has filled in transactions. */
@@ -35,9 +36,9 @@ class SinkOfVersion1Test {
 
   /** As after a restore of a backup of 0dc1a56, whose progress no later release moves on. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aSinkOfVersion1IsRefusedAtTheMarkersOfAnotherOpening(boolean endsInTransaction)
-      throws Exception {
+  @CsvSource({"false, 20", "true, 20", "false, 10001"})
+  void aSinkOfVersion1IsRefusedAtTheMarkersOfAnotherOpening(
+      boolean endsInTransaction, int strangers) throws Exception {
     LogSink sink = sinkOfVersion1();
     try (var writer = oldWriter("0")) {
       oldTransaction(writer, 0, "committed", 5, 5);
@@ -47,9 +48,7 @@ class SinkOfVersion1Test {
     try (OpenSink open = begin(sink)) {
       open.list(open.start(open.listLog()), 5);
     }
-    for (int stranger = 0; stranger < 20; stranger++) {
-      SharedBroker.send(topic + "._batches", 0, System.currentTimeMillis(), "stranger");
-    }
+    OpenSink.listForOthers(topic, strangers);
     if (endsInTransaction) {
       try (var writer = oldWriter("stranger")) {
         writer.beginTransaction();
@@ -58,8 +57,28 @@ class SinkOfVersion1Test {
       }
     }
 
-    try (OpenSink open = begin(sink)) {
+    try (OpenSink open = begin(sinkOfVersion1())) {
       assertThatThrownBy(() -> open.start(open.listLog())).hasMessageContaining("before a restore");
+    }
+  }
+
+  /** The marker at the start would fail the job, so it shows how far the opening has read. */
+  @Test
+  void itsOpeningDoesNotReadAllOfTheJobsOwnMarkers() throws Exception {
+    LogSink sink = sinkOfVersion1();
+    try (OpenSink early = OpenSink.begin(topic, "")) {
+      early.list(early.start(early.listLog()), 5);
+    }
+    OpenSink.listForOthers(topic, 10_001);
+    try (var writer = oldWriter("0")) {
+      oldTransaction(writer, 0, "committed", 5, 5);
+      byte[] marker = Marker.encode(JOB.jobName(), new WholeBatch(4, 4, 1, 255));
+      writer.send(new ProducerRecord<>(topic + "._batches", marker)).get();
+      writer.commitTransaction();
+    }
+
+    try (OpenSink open = begin(sink)) {
+      assertThat(open.list(open.start(open.listLog()), 5).entries()).isOne();
     }
   }
 
@@ -116,7 +135,8 @@ class SinkOfVersion1Test {
 
   private LogSink sinkOfVersion1() throws Exception {
     new KafkaSinkProvider().pin(SharedBroker.address(topic, ""), JOB);
-    String progress = createTopic(topic + "._progress", 1, Map.of("cleanup.policy", "compact"));
+    String progress = topic + "._progress";
+    TOPICS.createIfMissing(progress, 1, Map.of("cleanup.policy", "compact"));
     String pin =
         """
         {"version":1,"connection":{"bootstrap":"%s","settings":{}},"topics":["%2$s","%2$s.rejects"],\

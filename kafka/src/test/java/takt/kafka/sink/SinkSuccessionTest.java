@@ -9,15 +9,16 @@ import static takt.kafka.SharedBroker.consume;
 import static takt.kafka.SharedBroker.createTopic;
 import static takt.kafka.SharedBroker.newName;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import takt.api.connector.LogException;
 import takt.api.connector.LogSink;
 import takt.api.connector.Logs.Tip;
@@ -89,8 +90,35 @@ class SinkSuccessionTest {
   }
 
   @Test
-  @KnownBug(id = "N120", failsWith = "a look after a forgotten opening")
   void aForgottenOpeningIsNoticedThoughItHasListedNothing() throws Exception {
+    try (OpenSink sink = OpenSink.begin(topic, "");
+        OpenSink restored = sink.forgotten()) {
+      assertThat(SharedBroker.TOPICS.describe(topic + "._claims"))
+          .as("from the submit")
+          .isPresent();
+      sink.claimFrom(0);
+      sink.append(sink.start(0), "row");
+
+      assertThatThrownBy(() -> restored.claimFrom(0)).hasMessageContaining("before a restore");
+      sink.claimFrom(0);
+    }
+  }
+
+  /** A name that collides with another topic's stands for brokers that make no topic for now. */
+  @Test
+  void aNewSinkDoesNotWaitForATopicOfClaimsThatCannotBeMade() throws Exception {
+    createTopic(topic + "__claims", 1, Map.of());
+    try (OpenSink sink = OpenSink.begin(topic, "")) {
+      sink.claimFrom(0);
+
+      assertThatThrownBy(sink.logs().claimFrom(5)::join).hasMessageContaining("._claims");
+    }
+  }
+
+  /** An opening of ef2796fd has made no claim, and a row does not name its job. */
+  @Test
+  @KnownBug(id = "N120", failsWith = "a look after a forgotten opening")
+  void aForgottenOpeningIsNoticedThoughItHasNeitherClaimedNorListed() throws Exception {
     try (OpenSink sink = OpenSink.begin(topic, "")) {
       sink.append(sink.start(0), "row");
       assertOpensInVain(sink.pinned());
@@ -103,9 +131,28 @@ class SinkSuccessionTest {
   }
 
   @Test
-  @KnownBug(id = "N120", failsWith = "a look after a forgotten opening")
   void alsoIfAnEarlierReleaseHasTakenTheSubmit() throws Exception {
-    assertOpensInVain(buriedOpening().replaceFirst(",\"markers_end\":\\d+", ""));
+    assertOpensInVain(asEarlierRelease(buriedOpening()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void thatReadingGoesOnWhereItsLastTryStoppedAndNoLookRepeatsIt(boolean hasOpened)
+      throws Exception {
+    String pinned = hasOpened ? buriedOpening() : provider.pin(address(topic, ""), OpenSink.JOB);
+    listForOthers();
+    PinnedSink old = PinnedSink.read(asEarlierRelease(pinned));
+    var oneFetchATry = new EarlierMarkers(old, OpenSink.JOB, Duration.ZERO);
+    LogSink sink = new KafkaSink(old, OpenSink.JOB, oneFetchATry);
+    assertThatThrownBy(sink::begin).hasMessageContaining("more offsets are read once");
+
+    List<Tip> tips = OpenSink.patiently(sink::begin).tips();
+
+    assertThat(tips.get(tips.size() - 1).offset()).isEqualTo(hasOpened ? 0 : 10_001);
+  }
+
+  private static String asEarlierRelease(String pinned) {
+    return pinned.replaceFirst(",\"markers_end\":\\d+", "");
   }
 
   @Test
@@ -135,18 +182,19 @@ class SinkSuccessionTest {
   }
 
   private void listForOthers() {
-    try (var others = SharedBroker.producer(Map.of())) {
-      for (int marker = 0; marker < 10_001; marker++) {
-        var unused = others.send(new ProducerRecord<>(topic + "._batches", new byte[1]));
-      }
-    }
+    OpenSink.listForOthers(topic, 10_001);
   }
 
   private void assertOpensInVain(String pinned) throws Exception {
     LogSink restored = provider.open(pinned, OpenSink.JOB);
     LogSink.Opening opening = OpenSink.patiently(restored::begin);
     try (var sink = new OpenSink("", "", opening, PatientLogs.of(restored.open(opening.plan())))) {
-      Throwable refusal = catchThrowable(() -> List.of(0, sink.listLog()).forEach(sink::start));
+      Throwable refusal =
+          catchThrowable(
+              () -> {
+                List.of(0, sink.listLog()).forEach(sink::start);
+                sink.claimFrom(0);
+              });
       assertThat(String.valueOf(refusal))
           .as("a look after a forgotten opening")
           .contains("before a restore");

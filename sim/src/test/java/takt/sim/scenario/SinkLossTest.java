@@ -168,6 +168,18 @@ class SinkLossTest {
     assertThat(sink.seen(0) + sink.seen(1) + sink.seen(2)).isEqualTo(before);
   }
 
+  /**
+   * The rival is the job's own opening from before a restore, which need not have listed a batch.
+   */
+  @Test
+  void soDoesANewJob() {
+    submit(100, SETTINGS);
+    sink.addRival();
+
+    assertThatThrownBy(run::finish).hasMessageContaining("failed: A rival came first");
+    assertThat(sink.seen(0) + sink.seen(1) + sink.seen(2)).isZero();
+  }
+
   /** The job may have committed as many batches again by the time that it reaches the sink. */
   @ParameterizedTest
   @ValueSource(ints = {0, 3_000})
