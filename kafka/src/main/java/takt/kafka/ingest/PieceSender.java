@@ -364,6 +364,15 @@ class PieceSender implements Closeable {
         if (error == Errors.MESSAGE_TOO_LARGE || error == Errors.RECORD_LIST_TOO_LARGE) {
           throw new TooLargeException(topic);
         }
+        if (error == Errors.INVALID_RECORD) {
+          throw new RefusedException(
+              "topic '%s' refuses the records as invalid. Those sent over HTTP have no key, so it must not have cleanup.policy=compact"
+                  .formatted(topic));
+        }
+        if (error == Errors.TOPIC_AUTHORIZATION_FAILED && type == ProduceResponse.class) {
+          throw new RefusedException(
+              "Takt's login lacks Write on topic '" + topic + "'; add the ACL");
+        }
         mayHaveStored =
             type == ProduceResponse.class && (answer == null || !answer.camePriorToAppend());
         trouble = error.exception(answer == null ? null : answer.detail);

@@ -66,7 +66,7 @@ final class PlainAppends {
           Deadline deadline = Deadline.after(TRY);
           Optional<Piece.Stored> found = tried ? sender.find(piece, deadline) : Optional.empty();
           return found.isPresent() ? found.get() : sender.store(piece, records, deadline);
-        } catch (TooLargeException e) {
+        } catch (RefusedException e) {
           throw begun || tried ? new IOException(e.getMessage(), e) : e;
         } catch (NotStoredException e) {
           if (!begun && !tried) {

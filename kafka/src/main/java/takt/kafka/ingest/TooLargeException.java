@@ -1,7 +1,7 @@
 package takt.kafka.ingest;
 
 /** The topic's {@code max.message.bytes} does not let records in. */
-public final class TooLargeException extends NotStoredException {
+public final class TooLargeException extends RefusedException {
   private static final long serialVersionUID = 1;
 
   TooLargeException(String topic) {

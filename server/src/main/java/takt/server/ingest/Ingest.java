@@ -19,6 +19,7 @@ import takt.kafka.ingest.AppendedRecords;
 import takt.kafka.ingest.KeyReusedException;
 import takt.kafka.ingest.KeyedRequest;
 import takt.kafka.ingest.NotStoredException;
+import takt.kafka.ingest.RefusedException;
 import takt.kafka.ingest.RequestAppender;
 import takt.kafka.ingest.TooLargeException;
 import takt.kafka.ingest.TrimmedException;
@@ -150,6 +151,8 @@ public final class Ingest implements AutoCloseable {
           partition);
     } catch (TooLargeException e) {
       throw new HttpError(413, e.getMessage() + "; nothing was stored");
+    } catch (RefusedException e) {
+      throw new HttpError(409, e.getMessage() + "; this request stored nothing");
     } catch (NotStoredException e) {
       throw notNow(String.valueOf(e.getMessage()));
     } catch (KeyReusedException e) {
