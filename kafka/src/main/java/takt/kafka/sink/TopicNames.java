@@ -31,11 +31,9 @@ record TopicNames(String base, @Nullable String main) {
    */
   static TopicNames byTopics(String base, SinkContext job, Topics topics) throws IOException {
     List<SinkContext.Output> outputs = job.outputs();
-    if (outputs.size() <= 2) {
-      return byOrder(base, job);
-    }
     List<String> without = new ArrayList<>();
-    for (SinkContext.Output output : outputs.subList(0, outputs.size() - 1)) {
+    // The last is the rejects, which are the main output only of a sink that takes no other.
+    for (SinkContext.Output output : outputs.subList(0, Math.max(1, outputs.size() - 1))) {
       if (!topics.exists(base + "." + output.name())) {
         without.add(output.name());
       }
@@ -43,7 +41,8 @@ record TopicNames(String base, @Nullable String main) {
     if (without.size() != 1) {
       throw new IllegalArgumentException(
           ("the export does not say which output went to topic '%1$s', and the topics do not show it;"
-                  + " export the job again with this release, or see to it that a topic '%1$s.OUTPUT' exists for each other output, and none for that one")
+                  + " export the job again with this release, or see to it that a topic '%1$s.OUTPUT' exists for each other output, and none for that one."
+                  + " If the job no longer has that one, only a new export or a new sink will do")
               .formatted(base));
     }
     return new TopicNames(base, without.get(0));

@@ -71,6 +71,21 @@ class SinkSuccessionTest {
         .containsExactly(topic + ".audits", topic, topic + ".rejects");
   }
 
+  /** The job has dropped the output that went to the plain topic. */
+  @Test
+  void alsoIfOnlyOneOutputIsLeft() throws Exception {
+    try (OpenSink sink = OpenSink.begin(topic, "")) {
+      sink.list(sink.start(sink.listLog()), 0);
+    }
+    assertThat(PinnedSink.read(provider.pinFrom(address(topic, ""), "", OpenSink.JOB)).topics())
+        .containsExactly(topic, topic + ".rejects");
+
+    createTopic(topic + ".words", 1, Map.of());
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> provider.pinFrom(address(topic, ""), "", OpenSink.JOB))
+        .withMessageContaining("which output went to topic");
+  }
+
   @ParameterizedTest
   @CsvSource({"'', .words, 4", ".words, '', 4", "'', .other, 0", "'', .audits, 0"})
   void aTopicCountsAsFilledUnderEachAddressThatGivesItTheOutput(
