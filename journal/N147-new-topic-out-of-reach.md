@@ -14,4 +14,4 @@ In one run of the tester's case, the two sinks whose topic landed on that broker
 **Test.** `GroupOutOfReachTest.everyTopicCanBeMade`.
 
 **A second cause.** That test then failed once in CI. Kafka's client sends the request that makes a topic to a broker drawn by lot, and had drawn only the one out of reach until the call timed out.
-`TopicMaker` now tries four times. No test forces those draws.
+[N210](N210-submit-beside-a-silent-broker.md) has the fix.

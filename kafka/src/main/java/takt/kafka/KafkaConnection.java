@@ -57,6 +57,18 @@ public record KafkaConnection(String bootstrap, Map<String, String> settings) {
           "enable.metrics.push", false,
           "metric.reporters", "");
 
+  /**
+   * Keeps an admin client from staying with a broker that takes connections and answers nothing.
+   * Each answer about the brokers names one by lot, to which the client sends all changes of topics
+   * until it asks anew. For other calls it prefers a broker that it is connecting to, so the silent
+   * one has to rest until another is chosen.
+   */
+  private static final Map<String, Object> ADMIN =
+      Map.of(
+          "default.api.timeout.ms", 10_000,
+          "metadata.max.age.ms", 1_000,
+          "reconnect.backoff.ms", 250);
+
   /** A thread, not yet started, to work with a client. */
   public static Thread daemon(String name, Runnable task) {
     Thread thread = new Thread(task, name);
@@ -65,7 +77,7 @@ public record KafkaConnection(String bootstrap, Map<String, String> settings) {
   }
 
   public Admin admin() throws IOException {
-    return create(() -> Admin.create(merge(Map.of("default.api.timeout.ms", 10_000), Map.of())));
+    return create(() -> Admin.create(merge(ADMIN, Map.of())));
   }
 
   public Consumer<byte[], byte[]> consumer() throws IOException {

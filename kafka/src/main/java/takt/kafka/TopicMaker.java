@@ -11,18 +11,11 @@ import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.errors.PolicyViolationException;
-import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicExistsException;
 
 /** Creates one topic, as safe as the brokers allow. */
 final class TopicMaker {
   private static final int COPIES = 3;
-
-  /**
-   * Kafka's client sends the request to a broker that it draws by lot, about three times in a call.
-   * With one of three out of reach, about one call in 30 times out.
-   */
-  private static final int TRIES = 4;
 
   private final Topics topics;
   private final String topic;
@@ -43,21 +36,15 @@ final class TopicMaker {
   void make() throws IOException {
     OptionalInt ours = topics.copiesIfOurs();
     ours.ifPresent(this::setCopies);
-    int timeouts = 0;
     while (true) {
       NewTopic wanted = new NewTopic(topic, partitions, (short) copies).configs(settings);
       try {
-        topics
-            .connection()
-            .await(
-                "create topic '" + topic + "'", topics.admin().createTopics(List.of(wanted)).all());
+        topics.askAnyBroker(
+            "create topic '" + topic + "'", any -> any.createTopics(List.of(wanted)).all());
         return;
       } catch (KafkaFailure e) {
         if (e.is(TopicExistsException.class)) {
           return;
-        }
-        if (e.is(TimeoutException.class) && ++timeouts < TRIES) {
-          continue;
         }
         if (e.is(InvalidReplicationFactorException.class) && ours.isEmpty() && copies > 1) {
           requireSmallCluster(e);
@@ -79,11 +66,7 @@ final class TopicMaker {
    * ones count, and two copies would then stall the topic whenever either is away.
    */
   private void requireSmallCluster(KafkaFailure refusal) throws IOException {
-    int live =
-        topics
-            .connection()
-            .await("list the brokers", topics.admin().describeCluster().nodes())
-            .size();
+    int live = topics.brokers().size();
     if (live > 1 && !String.valueOf(refusal.getMessage()).contains("registered")) {
       throw new IllegalArgumentException(
           "topic '%s' needs %d copies, and only %d brokers are up at %s; start the others, or create the topic yourself"

@@ -4,12 +4,14 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -17,15 +19,18 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import takt.api.connector.LogException;
 
@@ -40,12 +45,22 @@ public final class Topics implements Closeable {
   /** How long news of a topic may take to reach every broker. */
   private static final Duration SPREAD = Duration.ofSeconds(3);
 
+  /** With one of three brokers silent, about one call in a hundred draws only that one. */
+  private static final int TRIES = 4;
+
+  /** A client that has been in a call for seconds is connected to a broker, if any answers. */
+  private static final int ANY_ANSWER_WITHIN_MS = 2_000;
+
   private final KafkaConnection connection;
   private final Admin admin;
 
   public Topics(KafkaConnection connection) throws IOException {
+    this(connection, connection.admin());
+  }
+
+  Topics(KafkaConnection connection, Admin admin) {
     this.connection = connection;
-    admin = connection.admin();
+    this.admin = admin;
   }
 
   public KafkaConnection connection() {
@@ -56,8 +71,40 @@ public final class Topics implements Closeable {
     return admin;
   }
 
+  /**
+   * Makes a call that any broker can answer, and that is safe to repeat. Kafka's client draws the
+   * broker by lot. So a call that times out is made again, unless no broker answers at all.
+   */
+  public <T> T askAnyBroker(String doing, Function<Admin, Future<T>> call) throws IOException {
+    for (int tries = 1; ; tries++) {
+      try {
+        return connection.await(doing, call.apply(admin));
+      } catch (KafkaFailure e) {
+        if (!e.is(TimeoutException.class) || tries == TRIES || !answersAtAll()) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private boolean answersAtAll() throws IOException {
+    var soon = new DescribeClusterOptions().timeoutMs(ANY_ANSWER_WITHIN_MS);
+    try {
+      connection.await("reach a broker", admin.describeCluster(soon).clusterId());
+      return true;
+    } catch (KafkaFailure e) {
+      return false;
+    }
+  }
+
+  /** Those that are up. */
+  public Collection<Node> brokers() throws IOException {
+    return askAnyBroker("list the brokers", any -> any.describeCluster().nodes());
+  }
+
   public String clusterId() throws IOException {
-    return String.valueOf(connection.await("reach a broker", admin.describeCluster().clusterId()));
+    String id = askAnyBroker("reach a broker", any -> any.describeCluster().clusterId());
+    return String.valueOf(id);
   }
 
   /** Whether Takt runs the cluster with this id. */
@@ -85,9 +132,9 @@ public final class Topics implements Closeable {
   }
 
   private TopicDescription description(String topic) throws IOException {
-    return connection.await(
+    return askAnyBroker(
         "describe topic '" + topic + "'",
-        admin.describeTopics(List.of(topic)).allTopicNames().thenApply(m -> m.get(topic)));
+        any -> any.describeTopics(List.of(topic)).allTopicNames().thenApply(m -> m.get(topic)));
   }
 
   /** A topic's settings, with the broker's defaults filled in. A service may hide some. */
@@ -96,12 +143,12 @@ public final class Topics implements Closeable {
     return valuesOf(
         onceKnown(
                 () ->
-                    connection.await(
+                    askAnyBroker(
                         "read the settings of topic '" + topic + "'",
-                        admin
-                            .describeConfigs(List.of(resource))
-                            .all()
-                            .thenApply(m -> m.get(resource))))
+                        any ->
+                            any.describeConfigs(List.of(resource))
+                                .all()
+                                .thenApply(m -> m.get(resource))))
             .orElseThrow(() -> new IOException(missing(topic))));
   }
 
@@ -141,7 +188,7 @@ public final class Topics implements Closeable {
   }
 
   public boolean exists(String topic) throws IOException {
-    return connection.await("list the topics", admin.listTopics().names()).contains(topic);
+    return askAnyBroker("list the topics", any -> any.listTopics().names()).contains(topic);
   }
 
   /**
@@ -207,12 +254,12 @@ public final class Topics implements Closeable {
     Set<AclOperation> allowed =
         onceKnown(
                 () ->
-                    connection.await(
+                    askAnyBroker(
                         "describe topic '" + topic + "'",
-                        admin
-                            .describeTopics(List.of(topic), options)
-                            .allTopicNames()
-                            .thenApply(m -> m.get(topic))))
+                        any ->
+                            any.describeTopics(List.of(topic), options)
+                                .allTopicNames()
+                                .thenApply(m -> m.get(topic))))
             .map(TopicDescription::authorizedOperations)
             .orElse(wanted);
     return wanted.stream().filter(each -> !allowed.contains(each)).sorted().toList();

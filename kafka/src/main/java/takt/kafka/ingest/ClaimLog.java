@@ -101,13 +101,11 @@ final class ClaimLog implements Closeable {
   /** Earlier releases made the topic without these settings, and a service may refuse them. */
   private static void setIfAllowed(Topics topics, String topic, List<ConfigEntry> wanted) {
     ConfigResource its = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-    KafkaConnection brokers = topics.connection();
     try {
       Config now =
-          brokers.await(
+          topics.askAnyBroker(
               "read the settings of '" + topic + "'",
-              Objects.requireNonNull(
-                  topics.admin().describeConfigs(List.of(its)).values().get(its)));
+              any -> Objects.requireNonNull(any.describeConfigs(List.of(its)).values().get(its)));
       List<AlterConfigOp> change =
           wanted.stream()
               .filter(
@@ -117,9 +115,9 @@ final class ClaimLog implements Closeable {
               .map(each -> new AlterConfigOp(each, AlterConfigOp.OpType.SET))
               .toList();
       if (!change.isEmpty()) {
-        brokers.await(
+        topics.askAnyBroker(
             "change a setting of '" + topic + "'",
-            topics.admin().incrementalAlterConfigs(Map.of(its, change)).all());
+            any -> any.incrementalAlterConfigs(Map.of(its, change)).all());
       }
     } catch (IOException e) {
       LOG.warn(

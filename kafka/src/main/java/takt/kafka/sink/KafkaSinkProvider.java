@@ -9,10 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.acl.AclOperation;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.LogSink;
@@ -148,11 +146,12 @@ public final class KafkaSinkProvider implements SinkProvider {
             "message.timestamp.difference.max.ms", String.valueOf(OLDEST_WRITE.toMillis()));
       }
       requireFewPartitions(topics, pinned, partitions);
+      LeaderSettings brokers = new LeaderSettings(topics);
       for (String name : pinned.allTopics()) {
         TopicDescription topic =
             topics.createIfMissing(name, name.equals(pinned.markers()) ? 1 : partitions, settings);
         topics.requireAllowed(name, Set.of(AclOperation.READ, AclOperation.WRITE));
-        checkRisks(topics, address, topic);
+        checkRisks(topics, brokers, address, topic);
       }
       // The job's first row waits for a claim, and should not wait for its topic too.
       boolean unused = SinkClaims.prepareUnlessRefused(topics, pinned.claims());
@@ -303,7 +302,8 @@ public final class KafkaSinkProvider implements SinkProvider {
     }
   }
 
-  private static void checkRisks(Topics topics, KafkaAddress address, TopicDescription topic)
+  private static void checkRisks(
+      Topics topics, LeaderSettings brokers, KafkaAddress address, TopicDescription topic)
       throws IOException {
     TopicRisks risks = new TopicRisks(topics, topic);
     if (risks.isCompacted()) {
@@ -311,14 +311,7 @@ public final class KafkaSinkProvider implements SinkProvider {
           "topic '%s' has cleanup.policy=compact, which would remove rows; use delete"
               .formatted(topic.name()));
     }
-    Set<Integer> leaders = new TreeSet<>();
-    topic.partitions().stream()
-        .map(TopicPartitionInfo::leader)
-        .filter(leader -> leader != null && !leader.isEmpty())
-        .forEach(leader -> leaders.add(leader.id()));
-    for (int leader : leaders) {
-      risks.addForOutput(topics.brokerSettings(leader));
-    }
+    brokers.of(topic).forEach(risks::addForOutput);
     risks.refuseUnless(address.accepted());
   }
 }

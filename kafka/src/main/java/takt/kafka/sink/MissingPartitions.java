@@ -46,7 +46,7 @@ final class MissingPartitions {
   private void ask() {
     try (Topics topics = new Topics(connection)) {
       var more = Map.of(topic, NewPartitions.increaseTo(wanted));
-      connection.await("add partitions", topics.admin().createPartitions(more).all());
+      topics.askAnyBroker("add partitions", any -> any.createPartitions(more).all());
       refusal = "";
       LOG.warn("Topic '{}' had too few partitions for its sink, and now has {}", topic, wanted);
     } catch (IOException e) {

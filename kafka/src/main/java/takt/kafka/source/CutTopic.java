@@ -122,8 +122,7 @@ final class CutTopic implements Closeable {
    * many. The number of brokers is the best guide to the number of workers.
    */
   static int usualLogs(Topics topics, int partitions) throws IOException {
-    var nodes = topics.admin().describeCluster().nodes();
-    int brokers = topics.connection().await("list the brokers", nodes).size();
+    int brokers = topics.brokers().size();
     return brokers < MANY_BROKERS
         ? Math.max(1, Math.min(partitions / PARTITIONS_A_LOG, brokers * brokers / 3))
         : Math.max(1, Math.min(partitions / PARTITIONS_A_LOG_IF_MANY, brokers * brokers));
@@ -166,10 +165,9 @@ final class CutTopic implements Closeable {
     try {
       if (!limit.value().equals(topics.settings(pin.topic()).get(limit.name()))) {
         LOG.warn("This cluster's clock is far ahead of the brokers' at {}", pin.connection());
-        pin.connection()
-            .await(
-                "set %s of topic '%s'".formatted(limit.name(), pin.topic()),
-                topics.admin().incrementalAlterConfigs(Map.of(resource, change)).all());
+        topics.askAnyBroker(
+            "set %s of topic '%s'".formatted(limit.name(), pin.topic()),
+            any -> any.incrementalAlterConfigs(Map.of(resource, change)).all());
       }
     } catch (KafkaFailure e) {
       LOG.debug("{}", e.getMessage());

@@ -22,7 +22,7 @@ final class SecondOpinion {
   static void confirmMissing(Topics topics, String topic) throws IOException {
     String claim = "topic '" + topic + "' is missing";
     KafkaConnection all = topics.connection();
-    for (Node broker : all.await("list the brokers", topics.admin().describeCluster().nodes())) {
+    for (Node broker : topics.brokers()) {
       // A new consumer takes its first metadata from the broker that it was given.
       KafkaConnection one =
           new KafkaConnection(broker.host() + ":" + broker.port(), all.settings());

@@ -151,8 +151,9 @@ public final class TopicIngest implements Closeable {
           List.of(
               quota(KafkaConnection.CLIENT_ID, slow ? Double.valueOf(1e15) : null),
               quota(null, slow ? Double.valueOf(SLOWED_BYTES_A_SECOND) : null));
-      var answer = topic.topics().admin().alterClientQuotas(quotas).all();
-      pinned.connection().await("set the producers' quota", answer);
+      topic
+          .topics()
+          .askAnyBroker("set the producers' quota", any -> any.alterClientQuotas(quotas).all());
     }
   }
 
