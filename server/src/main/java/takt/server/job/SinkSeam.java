@@ -42,7 +42,7 @@ record SinkSeam(Export from, String name) {
     if (!own.equals(ShardProgress.START)) {
       fenceLaterShards(sink, opener);
     }
-    for (String other : otherNames(taken)) {
+    for (String other : otherNames(taken, own)) {
       ShardProgress found = filled(opener, other);
       if (!found.equals(ShardProgress.START) && !found.equals(own)) {
         throw new IllegalArgumentException(
@@ -68,12 +68,16 @@ record SinkSeam(Export from, String name) {
     }
   }
 
-  private List<String> otherNames(List<OutputSchema> taken) {
+  /**
+   * A sink that goes on under its name was asked when it got that name. Any other may have been
+   * filled by a job before the exported one, of which the export says nothing.
+   */
+  private List<String> otherNames(List<OutputSchema> taken, ShardProgress own) {
     if (name.isEmpty()) {
       return taken.stream().map(OutputSchema::name).toList();
     }
     boolean hadItsOwn = exported().stream().anyMatch(note -> note.name().equals(name));
-    return hadItsOwn ? List.of() : List.of("");
+    return hadItsOwn && !own.equals(ShardProgress.START) ? List.of() : List.of("");
   }
 
   private List<ConnectorNote> exported() {
