@@ -130,6 +130,23 @@ final class JobLog {
         : List.of();
   }
 
+  /**
+   * Whether a committed batch, as users count them, may be from a release that stored no bounds.
+   * One that is no longer kept may.
+   */
+  boolean mayBeOfEarlierRelease(long batch) throws IOException {
+    long zero = head().shownZero(job.mode());
+    if (zero == Long.MAX_VALUE) {
+      throw new IOException("this worker has not heard of batch " + batch + " yet");
+    }
+    LogReader.Result found =
+        await(
+            (scope, answer) ->
+                new LogReader(scope, blocks, job.id()).readLatest(zero + batch, answer));
+    return !(found instanceof LogReader.Batches batches
+        && batches.manifests().get(0).committedBy() > 0);
+  }
+
   /** Raises a sink's {@link Published} entry; false if this attempt is over, or lost a race. */
   boolean storePublished(SinkRoute route, long throughBatch) throws IOException {
     String jobPath = MetastorePaths.job(job.spec().name());

@@ -27,8 +27,8 @@ final class ShardPermit {
 
   /**
    * The bound of a sink's shards that have none of their own: an earlier release may have written
-   * all that was committed before the first attempt that asks. That is stored, so that it does not
-   * rise with each attempt while the sink is out of reach.
+   * all that it has committed. Beside nodes of that release, a commit does not say who made it. So
+   * the first answer is stored, and does not rise with each attempt while the sink is out of reach.
    */
   static long floorOf(JobLog log, SinkRoute route) throws IOException {
     String path = route.boundPath(log.job().id());
@@ -36,11 +36,26 @@ final class ShardPermit {
     if (found != null) {
       return ShardBound.FORMAT.decode(found.data()).nextBatch();
     }
-    long floor = Math.max(log.job().spec().firstBatch(), log.inheritedThrough() + 1);
+    long floor = firstOfThisRelease(log);
     if (!log.replaceOwn(path, null, ShardBound.FORMAT.encode(new ShardBound(floor)))) {
       throw notStored();
     }
     return floor;
+  }
+
+  /** Earlier attempts may have committed batches, and ended before they could store the floor. */
+  private static long firstOfThisRelease(JobLog log) throws IOException {
+    long low = log.job().spec().firstBatch();
+    long high = log.inheritedThrough() + 1;
+    // The last batch is asked first, so that a plain upgrade needs no old part of the log.
+    for (long batch = high - 1; low < high; batch = (low + high) >>> 1) {
+      if (log.mayBeOfEarlierRelease(batch)) {
+        low = batch + 1;
+      } else {
+        high = batch;
+      }
+    }
+    return low;
   }
 
   /** Whether the job can have written all batches before this one. */
