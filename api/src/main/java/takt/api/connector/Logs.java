@@ -163,7 +163,7 @@ public interface Logs extends AutoCloseable {
         LogException.Kind.REFUSED,
         "log %d of the sink, which has lost its rows %d to %d, of batches before %d that the store no longer keeps"
             .formatted(log, at.entries(), entries - 1, batch),
-        "Put them back, or export the job and submit it with a new sink.");
+        "Put them back if you can. " + LogException.USE_NEW_SINK);
   }
 
   /**

@@ -147,6 +147,29 @@ class SinkAcrossRevisionsTest {
     assertThat(folder.resolve("facts")).hasContent("kept all");
   }
 
+  /** The first job ran on after its export, so its sink has batches that the third would write. */
+  @Test
+  void alsoByAJobFromTheExportOfAnExport() throws IOException {
+    String source = "--source=" + new SampleTraffic(3, 600).paced();
+    Path second = Files.createDirectory(folder.resolve("second"));
+    String one = folder.resolve("one").toString();
+    String two = folder.resolve("two").toString();
+    takt("submit", "--name=kin-1", jar("kin", Integer.MAX_VALUE), source, "--sink=marks:" + folder)
+        .ok();
+    Shared.awaitBatches("kin-1", 1);
+    takt("stop", "--name=kin-1").ok();
+    takt("export", "--name=kin-1", "--to=" + one).ok();
+    takt("submit", "--name=kin-2", "--from=" + one, source, "--sink=all=marks:" + second).ok();
+    Shared.awaitBatches("kin-2", 1);
+    takt("stop", "--name=kin-2").ok();
+    takt("export", "--name=kin-2", "--to=" + two).ok();
+    Files.writeString(folder.resolve("" + client().catalog().jobOrThrow("kin-1").id()), "5000");
+
+    takt("submit", "--name=kin-3", "--from=" + two, source, "--sink=all=marks:" + folder)
+        .failsWith("through batch 4999", "rows could be repeated");
+    takt("submit", "--name=kin-3", "--from=" + two, source, "--sink=all=marks:" + second).ok();
+  }
+
   @ParameterizedTest
   @CsvSource({"cancel, cancelled", "resume, resumed"})
   void aStopThatAnotherCommandEndsIsNoSuccess(String command, String outcome) throws IOException {
@@ -209,6 +232,45 @@ class SinkAcrossRevisionsTest {
     assertThat(client().job("restored").state()).isEqualTo(JobState.FAILED);
     assertThat(client().job("restored").failure()).contains("batch " + forgotten, "restored");
     assertThat(progress).hasContent("" + (forgotten + 1));
+    assertThat(client().job("restored").failure()).contains("in neither sink", "takt read");
+    assertThat(takt("read", "--name=restored", "--output=all", "--from-batch=" + forgotten).rows())
+        .isNotEmpty();
+  }
+
+  /** The second sink's floor waits for the first one's opening, which outlasts the attempt. */
+  @Test
+  void alsoIfTheAttemptThatPassedThemHasStoredNoFloor() throws IOException {
+    Path first = Files.createFile(folder.resolve("open-floorless.all"));
+    Path second = Files.createFile(folder.resolve("open-floorless.rejects"));
+    String source = "--source=" + new SampleTraffic(3, 600).paced();
+    String jar = jar("floorless", Integer.MAX_VALUE);
+    try {
+      takt(
+              "submit",
+              "--name=floorless",
+              jar,
+              source,
+              "--sink=all=marks:" + folder,
+              "--sink=rejects=marks:" + folder)
+          .ok();
+      Shared.await("the first sink", () -> Files.exists(Path.of(first + ".stalled")));
+      Shared.awaitBatches("floorless", 5);
+      takt("cancel", "--name=floorless").ok();
+      Files.delete(first);
+      Shared.await("the second sink", () -> Files.exists(Path.of(second + ".stalled")));
+    } finally {
+      Files.deleteIfExists(first);
+      Files.delete(second);
+    }
+    long id = SinkRoute.idOf(client().catalog().jobOrThrow("floorless").id(), "rejects");
+    Path progress = Files.writeString(folder.resolve("" + id), "3");
+    takt("resume", "--name=floorless");
+
+    takt("stop", "--name=floorless");
+    Shared.await("its end", () -> !client().job("floorless").state().isActive());
+    assertThat(client().job("floorless").state()).isEqualTo(JobState.FAILED);
+    assertThat(client().job("floorless").failure()).contains("batch 2", "restored");
+    assertThat(progress).hasContent("3");
   }
 
   @Test

@@ -67,6 +67,6 @@ final class ForgottenEntries {
         LogException.Kind.LOST,
         "log %d of %s has rows that this job does not know, from its row %d on, as after a restore of the cluster. Going on would drop the rows of batch %d or later ones in their place."
             .formatted(log, route.about("the sink"), firstEntry, batch),
-        "Export this job and submit it with a new sink; 'takt read' has its rows up to the export.");
+        LogException.USE_NEW_SINK);
   }
 }

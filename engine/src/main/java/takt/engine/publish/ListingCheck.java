@@ -131,6 +131,6 @@ final class ListingCheck {
             LogException.Kind.LOST,
             "%s lists other batches than this job has committed, from batch %d on, as after a restore of the cluster. Going on would drop or repeat rows."
                 .formatted(openLogs.route.about("the sink"), batch),
-            "Export this job and submit it with a new sink; 'takt read' has its rows from that batch to the export."));
+            LogException.USE_NEW_SINK));
   }
 }

@@ -67,7 +67,7 @@ record OpeningCheck(
                   LogException.Kind.LOST,
                   "the sink has batches up to %d, which this job has not published. They are of a job from its export, or from before a restore of its cluster."
                       .formatted(last),
-                  "Export this job and submit it with a new sink."));
+                  LogException.USE_NEW_SINK));
         });
   }
 }

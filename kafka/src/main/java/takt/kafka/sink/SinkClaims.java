@@ -106,7 +106,7 @@ record SinkClaims(PinnedSink pinned, long jobId) {
             "another job, '%s', has taken over the sink's topic '%s' from batch %d, by the same export. Or this job has, before a restore of its cluster."
                 .formatted(first.job(), pinned.base(), batch),
             Writers.RIVAL_REMEDY
-                + " If that job is gone and has published nothing, delete the topic '%s' and resume this one."
+                + " If the first job is gone and has published nothing, delete the topic '%s' and resume this one."
                     .formatted(pinned.claims()));
       }
     } catch (KafkaFailure e) {

@@ -211,6 +211,6 @@ final class TipSearch {
     return partition.trouble(
         Kind.REFUSED,
         which,
-        "Going on could repeat or skip rows. If this lasts, export the job and submit it with a new sink; 'takt read' has all rows.");
+        "Going on could repeat or skip rows. If this lasts: " + LogException.USE_NEW_SINK);
   }
 }

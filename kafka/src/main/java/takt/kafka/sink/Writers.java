@@ -5,6 +5,7 @@ import java.util.List;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
+import takt.api.connector.LogException;
 import takt.api.connector.LogException.Kind;
 
 /**
@@ -16,7 +17,7 @@ import takt.api.connector.LogException.Kind;
  */
 record Writers(List<Long> producerIds, @Nullable Header marker) {
   static final String RIVAL_REMEDY =
-      "Only one of them can fill this sink; give the other a new one.";
+      "Only one of them can fill this sink. " + LogException.USE_NEW_SINK;
 
   /** Negative for another's id. */
   int eraOf(long producerId) {

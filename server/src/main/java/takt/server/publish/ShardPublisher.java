@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import takt.api.connector.LogException;
 import takt.api.connector.ShardProgress;
 import takt.api.connector.ShardWriter;
 import takt.api.connector.Sink;
@@ -103,14 +104,15 @@ final class ShardPublisher implements RepeatingTask.Work {
     Optional<String> rival = shard == 0 ? title.rivalAt(found) : Optional.empty();
     if (rival.isPresent() || !permit.covers(found.nextBatch())) {
       String why =
-          "%s has batch %d, which this job has not written. %s; export this job and submit it with a new sink."
+          "%s has batch %d, which this job has not written. %s. %s"
               .formatted(
                   route.about("the sink"),
                   found.nextBatch() - 1,
                   rival
                       .map("There is another job that fills it, '%s', and only one can"::formatted)
                       .orElse(
-                          "The cluster was restored, or another job fills it, such as one from an export of this one"));
+                          "The cluster was restored, or another job fills it, such as one from an export of this one"),
+                  LogException.USE_NEW_SINK);
       log.failJob(why);
       throw new IOException(why);
     }
