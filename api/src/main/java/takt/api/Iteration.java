@@ -19,7 +19,10 @@ public interface Iteration<T, M> {
   /** The model that the iteration before made. Functions read it with {@link Context#get}. */
   Parameter<M> model();
 
-  /** Closes the loop, which ends after this many iterations at the latest. Call it once. */
+  /**
+   * Closes the loop, which ends after this many iterations at the latest, which must be at least
+   * one. Call it once.
+   */
   <R> Iteration<T, M> repeat(long iterations, Reduced<R> result, Update<M, R> update);
 
   /** Also ends the loop as soon as a new model passes this test. */

@@ -55,6 +55,9 @@ public interface Program {
   /** The names of the stages that a batch with this carry runs. Never empty. */
   List<String> stages(byte[] carry);
 
+  /** The names of an iteration's stages. Empty unless the job {@link #iterates}. */
+  List<String> iterationStages();
+
   /** Whether a batch with this carry reads the source. False for an iteration. */
   boolean readsSource(byte[] carry);
 

@@ -188,6 +188,64 @@ class UpgradeTest {
         .containsExactly(List.of("MoreCounts[byLevel=" + map + "]"));
   }
 
+  /** Each word has a key of its own at first, so only its origin keeps it in its place. */
+  private static Lines.Run joiningWords(boolean splits) {
+    Job job =
+        (pipeline, options) -> {
+          Stream<Line> lines = pipeline.source(Line.class);
+          Stream<String> words =
+              splits
+                  ? lines.<String>flatMap(
+                      String.class,
+                      (line, out) -> List.of(line.text().split(" ", -1)).forEach(out::emit))
+                  : lines.map(String.class, Line::text);
+          var loop = words.iterate("words", 1, String.class, "");
+          var joined =
+              loop.records()
+                  .keyBy(String.class, word -> word)
+                  .map(StateSpec.of("unused", Long.class), String.class, (word, state, at) -> word)
+                  .<String>flatMap(
+                      String.class, (word, out) -> List.of(word, ".", " ").forEach(out::emit))
+                  .keyBy(word -> 0)
+                  .map(
+                      StateSpec.of("joined", String.class),
+                      String.class,
+                      (word, state, context) -> {
+                        state.set(state.orElse("") + word);
+                        return state.orElse("");
+                      })
+                  .reduce("", (a, b) -> a.length() > b.length() ? a : b);
+          loop.repeat(9, joined, (model, result, iteration) -> result)
+              .output("out", String.class, model -> model);
+        };
+    return new Lines.Run(job, 3);
+  }
+
+  @Test
+  void keptRecordsStayInOrderWithoutTheStepThatMadeSeveralOfOne() {
+    Lines.Run old = joiningWords(true);
+    old.batch("a b c d e f", "g", "h i j");
+    old.batch();
+    Lines.Run next = joiningWords(false);
+    next.program.checkUpgrade(old.program.shape());
+    next.local.restore(old.local.checkpoint());
+
+    assertThat(next.read(next.batch(), "out"))
+        .containsExactly(List.of("a. b. c. d. e. f. g. h. i. j. ".repeat(2)));
+  }
+
+  @Test
+  void onlyAJobOfAnEarlierReleaseMayHaveNoIteration() {
+    Job none =
+        (pipeline, options) -> {
+          var loop = pipeline.source(Line.class).iterate("lines", 1, Long.class, 0L);
+          loop.repeat(0, loop.records().sum(1, (line, sums) -> {}), (model, sums, at) -> model);
+        };
+
+    assertThat(new Lines.Run(none, 1, Semantics.V2).batch("a").last()).isTrue();
+    assertThatThrownBy(() -> new Lines.Run(none, 1)).hasMessageContaining("give at least 1");
+  }
+
   record Item(long a) {}
 
   record Items(List<Item> all) {}

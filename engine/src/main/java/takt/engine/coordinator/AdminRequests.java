@@ -146,8 +146,7 @@ public final class AdminRequests implements Admin {
       Code latest = record.latestCode();
       next =
           record.withCode(
-              latest.stages().size() == old.stages().size() ? latest : old,
-              latest.afterAnyReplay());
+              latest.hasStagesAs(old, record.mode()) ? latest : old, latest.afterAnyReplay());
     }
     return next.withState(next.upgrade() == null ? JobState.RUNNING : JobState.STOPPING, "");
   }

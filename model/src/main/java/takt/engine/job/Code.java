@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Semantics;
 import takt.base.Since;
@@ -20,7 +21,8 @@ import takt.store.BlockRef;
  * @param jar its first block, or null for a built-in job
  * @param revision 0 at submit, and one more with each upgrade
  * @param shape see {@link takt.runtime.Program#shape}
- * @param stages the names of the first batch's stages, for display
+ * @param stages the names of the first batch's stages, and then those of an iteration, which have a
+ *     prefix. Earlier releases stored only the former.
  * @param restOfJar its blocks after the first
  * @param acceptsReplay whether it takes over the state of a replay that is not checked
  * @param dropped see {@link DropCounts}; it counts the upgrade to this code too
@@ -38,6 +40,8 @@ public record Code(
     @Since(2) boolean acceptsReplay,
     @Since(3) List<String> dropped,
     @Since(3) List<String> inputFields) {
+  private static final String OF_ITERATION = "each iteration: ";
+
   /** A block whose name follows from the first one's; see {@link JarBlocks}. */
   public record Piece(int sizeBytes, int checksum) {}
 
@@ -100,6 +104,19 @@ public record Code(
         inputFields);
   }
 
+  /** The names of the first batch's stages. */
+  public List<String> firstStages() {
+    return stages.stream().filter(stage -> !stage.startsWith(OF_ITERATION)).toList();
+  }
+
+  /** Whether each kind of batch is known to have as many stages as under other code. */
+  public boolean hasStagesAs(Code other, JobMode mode) {
+    int first = firstStages().size();
+    return stages.size() == other.stages.size()
+        && first == other.firstStages().size()
+        && (!mode.iterates() || first < stages.size());
+  }
+
   public DropCounts dropCounts() {
     return new DropCounts(dropped);
   }
@@ -116,7 +133,10 @@ public record Code(
         withoutDrops(options),
         revision,
         program.shape(),
-        program.stages(program.firstCarry()),
+        Stream.concat(
+                program.stages(program.firstCarry()).stream(),
+                program.iterationStages().stream().map(stage -> OF_ITERATION + stage))
+            .toList(),
         semantics,
         restOfJar,
         acceptsReplay,

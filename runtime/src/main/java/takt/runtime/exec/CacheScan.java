@@ -15,17 +15,27 @@ public final class CacheScan implements Operator.Task {
   private final CacheStore cache;
   private final Codec codec;
   private final boolean numbered;
+  private final boolean seeksSiblings;
   private final Receiver next;
 
   /**
    * @param numbered whether several records may have come from one input record
+   * @param seeksSiblings whether those are numbered all the same, since other code may have made
+   *     them
    */
-  CacheScan(Stage stage, CacheStore cache, Codec codec, boolean numbered, Receiver next) {
+  CacheScan(
+      Stage stage,
+      CacheStore cache,
+      Codec codec,
+      boolean numbered,
+      boolean seeksSiblings,
+      Receiver next) {
     this.stage = stage;
     this.frame = stage.frame;
     this.cache = cache;
     this.codec = codec;
     this.numbered = numbered;
+    this.seeksSiblings = seeksSiblings;
     this.next = next;
   }
 
@@ -38,7 +48,7 @@ public final class CacheScan implements Operator.Task {
       if (records != null) {
         long before = stage.records;
         for (int at = 0; at < records.size; at += CacheStore.words(records.array[at])) {
-          process(records.array, at, 0);
+          process(records.array, at, numbered || (seeksSiblings && hasSibling(records, at)), 0);
           if (++stage.records % BLOCK == 0) {
             stage.drainFullTapes();
           }
@@ -48,10 +58,17 @@ public final class CacheScan implements Operator.Task {
     }
   }
 
-  private void process(long[] words, int at, int retries) {
+  /** The records of one input record lie together, numbered from 0. */
+  private static boolean hasSibling(Words records, int at) {
+    long[] words = records.array;
+    int next = at + CacheStore.words(words[at]);
+    return words[at + 2] >>> 32 != 0 || (next < records.size && words[next + 2] >>> 32 != 0);
+  }
+
+  private void process(long[] words, int at, boolean isNumbered, int retries) {
     int end = at + CacheStore.words(words[at]);
     frame.enter((int) words[at + 2], words[at + 1]);
-    if (numbered) {
+    if (isNumbered) {
       frame.path.add(words[at + 2] >>> 32);
     }
     try {
@@ -59,7 +76,7 @@ public final class CacheScan implements Operator.Task {
     } catch (Throwable failure) {
       Words value = new Words(words, at + CacheStore.HEADER_WORDS, end);
       if (stage.retryOrReject(failure, retries, codec.type, value)) {
-        process(words, at, retries + 1);
+        process(words, at, isNumbered, retries + 1);
       }
     }
   }

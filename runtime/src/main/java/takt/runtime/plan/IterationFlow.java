@@ -86,7 +86,13 @@ final class IterationFlow<T, M> implements Iteration<T, M>, Feedback {
         0,
         name,
         lane ->
-            scan.make(lane, lane.state().store(name), codec, input.repeats, records.open(lane)));
+            scan.make(
+                lane,
+                lane.state().store(name),
+                codec,
+                input.repeats,
+                job.semantics.atLeastV3(),
+                records.open(lane)));
   }
 
   @Override
@@ -102,7 +108,11 @@ final class IterationFlow<T, M> implements Iteration<T, M>, Feedback {
   @Override
   public <R> Iteration<T, M> repeat(long iterations, Reduced<R> result, Update<M, R> update) {
     require(closing == null, "Iteration.repeat is called twice");
-    require(iterations >= 0, "A job cannot run %d iterations", iterations);
+    // The load's rows are shown as part of iteration 0. Earlier releases took a job without one.
+    require(
+        iterations >= (job.semantics.atLeastV3() ? 1 : 0),
+        "A job cannot run %d iterations; give at least 1",
+        iterations);
     Reduction<R> reduction = (Reduction<R>) result;
     reduction.use();
     closing = new Closing<>(iterations, reduction, update);

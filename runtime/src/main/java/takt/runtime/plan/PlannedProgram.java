@@ -114,6 +114,11 @@ final class PlannedProgram implements Program {
   }
 
   @Override
+  public List<String> iterationStages() {
+    return iterates() ? stageNames.get(IterationFlow.PHASE) : List.of();
+  }
+
+  @Override
   public boolean readsSource(byte[] carry) {
     return plan.feedback().phase(carry) == Feedback.SOURCE_PHASE;
   }

@@ -121,7 +121,7 @@ record Overview(
     JobRecord record = job.record();
     return new Job(
         JobStatus.of(record, head, job.waitingFor()),
-        record.spec().code().stages(),
+        record.spec().code().firstStages(),
         record.mode().paced(),
         record.mode().iterates(),
         backlog(record, head, clusterView.nowMs()),
