@@ -238,6 +238,24 @@ class AgreementTest {
     }
   }
 
+  /** A reader that is there ignores the wrong time, and has both records in one batch. */
+  @Test
+  @KnownBug(id = "N242", failsWith = "batches by which a wrong time has moved a record")
+  void norDoesItBelieveATimeThatWasInTheFutureWhenItCame() throws Exception {
+    String topic = newTopic(1);
+    try (ReaderRun struck = new ReaderRun(topic, "cuts=none").untilNow()) {
+      struck.pause();
+      long nowMs = System.currentTimeMillis();
+      send(topic, 0, nowMs, "right");
+      send(topic, 0, nowMs + 1_000, "ahead");
+      Thread.sleep(1_000);
+      struck.reopen();
+      assertThat(gapBatches(struck.until(2)))
+          .as("batches by which a wrong time has moved a record")
+          .isZero();
+    }
+  }
+
   @Test
   void aRangePutsALateRecordWhereTheLiveJobDid() throws Exception {
     String topic = newTopic(1);
