@@ -29,9 +29,11 @@ import org.junit.jupiter.api.io.TempDir;
 import takt.cli.jobs.Jars;
 import takt.client.ExportFolder;
 import takt.console.cluster.LocalNode;
+import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
 import takt.engine.job.Settings;
 import takt.engine.job.Submission;
+import takt.kafka.source.TopicIngest;
 import takt.server.node.Role;
 import takt.tools.bench.BenchCluster;
 import takt.tools.bench.BenchProfiles;
@@ -116,6 +118,19 @@ class KafkaJobsTest {
     assertThat(cluster.client.awaitEnd("idle-again", status -> {}).state())
         .isEqualTo(JobState.FINISHED);
     assertThat(cluster.stored("idle-again", "out")).startsWith(live.toArray(String[]::new));
+  }
+
+  /** It is set several times, since the leader's own first change may lift one. */
+  @Test
+  void aQuotaThatAFormerLeaderSetsIsLifted() throws IOException {
+    cluster.submitFraud("quota", cluster.address("quota-in?partitions=1"), "store");
+    JobRecord job = cluster.client.catalog().latestJob("quota").orElseThrow();
+    try (TopicIngest former = new TopicIngest(job.spec().source().pinned(), "quota", job.id())) {
+      for (int times = 0; times < 3; times++) {
+        former.slowProducers(true);
+        BenchCluster.await("the quota's end", () -> !hasQuotas());
+      }
+    }
   }
 
   @Test

@@ -12,6 +12,8 @@ import java.util.Set;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
+import org.apache.kafka.common.quota.ClientQuotaFilter;
+import org.apache.kafka.common.quota.ClientQuotaFilterComponent;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.LogException;
 import takt.api.connector.Position;
@@ -35,6 +37,8 @@ public final class TopicIngest implements Closeable {
 
   /** What a slowed producer may send to each broker. */
   private static final double SLOWED_BYTES_A_SECOND = 128 << 10;
+
+  private static final String RATE = "producer_byte_rate";
 
   private final PinnedTopic pinned;
   private final InputTopic topic;
@@ -157,6 +161,22 @@ public final class TopicIngest implements Closeable {
     }
   }
 
+  /** Whether the brokers have the quota that {@link #slowProducers} sets. */
+  public boolean areProducersSlowed() throws IOException {
+    var others = ClientQuotaFilterComponent.ofDefaultEntity(ClientQuotaEntity.CLIENT_ID);
+    var answer =
+        topic
+            .topics()
+            .admin()
+            .describeClientQuotas(ClientQuotaFilter.containsOnly(List.of(others)));
+    return pinned
+        .connection()
+        .await("read the producers' quota", answer.entities())
+        .values()
+        .stream()
+        .anyMatch(quotas -> Double.valueOf(SLOWED_BYTES_A_SECOND).equals(quotas.get(RATE)));
+  }
+
   /** Makes the hold of an admitted job last, also if it has to wait long for its workers. */
   public void keepJob() throws IOException {
     new InputHold(topic.topics(), pinned, jobName, jobId).confirm();
@@ -183,6 +203,6 @@ public final class TopicIngest implements Closeable {
   private static ClientQuotaAlteration quota(@Nullable String client, @Nullable Double rate) {
     return new ClientQuotaAlteration(
         new ClientQuotaEntity(Collections.singletonMap(ClientQuotaEntity.CLIENT_ID, client)),
-        List.of(new ClientQuotaAlteration.Op("producer_byte_rate", rate)));
+        List.of(new ClientQuotaAlteration.Op(RATE, rate)));
   }
 }

@@ -1,15 +1,18 @@
 package takt.server.ingest;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.client.TaktClient;
@@ -33,6 +36,9 @@ final class Backpressure implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Backpressure.class);
   private static final long PERIOD_MS = 500;
 
+  /** Long enough for the metastore to elect a new leader. */
+  private static final Duration METASTORE_PATIENCE = Duration.ofSeconds(5);
+
   private interface Task {
     void run() throws IOException;
   }
@@ -41,6 +47,7 @@ final class Backpressure implements AutoCloseable {
 
   private final Admin admin;
   private final TaktClient client;
+  private final Function<Duration, OptionalLong> latestEpoch;
   private final Stranding stranding = new Stranding();
   private final Map<Key, SourceBacklog> backlogs = new ConcurrentHashMap<>();
 
@@ -50,7 +57,7 @@ final class Backpressure implements AutoCloseable {
   /** The clusters of brokers from which this leader has removed what earlier ones left. */
   private final Set<String> swept = ConcurrentHashMap.newKeySet();
 
-  /** What this leader last set on each cluster of brokers. */
+  /** What this leader last set, or has found since, on each cluster of brokers. */
   private final Map<String, Boolean> slowed = new ConcurrentHashMap<>();
 
   /** The tasks under way. Each has a thread, so brokers out of reach hold up no others. */
@@ -60,26 +67,22 @@ final class Backpressure implements AutoCloseable {
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Daemons.named("backpressure"));
 
-  Backpressure(Admin admin, TaktClient client) {
+  Backpressure(Admin admin, TaktClient client, Function<Duration, OptionalLong> latestEpoch) {
+    this.latestEpoch = latestEpoch;
     this.admin = admin;
     this.client = client;
     threads.execute(this::watch);
   }
 
-  /**
-   * Throws {@link NotLeaderException} on a standby, and {@link HttpError} if there is none.
-   *
-   * @param epoch the latest since the request came. A leader of an earlier one is deposed, though
-   *     it may not have heard so, and what it knows of the job is out of date.
-   */
-  synchronized SourceBacklog of(String name, String source, long epoch) throws IOException {
-    ClusterView view = Answers.toQuestion(admin.clusterView());
-    if (view.epoch() < epoch) {
-      throw new NotLeaderException();
-    }
+  /** Throws {@link NotLeaderException} on a standby, and {@link HttpError} if there is none. */
+  SourceBacklog of(String name, String source) throws IOException {
+    return of(name, source, latestEpoch());
+  }
+
+  private synchronized SourceBacklog of(String name, String source, long epoch) throws IOException {
     // Asked anew each time, since the name may just have passed to a job with another topic.
     JobRecord job =
-        refresh(view).stream()
+        refresh(viewIn(epoch)).stream()
             .filter(each -> each.spec().name().equals(name))
             .findAny()
             .orElseThrow(() -> new HttpError(404, "the cluster has no job '" + name + "'"));
@@ -99,6 +102,24 @@ final class Backpressure implements AutoCloseable {
     }
     stranding.requested(backlog, steadyMs());
     return backlog;
+  }
+
+  private long latestEpoch() throws IOException {
+    return latestEpoch
+        .apply(METASTORE_PATIENCE)
+        .orElseThrow(
+            () ->
+                new IOException(
+                    "the metastore does not answer this coordinator, so another may lead by now"));
+  }
+
+  /** A leader of an earlier epoch is deposed, though it may not have heard so. */
+  private ClusterView viewIn(long epoch) throws IOException {
+    ClusterView view = Answers.toQuestion(admin.clusterView());
+    if (view.epoch() < epoch) {
+      throw new NotLeaderException();
+    }
+    return view;
   }
 
   /** Hears that a request has been stored. */
@@ -219,6 +240,8 @@ final class Backpressure implements AutoCloseable {
           boolean slow = jobs.stream().anyMatch(SourceBacklog::presses);
           if (slowed.getOrDefault(cluster, !slow) != slow) {
             start("Setting the quotas of " + cluster, () -> slow(jobs.get(0), slow));
+          } else {
+            start("Reading the quotas of " + cluster, () -> lookAtQuotas(jobs.get(0)));
           }
         });
   }
@@ -233,7 +256,17 @@ final class Backpressure implements AutoCloseable {
     swept.add(through.topicIngest.ownCluster());
   }
 
+  /** Nothing fences a quota, so a former leader's change may arrive at any time. */
+  private void lookAtQuotas(SourceBacklog through) throws IOException {
+    slowed.replace(through.topicIngest.ownCluster(), through.topicIngest.areProducersSlowed());
+  }
+
   private void slow(SourceBacklog through, boolean slow) throws IOException {
+    try {
+      viewIn(latestEpoch());
+    } catch (NotLeaderException | HttpError e) {
+      throw new IOException(e.getMessage(), e);
+    }
     Boolean before = slowed.remove(through.topicIngest.ownCluster());
     through.topicIngest.slowProducers(slow);
     slowed.put(through.topicIngest.ownCluster(), slow);

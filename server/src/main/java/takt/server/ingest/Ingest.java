@@ -42,11 +42,7 @@ public final class Ingest implements AutoCloseable {
   private static final String KEY_HEADER = "Idempotency-Key";
   private static final int MAX_KEY_LENGTH = 255;
 
-  /** Long enough for the metastore to elect a new leader. */
-  private static final Duration METASTORE_PATIENCE = Duration.ofSeconds(5);
-
   private final Backpressure backpressure;
-  private final Function<Duration, OptionalLong> latestEpoch;
   private final Semaphore requests = new Semaphore(MAX_REQUESTS);
   private final AtomicInteger turn = new AtomicInteger();
 
@@ -56,8 +52,7 @@ public final class Ingest implements AutoCloseable {
    * @param latestEpoch the leader's by the metastore, unless that is silent for the given time
    */
   public Ingest(Admin admin, TaktClient client, Function<Duration, OptionalLong> latestEpoch) {
-    this.latestEpoch = latestEpoch;
-    backpressure = new Backpressure(admin, client);
+    backpressure = new Backpressure(admin, client, latestEpoch);
   }
 
   public void addTo(HttpRoutes routes) {
@@ -98,15 +93,8 @@ public final class Ingest implements AutoCloseable {
 
   /** To a sender of input, a status from 500 up would mean that it may be stored. */
   private SourceBacklog backlogOf(String job, String source) {
-    long epoch =
-        latestEpoch
-            .apply(METASTORE_PATIENCE)
-            .orElseThrow(
-                () ->
-                    notNow(
-                        "the metastore does not answer this coordinator, so another may lead and have changed the job"));
     try {
-      return backpressure.of(job, source, epoch);
+      return backpressure.of(job, source);
     } catch (HttpError e) {
       throw e.status() >= 500 ? notNow(String.valueOf(e.getMessage())) : e;
     } catch (IOException | UnavailableException e) {
