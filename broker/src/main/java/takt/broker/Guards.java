@@ -5,6 +5,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.errors.KafkaStorageException;
 import org.apache.kafka.storage.internals.log.AppendOrigin;
@@ -58,17 +59,35 @@ public final class Guards {
       int maxBytes,
       boolean atLeastOne,
       LogOffsetMetadata limit,
-      boolean withAborts)
+      boolean withAborts,
+      UnifiedLog whole)
       throws IOException {
     Owner owner = OWNERS.get(log.parentDir());
     if (owner == null || log.topicPartition().toString().equals(Metadata.LOG)) {
       return log.read(offset, maxBytes, atLeastOne, limit, withAborts);
     }
+    Read read = () -> log.read(offset, maxBytes, atLeastOne, limit, withAborts);
+    try {
+      return checked(log, offset, read, owner.scrubber, segment -> {});
+    } catch (KafkaStorageException maybeRaced) {
+      // A compaction or a cut that is under way looks like damage, so only a second try counts.
+      synchronized (RunningKafka.lockOf(whole)) {
+        return checked(log, offset, read, owner.scrubber, owner.scrubber::suspect);
+      }
+    }
+  }
+
+  private interface Read {
+    FetchDataInfo get() throws IOException;
+  }
+
+  private static FetchDataInfo checked(
+      LocalLog log, long offset, Read source, SegmentScrubber scrubber, Consumer<Path> suspects) {
     long served = offset;
     try {
-      FetchDataInfo read = log.read(offset, maxBytes, atLeastOne, limit, withAborts);
+      FetchDataInfo read = source.get();
       served = read.fetchOffsetMetadata.segmentBaseOffset;
-      if (read.records.sizeInBytes() == 0 || isSound(log, offset, read, owner.scrubber)) {
+      if (read.records.sizeInBytes() == 0 || isSound(log, offset, read, scrubber)) {
         return read;
       }
     } catch (CorruptRecordException e) {
@@ -77,9 +96,7 @@ public final class Guards {
       throw new KafkaStorageException("cannot read " + log.dir(), e);
     }
     for (long each : new long[] {offset, served}) {
-      log.segments()
-          .floorSegment(each)
-          .ifPresent(segment -> owner.scrubber.suspect(pathOf(segment)));
+      log.segments().floorSegment(each).ifPresent(segment -> suspects.accept(pathOf(segment)));
     }
     throw new KafkaStorageException(log.dir() + " is damaged near offset " + offset);
   }

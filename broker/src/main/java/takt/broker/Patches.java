@@ -249,13 +249,8 @@ final class Patches {
   }
 
   private static void guardTimes(ClassNode log) {
-    MethodNode search = method(log, "searchOffsetInLocalLog");
-    AbstractInsnNode find =
-        step(
-            search,
-            s -> s instanceof MethodInsnNode call && call.name.equals("findOffsetByTimestamp"));
-    search.instructions.insertBefore(find, new VarInsnNode(Opcodes.ALOAD, 0));
-    search.instructions.set(find, call(TimeGuard.class, "find"));
+    callWithSelf(
+        method(log, "searchOffsetInLocalLog"), "findOffsetByTimestamp", TimeGuard.class, "find");
     callFirst(
         method(log, "fetchOffsetByTimestamp"),
         Opcodes.LLOAD,
@@ -265,7 +260,7 @@ final class Patches {
 
   private static void guard(ClassNode log) {
     guardTimes(log);
-    redirect(log, "/LocalLog", "read", Guards.class);
+    callWithSelf(method(log, "read"), "read", Guards.class, "read");
     redirect(log, "/LocalLog", "append", GapWriter.class);
     callFirst(method(log, "append"), Opcodes.ALOAD, 2, call(Guards.class, "admit"));
     callFirst(
@@ -281,6 +276,14 @@ final class Patches {
         List.of("flush(JZ)", "maybeIncrementLogStartOffset", "truncateFullyAndStartAt")) {
       beforeReturns(method(log, name), self, call(LedgerHooks.class, "moved"));
     }
+  }
+
+  /** Turns a method's one call of a name into that of a hook, which gets the caller last. */
+  private static void callWithSelf(MethodNode caller, String name, Class<?> hooks, String hook) {
+    AbstractInsnNode old =
+        step(caller, s -> s instanceof MethodInsnNode call && call.name.equals(name));
+    caller.instructions.insertBefore(old, new VarInsnNode(Opcodes.ALOAD, 0));
+    caller.instructions.set(old, call(hooks, hook));
   }
 
   /** Makes a method begin with a call that gets the object and one of the arguments. */

@@ -11,6 +11,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.errors.KafkaStorageException;
@@ -110,6 +112,32 @@ class GuardsTest {
             assertThatCode(() -> log.flip(0, place, 1)).doesNotThrowAnyException();
           }
         });
+  }
+
+  @Test
+  void aFetchThatRacesACompactionFindsNoDamage() throws Exception {
+    log.append(1, "first");
+    var done = new AtomicBoolean();
+    var reader =
+        new FutureTask<>(
+            () -> {
+              while (!done.get()) {
+                assertThat(log.fetch(0)).startsWith("0=first");
+              }
+              return true;
+            });
+    new Thread(reader).start();
+    try {
+      for (int round = 0; round < 20; round++) {
+        log.append(1, "a", "b" + round);
+        log.roll();
+        log.compact(() -> {});
+      }
+    } finally {
+      done.set(true);
+    }
+    assertThat(reader.get()).isTrue();
+    assertThat(log.suspects()).isEmpty();
   }
 
   /** Times go back and forth or stay the same, and compaction leaves gaps. */
