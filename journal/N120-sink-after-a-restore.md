@@ -31,6 +31,16 @@ If the topic is missing and cannot be made, as with one of three brokers down un
 **A pin of an earlier release** has no `markers_end`, so its opening reads `TOPIC._batches` backwards, all of it if need be (`EarlierMarkers`). A first attempt had each publisher's first look do that. Now only the opening reads, and stores where the looks begin.
 A try that fails or has read for 20 s is continued by that worker's next. A job of 0dc1a56 has up to 60 million markers of its own, without a header. Every opening comes after the last of them, so the reading ends there, or 10,000 offsets before the end if that is earlier.
 
+Each of these ran once with real jobs, on three busy cores. No brokers under ZooKeeper were run.
+
+| case | result |
+| --- | --- |
+| a restore from before the opening, with the markers deleted | The job failed at its claim, and no row came twice. |
+| a restore of a job of ef2796fd, with 50,000 markers of others since | It failed at its marker, and no row came twice. |
+| one of three brokers killed before the opening, for a new job and one of ef2796fd | Both claimed and finished. |
+| a job of ef2796fd on a topic of 5 million markers, and a worker killed before its first row | It finished 14 s after the cluster's start, with each row once. |
+| a running job of 0dc1a56 through the upgrade, a resume, an export and an export of that | Each row came once. |
+
 **Left.** A forgotten opening that has neither claimed nor listed a batch is missed, and the rows of its first batch come twice; none is dropped. ef2796fd made such openings, and so does a job that cannot have `TOPIC._claims`.
 Nothing in the brokers tells those rows from another job's. `SinkSuccessionTest` has a test for it that is expected to fail. A job from an export of the restored job
 does not look for unlisted rows, so give it a new sink. A broker that refuses for good to tell its own end is not asked to have it on all copies.

@@ -19,6 +19,8 @@ Each figure is of one run, with new clients and one of three brokers silent.
 **Fix.** The admin client has both settings. Every call that any broker can answer and that is safe to repeat goes through `Topics.askAnyBroker`, which makes up to four tries while some broker answers.
 For a leader that is silent, the submit checks the settings of the partition's other copies (`LeaderSettings`).
 
+In one more run of the tester's case, all 12 submits succeeded, in 6 to 23 s.
+
 A call for a partition's leader or a group's coordinator is not repeated. No other broker could answer it, and Kafka's client follows a lead that moves within the call.
 
 **Cost.** Each open admin client asks for the list of brokers once a second. With no broker in reach, such a call fails after 12 s instead of 10. A submit waits 10 s for each silent leader, and does not check that broker's own `producer.id.expiration.ms`.
