@@ -6,7 +6,7 @@ and the lead changed several times. No data was lost.
 **Cause.** Kafka's client reads the first four bytes of a TLS alert as the size of an answer, and takes 352 MB for it on each connection.
 
 **Fix.** None. Kafka's admin client, consumer and producer have no setting for the largest answer, and take no selector of ours. A probe before a client is made would miss brokers that start later, as here, and clients that already run.
-What is left is a relay in front of every plain connection, which was not tried.
+What is left is a relay in front of every plain connection, which was not tried. With the jobs stopped first, no node was harmed in one run, though the leader grew to 2 GB until the `reconnect`.
 
 **Cost.** None.
 

@@ -223,4 +223,6 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N242 | a timestamp in the future is believed if the job is down meanwhile | [future time while down](N242-future-time-while-down.md) | `AgreementTest` | open; impossible from what Kafka stores |
 | N243 | Kafka clients without TLS fill the heap when their brokers get it | [plain clients meet tls](N243-plain-clients-meet-tls.md) | `TlsAlertTest` | open |
 | N244 | a deposed leader slowed every Kafka producer for good | [deposed leader slowed producers](N244-deposed-leader-slowed-producers.md) | `KafkaJobsTest` | fixed |
+| N245 | a deposed leader called itself the leader in its metrics | [deposed leader in metrics](N245-deposed-leader-in-metrics.md) | `GuardsTest` | fixed |
+| N246 | `rollback` skipped a revision that had not run | [rollback skipped a revision](N246-rollback-skipped-a-revision.md) | `RollbackChoiceTest` | fixed |
 | P55 | the upgrade from ef2796fd stops all nodes | [protocol 3](protocol-3.md) | `VersionsTest` | open |

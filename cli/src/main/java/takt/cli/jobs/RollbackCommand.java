@@ -61,12 +61,12 @@ public final class RollbackCommand extends JobCommand {
     }
     int current = firstRevisionOf(job.latestCode(), earlier);
     return earlier.stream()
-        .filter(code -> to == null ? code.revision() < current : to == code.revision())
-        .reduce((older, newer) -> newer)
+        .filter(code -> code.revision() == (to == null ? current - 1 : to))
+        .findAny()
         .orElseThrow(
             () ->
                 new TaktException(
-                    "job '%s' cannot go back to that; its earlier revisions are %s"
+                    "job '%s' cannot go back to that; its earlier revisions are %s. Name one with --to, or give 'takt upgrade' the code; one that was replaced before it ran is not kept"
                         .formatted(
                             job.spec().name(), earlier.stream().map(Code::revision).toList())));
   }

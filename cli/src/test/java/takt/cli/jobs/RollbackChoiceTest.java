@@ -59,6 +59,19 @@ class RollbackChoiceTest {
         .hasMessageContaining("cannot go back");
   }
 
+  @Test
+  void itDoesNotPassOverARevisionThatWasReplacedBeforeItRan() {
+    Code ran = code(0, BAD, Semantics.LATEST);
+    JobRecord job =
+        after(ran)
+            .withCode(ran, code(1, GOOD, Semantics.LATEST))
+            .withCode(ran, code(2, 3, Semantics.LATEST));
+
+    assertThatThrownBy(() -> RollbackCommand.choose(job, null))
+        .hasMessageContainingAll("cannot go back", "--to");
+    assertThat(RollbackCommand.choose(job, 0).revision()).isZero();
+  }
+
   private static JobRecord after(Code first, Code... upgrades) {
     JobSpec spec =
         new JobSpec(1, "pay", first, Endpoint.STORE, Endpoint.STORE, Settings.DEFAULT, null);

@@ -49,12 +49,15 @@ final class MetastorePulse {
     }
   }
 
-  /** Refuses a request that would otherwise wait long for the metastore. */
-  void require() {
-    if (epoch().isEmpty()) {
-      throw new HttpError(
-          503, SILENT + "; jobs wait for the metastore, unless only this coordinator is cut off");
-    }
+  /** The same, but it refuses a request that would otherwise wait long for the metastore. */
+  long require() {
+    return epoch()
+        .orElseThrow(
+            () ->
+                new HttpError(
+                    503,
+                    SILENT
+                        + "; jobs wait for the metastore, unless only this coordinator is cut off"));
   }
 
   private synchronized CompletableFuture<Long> ask() {

@@ -43,8 +43,12 @@ final class WatchRoutes {
   }
 
   private void overview(Request request) throws IOException {
-    pulse.require();
-    request.reply(200, Overview.of(clusterView(), client.catalog()));
+    long epoch = pulse.require();
+    ClusterView view = clusterView();
+    if (view.epoch() < epoch) {
+      throw new NotLeaderException();
+    }
+    request.reply(200, Overview.of(view, client.catalog()));
   }
 
   /**
@@ -65,13 +69,17 @@ final class WatchRoutes {
   }
 
   private String leaderMetrics(ClusterView clusterView) {
-    if (pulse.epoch().isEmpty()) {
+    OptionalLong epoch = pulse.epoch();
+    if (epoch.isEmpty()) {
       return Metrics.withoutMetastore(
           clusterView.jobs().stream()
               .map(ClusterView.Job::record)
               .filter(job -> job.state().isActive())
               .map(job -> job.spec().name())
               .toList());
+    }
+    if (clusterView.epoch() < epoch.getAsLong()) {
+      return Metrics.ofStandby();
     }
     Overview overview = Overview.of(clusterView, client.catalog());
     Map<String, long[]> delaysMs = new TreeMap<>();

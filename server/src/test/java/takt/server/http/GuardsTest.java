@@ -163,6 +163,22 @@ class GuardsTest {
     }
   }
 
+  @Test
+  void norDoesItCallItselfTheLeaderInItsMetrics() throws Exception {
+    Admin deposed = answering(CompletableFuture.completedFuture(VIEW_OF_EPOCH_1));
+    try (HttpApi leader = HttpApi.bind(access, "leader", "127.0.0.1", "127.0.0.1", 0)) {
+      new WatchRoutes(deposed, leader.client(), new MetastorePulse(() -> 2)).addTo(leader.routes());
+      leader.start(deposed);
+      HttpRequest scrape =
+          HttpRequest.newBuilder(URI.create(leader.url() + "/metrics"))
+              .header("Authorization", bearer())
+              .build();
+
+      assertThat(http.send(scrape, HttpResponse.BodyHandlers.ofString()).body())
+          .contains("\ntakt_leader 0\n");
+    }
+  }
+
   private static HttpApi leaderOfEpoch1() {
     HttpApi leader = HttpApi.bind(access, "leader", "127.0.0.1", "127.0.0.1", 0);
     leader.start(answering(CompletableFuture.completedFuture(VIEW_OF_EPOCH_1)));
