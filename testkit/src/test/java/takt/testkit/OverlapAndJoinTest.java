@@ -9,11 +9,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 import takt.api.Aggregator;
 import takt.api.Job;
 import takt.api.Stream;
 import takt.api.Windows;
+import takt.knownbugs.KnownBug;
 import takt.testkit.Jobs.Event;
 
 class OverlapAndJoinTest {
@@ -86,6 +88,10 @@ class OverlapAndJoinTest {
   }
 
   private static Job refunds(Duration after) {
+    return refunds(after, (payment, refund) -> new Pair(payment.timeMs(), refund.timeMs()));
+  }
+
+  private static Job refunds(Duration after, BiFunction<Event, Event, Pair> pair) {
     return Jobs.job(
         all -> {
           Stream<Event> events = all.watermarks(Event::timeMs, Duration.ofMillis(300));
@@ -101,9 +107,29 @@ class OverlapAndJoinTest {
                   Duration.ofMillis(101),
                   after,
                   Pair.class,
-                  (payment, refund) -> new Pair(payment.timeMs(), refund.timeMs()))
+                  pair)
               .output("pairs");
         });
+  }
+
+  @Test
+  @KnownBug(id = "N203", failsWith = "the pairs of sound records")
+  void aKeptPoisonRecordCostsItsPartnersNoOtherPair() {
+    Job fragile =
+        refunds(
+            Duration.ofMillis(699),
+            (payment, refund) -> {
+              if (payment.timeMs() == 1000) {
+                throw new IllegalArgumentException("poison");
+              }
+              return new Pair(payment.timeMs(), refund.timeMs());
+            });
+    JobDriver<Event> job = JobDriver.start(fragile, Event.class);
+    job.send(Jobs.at(1000, 1002, 1003, 1004)).runBatch();
+
+    assertThat(job.take("pairs", Pair.class))
+        .as("the pairs of sound records")
+        .containsExactly(new Pair(1002, 1003), new Pair(1004, 1003));
   }
 
   @Test
