@@ -24,7 +24,11 @@ final class Anchors {
 
   /** The anchors after a checkpoint with this full layer has been replaced. */
   static List<Checkpoint> offered(Head head, Checkpoint full) {
-    List<Checkpoint> own = head.anchors().stream().filter(a -> a.side() == full.side()).toList();
+    // A later anchor cannot stand in for it. There can be one if both checkpoints were on one side.
+    List<Checkpoint> own =
+        head.anchors().stream()
+            .filter(anchor -> anchor.side() == full.side() && anchor.batch() <= full.batch())
+            .toList();
     // An earlier release may have trimmed the lineage past the layer.
     if (full.batch() < head.firstLineage()
         || own.stream()

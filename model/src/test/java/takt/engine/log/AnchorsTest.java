@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import takt.base.Fence;
 import takt.store.BlockId;
 import takt.store.BlockRef;
@@ -58,6 +60,36 @@ class AnchorsTest {
   void aJobFromAnExportOfItsFirstBatchIsOnOneSide() {
     assertThat(afterBatchZero(Checkpoint.IMPORTED).isOnOneSide()).isTrue();
     assertThat(afterBatchZero(0).isOnOneSide()).isFalse();
+  }
+
+  /** Doubts keep full layers on its side, so later ones are replaced before it is. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void anImportedCheckpointStaysHoweverManyFullLayersFollowOnItsSide(int onItsSide) {
+    Checkpoint imported = new Checkpoint(100, Checkpoint.IMPORTED, 0, List.of(layer(100, 0)), 0);
+    Head head =
+        new Head(
+            Fence.NONE,
+            199,
+            false,
+            -1,
+            Totals.ZERO,
+            imported,
+            imported,
+            List.of(page(100)),
+            new long[0]);
+    for (int count = 1; count <= onItsSide + 6; count++) {
+      int side = Math.max(0, count - onItsSide) % 2;
+      long batch = 100 + 10L * count;
+      Checkpoint next = new Checkpoint(batch, 0, 0, List.of(layer(batch, side)), 0);
+      head = head.counting(next, null, false);
+      assertThat(head.bases(false)).as("after %d checkpoints", count).contains(imported);
+      assertThat(head.anchors()).hasSizeLessThanOrEqualTo(3);
+    }
+    for (int round = 0; round < 50; round++) {
+      head = aged(head, full -> true);
+    }
+    assertThat(head.anchors()).hasSizeLessThanOrEqualTo(4).doesNotContain(imported);
   }
 
   private static Head afterBatchZero(int revision) {
