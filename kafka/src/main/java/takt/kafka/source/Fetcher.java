@@ -32,21 +32,33 @@ final class Fetcher implements FetchThread.Work {
   private final BrokerPauses pauses;
   private final Fetches fetches;
   private final PartitionEnds ends;
+  private final PartitionCount.Watch count;
   private final List<Cursor> cursors = new ArrayList<>();
   private final Map<Integer, Long> fetchedTo = new HashMap<>();
 
+  /**
+   * What has come while the count of partitions was old or too high. It stays small: each broker is
+   * asked for the count before its next fetch, and a high count ends the fetches.
+   */
+  private final List<Fetches.Fetched> withheld = new ArrayList<>();
+
+  /**
+   * @param jobPartitions it fetches nothing while the topic has more; 0 for no such limit
+   */
   Fetcher(
       BrokerRequests wire,
       InputTopic topic,
       List<Position> from,
       ReaderPartitions partitions,
-      LongSupplier clockMs)
+      LongSupplier clockMs,
+      int jobPartitions)
       throws IOException {
     this.topic = topic;
     this.partitions = partitions;
     this.clockMs = clockMs;
     pauses = new BrokerPauses(partitions.graceMs());
     fetches = new Fetches(wire, topic, clockMs, pauses);
+    count = topic.count.new Watch(wire, jobPartitions, pauses, clockMs);
     for (Position at : from) {
       cursors.add(topic.cursor(at, from.size()));
       fetchedTo.put(at.partition(), at.offset());
@@ -63,11 +75,16 @@ final class Fetcher implements FetchThread.Work {
   public void step() throws IOException {
     List<Cursor> open = new ArrayList<>();
     for (Cursor cursor : cursors) {
-      if (partitions.hasRoom(cursor.partition)) {
+      if (partitions.hasRoom(cursor.partition) && (withheld.isEmpty() || !cursor.isInBatch())) {
         open.add(cursor);
       } else {
         fetches.rest(cursor.partition);
       }
+    }
+    count.ask(withheld.isEmpty() ? open : cursors);
+    if (count.isOutgrown()) {
+      open.forEach(cursor -> fetches.rest(cursor.partition));
+      open.clear();
     }
     ends.ask(partitions.quietBy(open, clockMs.getAsLong())::contains);
     List<Fetches.Fetched> answers = fetches.poll(open, this::hold);
@@ -78,27 +95,32 @@ final class Fetcher implements FetchThread.Work {
         topic.fetchedBacklog(clockMs.getAsLong());
       }
     }
-    List<Fetches.Fetched> fetched = ends.vouchFor(answers);
-    if (!fetched.isEmpty()) {
-      partitions.add(fetched, clockMs.getAsLong());
+    withheld.addAll(ends.vouchFor(answers));
+    if (!withheld.isEmpty() && count.isWhole()) {
+      partitions.add(List.copyOf(withheld), clockMs.getAsLong());
+      withheld.clear();
     }
   }
 
   @Override
   public String waitingFor() {
+    if (count.isOutgrown()) {
+      return "its coordinator to add the new partitions of " + topic.pinned;
+    }
     String reason = fetches.waitingFor();
     return reason.isEmpty() ? ends.waitingFor() : reason;
   }
 
   @Override
   public boolean isPatient() {
-    return ends.waitsForProducers() && fetches.waitingFor().isEmpty();
+    return count.isOutgrown() || (ends.waitsForProducers() && fetches.waitingFor().isEmpty());
   }
 
   @Override
   public void close() {
     fetches.close();
     ends.close();
+    count.close();
   }
 
   private Fetches.Hold hold(List<Cursor> together) {

@@ -132,6 +132,12 @@ final class Fetches implements AutoCloseable {
     return Math.max(64 << 10, Math.min(1 << 20, (8 << 20) / partitions));
   }
 
+  /** The broker that is read while its copy shows no flaw. */
+  static @Nullable Node usualBroker(BrokerRequests wire, Cursor cursor) {
+    Node standIn = wire.standIn(cursor.partition);
+    return standIn != null ? standIn : wire.leader(cursor.partition);
+  }
+
   /** Empty unless a partition has not answered for a while. */
   String waitingFor() {
     return delays.describe();
@@ -263,8 +269,7 @@ final class Fetches implements AutoCloseable {
     Search search = searches.get(cursor);
     List<Node> copies = search == null ? List.of() : wire.copies(cursor.partition);
     if (search == null || copies.isEmpty()) {
-      Node standIn = wire.standIn(cursor.partition);
-      return standIn != null ? standIn : wire.leader(cursor.partition);
+      return usualBroker(wire, cursor);
     }
     if (copies.get(search.turn % copies.size()).isEmpty()
         || System.nanoTime() - search.turnSinceNanos > wire.timeoutMs() * 1_000_000L) {

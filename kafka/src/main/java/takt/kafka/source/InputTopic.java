@@ -26,6 +26,7 @@ final class InputTopic implements Closeable, Fetches.Subject {
   final PinnedTopic pinned;
   final Links links;
   final TopicHistory history;
+  final PartitionCount count;
   private final AtomicInteger fetchesShrunk = new AtomicInteger(1);
   private volatile @Nullable Boolean gaps;
   private volatile long flowsUntilMs;
@@ -35,6 +36,7 @@ final class InputTopic implements Closeable, Fetches.Subject {
     gaps = pinned.gaps();
     links = new Links(pinned.connection(), pinned.topic());
     history = new TopicHistory(links);
+    count = new PartitionCount(pinned.topicId());
   }
 
   Topics topics() throws IOException {

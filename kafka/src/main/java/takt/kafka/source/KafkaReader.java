@@ -31,7 +31,8 @@ final class KafkaReader implements SourceReader, ReaderPartitions.Listener {
       CutRules rules,
       List<Position> from,
       ReaderContext context,
-      long keptBytes) {
+      long keptBytes,
+      int jobPartitions) {
     this.topic = topic;
     this.context = context;
     ReaderPartitions held = new ReaderPartitions(from, rules, cuts != null, this, keptBytes);
@@ -43,7 +44,7 @@ final class KafkaReader implements SourceReader, ReaderPartitions.Listener {
         new FetchThread(
             "kafka-fetch",
             topic.links,
-            wire -> new Fetcher(wire, topic, from, held, limited),
+            wire -> new Fetcher(wire, topic, from, held, limited, jobPartitions),
             held::fail);
     this.cuts = cuts;
   }
@@ -52,6 +53,7 @@ final class KafkaReader implements SourceReader, ReaderPartitions.Listener {
    * Starts to read ahead.
    *
    * @param cuts null if the job keeps its cuts to itself
+   * @param jobPartitions see {@link Fetcher}
    */
   static KafkaReader open(
       InputTopic topic,
@@ -59,8 +61,10 @@ final class KafkaReader implements SourceReader, ReaderPartitions.Listener {
       CutRules rules,
       List<Position> from,
       ReaderContext context,
-      long keptBytes) {
-    KafkaReader reader = new KafkaReader(topic, cuts, rules, List.copyOf(from), context, keptBytes);
+      long keptBytes,
+      int jobPartitions) {
+    KafkaReader reader =
+        new KafkaReader(topic, cuts, rules, List.copyOf(from), context, keptBytes, jobPartitions);
     if (!from.isEmpty()) {
       reader.fetcher.start();
       reader.joinKeeper();

@@ -168,10 +168,10 @@ final class KafkaSource implements Source {
 
   @Override
   public SourceReader open(List<Position> from, ReaderContext context) {
-    return open(from, context, ReaderPartitions.USUAL_KEPT_BYTES);
+    return open(from, context, ReaderPartitions.USUAL_KEPT_BYTES, context.partitions());
   }
 
-  SourceReader open(List<Position> from, ReaderContext context, long keptBytes) {
+  SourceReader open(List<Position> from, ReaderContext context, long keptBytes, int jobPartitions) {
     CutRules rules =
         new CutRules(
             context.originMs(),
@@ -188,7 +188,7 @@ final class KafkaSource implements Source {
           ? new SealedRangeReader(range, rules, records, requireNonNull(cuts), from)
           : new RangeReader(range, rules, records);
     }
-    return KafkaReader.open(topic, shared, rules, from, context, keptBytes);
+    return KafkaReader.open(topic, shared, rules, from, context, keptBytes, jobPartitions);
   }
 
   @Override

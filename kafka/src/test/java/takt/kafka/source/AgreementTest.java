@@ -143,7 +143,7 @@ class AgreementTest {
   @Test
   void aPartitionJoinsABackfillInTheBatchInWhichItJoinedTheLiveJob() throws Exception {
     String topic = newTopic(1);
-    try (ReaderRun live = new ReaderRun(topic, "").untilNow().untilNow().untilNow()) {
+    try (ReaderRun live = new ReaderRun(topic, "").unaware().untilNow().untilNow().untilNow()) {
       ADMIN.createPartitions(Map.of(topic, NewPartitions.increaseTo(2))).all().get();
       send(topic, 0, System.currentTimeMillis(), "a");
       long lastWithout = Marks.dueBatch(live.until(1).positions().get(0));

@@ -26,6 +26,8 @@ import org.apache.kafka.clients.admin.ReplicaInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import takt.api.connector.InputLostException;
 import takt.api.connector.SourceReader;
 import takt.kafka.SharedBroker;
@@ -108,7 +110,7 @@ class CutsTest {
   @Test
   void aBackfillAgreesWithTheLiveJobOnLateAndFutureRecordsAndNewPartitions() throws Exception {
     String topic = newTopic(2);
-    try (ReaderRun live = new ReaderRun(topic, "").untilNow()) {
+    try (ReaderRun live = new ReaderRun(topic, "").unaware().untilNow()) {
       send(topic, 0, System.currentTimeMillis(), "first");
       live.until(1).untilNow();
       send(topic, 1, past, "stray");
@@ -154,7 +156,7 @@ class CutsTest {
   void aJobThatNoticesANewPartitionLaterWaitsAndThenAgrees() throws Exception {
     String topic = newTopic(2);
     try (ReaderRun early = new ReaderRun(topic, "cut_logs=2").untilNow();
-        ReaderRun late = new ReaderRun(topic, "").untilNow()) {
+        ReaderRun late = new ReaderRun(topic, "").unaware().untilNow()) {
       ADMIN.createPartitions(Map.of(topic, NewPartitions.increaseTo(3))).all().get();
       send(topic, 2, System.currentTimeMillis(), "first");
       late.untilNow().untilNow();
@@ -165,6 +167,30 @@ class CutsTest {
       try (ReaderRun backfill = new ReaderRun(topic, "").until(1)) {
         assertThat(late.until(1).records).isEqualTo(early.records).isEqualTo(backfill.records);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "cuts=none"})
+  void aJobRunsNoBacklogWithoutAPartitionThatWasAddedMeanwhile(String options) throws Exception {
+    String topic = newTopic(1);
+    try (ReaderRun run = new ReaderRun(topic, options).untilNow()) {
+      run.pause();
+      ADMIN.createPartitions(Map.of(topic, NewPartitions.increaseTo(2))).all().get();
+      send(topic, 1, System.currentTimeMillis(), "a");
+      Thread.sleep(2_000);
+      send(topic, 0, System.currentTimeMillis(), "b");
+      SourceReader reader = run.reopenWith(1);
+      while (!(reader.waitingFor().contains("new partitions") && reader.isPatient())
+          && run.records.isEmpty()) {
+        if (reader.ready(run.nextBatch())) {
+          run.step();
+        }
+        Thread.sleep(5);
+      }
+      run.reopen();
+      assertThat(run.until(2).values()).containsExactly("a", "b");
+      assertThat(run.late).isZero();
     }
   }
 

@@ -46,6 +46,7 @@ final class ReaderRun implements AutoCloseable {
   private int lanes = 1;
   private long batch;
   private long aheadMs;
+  private boolean counts = true;
   private long keptBytes = ReaderPartitions.USUAL_KEPT_BYTES;
 
   ReaderRun(String topic, String options) throws IOException {
@@ -145,6 +146,13 @@ final class ReaderRun implements AutoCloseable {
     return this;
   }
 
+  /** Prolongs the moment in which its readers have not heard of a new partition. */
+  ReaderRun unaware() throws IOException {
+    counts = false;
+    reopen();
+    return this;
+  }
+
   ReaderRun keeping(long bytes) throws IOException {
     keptBytes = bytes;
     reopen();
@@ -167,9 +175,13 @@ final class ReaderRun implements AutoCloseable {
 
   /** Starts a new attempt, with any new partitions. */
   SourceReader reopen() throws IOException {
+    return reopenWith(source.partitions());
+  }
+
+  SourceReader reopenWith(int partitions) throws IOException {
     pause();
     List<Position> from = new ArrayList<>(positions());
-    IntStream.range(from.size(), source.partitions()).mapToObj(source::start).forEach(from::add);
+    IntStream.range(from.size(), partitions).mapToObj(source::start).forEach(from::add);
     cuts.set(cuts.size() - 1, from);
     var context =
         new ReaderContext(
@@ -181,7 +193,8 @@ final class ReaderRun implements AutoCloseable {
               .open(
                   from.stream().filter(at -> at.partition() % lanes == lane).toList(),
                   context,
-                  keptBytes));
+                  keptBytes,
+                  counts ? from.size() : 0));
     }
     return readers.get(0);
   }
