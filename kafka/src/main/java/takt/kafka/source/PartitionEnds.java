@@ -128,7 +128,10 @@ final class PartitionEnds implements AutoCloseable {
       if (!isDue) {
         watch.deferredSinceMs = NEVER;
       }
-      boolean wanted = isDue && !isDeferred(watch, nowMs) && watch.patience.wantsWord(nowMs);
+      boolean wanted =
+          isDue
+              && !isDeferred(watch, nowMs)
+              && (watch.patience.wantsWord(nowMs) || !isPatient(watch, nowMs));
       watch.dueSinceMs = wanted ? Math.min(watch.dueSinceMs, nowMs) : NEVER;
       watch.patience.isAwaited(wanted, nowMs);
       boolean unconfirmed = nowMs - watch.confirmedMs >= CONFIRM_EVERY_MS;
@@ -179,7 +182,7 @@ final class PartitionEnds implements AutoCloseable {
         if (!watch.settled) {
           takeOver(watch, nowMs);
         }
-        if (!watch.patience.waits(nowMs)
+        if (!isPatient(watch, nowMs)
             && !formerLeaders.isInDoubt(watch.patience)
             && !defers(watch, end, nowMs)) {
           Cursor cursor = watch.cursor;
@@ -208,7 +211,12 @@ final class PartitionEnds implements AutoCloseable {
   }
 
   private boolean waitsForProducers(Watch watch, long nowMs) {
-    return watch.patience.waits(nowMs) || isDeferred(watch, nowMs);
+    return isPatient(watch, nowMs) || isDeferred(watch, nowMs);
+  }
+
+  /** A record that its broker stamps cannot be late, however long it was held up. */
+  private boolean isPatient(Watch watch, long nowMs) {
+    return watch.patience.waits(nowMs) && !history.isStampedOnArrival(watch.cursor);
   }
 
   /** A noun phrase; empty unless an end has been in doubt for a while. */

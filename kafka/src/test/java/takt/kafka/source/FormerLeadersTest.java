@@ -90,6 +90,18 @@ class FormerLeadersTest extends ScriptedPartition {
   }
 
   @Test
+  void norForTheProducersOfAnActivePartitionThen() throws Exception {
+    stamps = TimestampType.LOG_APPEND_TIME;
+    startOver();
+    cutUntil(() -> batch >= 1, 0);
+    frozen = true;
+    long dueBatch = batchOf(clock.get() + 1_000);
+    changeLeader();
+    cutUntil(() -> reader.isPatient() || batch > dueBatch);
+    assertThat(batch).isGreaterThan(dueBatch);
+  }
+
+  @Test
   void aPartitionsFirstRecordThatAFrozenLeaderHoldsUpKeepsItsBatch() throws Exception {
     timesMs.clear();
     startOver();
