@@ -5,14 +5,16 @@ rejected and lost its pairs with sound orders. After 25 of them the balance fail
 
 **Cause.** `Joining` makes all of a record's pairs within that record's call. At a throw, `ProcessLoop` takes the whole call back, and rejects and strikes the record that came.
 
-**State.** Open. No fix has been built, and none has been shown to be impossible.
+**Fix.** Under `Semantics.V3`, a throw of the function is held back until it is known whether the record makes any other pair (`Pairs`). If so, the pair gets the tries and the reject, and the record runs again without it.
+If not, the record is rejected as before, so poison that comes after its partners still has one reject and is not kept. No state changes its form.
 
-**Design of a fix.** It changes results, so it needs a new `Semantics`.
+**What is left.**
 
-1. A throw takes back and rejects one pair, and both records stay kept. For the steps after the join, tapes and gates need a mark for each pair, and `Retries` must count pairs.
-2. A kept record has a mark once it has been struck, and its later throws leave the balance alone. That changes the join's state. Without the mark, a poison record with a dozen partners still fails the job.
-3. A kept record has its origin, so that the reject can name both records.
+- A sound record whose only partners are poison is rejected, and so makes no pair with later ones. At that moment nothing tells it from poison that meets one sound partner. Keeping it would also keep such poison, whose later partners would then fail the job.
+- Each such throw counts in the balance, so a dozen or more partners can still fail the job, as the tester's do. A `RejectedException` does not count. Not counting pairs would let broken code reject half of all pairs, as in [W8](W8-faults-as-rejects.md).
+  A mark on a kept record that has been struck would end this. It changes the join's stored state, and was not built.
+- A throw from a later step of the stage still takes back all the record's pairs.
 
-Dropping the kept record instead is not enough, since a throw with a single partner does not say which of the two is bad. Never striking for a pair would let broken code reject every pair of a running job, as in [W8](W8-faults-as-rejects.md).
+**Cost.** A record with a pair that throws runs up to 16 more times. Poison that comes is tried against all its partners, and not only the first. A join that throws nothing has one more test of a bit for each pair. That was not timed.
 
-**Test.** `OverlapAndJoinTest.aKeptPoisonRecordCostsItsPartnersNoOtherPair` is expected to fail.
+**Tests.** In `OverlapAndJoinTest`: `aKeptPoisonRecordCostsItsPartnersNoOtherPair`, `eachOfSeveralCostsOnlyItsOwnPair` and `poisonThatComesAfterItsPartnersIsRejectedOnceAndNotKept`. `norDoesOneThatIsTheirOnlyPartnerSoFar` is expected to fail.

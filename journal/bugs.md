@@ -218,6 +218,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N199 | Damage to a compacted segment's aborted transactions hid committed records | [aborts of a compacted segment](N199-aborts-of-a-compacted-segment.md) | `GuardsTest` | fixed |
 | N200 | A job with `start=TIME` can skip all existing input | [look up past a trimmed record](N200-look-up-past-a-trimmed-record.md) | `GuardsTest` | open |
 | N201 | A damaged time index can name a later batch of the same time | [time index names a later batch](N201-time-index-names-a-later-batch.md) | `GuardsTest` | open |
+| N203 | a poison record that a join has kept gets its partners rejected | [poison kept by a join](N203-poison-kept-by-a-join.md) | `OverlapAndJoinTest` | narrowed; open if it is their only partner, and it can still fail the job |
 | N240 | a range closed its windows in other batches than the live job | [range held the watermark](N240-range-held-the-watermark.md) | `KafkaJobsTest`, `SealedRangeTest` | fixed |
 | N241 | a deposed leader acknowledged HTTP input that was then lost or cut short | [deposed leader took input](N241-deposed-leader-took-input.md) | `GuardsTest`, `MetastorePulseTest` | fixed |
 | N242 | a timestamp in the future is believed if the job is down meanwhile | [future time while down](N242-future-time-while-down.md) | `AgreementTest` | open; impossible from what Kafka stores |

@@ -1,5 +1,6 @@
 package takt.testkit;
 
+import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -113,23 +114,59 @@ class OverlapAndJoinTest {
   }
 
   @Test
-  @KnownBug(id = "N203", failsWith = "the pairs of sound records")
   void aKeptPoisonRecordCostsItsPartnersNoOtherPair() {
-    Job fragile =
-        refunds(
-            Duration.ofMillis(699),
-            (payment, refund) -> {
-              if (payment.timeMs() == 1000) {
-                throw new IllegalArgumentException("poison");
-              }
-              return new Pair(payment.timeMs(), refund.timeMs());
-            });
-    JobDriver<Event> job = JobDriver.start(fragile, Event.class);
+    JobDriver<Event> job = JobDriver.start(poisonedBy(1000), Event.class);
     job.send(Jobs.at(1000, 1002, 1003, 1004)).runBatch();
 
     assertThat(job.take("pairs", Pair.class))
         .as("the pairs of sound records")
         .containsExactly(new Pair(1002, 1003), new Pair(1004, 1003));
+    assertThat(job.takeRejects())
+        .singleElement()
+        .satisfies(reject -> assertThat(reject.record()).matches(".*first.*1000.*second.*1003.*"));
+  }
+
+  @Test
+  void eachOfSeveralCostsOnlyItsOwnPair() {
+    JobDriver<Event> job = JobDriver.start(poisonedBy(1000, 1004), Event.class);
+    job.send(Jobs.at(1000, 1002, 1004, 1006, 1007, 1009)).runBatch();
+
+    assertThat(job.take("pairs", Pair.class))
+        .containsExactly(
+            new Pair(1002, 1007), new Pair(1002, 1009), new Pair(1006, 1007), new Pair(1006, 1009));
+    assertThat(job.takeRejects()).hasSize(4);
+  }
+
+  @Test
+  void poisonThatComesAfterItsPartnersIsRejectedOnceAndNotKept() {
+    JobDriver<Event> job = JobDriver.start(poisonedBy(1004), Event.class);
+    job.send(Jobs.at(1001, 1003, 1004, 1005, 1006)).runBatch();
+
+    assertThat(job.take("pairs", Pair.class))
+        .containsExactly(new Pair(1006, 1001), new Pair(1006, 1003), new Pair(1006, 1005));
+    assertThat(job.takeRejects()).extracting(JobDriver.Reject::offset).containsExactly(2L);
+  }
+
+  @Test
+  @KnownBug(id = "N203", failsWith = "the pairs of sound records")
+  void norDoesOneThatIsTheirOnlyPartnerSoFar() {
+    JobDriver<Event> job = JobDriver.start(poisonedBy(1000), Event.class);
+    job.send(Jobs.at(1000, 1003, 1004)).runBatch();
+
+    assertThat(job.take("pairs", Pair.class))
+        .as("the pairs of sound records")
+        .containsExactly(new Pair(1004, 1003));
+  }
+
+  private static Job poisonedBy(long... paymentsMs) {
+    return refunds(
+        Duration.ofMillis(699),
+        (payment, refund) -> {
+          if (LongStream.of(paymentsMs).anyMatch(ms -> ms == payment.timeMs())) {
+            throw new IllegalArgumentException("poison");
+          }
+          return new Pair(payment.timeMs(), refund.timeMs());
+        });
   }
 
   @Test

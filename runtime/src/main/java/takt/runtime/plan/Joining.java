@@ -1,5 +1,6 @@
 package takt.runtime.plan;
 
+import takt.runtime.exec.Pairs;
 import static takt.runtime.plan.Definition.require;
 
 import java.lang.invoke.MethodType;
@@ -92,14 +93,31 @@ final class Joining {
         Side<K, O> other,
         State<Object[]> state,
         KeyContext<K, Object> key,
-        Consumer<O> pair) {
+        BiFunction<T, O, ?> result) {
+      Pairs pairs = ((Pairs.Owner) key).pairs();
+      pairs.beginTry();
+      Consumer<O> pair =
+          partner -> {
+            if (!pairs.next()) {
+              return;
+            }
+            Object made;
+            try {
+              made = UserCode.result(result.apply(record, partner));
+            } catch (RuntimeException failure) {
+              pairs.threw(failure, () -> toJson(part, toJson(record), other.toJson(partner)));
+              return;
+            }
+            pairs.passed();
+            key.emit(made);
+          };
       long time = timeMs.applyAsLong(record);
       if (time < -Windows.MAX_MS || time > Windows.MAX_MS) {
         throw new RejectedException("The time " + time + " is too far from zero for a join");
       }
       long closedMs = EventTime.of(((Relay) key).step()).closedMs();
       if (time < closedMs) {
-        key.emit(new Late(time, WindowedFlow.toJson(codec, record, stream.input().job.semantics)));
+        key.emit(new Late(time, toJson(record)));
       }
       Object[] value = state.orElse(new Object[] {NO_RECORDS, NO_RECORDS, false});
       keep(record, part, value, state, key);
@@ -114,6 +132,16 @@ final class Joining {
       }
       Object[] newest = (Object[]) value[part == FIRST ? SECOND : FIRST];
       other.forEachBetween(newest, fromMs, time + reachMs, pair);
+      pairs.throwIfAnyDid();
+    }
+
+    private String toJson(T record) {
+      return WindowedFlow.toJson(codec, record, stream.input().job.semantics);
+    }
+
+    private static String toJson(int part, String own, String partner) {
+      return "{\"first\":%s,\"second\":%s}"
+          .formatted(part == FIRST ? own : partner, part == FIRST ? partner : own);
     }
 
     private void keep(
@@ -232,11 +260,11 @@ final class Joining {
     Handler<K, A, Object[], Object> onFirst =
         (a, state, key) ->
             first.take(
-                a, FIRST, second, state, key, b -> key.emit(UserCode.result(result.apply(a, b))));
+                a, FIRST, second, state, key, result::apply);
     Handler<K, B, Object[], Object> onSecond =
         (b, state, key) ->
             second.take(
-                b, SECOND, first, state, key, a -> key.emit(UserCode.result(result.apply(a, b))));
+                b, SECOND, first, state, key, (own, a) -> result.apply(a, own));
     Handler<K, Timer, Object[], Object> onTimer =
         (timer, state, key) -> forget(first, second, timer, state);
     // The timers that are set depend on the bounds, so an upgrade must not change those.

@@ -1,5 +1,6 @@
 package takt.runtime.time;
 
+import takt.runtime.exec.Pairs;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -27,7 +28,7 @@ import takt.runtime.state.KeyedStore;
  * their keys' state. A {@link takt.runtime.exec.Template}.
  */
 public final class ProcessLoop extends Relay
-    implements Operator.Task, KeyContext<Object, Object>, Timers.Callback {
+    implements Operator.Task, KeyContext<Object, Object>, Timers.Callback, Pairs.Owner {
   private final Stage stage;
   private final ProcessInput first;
   private final @Nullable ProcessInput second;
@@ -39,6 +40,7 @@ public final class ProcessLoop extends Relay
   private final @Nullable Handler<Object, Object, Object, Object> onTimer;
   private final @Nullable KeyCollections collections;
   private final KeyBlock block;
+  private final Pairs pairs;
   private final Words key = new Words();
 
   /** Records and timers since the last batch began. */
@@ -66,12 +68,16 @@ public final class ProcessLoop extends Relay
     this.onTimer = onTimer;
     this.collections = collections;
     block = new KeyBlock(stage, first.edge(), store);
+    pairs = new Pairs(stage);
   }
 
   @Override
   public void run(Arrivals arrivals) {
     store.begin(frame.batch(), frame.step().intervalMs(), handled);
     handled = 0;
+    // The batch before may have been cut off within a record.
+    pairs.endRecord();
+    pairs.beginTry();
     if (timers != null) {
       timers.begin();
     }
@@ -122,7 +128,12 @@ public final class ProcessLoop extends Relay
       out.end();
       cell.check();
     } catch (Throwable failure) {
-      if (retryOrReject(failure, retries, input.codec(), new Words(words, key.size, end))) {
+      if (pairs.isToBlame()) {
+        boolean again = pairs.retryOrReject(retries);
+        takeBack();
+        process(words, start, hash, guess, again ? retries + 1 : 0);
+        pairs.endRecord();
+      } else if (retryOrReject(failure, retries, input.codec(), new Words(words, key.size, end))) {
         process(words, start, hash, guess, retries + 1);
       }
       return;
@@ -167,13 +178,17 @@ public final class ProcessLoop extends Relay
 
   private boolean retryOrReject(Throwable failure, int retries, Codec codec, Words shown) {
     boolean again = stage.retryOrReject(failure, retries, codec.type, shown);
+    takeBack();
+    return again;
+  }
+
+  private void takeBack() {
     if (timers != null) {
       timers.takeBack();
     }
     if (collections != null) {
       collections.takeBack();
     }
-    return again;
   }
 
   private void keep(long hash) {
@@ -191,6 +206,11 @@ public final class ProcessLoop extends Relay
     return Math.min(
         timers == null ? Long.MAX_VALUE : timers.nextBatch(),
         collections == null ? Long.MAX_VALUE : collections.nextBatch());
+  }
+
+  @Override
+  public Pairs pairs() {
+    return pairs;
   }
 
   @Override
