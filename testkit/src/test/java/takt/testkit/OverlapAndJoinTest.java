@@ -1,6 +1,5 @@
 package takt.testkit;
 
-import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.BiFunction;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import takt.api.Aggregator;
 import takt.api.Job;
@@ -135,6 +135,26 @@ class OverlapAndJoinTest {
         .containsExactly(
             new Pair(1002, 1007), new Pair(1002, 1009), new Pair(1006, 1007), new Pair(1006, 1009));
     assertThat(job.takeRejects()).hasSize(4);
+  }
+
+  @Test
+  void itsManyPartnersInABatchDoNotFailTheJob() {
+    JobDriver<Event> job = JobDriver.start(poisonedBy(1000), Event.class);
+    job.send(Jobs.at(1000, 1002));
+    job.send(Jobs.at(LongStream.range(0, 25).map(i -> 1003 + 2 * i).toArray())).runBatch();
+
+    assertThat(job.take("pairs", Pair.class)).hasSize(25);
+    assertThat(job.takeRejects()).hasSize(25);
+  }
+
+  @Test
+  void norDoesOneRecordThatThrowsWithManyOfItsPartners() {
+    long[] poison = LongStream.range(0, 15).map(i -> 1000 + 2 * i).toArray();
+    JobDriver<Event> job = JobDriver.start(poisonedBy(poison), Event.class);
+    job.send(Jobs.at(poison)).send(Jobs.at(1100, 1101)).runBatch();
+
+    assertThat(job.take("pairs", Pair.class)).containsExactly(new Pair(1100, 1101));
+    assertThat(job.takeRejects()).hasSize(15);
   }
 
   @Test

@@ -1,10 +1,12 @@
 package takt.runtime.exec;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.util.BitSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import takt.runtime.codec.Hashes;
 
 /**
  * Decides whether a throw of a join's function is due to the record that has come. If that makes
@@ -19,7 +21,18 @@ public final class Pairs {
     Pairs pairs();
   }
 
-  private record Throw(RuntimeException failure, int index, Supplier<String> json) {}
+  /** A pair's records as JSON. */
+  public record Shown(String both, String partner) {}
+
+  /**
+   * How a rejected pair counts in the balances: once for its kept partner in a batch, as a record
+   * that fans out does.
+   *
+   * @param counts whether it is the first of the record that came, which so never counts for more
+   */
+  record Blame(long partnerHash, boolean counts) {}
+
+  private record Throw(RuntimeException failure, int index, Supplier<Shown> shown) {}
 
   private final Stage stage;
 
@@ -47,13 +60,13 @@ public final class Pairs {
   }
 
   /** Holds the throw back until it is known whether another pair passes. */
-  public void threw(RuntimeException failure, Supplier<String> json) {
+  public void threw(RuntimeException failure, Supplier<Shown> shown) {
     if (!stage.semantics().atLeastV3() || IoFailures.behind(failure) != null) {
       first = null;
       throw failure;
     }
     if (first == null) {
-      first = new Throw(failure, index, json);
+      first = new Throw(failure, index, shown);
     }
     if (hasPassed) {
       throwIfAnyDid();
@@ -83,10 +96,16 @@ public final class Pairs {
   public boolean retryOrReject(int retries) {
     Throw blamed = requireNonNull(first);
     first = null;
-    boolean again =
-        stage.retryOrReject(blamed.failure(), retries, false, false, blamed.json().get());
-    rejected.set(blamed.index(), !again);
-    return again;
+    Shown shown = blamed.shown().get();
+    byte[] partner = shown.partner().getBytes(UTF_8);
+    stage.blame = new Blame(Hashes.of(0, partner, 0, partner.length), rejected.isEmpty());
+    try {
+      boolean again = stage.retryOrReject(blamed.failure(), retries, false, false, shown.both());
+      rejected.set(blamed.index(), !again);
+      return again;
+    } finally {
+      stage.blame = null;
+    }
   }
 
   public void endRecord() {

@@ -1,6 +1,5 @@
 package takt.runtime.plan;
 
-import takt.runtime.exec.Pairs;
 import static takt.runtime.plan.Definition.require;
 
 import java.lang.invoke.MethodType;
@@ -22,6 +21,7 @@ import takt.runtime.codec.Codec;
 import takt.runtime.codec.Tuple;
 import takt.runtime.codec.Type;
 import takt.runtime.codec.Words;
+import takt.runtime.exec.Pairs;
 import takt.runtime.exec.Receiver;
 import takt.runtime.exec.Relay;
 import takt.runtime.exec.UserCode;
@@ -105,7 +105,7 @@ final class Joining {
             try {
               made = UserCode.result(result.apply(record, partner));
             } catch (RuntimeException failure) {
-              pairs.threw(failure, () -> toJson(part, toJson(record), other.toJson(partner)));
+              pairs.threw(failure, () -> show(part, toJson(record), other.toJson(partner)));
               return;
             }
             pairs.passed();
@@ -139,9 +139,11 @@ final class Joining {
       return WindowedFlow.toJson(codec, record, stream.input().job.semantics);
     }
 
-    private static String toJson(int part, String own, String partner) {
-      return "{\"first\":%s,\"second\":%s}"
-          .formatted(part == FIRST ? own : partner, part == FIRST ? partner : own);
+    private static Pairs.Shown show(int part, String own, String partner) {
+      String both =
+          "{\"first\":%s,\"second\":%s}"
+              .formatted(part == FIRST ? own : partner, part == FIRST ? partner : own);
+      return new Pairs.Shown(both, partner);
     }
 
     private void keep(
@@ -258,13 +260,10 @@ final class Joining {
           Windows.MAX_MS);
     }
     Handler<K, A, Object[], Object> onFirst =
-        (a, state, key) ->
-            first.take(
-                a, FIRST, second, state, key, result::apply);
+        (a, state, key) -> first.take(a, FIRST, second, state, key, result::apply);
     Handler<K, B, Object[], Object> onSecond =
         (b, state, key) ->
-            second.take(
-                b, SECOND, first, state, key, (own, a) -> result.apply(a, own));
+            second.take(b, SECOND, first, state, key, (own, a) -> result.apply(a, own));
     Handler<K, Timer, Object[], Object> onTimer =
         (timer, state, key) -> forget(first, second, timer, state);
     // The timers that are set depend on the bounds, so an upgrade must not change those.

@@ -1,6 +1,5 @@
 package takt.runtime.time;
 
-import takt.runtime.exec.Pairs;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -15,6 +14,7 @@ import takt.runtime.collect.KeyCollections;
 import takt.runtime.exec.Fanout;
 import takt.runtime.exec.KeyBlock;
 import takt.runtime.exec.Operator;
+import takt.runtime.exec.Pairs;
 import takt.runtime.exec.Relay;
 import takt.runtime.exec.Stage;
 import takt.runtime.exec.StateCell;
