@@ -4,8 +4,10 @@
 
 **Cause.** The new code replays only if it has as many stages as the old. A job's record had only the stages of its first batch, which in an iterative job is the load.
 
-**Fix.** The record has an iteration's stages too, and both numbers must agree. Otherwise the old code replays.
+**Fix.** The record has an iteration's stages too, and they must be as many as the commit log shows for the last iteration. Otherwise the old code replays.
 
-**Cost.** If an earlier release took either revision, an iteration's stages are not known, so the old code replays. A coordinator of an earlier release draws the further stages on its status page.
+The first fix compared the two records, and took an earlier release's unknown stages for different ones. A tester showed that such a job's broken code then replayed, where ef2796fd used the mended one, and the job finished with wrong models.
 
-**Test.** `IterationReplayTest`.
+**Cost.** The resume reads the last commit. If an earlier release took the upgrade that waits, it is refused until that upgrade is repeated.
+
+**Tests.** `IterationReplayTest` and `ReplayingCodeTest`.

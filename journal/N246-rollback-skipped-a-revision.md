@@ -5,9 +5,11 @@ failed job is the code that failed.
 
 **Cause.** An upgrade of a job that has yet to take its checkpoint replaces the waiting revision, and that is not kept. `rollback` took the latest one that is.
 
-**Fix.** `rollback` goes back by exactly one revision, or is refused and names those that it can reach. Keeping the replaced one would put the list of revisions and their
-archive out of order, on which replays rest.
+**Fix.** While an upgrade waits that has replaced another, a plain `rollback` is refused, and names the revisions that it can reach. Once the job has gone on, it takes the last code that ran.
+Keeping the replaced one would put the list of revisions and their archive out of order, on which replays rest.
+
+The first fix refused at every gap in the revisions. A tester showed that an accepted replay leaves gaps too.
 
 **Cost.** After two upgrades of a cancelled or failed job, a rollback needs `--to`, or an upgrade with the jar.
 
-**Test.** `RollbackChoiceTest.itDoesNotPassOverARevisionThatWasReplacedBeforeItRan`.
+**Tests.** In `RollbackChoiceTest`, `itDoesNotPassOverARevisionThatWasReplacedBeforeItRan` and `anAcceptedReplayThatHasReplacedItsOwnUpgradeLeavesTheWayBack`.

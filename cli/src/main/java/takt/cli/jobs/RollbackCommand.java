@@ -54,6 +54,15 @@ public final class RollbackCommand extends JobCommand {
     return first.revision();
   }
 
+  /** An accepted replay and a new release also leave gaps, but of code that is kept. */
+  private static boolean hasReplacedAWaitingUpgrade(JobRecord job) {
+    Code ran = job.spec().code();
+    Code latest = job.latestCode();
+    return latest.revision() > ran.revision() + 1
+        && !latest.acceptsReplay()
+        && ran.semantics().isLatest();
+  }
+
   static Code choose(JobRecord job, @Nullable Integer to) {
     List<Code> earlier = new ArrayList<>(job.earlierCode());
     if (job.upgrade() != null) {
@@ -61,8 +70,9 @@ public final class RollbackCommand extends JobCommand {
     }
     int current = firstRevisionOf(job.latestCode(), earlier);
     return earlier.stream()
-        .filter(code -> code.revision() == (to == null ? current - 1 : to))
-        .findAny()
+        .filter(code -> to == null ? code.revision() < current : to == code.revision())
+        .filter(code -> to != null || !hasReplacedAWaitingUpgrade(job))
+        .reduce((older, newer) -> newer)
         .orElseThrow(
             () ->
                 new TaktException(

@@ -72,6 +72,16 @@ class RollbackChoiceTest {
     assertThat(RollbackCommand.choose(job, 0).revision()).isZero();
   }
 
+  @Test
+  void anAcceptedReplayThatHasReplacedItsOwnUpgradeLeavesTheWayBack() {
+    Code good = code(0, GOOD, Semantics.LATEST);
+    Code accepted = code(1, BAD, Semantics.LATEST).afterAnyReplay();
+
+    assertThat(RollbackCommand.choose(after(good).withCode(good, accepted), null).revision())
+        .isZero();
+    assertThat(RollbackCommand.choose(after(good, accepted), null).revision()).isZero();
+  }
+
   private static JobRecord after(Code first, Code... upgrades) {
     JobSpec spec =
         new JobSpec(1, "pay", first, Endpoint.STORE, Endpoint.STORE, Settings.DEFAULT, null);

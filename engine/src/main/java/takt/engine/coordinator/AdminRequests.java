@@ -15,6 +15,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import takt.base.EventLoop;
+import takt.engine.coordinator.admission.CommittedIteration;
 import takt.engine.coordinator.admission.FactsRequest;
 import takt.engine.coordinator.admission.JobAdmission;
 import takt.engine.coordinator.admission.JobUpgrade;
@@ -122,7 +123,19 @@ public final class AdminRequests implements Admin {
 
   @Override
   public CompletableFuture<Void> resume(String job, boolean acceptReplay) {
-    return edit(job, record -> resumed(record, acceptReplay));
+    if (!acceptReplay) {
+      return edit(job, record -> resumed(record, UnaryOperator.identity()));
+    }
+    return change(
+        job,
+        (term, its, done) ->
+            CommittedIteration.findStages(
+                term,
+                its.scope(),
+                its.record(),
+                stages ->
+                    its.change(
+                        token, record -> resumed(record, now -> accepting(now, stages)), done)));
   }
 
   /**
@@ -130,7 +143,7 @@ public final class AdminRequests implements Admin {
    * checkpoint by the old code. A stop that is under way is cancelled, since it may wait long for
    * its sink.
    */
-  private static JobRecord resumed(JobRecord record, boolean acceptReplay) {
+  private static JobRecord resumed(JobRecord record, UnaryOperator<JobRecord> change) {
     boolean underWay =
         record.state() == JobState.RUNNING
             || (record.state() == JobState.STOPPING && record.upgrade() != null);
@@ -138,17 +151,19 @@ public final class AdminRequests implements Admin {
       return record;
     }
     requireState(record, JobState.STOPPING, JobState.STOPPED, JobState.FAILED, JobState.CANCELLED);
-    JobRecord next = record;
-    if (acceptReplay) {
-      // Replays with the newest code, since the old may be unable to run at all. That needs as many
-      // stages as the batches were committed with.
-      Code old = record.spec().code();
-      Code latest = record.latestCode();
-      next =
-          record.withCode(
-              latest.hasStagesAs(old, record.mode()) ? latest : old, latest.afterAnyReplay());
-    }
+    JobRecord next = change.apply(record);
     return next.withState(next.upgrade() == null ? JobState.RUNNING : JobState.STOPPING, "");
+  }
+
+  /**
+   * Replays with the newest code, since the old may be unable to run at all. That needs as many
+   * stages as the batches were committed with.
+   */
+  private static JobRecord accepting(JobRecord record, int iterationStages) {
+    Code old = record.spec().code();
+    Code latest = record.latestCode();
+    return record.withCode(
+        latest.canReplay(old, iterationStages) ? latest : old, latest.afterAnyReplay());
   }
 
   @Override

@@ -109,12 +109,25 @@ public record Code(
     return stages.stream().filter(stage -> !stage.startsWith(OF_ITERATION)).toList();
   }
 
-  /** Whether each kind of batch is known to have as many stages as under other code. */
-  public boolean hasStagesAs(Code other, JobMode mode) {
+  /**
+   * Whether it has as many stages as older code had for each kind of batch.
+   *
+   * @param iterationStages of the committed iterations, or 0 if there are none
+   * @throws IllegalArgumentException if that is not known
+   */
+  public boolean canReplay(Code old, int iterationStages) {
     int first = firstStages().size();
-    return stages.size() == other.stages.size()
-        && first == other.firstStages().size()
-        && (!mode.iterates() || first < stages.size());
+    if (iterationStages > 0 && first == stages.size()) {
+      if (name.equals(old.name)
+          && options.equals(old.options)
+          && contents().equals(old.contents())) {
+        return true;
+      }
+      throw new IllegalArgumentException(
+          "an earlier release took the job's upgrade, and did not note its stages; give 'takt upgrade' that code again, and then resume it");
+    }
+    return first == old.firstStages().size()
+        && (iterationStages == 0 || iterationStages == stages.size() - first);
   }
 
   public DropCounts dropCounts() {
