@@ -10,7 +10,9 @@ record, where the live job's waited for the idle time.
 first submit, and as quiet after their last record. A partition whose backlog goes on beyond the range stays a backlog, and an empty one that was added later joins when
 it did. Beside a source that has no end, a partition that has ended still lets go, or its lag would hold the job for good.
 
+At first such an empty partition also put off the range's end, by as many seals as one fetch had brought. A tester showed that a recovery then moved the last rows. It now never does.
+
 **Cost.** Such a range may run some more empty batches. Ranges of ef2796fd follow no stored cuts, so they compute as they did.
 
-**Test.** `KafkaJobsTest.aRangeClosesItsWindowsInTheBatchesOfTheLiveJob`, and in `SealedRangeTest` `anEmptyPartitionJoinsWhenItJoinedTheLiveJob` and
+**Test.** `KafkaJobsTest.aRangeClosesItsWindowsInTheBatchesOfTheLiveJob`, and in `SealedRangeTest` `anEmptyPartitionJoinsWhenItJoinedTheLiveJob`, `anEmptyPartitionThatHasNotJoinedDoesNotPutOffItsEnd` and
 `aBacklogThatGoesOnBeyondItEndsOnlyWithItsLastBatch`.

@@ -41,9 +41,7 @@ final class SealedRangeReader implements SourceReader {
     void reach(long batch, RangeSeals seals) throws IOException {
       while (!ended) {
         TopicRecord next = peek();
-        if (next == null
-            && sealer.heldBytes() == due.heldBytes()
-            && (isJoinKnown || rules.openMs(batch) >= range.endMs())) {
+        if (next == null && sealer.heldBytes() == due.heldBytes() && isJoinKnown) {
           ended = true;
           due.reach(at.offset(), Cut.ENDED);
           seals.forget(number);
@@ -62,16 +60,21 @@ final class SealedRangeReader implements SourceReader {
     }
 
     /**
-     * A partition whose backlog goes on beyond the range held the live job's watermark, so it ends
-     * only with the range's last batch.
+     * Says when the partition ends, which must not depend on how many seals have been fetched. One
+     * whose backlog goes on beyond the range held the live job's watermark, so it ends only with
+     * the range's last batch.
      */
-    Cut withBacklog(Cut cut, long batch) throws IOException {
-      TopicRecord beyond = cut.nextBatch() == Cut.ENDED ? first() : null;
-      return beyond != null
+    Cut withItsEnd(Cut cut, long batch) throws IOException {
+      boolean isEmpty = at.offset() == 0 && peek() == null;
+      if (!isEmpty && cut.nextBatch() != Cut.ENDED) {
+        return cut;
+      }
+      TopicRecord beyond = first();
+      boolean holds =
+          beyond != null
               && rules.batchAt(beyond.timeMs()) < rules.batchAt(rules.backlogEndMs())
-              && batch < rules.batchAt(range.endMs() - 1)
-          ? new Cut(cut.end(), rules.batchAt(range.endMs() - 1), cut.late())
-          : cut;
+              && batch < rules.batchAt(range.endMs() - 1);
+      return new Cut(cut.end(), holds ? rules.batchAt(range.endMs() - 1) : Cut.ENDED, cut.late());
     }
 
     private @Nullable TopicRecord first() throws IOException {
@@ -111,7 +114,7 @@ final class SealedRangeReader implements SourceReader {
     partition.reach(batch, sealsFor(batch));
     DueRecords.Taken taken = partition.due.cut(batch, from);
     taken.handTo(into);
-    return partition.withBacklog(taken.cut(), batch);
+    return partition.withItsEnd(taken.cut(), batch);
   }
 
   @Override

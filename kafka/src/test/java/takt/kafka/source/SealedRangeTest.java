@@ -100,6 +100,22 @@ class SealedRangeTest {
   }
 
   @Test
+  void anEmptyPartitionThatHasNotJoinedDoesNotPutOffItsEnd() throws Exception {
+    String topic = newTopic(1);
+    try (ReaderRun live = new ReaderRun(topic, "").untilNow()) {
+      send(topic, 0, System.currentTimeMillis(), "last");
+      live.until(1).untilNow().untilNow().untilNow().pause();
+      SharedBroker.ADMIN.createPartitions(Map.of(topic, NewPartitions.increaseTo(2))).all().get();
+      while (live.source.partitions() < 2) {
+        Thread.sleep(10);
+      }
+      try (ReaderRun range = new ReaderRun(topic, "end=latest").until(1)) {
+        assertThat(range.nextBatch()).isEqualTo(Cut.ENDED);
+      }
+    }
+  }
+
+  @Test
   void aBacklogThatGoesOnBeyondItEndsOnlyWithItsLastBatch() throws Exception {
     String topic = newTopic(1);
     long startMs = System.currentTimeMillis() / 1000 * 1000 - 60_000;
