@@ -12,4 +12,7 @@ share a question, but never one that was put before they came.
 **Cost.** Each request waits for one or two reads of the metastore. While no majority of the metastore answers, HTTP input is refused, where it was stored up to the
 backlog's bound. Kafka's own producers are not affected.
 
+Requests of one record ran in turn with 653a308b, three times each, on five crowded cores. One client made 39 to 70 a second against 123 to 166, and 16 made 416 to 496 against 740 to 1,085.
+Ingest stalled for 2.6 s when the metastore's leader froze, and for 0.7 s when it was killed, against 0.1 s.
+
 **Test.** In the server's `GuardsTest`, `norDoesItTakeInputByWhatItKnowsOfTheJobs` and `aLeaderOfAnEarlierEpochTakesNoInput`; and `MetastorePulseTest`.

@@ -161,7 +161,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N117 | `set` or an upgrade applied to a part of an iterative job's batch 0 | [set during a load](N117-set-during-a-load.md) | `ModelTest` | fixed |
 | N118 | `takt state` named a wrong batch of an iterative job | [state named another batch](N118-state-named-another-batch.md) | `ModelTest` | fixed |
 | N119 | `takt state` showed an expired key after an upgrade | [state showed an expired key](N119-state-showed-an-expired-key.md) | `UpgradeTest` | fixed |
-| N120 | after a restore a Kafka sink dropped rows of new batches | [sink after a restore](N120-sink-after-a-restore.md) | `SinkLossTest`, `SinkTipsTest`, `SinkOnFailingBrokersTest`, `SinkSuccessionTest` | fixed, the job fails by name; open for a forgotten opening that listed nothing, or lies 10,000 markers back in an earlier release's job |
+| N120 | after a restore a Kafka sink dropped rows of new batches | [sink after a restore](N120-sink-after-a-restore.md) | `SinkLossTest`, `SinkTipsTest`, `SinkOnFailingBrokersTest`, `SinkSuccessionTest` | fixed, the job fails by name; open for a forgotten opening that neither claimed nor listed |
 | N121 | ingest stood still while a broker was out of the leader's reach | [ingest out of reach](N121-ingest-out-of-reach.md) | `LeaderOutOfReachTest`, `StrandingTest`, `HandOverTest`, `GroupOutOfReachTest`, `InputProgressTest`, `KafkaJobsTest` | fixed |
 | N122 | a Java reader that had been interrupted ended early | [interrupted reader](N122-interrupted-reader.md) | `ModelTest` | fixed |
 | N123 | an upgrade deleted the output of a job that 0dc1a56 left stopped | [upgrade expired old output](N123-upgrade-expired-old-output.md) | `StoredFormatsTest` | fixed |
@@ -195,17 +195,17 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N172 | a live upgrade that moved a list gave wrong rows | [list moved](N172-list-moved-in-a-live-upgrade.md) | `UpgradeTest`, `LiveUpgradeTest` | fixed |
 | N173 | empty batches were skipped across a live upgrade | [leap across an upgrade](N173-leap-across-an-upgrade.md) | `LiveUpgradeTest` | fixed |
 | N174 | an earlier release's large rows could not be made again | [large rows](N174-large-rows-of-an-earlier-release.md) | `LargeRecordsTest` | fixed |
-| N175 | one batch that ran live could be too large to run again | [one large batch](N175-one-large-batch-run-again.md) | `BundlesTest`, `LargeRecordsTest` | fixed for a lane's 2 GiB; open for a frame's 1,023 MiB |
+| N175 | one batch that ran live could be too large to run again | [one large batch](N175-one-large-batch-run-again.md) | `BundlesTest`, `LargeRecordsTest`, `LinksTest` | fixed |
 | N180 | two damaged brokers restarted at once | [two repairs at once](N180-two-repairs-at-once.md) | `RepairTurnTest` | fixed |
 | N181 | input was trimmed under groups without an assignment | [groups without an assignment](N181-groups-without-an-assignment.md) | `SubscriptionsTest` | fixed |
 | N182 | a flipped bit took restarts of Kafka to mend | [a restart for a flipped bit](N182-a-restart-for-a-flipped-bit.md) | `SegmentRepairTest`, `DurabilityTest` | fixed |
-| N183 | large records overran a replay or a remake | [large records](N183-large-records-in-a-replay.md) | `LargeRecordsTest` | fixed; narrowed for a remake of an earlier release's batches |
+| N183 | large records overran a replay or a remake | [large records](N183-large-records-in-a-replay.md) | `LargeRecordsTest` | fixed |
 | N184 | a hand-over of over 1 GiB failed the job | [state that fits no frame](N184-state-that-fits-no-frame.md) | `RetireTest` | fixed |
 | N185 | a broker served a batch whose offset was too low | [offset too low](N185-offset-too-low-served.md) | `DurabilityTest` | fixed |
 | N186 | a broker with two damaged segments died at every start | [dies at every start](N186-dies-at-every-start.md) | `SegmentRepairTest`, `DurabilityTest` (slow) | narrowed: only the first start dies |
 | N187 | compaction gave damage a new checksum | [compaction hides damage](N187-compaction-hides-damage.md) | `GuardsTest` | fixed |
 | N188 | a look-up by time believed a damaged batch | [look-up by time](N188-look-up-by-time.md) | `GuardsTest` | fixed |
-| N189 | a batch whose offset has moved into a gap is served | [offset within a gap](N189-offset-within-a-gap.md) | `GuardsTest` | open |
+| N189 | a batch whose offset had moved into a gap was served | [offset within a gap](N189-offset-within-a-gap.md) | `GuardsTest`, `GapsTest` | fixed |
 | N190 | `retire` gave up the last copy of a block | [retiring workers that are down](N190-retiring-workers-that-are-down.md) | `RetireTest` | fixed |
 | N191 | After a restore, a `Sink` of the user's lost and repeated rows | [own sink after a restore](N191-own-sink-after-a-restore.md) | `SinkAcrossRevisionsTest` | fixed |
 | N192 | A nested Protobuf message after a map field was read as its neighbour | [nested protobuf types](N192-nested-protobuf-types.md) | `MisfitsTest` | fixed |
@@ -216,14 +216,32 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N197 | An upgrade that was tried again made healthy workers drop their state | [second try of an upgrade](N197-second-try-of-an-upgrade.md) | `LiveUpgradeTest` | fixed |
 | N198 | An HTTP read waited 30 s for the metastore, and not 4 s | [http reads without a metastore](N198-http-reads-without-a-metastore.md) | `StatusPageTest` | fixed |
 | N199 | Damage to a compacted segment's aborted transactions hid committed records | [aborts of a compacted segment](N199-aborts-of-a-compacted-segment.md) | `GuardsTest` | fixed |
-| N200 | A job with `start=TIME` can skip all existing input | [look up past a trimmed record](N200-look-up-past-a-trimmed-record.md) | `GuardsTest` | open |
-| N201 | A damaged time index can name a later batch of the same time | [time index names a later batch](N201-time-index-names-a-later-batch.md) | `GuardsTest` | open |
+| N200 | a job with `start=TIME` can skip all existing input | [look up past a trimmed record](N200-look-up-past-a-trimmed-record.md) | `TimeSearchTest`, `GuardsTest` | fixed |
+| N201 | a damaged time index can name a later batch of the same time | [time index names a later batch](N201-time-index-names-a-later-batch.md) | `GuardsTest` | fixed |
+| N202 | a fetch during a compaction made a sound broker restart Kafka | [fetch races a compaction](N202-fetch-races-a-compaction.md) | `GuardsTest` | fixed |
 | N203 | a poison record that a join has kept gets its partners rejected | [poison kept by a join](N203-poison-kept-by-a-join.md) | `OverlapAndJoinTest` | narrowed; open if it is their only partner, and it can still fail the job |
+| N210 | a submit timed out while one of three brokers was frozen | [submit beside a silent broker](N210-submit-beside-a-silent-broker.md) | `AskAnyBrokerTest`, `SilentBrokerTest` | fixed |
+| N211 | HTTP ingest into a compacted topic got 503 for ever | [ingest into a compacted topic](N211-ingest-into-a-compacted-topic.md) | `RefusalsTest` | fixed |
+| N212 | a job from an export of an export repeated rows in the first job's sink | [sink of a grandparent](N212-sink-of-a-grandparent.md) | `SinkAcrossRevisionsTest` | fixed |
+| N213 | after a restore, a `Sink` lost rows if its floor was stored late | [floor stored late](N213-floor-stored-late.md) | `SinkAcrossRevisionsTest` | fixed |
+| N214 | the way on after a restore left batches in neither sink, and did not say so | [batches in neither sink](N214-batches-in-neither-sink.md) | `SinkAcrossRevisionsTest` | the remedy names them; the operator copies them |
+| N215 | a job from an export of ef2796fd wrote to the topic of a dropped output | [topic of a dropped output](N215-topic-of-a-dropped-output.md) | `SinkSuccessionTest` | fixed, the submit is refused |
+| N216 | an upgrade that removed a `flatMap` before `iterate` reordered the kept records | [kept records reordered](N216-kept-records-reordered.md) | `UpgradeTest` | fixed |
+| N217 | an accepted replay ran iterations with code of another number of stages | [iterations replayed with other stages](N217-iterations-replayed-with-other-stages.md) | `IterationReplayTest`, `ReplayingCodeTest` | fixed |
+| N218 | nobody could read the load's rows of a job with 0 iterations | [no iteration](N218-no-iteration.md) | `UpgradeTest` | fixed, the submit is refused |
+| N220 | `retire` gave up the last copy when the other holders had lost their disks | [retire after emptied disks](N220-retire-after-emptied-disks.md) | `RetireTest` | fixed; open for an image that cannot be told from the last disk |
+| N221 | after a restore of the metastore, a reader got the rows of a batch's first run | [stale substitute](N221-stale-substitute.md) | `RestoredMetastoreTest`, `SubstitutesTest` | fixed; impossible for what ef2796fd made again |
+| N222 | a job from an export dropped its imported checkpoint | [imported checkpoint dropped](N222-imported-checkpoint-dropped.md) | `AnchorsTest` | fixed |
+| N230 | adding a source to one job moved another job's waiting records | [added source moves records](N230-added-source-moves-records.md) | `AddedSourceTest`, `SealsTest` | fixed |
+| N231 | an added source, or a range beside a live topic, was empty for up to a minute | [added source empty for a minute](N231-added-source-empty-for-a-minute.md) | `AddedSourceTest` | fixed |
+| N232 | a range from a live job's export ignored the stored cuts | [range from an export](N232-range-from-an-export.md) | `ExportsTest` | fixed |
+| N233 | after a coordinator outage, a job ran its backlog without a new partition | [backlog without a new partition](N233-backlog-without-a-new-partition.md) | `CutsTest` | fixed |
+| N234 | on a LogAppendTime topic, a frozen broker stopped the job for 30 s | [wait for stamped records](N234-wait-for-stamped-records.md) | `FormerLeadersTest` | fixed |
 | N240 | a range closed its windows in other batches than the live job | [range held the watermark](N240-range-held-the-watermark.md) | `KafkaJobsTest`, `SealedRangeTest` | fixed |
 | N241 | a deposed leader acknowledged HTTP input that was then lost or cut short | [deposed leader took input](N241-deposed-leader-took-input.md) | `GuardsTest`, `MetastorePulseTest` | fixed |
 | N242 | a timestamp in the future is believed if the job is down meanwhile | [future time while down](N242-future-time-while-down.md) | `AgreementTest` | open; impossible from what Kafka stores |
 | N243 | Kafka clients without TLS fill the heap when their brokers get it | [plain clients meet tls](N243-plain-clients-meet-tls.md) | `TlsAlertTest` | open |
 | N244 | a deposed leader slowed every Kafka producer for good | [deposed leader slowed producers](N244-deposed-leader-slowed-producers.md) | `KafkaJobsTest` | fixed |
 | N245 | a deposed leader called itself the leader in its metrics | [deposed leader in metrics](N245-deposed-leader-in-metrics.md) | `GuardsTest` | fixed |
-| N246 | `rollback` skipped a revision that had not run | [rollback skipped a revision](N246-rollback-skipped-a-revision.md) | `RollbackChoiceTest` | fixed |
+| N246 | `rollback` skipped a revision that had not run | [rollback skipped a revision](N246-rollback-skipped-a-revision.md) | `RollbackChoiceTest` | refused while the later upgrade waits |
 | P55 | the upgrade from ef2796fd stops all nodes | [protocol 3](protocol-3.md) | `VersionsTest` | open |
