@@ -116,7 +116,7 @@ final class Beginning implements Fetches.Subject {
         topic.topicId().toString(),
         offsets,
         start == Place.EARLIEST ? List.of() : witnesses(offsets),
-        start instanceof Time time && range == null ? time.at().toEpochMilli() : 0,
+        start instanceof Time time ? time.at().toEpochMilli() : 0,
         Math.max(origin.openMs(), timeMs(start, offsets)),
         origin.firstSubmitMs(),
         range,

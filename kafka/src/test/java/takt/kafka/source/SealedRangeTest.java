@@ -1,5 +1,6 @@
 package takt.kafka.source;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static takt.kafka.SharedBroker.TOPICS;
@@ -8,6 +9,7 @@ import static takt.kafka.SharedBroker.record;
 import static takt.kafka.SharedBroker.send;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -156,6 +158,47 @@ class SealedRangeTest {
     }
     assertThatThrownBy(() -> new ReaderRun(topic, "end=latest").close())
         .hasMessageContaining("Allow it Read");
+  }
+
+  /** A marker has the time of its commit, so the brokers' look-up names too early an offset. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "&cuts=none"})
+  void itPassesOverTransactionsFromBeforeItsStart(String cuts) throws Exception {
+    String topic = newTopic(2);
+    long startMs = System.currentTimeMillis() - 60_000;
+    try (var producer = SharedBroker.producer(Map.of("transactional.id", topic))) {
+      producer.initTransactions();
+      for (long offMs : List.of(-2_000L, -1_000L, 1_000L, -500L, 2_000L)) {
+        producer.beginTransaction();
+        producer.send(record(topic, 0, startMs + offMs, "at " + offMs)).get();
+        producer.commitTransaction();
+        // This is taken only once that commit's marker has been written.
+        producer.beginTransaction();
+        producer.send(record(topic, 1, startMs - 1_000, "old")).get();
+        producer.commitTransaction();
+      }
+    }
+    String options = "start=" + Instant.ofEpochMilli(startMs) + cuts;
+    try (ReaderRun live = new ReaderRun(topic, options).until(3);
+        ReaderRun range = new ReaderRun(topic, options + "&end=latest")) {
+      while (range.nextBatch() != Cut.ENDED) {
+        range.step();
+        range.reopen();
+      }
+      assertThat(range.values()).containsExactly("at 1000", "at -500", "at 2000");
+      assertThat(range.records).isEqualTo(live.records);
+      List<String> again = new ArrayList<>();
+      for (int partition = 0; partition < 2; partition++) {
+        range
+            .reopen()
+            .reread(
+                range.source.start(partition),
+                range.positions().get(partition),
+                (offset, bytes, start, length) ->
+                    again.add(new String(bytes, start, length, UTF_8)));
+      }
+      assertThat(again).isEqualTo(range.values());
+    }
   }
 
   @Test
