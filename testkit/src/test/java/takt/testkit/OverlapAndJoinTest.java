@@ -89,10 +89,6 @@ class OverlapAndJoinTest {
   }
 
   private static Job refunds(Duration after) {
-    return refunds(after, (payment, refund) -> new Pair(payment.timeMs(), refund.timeMs()));
-  }
-
-  private static Job refunds(Duration after, BiFunction<Event, Event, Pair> pair) {
     return Jobs.job(
         all -> {
           Stream<Event> events = all.watermarks(Event::timeMs, Duration.ofMillis(300));
@@ -108,7 +104,7 @@ class OverlapAndJoinTest {
                   Duration.ofMillis(101),
                   after,
                   Pair.class,
-                  pair)
+                  (payment, refund) -> new Pair(payment.timeMs(), refund.timeMs()))
               .output("pairs");
         });
   }
@@ -179,13 +175,24 @@ class OverlapAndJoinTest {
   }
 
   private static Job poisonedBy(long... paymentsMs) {
-    return refunds(
-        Duration.ofMillis(699),
+    BiFunction<Event, Event, Pair> pair =
         (payment, refund) -> {
           if (LongStream.of(paymentsMs).anyMatch(ms -> ms == payment.timeMs())) {
             throw new IllegalArgumentException("poison");
           }
           return new Pair(payment.timeMs(), refund.timeMs());
+        };
+    Duration near = Duration.ofSeconds(1);
+    return Jobs.job(
+        all -> {
+          Stream<Event> events = all.watermarks(Event::timeMs, near);
+          var refunds = events.filter(event -> event.timeMs() % 2 != 0).keyBy(Event::key);
+          events
+              .filter(event -> event.timeMs() % 2 == 0)
+              .keyBy(Event::key)
+              .connect(refunds)
+              .join("refunds", Event::timeMs, Event::timeMs, near, near, Pair.class, pair)
+              .output("pairs");
         });
   }
 
