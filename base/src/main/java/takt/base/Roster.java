@@ -17,6 +17,8 @@ import java.util.stream.IntStream;
  *     among them, and is {@link Standing#LEAVING} again when it is back.
  * @param emptied the seats whose copies are gone, and not known to be replaced yet: the worker came
  *     back with an empty or old disk, or was given up by force
+ * @param fewHolders each set of seats that held all new blocks with too few copies, in an earlier
+ *     roster, until those are known to have the rest
  */
 @Message(tag = 3)
 public record Roster(
@@ -25,11 +27,12 @@ public record Roster(
     List<Member> members,
     @Since(2) BitSet spares,
     @Since(3) BitSet retiring,
-    @Since(3) BitSet emptied) {
+    @Since(3) BitSet emptied,
+    @Since(3) List<BitSet> fewHolders) {
   public static final Roster EMPTY = new Roster(0, 1, List.of());
 
   public Roster(long version, int copies, List<Member> members) {
-    this(version, copies, members, new BitSet(), new BitSet(), new BitSet());
+    this(version, copies, members, new BitSet(), new BitSet(), new BitSet(), List.of());
   }
 
   /**
@@ -77,7 +80,7 @@ public record Roster(
 
   /** The same workers, as if each had cores of its own. */
   public Roster withoutSpares() {
-    return new Roster(version, copies, members, new BitSet(), retiring, emptied);
+    return new Roster(version, copies, members, new BitSet(), retiring, emptied, fewHolders);
   }
 
   /** An earlier release stored only the standing. */

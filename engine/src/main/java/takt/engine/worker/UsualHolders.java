@@ -52,7 +52,7 @@ final class UsualHolders {
   private static Roster allUp(Roster roster) {
     List<Member> members = roster.members().stream().map(UsualHolders::up).toList();
     return new Roster(
-        0, roster.copies(), members, roster.spares(), roster.retiring(), new BitSet());
+        0, roster.copies(), members, roster.spares(), roster.retiring(), new BitSet(), List.of());
   }
 
   private static Member up(Member member) {

@@ -15,6 +15,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import takt.base.Roster;
 import takt.engine.coordinator.Admin;
 import takt.engine.job.Settings;
@@ -245,6 +246,44 @@ class RetireTest {
           () -> trial.cluster().standing(last) == Roster.Standing.GONE, 20_000, () -> "it stays");
       last.machine().kill();
     }
+    trial.readAll(run.owner());
+  }
+
+  /** The job runs while only two workers are up, and so its blocks get two copies. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void orIfItWasOneOfTooFewWorkersWhenABlockWasWritten(boolean otherComesBackEmpty) {
+    Trial trial = Runs.cluster(1, 3);
+    List<SimNode> old = List.copyOf(trial.cluster().workers());
+    kill(trial, old.subList(0, 1));
+    Run run = finished(trial);
+    kill(trial, old.subList(1, 3));
+    old.get(0).start();
+    trial.addWorker();
+    trial.addWorker();
+    if (otherComesBackEmpty) {
+      restartEmpty(old.get(2));
+    }
+    trial.sim().runFor(20_000);
+    restartCoordinators(trial);
+
+    SimNode last = old.get(1);
+    assertThat(refusal(trial, admin -> admin.retire(last.id()))).contains("last copy", "--force");
+    last.start();
+    trial.sim().runFor(20_000);
+    retireWhileDown(trial, last);
+    trial.readAll(run.owner());
+  }
+
+  @Test
+  void workersThatWereDownWhileTooFewWereUpMayRetire() {
+    Trial trial = Runs.cluster(1, 4);
+    List<SimNode> down = List.copyOf(trial.cluster().workers().subList(0, 2));
+    kill(trial, down);
+    Run run = finished(trial);
+    trial.addWorker();
+    trial.sim().runFor(1_000);
+    down.forEach(worker -> retireWhileDown(trial, worker));
     trial.readAll(run.owner());
   }
 

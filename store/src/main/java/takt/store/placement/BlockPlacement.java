@@ -61,8 +61,13 @@ public final class BlockPlacement {
     holderSets = new HolderSets(grid, hostOf);
     hostsUp = hosts(up);
     lacksSecondHost = roster.lacksSecondHost();
+    quorum = quorumOf(roster);
+  }
+
+  /** How many copies make a block durable. */
+  public static int quorumOf(Roster roster) {
     int seated = roster.seats(s -> s != Standing.GONE).length;
-    quorum = Math.max(1, Math.min(2, Math.min(roster.copies(), seated)));
+    return Math.max(1, Math.min(2, Math.min(roster.copies(), seated)));
   }
 
   private int[] standIns() {

@@ -43,6 +43,7 @@ public final class Membership {
   private final BitSet emptied = new BitSet();
   private final BitSet unannounced = new BitSet();
   private final Set<String> turnedAway = new HashSet<>();
+  private List<BitSet> fewHolders;
   private Roster roster;
   private Control.RosterIs announcement;
   private int storedVersion;
@@ -66,6 +67,7 @@ public final class Membership {
     IntStream.range(0, wanted.size()).forEach(seat -> seats.put(wanted.get(seat).id(), seat));
     IntStream.range(0, wanted.size()).filter(roster::isRetiring).forEach(retiring::set);
     emptied.or(roster.emptied());
+    fewHolders = roster.fewHolders();
     changedAtMs = scope.millis();
     arrivedAtMs = changedAtMs;
   }
@@ -251,7 +253,12 @@ public final class Membership {
   }
 
   private RetirementRules rules() {
-    return new RetirementRules(roster.copies(), wanted, retiring, emptied);
+    return new RetirementRules(roster.copies(), wanted, retiring, emptied, fewHoldersSoFar());
+  }
+
+  /** Those of the stored roster too, unless there is no job to write blocks. */
+  private List<BitSet> fewHoldersSoFar() {
+    return term.jobs().isEmpty() ? fewHolders : RetirementRules.withHoldersOf(roster, fewHolders);
   }
 
   private Standing whenWell(int seat) {
@@ -374,10 +381,11 @@ public final class Membership {
     if (down.length > 0 && hasReplacedCopies()) {
       IntStream.of(down).forEach(this::writeOff);
     }
-    if (!emptied.isEmpty()
-        && !rules().mayLackLastCopy()
+    if (!(emptied.isEmpty() && fewHolders.isEmpty())
+        && rules().canDoWithoutThoseDown()
         && allReport(Heartbeat::earlierBlocksPlaced)) {
       emptied.clear();
+      fewHolders = List.of();
       storeIn(0);
     }
   }
@@ -404,6 +412,7 @@ public final class Membership {
   }
 
   private void store() {
+    fewHolders = fewHoldersSoFar();
     boolean jobsRun = term.jobs().stream().anyMatch(job -> job.record().state().isActive());
     BitSet spares =
         new SpareChoice(roster, wanted, member -> heartbeatTable.machineOf(member).cores(), jobsRun)
@@ -415,7 +424,8 @@ public final class Membership {
             List.copyOf(wanted),
             spares,
             (BitSet) retiring.clone(),
-            (BitSet) emptied.clone());
+            (BitSet) emptied.clone(),
+            fewHolders);
     byte[] bytes = MetastorePaths.ROSTER_FORMAT.encode(next);
     Metastore.Change change =
         storedVersion == Metastore.NO_VERSION
