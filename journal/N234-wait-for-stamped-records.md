@@ -6,6 +6,11 @@
 
 **Fix.** `PartitionEnds` ignores `ProducerPatience` while all that a partition has shown was stamped on arrival.
 
+On an overloaded machine the same case was then silent for 14.7 s, none of it for producers.
+
+**What is left.** A worker learns who stamps the records only from records. One that has only an empty partition still waits for that partition's frozen leader, as in [W16](W16-faults-move-records.md).
+It did so for the whole freeze of 25 s, before the fix and after it.
+
 **Cost.** None. A transaction's records count as stamped earlier, so a partition that has shown one still waits.
 
 **Test.** `FormerLeadersTest.norForTheProducersOfAnActivePartitionThen`.
