@@ -22,7 +22,8 @@ That also lifts the limit from live batches. On a real cluster of three workers,
 **The options that lost.** Pushing all pieces at once would overrun a link's queue of 256 MiB. Failing a live batch that shuffles over 1 GiB would stop jobs that run today, and not help what is committed. Remaking with the batch's first owners
 needs as many workers as it had.
 
-**Cost.** Three messages in the unreleased protocol 3. A frame of over 16 MiB takes one more round trip and one more copy, and a lost piece is noticed after 0.85 s. Workers still need the memory for a batch and its bundles.
+**Cost.** Three messages in the unreleased protocol 3. A frame of over 16 MiB takes one more round trip and one more copy, and a lost piece is noticed after 0.85 s. Eight batches of 360 MB on three workers, with frames of about 40 MB, took 19.7 and 19.0 s, against 19.1 s on ef2796fd, whose other run failed. With 24 batches it took 70.6 and 69.5 s, and once over 80 s, where it was cut off,
+against 75.6 s, 36.6 s and a failure. All ran on three cores of a crowded machine, so these figures settle little. Workers still need the memory for a batch and its bundles.
 
 **Tests.** `BundlesTest` for the first; without the fix, 72 MiB went in one bundle. For the second, `LargeRecordsTest.inARemakeOfOneLargeBatchThatRanOnOneWorker`. To need little memory, it does not reach the limit:
 without the fix, a remake's messages grow with one batch, here of 150 MiB. `LinksTest.theRestOfALargeFrameGetsAroundADeadLink` cuts a link between two pieces. In the storm's odd seeds over 1,000, frames of over 1,000 bytes go in pieces.
