@@ -5,16 +5,20 @@ rejected and lost its pairs with sound orders. After 25 of them the balance fail
 
 **Cause.** `Joining` makes all of a record's pairs within that record's call. At a throw, `ProcessLoop` takes the whole call back, and rejects and strikes the record that came.
 
-**Fix.** Under `Semantics.V3`, a throw of the function is held back until it is known whether the record makes any other pair (`Pairs`). If so, the pair gets the tries and the reject, and the record runs again without it.
-If not, the record is rejected as before, so poison that comes after its partners still has one reject and is not kept. In the job's balance a kept record counts once a batch, and a record that comes counts once at most. No state changes its form.
+**The attempt** is e62a9283 and 13f66646. A throw was held back until it was known whether the record made any other pair. If so, only the pair was rejected, the record was kept, and its partner counted once a batch in the balance.
 
-**What is left.** The tester's job now finishes, and lacks the 33 later pairs of its first click, of 167,306.
+| case | ef2796fd | the attempt |
+| --- | --- | --- |
+| the tester's | fails | finishes, and lacks 33 of 167,306 pairs, those of a click whose only partner was the poison |
+| poison that comes after its partners, and throws with all | one reject | one reject |
+| poison that comes after its partners, throws only with some, and is the only partner of later records | one reject | **fails, also at each resume** |
 
-- A sound record whose only partners are poison is rejected, and so makes no pair with later ones. At that moment nothing tells it from poison that meets one sound partner. Keeping it would also keep such poison, whose later partners would then fail the job.
-- A kept record that throws counts once in each batch. So it can still fail a job that has a partner for it in most batches, and under 100 records a batch; or sooner if it is their only partner. A `RejectedException` does not count.
-  Not counting pairs would let broken code reject half of all pairs, as in [W8](W8-faults-as-rejects.md). A mark on a kept record that has been struck changes the join's stored state, and was not built.
-- A throw from a later step of the stage still takes back all the record's pairs.
+Another tester found the last row. It breaks jobs that run on ef2796fd, so the attempt was taken back.
 
-**Cost.** A record with a pair that throws runs up to 16 more times. Poison that comes is tried against all its partners, and not only the first. A join that throws nothing has one more test of a bit for each pair. That was not timed.
+**Why no rule at the throw is right.** The first row and the last look the same when the pair throws: a record has come, makes one pair, and throws with another. In the first it must be kept, and in the last it must not.
+Only later throws show which record is bad. To use them, each kept record needs a count of its throws and its origin, so that it can be rejected then. That changes the join's stored state, and was not built.
+Even so the partners that were rejected in the meantime would stay rejected. Never counting a pair would let broken code reject every pair of a running job, as in [W8](W8-faults-as-rejects.md).
 
-**Tests.** In `OverlapAndJoinTest`: `aKeptPoisonRecordCostsItsPartnersNoOtherPair`, `eachOfSeveralCostsOnlyItsOwnPair`, `itsManyPartnersInABatchDoNotFailTheJob`, `norDoesOneRecordThatThrowsWithManyOfItsPartners` and `poisonThatComesAfterItsPartnersIsRejectedOnceAndNotKept`. `norDoesOneThatIsTheirOnlyPartnerSoFar` is expected to fail.
+**Cost.** None.
+
+**Test.** `OverlapAndJoinTest.aKeptPoisonRecordCostsItsPartnersNoOtherPair` is expected to fail.

@@ -219,7 +219,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N200 | a job with `start=TIME` can skip all existing input | [look up past a trimmed record](N200-look-up-past-a-trimmed-record.md) | `TimeSearchTest`, `GuardsTest` | fixed |
 | N201 | a damaged time index can name a later batch of the same time | [time index names a later batch](N201-time-index-names-a-later-batch.md) | `GuardsTest` | fixed |
 | N202 | a fetch during a compaction made a sound broker restart Kafka | [fetch races a compaction](N202-fetch-races-a-compaction.md) | `GuardsTest` | fixed |
-| N203 | a poison record that a join has kept gets its partners rejected | [poison kept by a join](N203-poison-kept-by-a-join.md) | `OverlapAndJoinTest` | narrowed; open if it is their only partner, and it can still fail the job |
+| N203 | a poison record that a join has kept gets its partners rejected | [poison kept by a join](N203-poison-kept-by-a-join.md) | `OverlapAndJoinTest` | open; an attempt failed other jobs, and was taken back |
 | N210 | a submit timed out while one of three brokers was frozen | [submit beside a silent broker](N210-submit-beside-a-silent-broker.md) | `AskAnyBrokerTest`, `SilentBrokerTest` | fixed |
 | N211 | HTTP ingest into a compacted topic got 503 for ever | [ingest into a compacted topic](N211-ingest-into-a-compacted-topic.md) | `RefusalsTest` | fixed |
 | N212 | a job from an export of an export repeated rows in the first job's sink | [sink of a grandparent](N212-sink-of-a-grandparent.md) | `SinkAcrossRevisionsTest` | fixed |
@@ -236,7 +236,8 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N231 | an added source, or a range beside a live topic, was empty for up to a minute | [added source empty for a minute](N231-added-source-empty-for-a-minute.md) | `AddedSourceTest` | fixed |
 | N232 | a range from a live job's export ignored the stored cuts | [range from an export](N232-range-from-an-export.md) | `ExportsTest` | fixed |
 | N233 | after a coordinator outage, a job ran its backlog without a new partition | [backlog without a new partition](N233-backlog-without-a-new-partition.md) | `CutsTest` | fixed |
-| N234 | on a LogAppendTime topic, a frozen broker stopped the job for 30 s | [wait for stamped records](N234-wait-for-stamped-records.md) | `FormerLeadersTest` | fixed |
+| N234 | on a LogAppendTime topic, a frozen broker stopped the job for 30 s | [wait for stamped records](N234-wait-for-stamped-records.md) | `FormerLeadersTest` | fixed; an empty partition still has W16's wait |
+| N235 | a range over a transactional topic read records from before its start | [range before its start](N235-range-before-its-start.md) | `SealedRangeTest` | fixed |
 | N240 | a range closed its windows in other batches than the live job | [range held the watermark](N240-range-held-the-watermark.md) | `KafkaJobsTest`, `SealedRangeTest` | fixed |
 | N241 | a deposed leader acknowledged HTTP input that was then lost or cut short | [deposed leader took input](N241-deposed-leader-took-input.md) | `GuardsTest`, `MetastorePulseTest` | fixed |
 | N242 | a timestamp in the future is believed if the job is down meanwhile | [future time while down](N242-future-time-while-down.md) | `AgreementTest` | open; impossible from what Kafka stores |

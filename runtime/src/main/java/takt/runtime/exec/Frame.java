@@ -1,7 +1,5 @@
 package takt.runtime.exec;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +9,6 @@ import takt.api.RejectedException;
 import takt.runtime.Errors;
 import takt.runtime.Lane;
 import takt.runtime.Step;
-import takt.runtime.codec.Hashes;
 import takt.runtime.codec.Words;
 import takt.runtime.shuffle.Envelope;
 
@@ -81,12 +78,6 @@ public final class Frame implements Context {
     if (Envelope.pathWords(header) > 0) {
       path.add(words, start + Envelope.HEADER_WORDS, Envelope.pathWords(header));
     }
-  }
-
-  /** The timers and windows of one time differ only in their keys. */
-  long originHash(String record) {
-    byte[] key = (partition() < 0 ? record : "").getBytes(UTF_8);
-    return Hashes.of(Hashes.step(0, originPartition()) + offset(), key, 0, key.length);
   }
 
   /** Adds an index to the path, and returns its place. */

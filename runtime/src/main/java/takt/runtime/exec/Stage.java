@@ -1,5 +1,7 @@
 package takt.runtime.exec;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -82,9 +84,6 @@ public final class Stage {
 
   /** Present if the next stage can split hot keys. */
   @Nullable Splitter splitter;
-
-  /** Present while one pair of a join is tried again or rejected. */
-  Pairs.@Nullable Blame blame;
 
   private @Nullable RecordGate entrance;
 
@@ -307,10 +306,9 @@ public final class Stage {
       if (IoFailures.behind(failure) != null) {
         throw UserCode.failed(describe(record), failure);
       }
-      if (!undecodable && (blame == null || blame.counts())) {
+      if (!undecodable) {
         String example = describe(record) + " threw " + reason + UserCode.placeOf(failure);
-        long cause = blame == null ? frame.originHash(record) : blame.partnerHash();
-        errors = errors.plus(Errors.ofOne(cause, example));
+        errors = errors.plus(Errors.ofOne(originHash(record), example));
         if (gate != null) {
           strike(gate);
         }
@@ -356,6 +354,12 @@ public final class Stage {
     firings++;
     gate.pass();
     entrance = gate;
+  }
+
+  /** The timers and windows of one time differ only in their keys. */
+  private long originHash(String record) {
+    byte[] key = (frame.partition() < 0 ? record : "").getBytes(UTF_8);
+    return Hashes.of(Hashes.step(0, frame.originPartition()) + frame.offset(), key, 0, key.length);
   }
 
   /**

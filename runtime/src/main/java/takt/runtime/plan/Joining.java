@@ -21,7 +21,6 @@ import takt.runtime.codec.Codec;
 import takt.runtime.codec.Tuple;
 import takt.runtime.codec.Type;
 import takt.runtime.codec.Words;
-import takt.runtime.exec.Pairs;
 import takt.runtime.exec.Receiver;
 import takt.runtime.exec.Relay;
 import takt.runtime.exec.UserCode;
@@ -93,31 +92,14 @@ final class Joining {
         Side<K, O> other,
         State<Object[]> state,
         KeyContext<K, Object> key,
-        BiFunction<T, O, ?> result) {
-      Pairs pairs = ((Pairs.Owner) key).pairs();
-      pairs.beginTry();
-      Consumer<O> pair =
-          partner -> {
-            if (!pairs.next()) {
-              return;
-            }
-            Object made;
-            try {
-              made = UserCode.result(result.apply(record, partner));
-            } catch (RuntimeException failure) {
-              pairs.threw(failure, () -> show(part, toJson(record), other.toJson(partner)));
-              return;
-            }
-            pairs.passed();
-            key.emit(made);
-          };
+        Consumer<O> pair) {
       long time = timeMs.applyAsLong(record);
       if (time < -Windows.MAX_MS || time > Windows.MAX_MS) {
         throw new RejectedException("The time " + time + " is too far from zero for a join");
       }
       long closedMs = EventTime.of(((Relay) key).step()).closedMs();
       if (time < closedMs) {
-        key.emit(new Late(time, toJson(record)));
+        key.emit(new Late(time, WindowedFlow.toJson(codec, record, stream.input().job.semantics)));
       }
       Object[] value = state.orElse(new Object[] {NO_RECORDS, NO_RECORDS, false});
       keep(record, part, value, state, key);
@@ -132,18 +114,6 @@ final class Joining {
       }
       Object[] newest = (Object[]) value[part == FIRST ? SECOND : FIRST];
       other.forEachBetween(newest, fromMs, time + reachMs, pair);
-      pairs.throwIfAnyDid();
-    }
-
-    private String toJson(T record) {
-      return WindowedFlow.toJson(codec, record, stream.input().job.semantics);
-    }
-
-    private static Pairs.Shown show(int part, String own, String partner) {
-      String both =
-          "{\"first\":%s,\"second\":%s}"
-              .formatted(part == FIRST ? own : partner, part == FIRST ? partner : own);
-      return new Pairs.Shown(both, partner);
     }
 
     private void keep(
@@ -260,10 +230,13 @@ final class Joining {
           Windows.MAX_MS);
     }
     Handler<K, A, Object[], Object> onFirst =
-        (a, state, key) -> first.take(a, FIRST, second, state, key, result::apply);
+        (a, state, key) ->
+            first.take(
+                a, FIRST, second, state, key, b -> key.emit(UserCode.result(result.apply(a, b))));
     Handler<K, B, Object[], Object> onSecond =
         (b, state, key) ->
-            second.take(b, SECOND, first, state, key, (own, a) -> result.apply(a, own));
+            second.take(
+                b, SECOND, first, state, key, a -> key.emit(UserCode.result(result.apply(a, b))));
     Handler<K, Timer, Object[], Object> onTimer =
         (timer, state, key) -> forget(first, second, timer, state);
     // The timers that are set depend on the bounds, so an upgrade must not change those.

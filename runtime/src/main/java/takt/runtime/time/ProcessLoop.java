@@ -14,7 +14,6 @@ import takt.runtime.collect.KeyCollections;
 import takt.runtime.exec.Fanout;
 import takt.runtime.exec.KeyBlock;
 import takt.runtime.exec.Operator;
-import takt.runtime.exec.Pairs;
 import takt.runtime.exec.Relay;
 import takt.runtime.exec.Stage;
 import takt.runtime.exec.StateCell;
@@ -28,7 +27,7 @@ import takt.runtime.state.KeyedStore;
  * their keys' state. A {@link takt.runtime.exec.Template}.
  */
 public final class ProcessLoop extends Relay
-    implements Operator.Task, KeyContext<Object, Object>, Timers.Callback, Pairs.Owner {
+    implements Operator.Task, KeyContext<Object, Object>, Timers.Callback {
   private final Stage stage;
   private final ProcessInput first;
   private final @Nullable ProcessInput second;
@@ -40,7 +39,6 @@ public final class ProcessLoop extends Relay
   private final @Nullable Handler<Object, Object, Object, Object> onTimer;
   private final @Nullable KeyCollections collections;
   private final KeyBlock block;
-  private final Pairs pairs;
   private final Words key = new Words();
 
   /** Records and timers since the last batch began. */
@@ -68,16 +66,12 @@ public final class ProcessLoop extends Relay
     this.onTimer = onTimer;
     this.collections = collections;
     block = new KeyBlock(stage, first.edge(), store);
-    pairs = new Pairs(stage);
   }
 
   @Override
   public void run(Arrivals arrivals) {
     store.begin(frame.batch(), frame.step().intervalMs(), handled);
     handled = 0;
-    // The batch before may have been cut off within a record.
-    pairs.endRecord();
-    pairs.beginTry();
     if (timers != null) {
       timers.begin();
     }
@@ -128,12 +122,7 @@ public final class ProcessLoop extends Relay
       out.end();
       cell.check();
     } catch (Throwable failure) {
-      if (pairs.isToBlame()) {
-        boolean again = pairs.retryOrReject(retries);
-        takeBack();
-        process(words, start, hash, guess, again ? retries + 1 : 0);
-        pairs.endRecord();
-      } else if (retryOrReject(failure, retries, input.codec(), new Words(words, key.size, end))) {
+      if (retryOrReject(failure, retries, input.codec(), new Words(words, key.size, end))) {
         process(words, start, hash, guess, retries + 1);
       }
       return;
@@ -178,17 +167,13 @@ public final class ProcessLoop extends Relay
 
   private boolean retryOrReject(Throwable failure, int retries, Codec codec, Words shown) {
     boolean again = stage.retryOrReject(failure, retries, codec.type, shown);
-    takeBack();
-    return again;
-  }
-
-  private void takeBack() {
     if (timers != null) {
       timers.takeBack();
     }
     if (collections != null) {
       collections.takeBack();
     }
+    return again;
   }
 
   private void keep(long hash) {
@@ -206,11 +191,6 @@ public final class ProcessLoop extends Relay
     return Math.min(
         timers == null ? Long.MAX_VALUE : timers.nextBatch(),
         collections == null ? Long.MAX_VALUE : collections.nextBatch());
-  }
-
-  @Override
-  public Pairs pairs() {
-    return pairs;
   }
 
   @Override
