@@ -54,13 +54,10 @@ public final class RollbackCommand extends JobCommand {
     return first.revision();
   }
 
-  /** An accepted replay and a new release also leave gaps, but of code that is kept. */
+  /** An accepted replay also leaves a gap, but of code that is kept. */
   private static boolean hasReplacedAWaitingUpgrade(JobRecord job) {
-    Code ran = job.spec().code();
     Code latest = job.latestCode();
-    return latest.revision() > ran.revision() + 1
-        && !latest.acceptsReplay()
-        && ran.semantics().isLatest();
+    return latest.revision() > job.spec().code().revision() + 1 && !latest.acceptsReplay();
   }
 
   static Code choose(JobRecord job, @Nullable Integer to) {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import takt.api.connector.Semantics;
 import takt.base.Fence;
 import takt.engine.job.Code;
@@ -59,9 +61,10 @@ class RollbackChoiceTest {
         .hasMessageContaining("cannot go back");
   }
 
-  @Test
-  void itDoesNotPassOverARevisionThatWasReplacedBeforeItRan() {
-    Code ran = code(0, BAD, Semantics.LATEST);
+  @ParameterizedTest
+  @EnumSource(names = {"V2", "V3"})
+  void itDoesNotPassOverARevisionThatWasReplacedBeforeItRan(Semantics ofTheFirst) {
+    Code ran = code(0, BAD, ofTheFirst);
     JobRecord job =
         after(ran)
             .withCode(ran, code(1, GOOD, Semantics.LATEST))

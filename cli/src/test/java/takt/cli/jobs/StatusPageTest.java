@@ -235,8 +235,9 @@ class StatusPageTest {
     }
     List<ClusterView.Event> events =
         List.of(new ClusterView.Event(1, ClusterView.Kind.WORKER, "", HOSTILE));
+    long epoch = 1_000; // A leader of an earlier one than the cluster's would redirect.
     ClusterView clusterView =
-        new ClusterView(1, 1, new Roster(1, 3, members), Map.of(), List.of(), events, 0, 0);
+        new ClusterView(epoch, 1, new Roster(1, 3, members), Map.of(), List.of(), events, 0, 0);
     Admin standIn =
         (Admin)
             Proxy.newProxyInstance(

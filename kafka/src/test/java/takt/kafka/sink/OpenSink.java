@@ -122,6 +122,21 @@ record OpenSink(String address, String pinned, LogSink.Opening opening, Logs log
     }
   }
 
+  /** Tries again after other failures, since any call can time out on a crowded machine. */
+  static void assertFailsWith(String text, Callable<?> call) throws IOException {
+    patiently(
+        () -> {
+          try {
+            throw new AssertionError("no failure with '" + text + "', but " + call.call());
+          } catch (Exception e) {
+            if (!String.valueOf(e.getMessage()).contains(text)) {
+              throw e;
+            }
+            return e;
+          }
+        });
+  }
+
   /** Looks at the first log, and again once the reading for gaps that this starts has ended. */
   CompletableFuture<Tip> findAfterReading(Tip known) throws InterruptedException {
     for (var look = logs.find(0, known); ; look = logs.find(0, known)) {

@@ -31,7 +31,11 @@ class SilentBrokerTest {
       try (Topics inside = new Topics(brokers.inside())) {
         var led = new NewTopic("out", Map.of(0, List.of(2, 0, 1)));
         led.configs(Map.of("flush.messages", "1", "min.insync.replicas", "2"));
-        inside.askAnyBroker("create", any -> any.createTopics(List.of(led)).all());
+        OpenSink.patiently(
+            () ->
+                inside.exists("out")
+                    ? "made"
+                    : inside.askAnyBroker("create", any -> any.createTopics(List.of(led)).all()));
       }
       List<FutureTask<Integer>> clients = new ArrayList<>();
       for (int client = 0; client < CLIENTS; client++) {

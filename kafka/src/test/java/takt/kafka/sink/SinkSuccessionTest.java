@@ -126,7 +126,7 @@ class SinkSuccessionTest {
     try (OpenSink sink = OpenSink.begin(topic, "")) {
       sink.claimFrom(0);
 
-      assertThatThrownBy(sink.logs().claimFrom(5)::join).hasMessageContaining("._claims");
+      OpenSink.assertFailsWith("._claims", () -> sink.logs().claimFrom(5).join());
     }
   }
 
@@ -159,7 +159,7 @@ class SinkSuccessionTest {
     PinnedSink old = PinnedSink.read(asEarlierRelease(pinned));
     var oneFetchATry = new EarlierMarkers(old, OpenSink.JOB, Duration.ZERO);
     LogSink sink = new KafkaSink(old, OpenSink.JOB, oneFetchATry);
-    assertThatThrownBy(sink::begin).hasMessageContaining("more offsets are read once");
+    OpenSink.assertFailsWith("more offsets are read once", sink::begin);
 
     List<Tip> tips = OpenSink.patiently(sink::begin).tips();
 
