@@ -12,8 +12,8 @@ Earlier releases recorded no bytes. A replay is planned ahead, so it runs their 
 and takes the next ones to have as many bytes, for each batch and each record, as the last round had, or as their rows had ([N174](N174-large-rows-of-an-earlier-release.md)).
 
 **Records that suddenly grow.** Such a guess can be far too low. The round's frames then go [in pieces](N175-one-large-batch-run-again.md), so only memory bounds it. If a worker runs out of that, or ends, the remake begins anew
-and runs that round's batches one at a time. Before, each try made the same guess. `LargeRecordsTest.aRoundThatOutgrowsTheMemoryIsRunAgainBatchByBatch` shows it. It replaces a test that required the first guess to hold, which nothing
-that an earlier release stored can ensure.
+and runs that round's batches one at a time. Before, each try made the same guess. `LargeRecordsTest.aRoundThatOutgrowsTheMemoryIsRunAgainBatchByBatch` shows it. It has not met a real lack of memory.
+The first guess can still cost that worker, and nothing that an earlier release stored can prevent it. `inARemakeOfAnEarlierReleasesRecordsThatSuddenlyGrow` is expected to fail.
 
 **Cost.** Two varints in each receipt and manifest, in the unreleased version 3 of the log's formats, and one in a remake's outcome. A job whose busiest worker handles over about 1 MiB a batch replays in shorter stretches. Neither that nor the first
 replay after an upgrade was timed.

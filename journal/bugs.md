@@ -199,7 +199,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N180 | two damaged brokers restarted at once | [two repairs at once](N180-two-repairs-at-once.md) | `RepairTurnTest` | fixed |
 | N181 | input was trimmed under groups without an assignment | [groups without an assignment](N181-groups-without-an-assignment.md) | `SubscriptionsTest` | fixed |
 | N182 | a flipped bit took restarts of Kafka to mend | [a restart for a flipped bit](N182-a-restart-for-a-flipped-bit.md) | `SegmentRepairTest`, `DurabilityTest` | fixed |
-| N183 | large records overran a replay or a remake | [large records](N183-large-records-in-a-replay.md) | `LargeRecordsTest` | fixed |
+| N183 | large records overran a replay or a remake | [large records](N183-large-records-in-a-replay.md) | `LargeRecordsTest` | fixed; a remake of an earlier release's batches can first run a worker out of memory |
 | N184 | a hand-over of over 1 GiB failed the job | [state that fits no frame](N184-state-that-fits-no-frame.md) | `RetireTest` | fixed |
 | N185 | a broker served a batch whose offset was too low | [offset too low](N185-offset-too-low-served.md) | `DurabilityTest` | fixed |
 | N186 | a broker with two damaged segments died at every start | [dies at every start](N186-dies-at-every-start.md) | `SegmentRepairTest`, `DurabilityTest` (slow) | narrowed: only the first start dies |
@@ -232,6 +232,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N220 | `retire` gave up the last copy when the other holders had lost their disks | [retire after emptied disks](N220-retire-after-emptied-disks.md) | `RetireTest` | fixed; open for an image that cannot be told from the last disk |
 | N221 | after a restore of the metastore, a reader got the rows of a batch's first run | [stale substitute](N221-stale-substitute.md) | `RestoredMetastoreTest`, `SubstitutesTest` | fixed; impossible for what ef2796fd made again |
 | N222 | a job from an export dropped its imported checkpoint | [imported checkpoint dropped](N222-imported-checkpoint-dropped.md) | `AnchorsTest` | fixed |
+| N223 | a job that fails just after a live upgrade can be neither resumed nor exported | [no export after an upgrade](N223-no-export-after-an-upgrade.md) | `SinkLossTest` | open |
 | N230 | adding a source to one job moved another job's waiting records | [added source moves records](N230-added-source-moves-records.md) | `AddedSourceTest`, `SealsTest` | fixed |
 | N231 | an added source, or a range beside a live topic, was empty for up to a minute | [added source empty for a minute](N231-added-source-empty-for-a-minute.md) | `AddedSourceTest` | fixed |
 | N232 | a range from a live job's export ignored the stored cuts | [range from an export](N232-range-from-an-export.md) | `ExportsTest` | fixed |

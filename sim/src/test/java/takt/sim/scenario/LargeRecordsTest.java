@@ -21,6 +21,7 @@ import takt.base.MessageCodec;
 import takt.engine.job.Settings;
 import takt.engine.policy.ShuffleTuning;
 import takt.engine.shuffle.LargeFrame;
+import takt.knownbugs.KnownBug;
 import takt.runtime.Step;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
@@ -132,8 +133,10 @@ class LargeRecordsTest {
 
   /** Nothing foretells the size of the first round that has them. */
   @Test
+  @KnownBug(id = "N183", failsWith = "[the largest frame]")
   void inARemakeOfAnEarlierReleasesRecordsThatSuddenlyGrow() {
     remake(submit(8), true);
+    requireSmallFrames();
   }
 
   /** A worker has the memory for 16 batches that are under way together. */

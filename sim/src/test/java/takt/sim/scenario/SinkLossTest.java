@@ -201,6 +201,26 @@ class SinkLossTest {
     assertThat(sink.seen(0) + sink.seen(1) + sink.seen(2)).isEqualTo(before);
   }
 
+  /** Its way on is an export, which needs a checkpoint of the present code. */
+  @Test
+  @KnownBug(id = "N223", failsWith = "the first batch after its checkpoint")
+  void ifItWasJustUpgradedItFirstTakesACheckpoint() {
+    submit(1_000, Runs.settings(10, 3_600_000, Settings.Shuffling.AUTOMATIC));
+    run.until(10).owner().upgrade();
+    trial.await(
+        () -> run.ledger().record().spec().firstBatchOfCode() > 0, 10_000, this::waitingFor);
+    long firstBatchOfCode = run.ledger().record().spec().firstBatchOfCode();
+    run.until(firstBatchOfCode + 5);
+    pause(Owner.Wish.CANCEL, JobState.CANCELLED);
+    sink.addForgotten(sink.logCount() - 1, "its batch");
+    run.owner().request(Owner.Wish.RUN);
+    assertThatThrownBy(run::finish).hasMessageContaining("lists other batches");
+
+    assertThat(run.ledger().head().checkpoint().batch() + 1)
+        .as("the first batch after its checkpoint")
+        .isGreaterThanOrEqualTo(firstBatchOfCode);
+  }
+
   @Test
   void norToOneThatHasOnlyRowsOfAForgottenBatch() {
     submit(100, SETTINGS);
