@@ -25,9 +25,6 @@ The times are the range of three runs' medians, over 100 batches (30 for the las
 and its three copies 770 MB a second, so it would fall behind for good without any fault. So would any job whose lanes are over two thirds busy. That breaks the promise of 400 ms for jobs that keep every rule,
 to serve one that has broken a rule and whose operator has accepted the result. Nor would it end the bug: deltas that three lost disks take, and batches of an earlier release, still need the replay.
 
-**Code that throws in the replay.** A tester mended an iterative job with code of one more stage, so the old code replayed. It threw on every record, no balance counts in a replay, and 371 of 400 models were wrong.
-The replay could report its exceptions to the committer, and fail by the usual share. That was not tried, and this way in has no test of its own.
-
 **What holds.** By default such a job fails before any further row, and names the stage or the input. Only the operator's flag goes on, and no committed row changes or is repeated.
 
 **Test.** `UserCodeTest.anAcceptedReplayGoesOnFromTheRowsThatWereCommitted` is expected to fail.

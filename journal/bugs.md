@@ -246,4 +246,5 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N244 | a deposed leader slowed every Kafka producer for good | [deposed leader slowed producers](N244-deposed-leader-slowed-producers.md) | `KafkaJobsTest` | fixed |
 | N245 | a deposed leader called itself the leader in its metrics | [deposed leader in metrics](N245-deposed-leader-in-metrics.md) | `GuardsTest` | fixed |
 | N246 | `rollback` skipped a revision that had not run | [rollback skipped a revision](N246-rollback-skipped-a-revision.md) | `RollbackChoiceTest` | refused while the later upgrade waits |
+| N247 | an accepted replay by code that throws lost the state in silence | [accepted replay that throws](N247-accepted-replay-that-throws.md) | `IterationReplayTest` | fixed |
 | P55 | the upgrade from ef2796fd stops all nodes | [protocol 3](protocol-3.md) | `VersionsTest` | open |

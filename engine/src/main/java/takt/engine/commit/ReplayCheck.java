@@ -12,6 +12,8 @@ import takt.engine.job.JobRecord;
 import takt.engine.log.Digests;
 import takt.engine.protocol.AttemptLayout;
 import takt.engine.protocol.AttemptStart;
+import takt.runtime.ErrorBudget;
+import takt.runtime.GateBudget;
 import takt.runtime.JobFailedException;
 import takt.runtime.Program;
 import takt.runtime.Routing;
@@ -31,6 +33,10 @@ final class ReplayCheck {
 
   /** After the last batch that is confirmed. */
   private AttemptStart.Point point;
+
+  // The balances of an accepted replay's exceptions.
+  private long debt;
+  private GateBudget ofSteps = new GateBudget();
 
   ReplayCheck(AttemptStart start, AttemptLayout layout, Program program) {
     this.layout = layout;
@@ -65,8 +71,9 @@ final class ReplayCheck {
     arrived.put(stretch.lastBatch(), stretch);
     while (!isComplete() && arrived.containsKey(stretches.element().lastBatch())) {
       AttemptStart.Stretch next = stretches.element();
-      Map<Long, Digests> sums =
-          ReplayDigests.sums(List.of(requireNonNull(arrived.remove(next.lastBatch()))));
+      List<ReplayDigests> whole = List.of(requireNonNull(arrived.remove(next.lastBatch())));
+      ReplayDigests.thrownIn(whole).forEach(this::requireFewThrows);
+      Map<Long, Digests> sums = ReplayDigests.sums(whole);
       for (AttemptStart.Point after : next.batches()) {
         byte[] carry = point.carry() != null ? point.carry() : program.firstCarry();
         long batch = after.batch();
@@ -75,6 +82,28 @@ final class ReplayCheck {
       }
       stretches.remove();
     }
+  }
+
+  /** No digest checks an accepted replay, and each of its rejects is missing from the state. */
+  private void requireFewThrows(ReplayDigests.Thrown thrown) {
+    if (program.iterates()) {
+      debt = 0;
+      ofSteps = new GateBudget();
+    }
+    debt = ErrorBudget.debtAfter(debt, thrown.records(), thrown.errors());
+    if (ErrorBudget.isExceeded(debt)) {
+      throw tooManyThrows(ErrorBudget.complaint(thrown.errors()));
+    }
+    if (ofSteps.isExceededAfter(thrown.errors())) {
+      throw tooManyThrows(GateBudget.complaint(thrown.errors()));
+    }
+  }
+
+  private static JobFailedException tooManyThrows(String complaint) {
+    return new JobFailedException(
+        "the accepted replay would lose state, since "
+            + complaint
+            + ". Mend the cause, or `takt upgrade` to code with as many stages as the old, and `takt resume --accept-replay` again");
   }
 
   private void compare(long batch, byte[] carry, Digests expected, Digests replayed) {

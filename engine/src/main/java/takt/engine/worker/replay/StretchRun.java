@@ -297,10 +297,21 @@ final class StretchRun {
     context.tree.gather(
         FrameKeys.receipt(lastBatch()),
         ReplayDigests.class,
-        new ReplayDigests(lastBatch(), shares),
+        new ReplayDigests(lastBatch(), shares, context.job.acceptsReplay() ? thrown() : List.of()),
         (all, link) -> ReplayDigests.merge(all),
         replay.atRoot);
     context.tree.expectNews();
+  }
+
+  private List<ReplayDigests.Thrown> thrown() {
+    return parts.stream()
+        .flatMap(List::stream)
+        .flatMap(part -> part.results().entrySet().stream())
+        .map(
+            its ->
+                new ReplayDigests.Thrown(
+                    its.getKey(), its.getValue().records(), its.getValue().errors()))
+        .toList();
   }
 
   /** By batch. */
