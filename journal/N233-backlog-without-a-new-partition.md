@@ -12,7 +12,10 @@ A first version relied on the order of its requests alone, and still showed the 
 
 Making a new leader wait for its own look would miss the woken one, and would stall each takeover while a broker is frozen. The Kafka client's own refresh may pick a frozen broker too.
 
+A tester of the fix found one more way in. A worker that is left out tries its read again, and that reader's entries named the submit's count, so they sealed every partition that had been added since. Up to 37 s of
+records were late. Such a reader now counts too, and names all that the topic has.
+
 **Cost.** About one more request a second for each job, topic, worker and broker that it reads, and one round trip before the first fetch after a pause. When partitions are added, a job pauses for up to two seconds, and for
 as long as its coordinator cannot reach the brokers. Records from a partition's first second can still be late, as they could be from its first two.
 
-**Test.** `CutsTest.aJobRunsNoBacklogWithoutAPartitionThatWasAddedMeanwhile`. Three older tests let a job go on without a new partition, which is now only a moment long. Their readers do not count, and their assertions are the same.
+**Test.** `CutsTest.aJobRunsNoBacklogWithoutAPartitionThatWasAddedMeanwhile`, and `aReaderThatCommitsNothingSealsNoPartitionThatWasAddedSinceTheSubmit`. Three older tests let a job go on without a new partition, which is now only a moment long. Their readers do not stop for it, and their assertions are the same.

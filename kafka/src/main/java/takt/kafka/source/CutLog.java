@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.InputLostException;
@@ -18,11 +19,12 @@ final class CutLog {
   /**
    * What the readers say of their job in each entry.
    *
-   * @param partitions how many of the input's partitions the job reads, at least
-   * @param exact whether it reads no more than those
+   * @param partitions how many of the input's partitions the job reads. An entry seals all later
+   *     ones.
+   * @param exact false if the readers cannot tell, and give all that the topic has
    * @param acceptsLoss whether it goes on where earlier jobs' cuts are lost
    */
-  record Writer(TopicOrigin origin, int partitions, boolean exact, boolean acceptsLoss) {}
+  record Writer(TopicOrigin origin, IntSupplier partitions, boolean exact, boolean acceptsLoss) {}
 
   /** A reader, and those of its partitions whose seals are in this log. */
   private record Member(ReaderPartitions held, List<Integer> numbers) {}
@@ -105,7 +107,7 @@ final class CutLog {
     if (seals.isEmpty()) {
       return null;
     }
-    int partitions = Math.max(writer.partitions(), Collections.max(seals.keySet()) + 1);
+    int partitions = Math.max(writer.partitions().getAsInt(), Collections.max(seals.keySet()) + 1);
     long untilMs = all.stream().mapToLong(ReaderPartitions.Proposal::untilMs).max().orElseThrow();
     return new CutEntry(
         writer.origin(), logs, partitions, seals, untilMs, members.get(0).held.graceMs());
@@ -123,7 +125,7 @@ final class CutLog {
       if (entry.isOffer() && !writer.acceptsLoss()) {
         requireNoLoss(entry);
       }
-      outgrown |= writer.exact() && entry.partitions() > writer.partitions();
+      outgrown |= writer.exact() && entry.partitions() > writer.partitions().getAsInt();
       if (!outgrown) {
         usable.add(entry);
         storedMs = Math.max(storedMs, entry.latestMs());

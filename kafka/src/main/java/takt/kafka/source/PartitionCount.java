@@ -45,12 +45,12 @@ final class PartitionCount {
 
     /** Whether the job has all partitions, by an answer that is at most a period overdue. */
     boolean isWhole() {
-      return jobPartitions == 0 || (System.nanoTime() - trustedUntilNanos < 0 && !isOutgrown());
+      return System.nanoTime() - trustedUntilNanos < 0 && !isOutgrown();
     }
 
     /** Asks the brokers that serve these cursors, if that is due. Call it before fetching. */
     void ask(List<Cursor> cursors) {
-      if (jobPartitions == 0 || System.nanoTime() - dueAtNanos < 0) {
+      if (System.nanoTime() - dueAtNanos < 0) {
         return;
       }
       for (Cursor cursor : cursors) {
@@ -89,6 +89,11 @@ final class PartitionCount {
 
   PartitionCount(String topicId) {
     this.topicId = topicId;
+  }
+
+  /** By the last answer; 0 before the first. */
+  int partitions() {
+    return partitions;
   }
 
   private void take(MetadataResponse answer) {

@@ -46,7 +46,10 @@ final class SharedCuts {
     var writer =
         new CutLog.Writer(
             topic.pin.origin(),
-            Math.max(input.pinned.firstOffsets().size(), context.partitions()),
+            () ->
+                Math.max(
+                    input.pinned.firstOffsets().size(),
+                    context.partitions() > 0 ? context.partitions() : input.count.partitions()),
             context.partitions() > 0,
             topic.pin.acceptsLoss());
     SharedKeeper keeper =

@@ -74,7 +74,7 @@ class CrowdedReaderTest {
         var from = List.of(at).stream().filter(each -> each.partition() % LANES == its).toList();
         lanes.add(new ReaderPartitions(from, RULES, true, this, keptBytes));
       }
-      var writer = new CutLog.Writer(new TopicOrigin(0, 5_000), PARTITIONS, true, false);
+      var writer = new CutLog.Writer(new TopicOrigin(0, 5_000), () -> PARTITIONS, true, false);
       logs = CutLog.of(lanes, LOGS, writer);
     }
 

@@ -28,7 +28,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import takt.api.connector.Cut;
 import takt.api.connector.InputLostException;
+import takt.api.connector.Position;
+import takt.api.connector.ReaderContext;
 import takt.api.connector.SourceReader;
 import takt.kafka.SharedBroker;
 
@@ -191,6 +194,39 @@ class CutsTest {
       run.reopen();
       assertThat(run.until(2).values()).containsExactly("a", "b");
       assertThat(run.late).isZero();
+    }
+  }
+
+  /** As a worker's that is left out, and tries whether it can read again. */
+  @Test
+  void aReaderThatCommitsNothingSealsNoPartitionThatWasAddedSinceTheSubmit() throws Exception {
+    String topic = newTopic(1);
+    try (ReaderRun run = new ReaderRun(topic, "").untilNow()) {
+      ADMIN.createPartitions(Map.of(topic, NewPartitions.increaseTo(2))).all().get();
+      while (run.source.partitions() < 2) {
+        Thread.sleep(10);
+      }
+      run.reopen();
+      run.untilNow().pause();
+      // Whatever the run has sealed lies before this time.
+      Thread.sleep(1_500);
+      send(topic, 1, System.currentTimeMillis(), "a");
+      Thread.sleep(500);
+      long batch = (System.currentTimeMillis() - run.originMs) / ReaderRun.INTERVAL_MS;
+      var context = new ReaderContext(run.originMs, System::currentTimeMillis, () -> {});
+      Position at = run.positions().get(0);
+      try (SourceReader trial = run.source.open(List.of(at), context)) {
+        for (long next = run.nextBatch(); next <= batch; ) {
+          while (!trial.ready(next)) {
+            Thread.sleep(5);
+          }
+          Cut cut = trial.read(next, at, (offset, bytes, start, length) -> {});
+          at = cut.end();
+          next = cut.nextBatch();
+        }
+      }
+      run.reopen();
+      assertThat(run.until(1).late).isZero();
     }
   }
 
