@@ -23,6 +23,9 @@ In one more run of the tester's case, all 12 submits succeeded, in 6 to 23 s.
 
 A call for a partition's leader or a group's coordinator is not repeated. No other broker could answer it, and Kafka's client follows a lead that moves within the call.
 
+The last outside check killed a broker during two submits, which failed with "cannot list the groups". That call is now repeated too. One of 34 submits beside a frozen broker still timed out,
+on a very crowded machine; it did not repeat, and its cause is not known.
+
 **Cost.** Each open admin client asks for the list of brokers once a second. With no broker in reach, such a call fails after 12 s instead of 10. A submit waits 10 s for each silent leader, and does not check that broker's own `producer.id.expiration.ms`.
 
 **Tests.** `AskAnyBrokerTest` makes each call time out once. `SilentBrokerTest` has a real silent broker.

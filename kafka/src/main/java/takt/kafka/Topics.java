@@ -21,6 +21,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -100,6 +101,11 @@ public final class Topics implements Closeable {
   /** Those that are up. */
   public Collection<Node> brokers() throws IOException {
     return askAnyBroker("list the brokers", any -> any.describeCluster().nodes());
+  }
+
+  /** Each broker is asked for its own, so a try fails if one of them ends meanwhile. */
+  public Collection<GroupListing> groups() throws IOException {
+    return askAnyBroker("list the groups", any -> any.listGroups().all());
   }
 
   public String clusterId() throws IOException {

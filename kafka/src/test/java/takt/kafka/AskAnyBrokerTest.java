@@ -50,6 +50,7 @@ class AskAnyBrokerTest {
         assertThat(topics.settings(topic)).containsEntry("flush.messages", "1");
         assertThat(topics.lacking(topic, Set.of(AclOperation.READ))).isEmpty();
         assertThat(topics.brokers()).hasSize(1);
+        assertThat(topics.groups()).doesNotHaveDuplicates();
         return;
       } catch (IOException e) {
         assertThat(tries).as(e.toString()).isLessThan(5);

@@ -71,8 +71,7 @@ final class ConsumerGroupList {
   /** The same, and notes every group by its name, with the share groups. */
   static Set<String> list(Topics topics, Map<String, GroupListing> every) throws IOException {
     Set<String> committing = new HashSet<>();
-    for (GroupListing group :
-        topics.connection().await("list the groups", topics.admin().listGroups().all())) {
+    for (GroupListing group : topics.groups()) {
       every.put(group.groupId(), group);
       if (!isShared(group)) {
         committing.add(group.groupId());
