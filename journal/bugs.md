@@ -220,7 +220,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N201 | a damaged time index can name a later batch of the same time | [time index names a later batch](N201-time-index-names-a-later-batch.md) | `GuardsTest` | fixed |
 | N202 | a fetch during a compaction made a sound broker restart Kafka | [fetch races a compaction](N202-fetch-races-a-compaction.md) | `GuardsTest` | fixed |
 | N203 | a poison record that a join has kept gets its partners rejected | [poison kept by a join](N203-poison-kept-by-a-join.md) | `OverlapAndJoinTest` | open; an attempt failed other jobs, and was taken back |
-| N210 | a submit timed out while one of three brokers was frozen | [submit beside a silent broker](N210-submit-beside-a-silent-broker.md) | `AskAnyBrokerTest`, `SilentBrokerTest` | fixed |
+| N210 | a submit timed out while one of three brokers was frozen | [submit beside a silent broker](N210-submit-beside-a-silent-broker.md) | `AskAnyBrokerTest`, `SilentBrokerTest` | fixed for calls that any broker can answer; the listing of offsets is not repeated |
 | N211 | HTTP ingest into a compacted topic got 503 for ever | [ingest into a compacted topic](N211-ingest-into-a-compacted-topic.md) | `RefusalsTest` | fixed |
 | N212 | a job from an export of an export repeated rows in the first job's sink | [sink of a grandparent](N212-sink-of-a-grandparent.md) | `SinkAcrossRevisionsTest` | fixed |
 | N213 | after a restore, a `Sink` lost rows if its floor was stored late | [floor stored late](N213-floor-stored-late.md) | `SinkAcrossRevisionsTest` | fixed |
@@ -247,4 +247,5 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N245 | a deposed leader called itself the leader in its metrics | [deposed leader in metrics](N245-deposed-leader-in-metrics.md) | `GuardsTest` | fixed |
 | N246 | `rollback` skipped a revision that had not run | [rollback skipped a revision](N246-rollback-skipped-a-revision.md) | `RollbackChoiceTest` | refused while the later upgrade waits |
 | N247 | an accepted replay by code that throws lost the state in silence | [accepted replay that throws](N247-accepted-replay-that-throws.md) | `IterationReplayTest` | fixed |
+| N248 | a new job's rows reach Kafka later than on ef2796fd | [late start of a kafka sink](N248-late-start-of-a-kafka-sink.md) | none | open, and has no test |
 | P55 | the upgrade from ef2796fd stops all nodes | [protocol 3](protocol-3.md) | `VersionsTest` | open |

@@ -462,3 +462,25 @@ Four testers took the promises, the core, the connectors and the operator's tool
 | the scripts for 0dc1a56's faults and inputs | e57e4073 | | 20 of 23 held. **A flipped offset and lost output missed their time limits,** and the worker without brokers gave no verdict. The first two then held three times each on the quiet machine, at 2e76cb5c, and the third once the load had fallen. |
 | 10,000 seeds of the simulator | 2e76cb5c | from 9800000 | **Two missed their catch-up:** [G6](G6-catch-up.md). |
 | the reproductions of ef2796fd's bugs | e57e4073 | | E4's and W15's are broken as known. **One of C4's missed its limit,** with a stop of 30 s and every row; once the load had fallen it took 16 s. The others held. |
+
+## From 653a308b on
+
+Four testers took the promises, the core, the connectors and the operator's tools, and five more tried to break the fixes. The machine was crowded throughout.
+
+| run | commit | seed | result |
+| --- | --- | --- | --- |
+| the third checker, with twins | 653a308b | 730103 | Kept. The earlier breach with this seed did not repeat; the seed does not fix who leads. |
+| the same, in 16 rounds | 653a308b | 840203 | All 8.9 million rows right. **P41 failed:** the checker's consumer got nothing for 33 s while the sink paused for 7 s at most, which fits [C19](C19-stall-of-29-seconds.md). **P17 failed** by the rows' timestamps, though the consumer got them in order; that was not traced. Calm p99 490 ms. |
+| `check --short --stock-kafka`, without twins | 653a308b | 840202 | Goals 1 to 4 kept. **Goal 5 missed:** p99 456 ms. |
+| 22 drills, with the take-over from ef2796fd | 653a308b | 840205, 840207, 840211 | Kept. |
+| aimed cuts and freezes | 653a308b | 840201, 840204, 840208 to 840210 | **Broken:** N234, N241, N244 and N245. |
+| the reproductions of ef2796fd's bugs | 5fee98b4 | | 102 of 104. The others are E4's and W15's, as known. |
+| the brokers' slow tests | 1a9b395c | | Passed. |
+| 10,000 seeds of the simulator | b5d539a1 | from 9900000 | All passed. |
+| 36 drills | b5d539a1 | 951301, 951302 | 31 kept; P19, P23 and P55 broken as known. **Two had no verdict,** since a submit failed as a broker died ([N210](N210-submit-beside-a-silent-broker.md)). Their scene kept at 3bd31cd3. |
+| the drill of the take-over, from 0dc1a56 | b5d539a1 | 951303 | No verdict: its job does not compile there. |
+| `check --short`, with twins | 3bd31cd3 | 951306 | Goals 1 to 4 kept. **Goal 5 missed:** p99 6.8 s to Kafka ([N248](N248-late-start-of-a-kafka-sink.md)), and 1.9 s to the store. Catch-up took at most 8.7 s. |
+| `check --short --busy-machine --made-by` 0dc1a56 | 3bd31cd3 | 951307 | Goals 1 to 4 kept. **Goal 5 missed,** before the take-over. One producer had 339,552 records without an ack, for no known reason. |
+| the scripts for 0dc1a56's faults and inputs | 3bd31cd3 | | All 23 held. |
+
+After 653a308b, no run of the check used unchanged Kafka, or covered P39, P46, P47, P50, P52 or P53.

@@ -122,17 +122,21 @@ record OpenSink(String address, String pinned, LogSink.Opening opening, Logs log
     }
   }
 
-  /** Tries again after other failures, since any call can time out on a crowded machine. */
+  /** Tries again only after a timeout, since any call can time out on a crowded machine. */
   static void assertFailsWith(String text, Callable<?> call) throws IOException {
     patiently(
         () -> {
           try {
             throw new AssertionError("no failure with '" + text + "', but " + call.call());
           } catch (Exception e) {
-            if (!String.valueOf(e.getMessage()).contains(text)) {
+            String message = String.valueOf(e.getMessage());
+            if (message.contains(text)) {
+              return e;
+            }
+            if (message.matches("(?is).*(timeout|timed out).*")) {
               throw e;
             }
-            return e;
+            throw new AssertionError("a failure without '" + text + "'", e);
           }
         });
   }
