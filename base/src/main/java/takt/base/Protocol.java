@@ -9,14 +9,14 @@ import java.util.OptionalInt;
  */
 public record Protocol(int oldest, int newest) {
   /** Rises with the first change to the protocol after a release. */
-  public static final int VERSION = 3;
+  public static final int VERSION = 4;
 
   /**
    * Nodes can be upgraded one by one from a release whose {@link #VERSION} is at least this.
-   * Version 2 is refused: its nodes do not know their cluster, and its leader deletes the blocks of
-   * every job that it does not list.
+   * Version 3 is refused: its nodes look for blocks on other holders, and would publish a batch's
+   * rows in another order.
    */
-  public static final int OLDEST = 3;
+  public static final int OLDEST = 4;
 
   public static final Protocol OF_THIS_BUILD = new Protocol(OLDEST, VERSION);
 

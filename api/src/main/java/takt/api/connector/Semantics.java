@@ -15,22 +15,29 @@ public enum Semantics {
   V2_SIGNED_ZERO,
   V3,
   /** As {@link #V3}, with the keys of {@link #V2_SIGNED_ZERO}. */
-  V3_SIGNED_ZERO;
+  V3_SIGNED_ZERO,
+  V4,
+  /** As {@link #V4}, with the keys of {@link #V2_SIGNED_ZERO}. */
+  V4_SIGNED_ZERO;
 
-  public static final Semantics LATEST = V3;
+  public static final Semantics LATEST = V4;
 
   /** The latest for a job that keeps {@code -0.0} as a key of its own. */
-  public static final Semantics LATEST_SIGNED_ZERO = V3_SIGNED_ZERO;
+  public static final Semantics LATEST_SIGNED_ZERO = V4_SIGNED_ZERO;
 
   public boolean hasSignedZeroKeys() {
     return switch (this) {
-      case V1, V2_SIGNED_ZERO, V3_SIGNED_ZERO -> true;
-      case V2, V3 -> false;
+      case V1, V2_SIGNED_ZERO, V3_SIGNED_ZERO, V4_SIGNED_ZERO -> true;
+      case V2, V3, V4 -> false;
     };
   }
 
   public boolean atLeastV3() {
     return compareTo(V3) >= 0;
+  }
+
+  public boolean atLeastV4() {
+    return compareTo(V4) >= 0;
   }
 
   /** Whether an upgrade would leave a job's rules as they are. */
