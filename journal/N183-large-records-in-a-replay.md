@@ -8,14 +8,13 @@ integer overflow, and so did each further resume. When its output was lost, none
 **Fix.** A batch's totals now have the bytes that all workers made, and those of the busiest worker. The sum alone would miss a hot key in a large cluster, and the busiest alone a replay on fewer workers than ran
 the batch. So a worker is taken to get the busiest one's bytes and its share of the sum. Batches are joined only up to 64 MiB of that, and a larger one runs alone. See also [N175](N175-one-large-batch-run-again.md).
 
-Earlier releases recorded no bytes. A replay is planned ahead, so it runs their batches one at a time, which happens only until the first checkpoint after the upgrade. A remake may have days of them. It begins with one batch,
-and takes the next ones to have as many bytes, for each batch and each record, as the last round had, or as their rows had ([N174](N174-large-rows-of-an-earlier-release.md)).
+Releases before 721f7938 recorded no bytes. Their batches run one at a time, as they first did, in a replay and in a remake alike.
 
-**Records that suddenly grow.** Such a guess can be far too low. The round's frames then go [in pieces](N175-one-large-batch-run-again.md), so only memory bounds it. If a worker runs out of that, or ends, the remake begins anew
-and runs that round's batches one at a time. Before, each try made the same guess. `LargeRecordsTest.aRoundThatOutgrowsTheMemoryIsRunAgainBatchByBatch` shows it. It has not met a real lack of memory.
-The first guess can still cost that worker, and nothing that an earlier release stored can prevent it. `inARemakeOfAnEarlierReleasesRecordsThatSuddenlyGrow` is expected to fail.
+**The guess that lost.** A remake may have days of such batches, so 721f7938 joined them, and took each to be like the last round. If a worker then ran out of memory, the remake began anew and ran that round's batches
+singly. We called the first such loss unavoidable. It was only the price of the guess: a batch that ran alone once fits alone again. Without the guess a remake of that old lineage takes a round for each batch, which
+was not timed. It ends one retention after the upgrade from ef2796fd. `RoundBytes`, its second try and a field of a message are deleted.
 
-**Cost.** Two varints in each receipt and manifest, in the unreleased version 3 of the log's formats, and one in a remake's outcome. A job whose busiest worker handles over about 1 MiB a batch replays in shorter stretches. Neither that nor the first
+**Cost.** Two varints in each receipt and manifest, in the unreleased version 3 of the log's formats. A job whose busiest worker handles over about 1 MiB a batch replays in shorter stretches. Neither that nor the first
 replay after an upgrade was timed.
 
-**Test.** `LargeRecordsTest`, in the simulator. Without the fix, batches of 4 MiB went in messages of 82 and 104 MB.
+**Test.** `LargeRecordsTest`, in the simulator. Without the fix, batches of 4 MiB went in messages of 82 and 104 MB. `noRoundOfAnEarlierReleasesBatchesOutgrowsTheMemory` replaces a test that demanded one such failure.

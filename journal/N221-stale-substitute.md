@@ -10,9 +10,17 @@ For the same reason a holder would decline a new substitute because it had the e
 
 **The option that lost.** Fences that never repeat would need a clock or random numbers in epochs, which are the versions of a metastore entry.
 
-**What is left.** A substitute that ef2796fd stored says nothing of its original but the name, and is still served by that. Its bytes are the same whether the original is the block that is asked for or an earlier namesake, so no holder can
-tell. To ignore all such substitutes would lose those whose input is gone.
+**Substitutes of ef2796fd** say nothing of their original but the name, so no holder can tell. We first called that impossible, since we looked only at the holder. The reader can tell: only a batch that
+ef2796fd or 0dc1a56 committed can have such a substitute, and its manifest shows that, since it names no attempt. So a reader asks for one only for those batches (`Manifest.blocksToRead`).
+
+| option | why it lost |
+| --- | --- |
+| Never serve them, and make the output again | It loses those whose input is gone. |
+| Check the batch's digest, and store them under a new name | About a hundred lines in the remake, and a digest does not say which rows were in which block. |
+| Give new blocks names that no old substitute has | It leaves the batches that 721f7938 committed after a restore. |
+
+That leaves a metastore that was put back while ef2796fd itself ran. Its readers had those rows already, and its manual had no way to restore a whole metastore.
 
 **Cost.** Substitutes have new names, in the same files. One of ef2796fd may now be copied to a holder that has the original too. No message changes.
 
-**Tests.** `RestoredMetastoreTest` in the simulator, which gets wrong rows without the fix, and `SubstitutesTest`. Its `oneOfAnEarlierReleaseIsServedOnlyForItsOriginal` is expected to fail.
+**Tests.** `RestoredMetastoreTest` in the simulator, which gets wrong rows without the fix, and `SubstitutesTest`.

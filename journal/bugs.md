@@ -199,7 +199,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N180 | two damaged brokers restarted at once | [two repairs at once](N180-two-repairs-at-once.md) | `RepairTurnTest` | fixed |
 | N181 | input was trimmed under groups without an assignment | [groups without an assignment](N181-groups-without-an-assignment.md) | `SubscriptionsTest` | fixed |
 | N182 | a flipped bit took restarts of Kafka to mend | [a restart for a flipped bit](N182-a-restart-for-a-flipped-bit.md) | `SegmentRepairTest`, `DurabilityTest` | fixed |
-| N183 | large records overran a replay or a remake | [large records](N183-large-records-in-a-replay.md) | `LargeRecordsTest` | fixed; a remake of an earlier release's batches can first run a worker out of memory |
+| N183 | large records overran a replay or a remake | [large records](N183-large-records-in-a-replay.md) | `LargeRecordsTest` | fixed |
 | N184 | a hand-over of over 1 GiB failed the job | [state that fits no frame](N184-state-that-fits-no-frame.md) | `RetireTest` | fixed |
 | N185 | a broker served a batch whose offset was too low | [offset too low](N185-offset-too-low-served.md) | `DurabilityTest` | fixed |
 | N186 | a broker with two damaged segments died at every start | [dies at every start](N186-dies-at-every-start.md) | `SegmentRepairTest`, `DurabilityTest` (slow) | narrowed: only the first start dies |
@@ -230,7 +230,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N217 | an accepted replay ran iterations with code of another number of stages | [iterations replayed with other stages](N217-iterations-replayed-with-other-stages.md) | `IterationReplayTest`, `ReplayingCodeTest` | fixed |
 | N218 | nobody could read the load's rows of a job with 0 iterations | [no iteration](N218-no-iteration.md) | `UpgradeTest` | fixed, the submit is refused |
 | N220 | `retire` gave up the last copy when the other holders had lost their disks | [retire after emptied disks](N220-retire-after-emptied-disks.md) | `RetireTest` | fixed; open for an image that cannot be told from the last disk |
-| N221 | after a restore of the metastore, a reader got the rows of a batch's first run | [stale substitute](N221-stale-substitute.md) | `RestoredMetastoreTest`, `SubstitutesTest` | fixed; impossible for what ef2796fd made again |
+| N221 | after a restore of the metastore, a reader got the rows of a batch's first run | [stale substitute](N221-stale-substitute.md) | `RestoredMetastoreTest`, `SubstitutesTest` | fixed |
 | N222 | a job from an export dropped its imported checkpoint | [imported checkpoint dropped](N222-imported-checkpoint-dropped.md) | `AnchorsTest` | fixed |
 | N223 | a job that fails just after a live upgrade can be neither resumed nor exported | [no export after an upgrade](N223-no-export-after-an-upgrade.md) | `SinkLossTest` | open |
 | N230 | adding a source to one job moved another job's waiting records | [added source moves records](N230-added-source-moves-records.md) | `AddedSourceTest`, `SealsTest` | fixed |
@@ -249,3 +249,9 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N247 | an accepted replay by code that throws lost the state in silence | [accepted replay that throws](N247-accepted-replay-that-throws.md) | `IterationReplayTest` | fixed |
 | N248 | a new job's rows reach Kafka later than on ef2796fd | [late start of a kafka sink](N248-late-start-of-a-kafka-sink.md) | none | open, and has no test |
 | P55 | the upgrade from ef2796fd stops all nodes | [protocol 3](protocol-3.md) | `VersionsTest` | open |
+
+# Bugs found in 721f7938
+
+| id | bug | file | tests | state |
+| --- | --- | --- | --- | --- |
+| K12 | a refused edit of the head was reported as applied | [refused edit](K12-refused-edit.md) | `HeadTest` | lost nothing; the rule is now whole |

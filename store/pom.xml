@@ -17,6 +17,5 @@
       <artifactId>takt-simworld</artifactId>
       <scope>test</scope>
     </dependency>
-    <dependency><groupId>dev.takt</groupId><artifactId>takt-knownbugs</artifactId><scope>test</scope></dependency>
   </dependencies>
 </project>

@@ -14,6 +14,7 @@ import takt.engine.log.Manifest;
 import takt.engine.meta.MetastoreCalls;
 import takt.engine.meta.MetastorePaths;
 import takt.engine.meta.Scope;
+import takt.store.BlockRef;
 import takt.store.Blocks;
 
 /**
@@ -251,8 +252,9 @@ final class LogFollower {
     digest += manifest.digest();
     rejects += manifest.totals().rejects();
     if (reading.rows()) {
-      for (int i = reading.shard(); i < manifest.blocks().size(); i += reading.shards()) {
-        pieces.add(new ReadItem.Stored(manifest.blocks().get(i), manifest.batch()));
+      List<BlockRef> blocks = manifest.blocksToRead();
+      for (int i = reading.shard(); i < blocks.size(); i += reading.shards()) {
+        pieces.add(new ReadItem.Stored(blocks.get(i), manifest.batch()));
       }
       if (manifest.rows().length > 0 && reading.shard() == 0) {
         pieces.add(new ReadItem.Rows(manifest.rows(), null));

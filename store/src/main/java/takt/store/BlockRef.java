@@ -22,11 +22,19 @@ public record BlockRef(BlockId id, int sizeBytes, int checksum) {
 
   /** Whether a block of that name may be served for this one. */
   public boolean isReplacedBy(BlockId other) {
-    return other.equals(substitute()) || other.equals(id.withIndex(~id.index()));
+    return other.equals(original().substitute()) || (id.isSubstitute() && other.equals(id));
   }
 
-  /** For asking a holder whether it has this block of output or any substitute for it. */
+  /**
+   * For asking for this block of output or any substitute for it. That includes one of ef2796fd,
+   * which may be of another block that had this name before a restore of the metastore.
+   */
   public BlockRef orSubstitute() {
     return new BlockRef(id.withIndex(~id.index()), sizeBytes, checksum);
+  }
+
+  /** Undoes {@link #orSubstitute}. */
+  public BlockRef original() {
+    return id.isSubstitute() ? orSubstitute() : this;
   }
 }

@@ -6,7 +6,6 @@ import io.netty.buffer.ByteBufUtil;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import takt.knownbugs.KnownBug;
 
 /** A substitute stands for one block, and not for another of the same name. */
 class SubstitutesTest {
@@ -57,12 +56,21 @@ class SubstitutesTest {
     holder.machine.disk().wipe();
     cluster.restart(holder);
     cluster.awaitOnHolders(cluster.copied(), 20_000);
-    assertThat(served(LOST)).containsExactly(rows);
+    assertThat(served(LOST.orSubstitute())).containsExactly(rows);
     assertThat(isSound(LOST)).isTrue();
   }
 
   @Test
-  @KnownBug(id = "N221", failsWith = "[served for a namesake]")
+  void whoAsksForAnySubstituteAlsoGetsTheOriginalOrALaterOne() {
+    byte[] rows = store(LOST.substitute());
+    assertThat(served(LOST.orSubstitute())).containsExactly(rows);
+    assertThat(served(NAMESAKE.orSubstitute())).isEmpty();
+
+    byte[] original = store(ID);
+    assertThat(served(cluster.written.get(1).ref.orSubstitute())).containsExactly(original);
+  }
+
+  @Test
   void oneOfAnEarlierReleaseIsServedOnlyForItsOriginal() {
     store(AS_EF2796FD_NAMED_IT);
     assertThat(served(NAMESAKE)).as("served for a namesake").isEmpty();

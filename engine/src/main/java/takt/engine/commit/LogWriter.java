@@ -395,7 +395,7 @@ final class LogWriter {
       for (int i = taken.size() - 1; i >= 0; i--) {
         entries.addFirst(taken.get(i));
       }
-      if (head.hasUpkeepOf(next)) {
+      if (head.continues(next)) {
         applied.forEach(edit -> edit.done().run());
       } else {
         edits.addAll(0, applied);

@@ -86,10 +86,7 @@ final class TailPacker {
             head -> without(head, entries[1], endBatch),
             changes,
             () -> {
-              // The writer also calls back if it was refused, since no upkeep shows that.
-              if (Arrays.binarySearch(log.head().tail(), entries[1]) < 0) {
-                looseFrom = endBatch;
-              }
+              looseFrom = endBatch;
               busy = false;
               rested.run();
             }));

@@ -38,9 +38,9 @@ record CommittedBatch(WholeBatch whole, List<Piece> pieces, Logs.Entry entry, lo
     Logs.Spread usual = openLogs.usualSpread(first, whole.records());
     List<Piece> pieces = new ArrayList<>();
     for (Manifest manifest : manifests) {
-      for (int i = 0; i < manifest.blocks().size(); i++) {
-        pieces.add(
-            new Piece(logs.spreadOf(first, i, usual), manifest.blocks().get(i), new byte[0]));
+      List<BlockRef> blocks = manifest.blocksToRead();
+      for (int i = 0; i < blocks.size(); i++) {
+        pieces.add(new Piece(logs.spreadOf(first, i, usual), blocks.get(i), new byte[0]));
       }
       if (manifest.rows().length > 0) {
         pieces.add(new Piece(logs.spreadOf(first, 0, usual), null, manifest.rows()));

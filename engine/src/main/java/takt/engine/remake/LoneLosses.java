@@ -100,7 +100,7 @@ final class LoneLosses {
     for (BlockRef other : others) {
       fetching.fetch(
           blocks,
-          other,
+          other.orSubstitute(),
           bytes -> {
             parts.add(ByteBufUtil.getBytes(bytes));
             fetched.run();

@@ -65,7 +65,6 @@ final class Remake {
 
   private final Deque<Manifest> manifests = new ArrayDeque<>();
   private final Set<BlockId> awaited = new HashSet<>();
-  private final RoundBytes roundBytes = new RoundBytes();
   private final RemakeTakers takers;
   private final PendingPuts puts;
 
@@ -290,13 +289,12 @@ final class Remake {
   }
 
   private void troubled(Trouble trouble, int seat) {
-    boolean hasSmallerRounds = roundBytes.mayMend(trouble, running);
     if (trouble.kind() == Trouble.Kind.EARLIER_STATE) {
       bases.removeIf(
           base ->
               base.layers().stream().anyMatch(l -> l.index().id().batch() == trouble.subject()));
       begin(trouble.why());
-    } else if (takers.mayMend(trouble, seat) || hasSmallerRounds) {
+    } else if (takers.mayMend(trouble, seat)) {
       LOG.info("A replay of job {} begins anew, as {}", job.spec().name(), trouble.why());
       begin(trouble.why());
     } else {
@@ -336,7 +334,6 @@ final class Remake {
       through = mismatch == null ? through : running.get(i).batch() - 1;
     }
     if (!running.isEmpty()) {
-      roundBytes.measured(running, outcome.madeBytes());
       confirmedThrough = Math.max(confirmedThrough, through);
     }
     running = List.of();
@@ -423,7 +420,7 @@ final class Remake {
         && (keepsRows || makesState || next <= confirmedThrough)
         && (round.isEmpty() || round.get(0).revision() == manifests.element().revision())) {
       Manifest manifest = manifests.element();
-      bytes += manifest.isSkipped() ? 0 : roundBytes.of(manifest, workers);
+      bytes += manifest.isSkipped() ? 0 : manifest.bytesOfAWorker(1.0 / workers);
       if (!round.isEmpty() && bytes > ShuffleTuning.JOINED_BYTES_A_WORKER) {
         break;
       }

@@ -81,13 +81,9 @@ public final class RemakeMessages {
   /** A full checkpoint to be taken. */
   public record Save(long batch, int side) {}
 
-  /**
-   * What some workers made of a round. The rows of the round before are then stored.
-   *
-   * @param madeBytes their parcels and rows
-   */
+  /** What some workers made of a round. The rows of the round before are then stored. */
   @Message(tag = 54)
-  public record Outcome(List<Sum> batches, IndexParts chunks, long madeBytes) {
+  public record Outcome(List<Sum> batches, IndexParts chunks) {
     static final IndexParts NO_CHUNKS = new IndexParts(List.of(), 0);
 
     static Outcome merge(List<Outcome> all) {
@@ -95,8 +91,7 @@ public final class RemakeMessages {
           IntStream.range(0, all.get(0).batches.size())
               .mapToObj(i -> all.stream().map(o -> o.batches.get(i)).reduce(Sum.ZERO, Sum::plus))
               .toList(),
-          IndexParts.merge(all.stream().map(Outcome::chunks).toList()),
-          all.stream().mapToLong(Outcome::madeBytes).sum());
+          IndexParts.merge(all.stream().map(Outcome::chunks).toList()));
     }
   }
 

@@ -427,9 +427,7 @@ final class RemakePart {
                 FrameKeys.receipt(round),
                 Outcome.class,
                 new Outcome(
-                    sums,
-                    chunksMade == 0 ? Outcome.NO_CHUNKS : IndexParts.of(puts.chunks()),
-                    Parcels.sizeBytes(sent)),
+                    sums, chunksMade == 0 ? Outcome.NO_CHUNKS : IndexParts.of(puts.chunks())),
                 (all, slowest) -> Outcome.merge(all),
                 outcome -> atRoot.accept(outcome)));
   }

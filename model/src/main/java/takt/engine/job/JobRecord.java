@@ -53,7 +53,7 @@ public record JobRecord(
     @Since(3) @Nullable BlockRef archive,
     @Since(3) @Nullable Fence endedIn) {
   public static final StoredFormat<JobRecord> FORMAT =
-      new StoredFormat<>("job record", 3, JobRecord.class);
+      new StoredFormat<>("job record", 4, JobRecord.class);
   public static final long NO_ORIGIN = Long.MIN_VALUE;
 
   /** No request may make a record larger. The metastore takes more, which leaves room to fail. */

@@ -1,5 +1,6 @@
 package takt.engine.log;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -133,6 +134,15 @@ public record Head(
         && pages.equals(other.pages)
         && firstKept() == other.firstKept()
         && firstLineage() == other.firstLineage();
+  }
+
+  /** Whether this is that head, but for batches that were committed since. */
+  public boolean continues(Head earlier) {
+    int entries = earlier.tail.length;
+    return hasUpkeepOf(earlier)
+        && released().equals(earlier.released())
+        && tail.length >= entries
+        && Arrays.equals(tail, 0, entries, earlier.tail, 0, entries);
   }
 
   /** The checkpoint up to which the source may delete its input. */

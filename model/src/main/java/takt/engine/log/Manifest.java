@@ -47,9 +47,20 @@ public record Manifest(
     return lastBatch > batch;
   }
 
-  /** Whether a committed batch's totals have its bytes, which earlier releases did not count. */
-  public boolean recordsItsBytes() {
-    return committedBy > 0;
+  /**
+   * At most how many bytes a committed batch gives a worker that runs this share of it again.
+   * Releases before 721f7938 did not count them, so their batches may be of any size.
+   */
+  public double bytesOfAWorker(double share) {
+    return committedBy > 0 ? totals.bytesOfAWorker(share) : Double.POSITIVE_INFINITY;
+  }
+
+  /**
+   * What a reader asks the block store for. A substitute of ef2796fd names no checksum of its
+   * original, so it is taken only for batches that are as old as it may be.
+   */
+  public List<BlockRef> blocksToRead() {
+    return committedBy > 0 ? blocks : blocks.stream().map(BlockRef::orSubstitute).toList();
   }
 
   public Manifest committed(long attempt, long timeMs, Holdup wait) {

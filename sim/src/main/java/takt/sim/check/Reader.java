@@ -111,7 +111,7 @@ public final class Reader {
           manifest.batch() == next, () -> Reader.this + ", and got batch " + manifest.batch());
       List<Row> rows = new ArrayList<>();
       addRows(job, Unpooled.wrappedBuffer(manifest.rows()), rows);
-      List<BlockRef> missing = new ArrayList<>(manifest.blocks());
+      List<BlockRef> missing = new ArrayList<>(manifest.blocksToRead());
       Runnable maybeDone =
           () -> {
             waitingFor = missing.isEmpty() ? "the log" : "the block " + missing.get(0).id();
@@ -122,7 +122,7 @@ public final class Reader {
             }
           };
       maybeDone.run();
-      for (BlockRef block : manifest.blocks()) {
+      for (BlockRef block : manifest.blocksToRead()) {
         requests.add(
             blocks.get(
                 block,

@@ -21,7 +21,6 @@ import takt.base.MessageCodec;
 import takt.engine.job.Settings;
 import takt.engine.policy.ShuffleTuning;
 import takt.engine.shuffle.LargeFrame;
-import takt.knownbugs.KnownBug;
 import takt.runtime.Step;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
@@ -131,9 +130,7 @@ class LargeRecordsTest {
     requireSmallFrames();
   }
 
-  /** Nothing foretells the size of the first round that has them. */
   @Test
-  @KnownBug(id = "N183", failsWith = "[the largest frame]")
   void inARemakeOfAnEarlierReleasesRecordsThatSuddenlyGrow() {
     remake(submit(8), true);
     requireSmallFrames();
@@ -141,7 +138,7 @@ class LargeRecordsTest {
 
   /** A worker has the memory for 16 batches that are under way together. */
   @Test
-  void aRoundThatOutgrowsTheMemoryIsRunAgainBatchByBatch() {
+  void noRoundOfAnEarlierReleasesBatchesOutgrowsTheMemory() {
     Set<Long> underWay = new HashSet<>();
     List<Long> failedAt = new ArrayList<>();
     Spy.onLanes(
@@ -159,7 +156,7 @@ class LargeRecordsTest {
           return true;
         });
     remake(submit(8), true);
-    assertThat(failedAt).isNotEmpty();
+    assertThat(failedAt).isEmpty();
     requireSmallFrames();
   }
 

@@ -38,10 +38,10 @@ public final class BlockCatalog {
 
   /** What can be served for a block: its copies, and then its substitutes or its mirror's. */
   public List<IndexRun.Place> servable(BlockRef ref) {
-    List<IndexRun.Place> places = copies(ref);
+    List<IndexRun.Place> places = copies(ref.original());
     if (ref.id().kind() == BlockId.Kind.OUTPUT && !hasSound(places)) {
       equivalents(ref).stream()
-          .filter(place -> place.ref().id().isSubstitute())
+          .filter(place -> ref.isReplacedBy(place.ref().id()))
           .forEach(places::add);
     } else if (ref.id().isChunk()) {
       places.addAll(copies(ref.mirror()));

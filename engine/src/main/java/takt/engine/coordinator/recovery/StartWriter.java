@@ -114,11 +114,7 @@ final class StartWriter {
     double bytes = 0;
     int revision = -1;
     for (Manifest m : manifests.stream().filter(m -> m.batch() > from && !m.isSkipped()).toList()) {
-      // A batch of an earlier release may be of any size, and so is replayed alone.
-      double itsBytes =
-          m.recordsItsBytes()
-              ? m.totals().bytesOfAWorker(workersShare)
-              : ShuffleTuning.JOINED_BYTES_A_WORKER;
+      double itsBytes = m.bytesOfAWorker(workersShare);
       if (stretches.isEmpty()
           || m.revision() != revision
           || bytes + itsBytes > ShuffleTuning.JOINED_BYTES_A_WORKER
