@@ -24,6 +24,9 @@ public record KafkaAddress(String bootstrap, String topic, Map<String, String> o
   /** What starts the name of an option, or of a setting, that is for the user's decoder. */
   public static final String DECODER_PREFIX = "decoder.";
 
+  /** The same for a password or the like, which may change and stays out of exports. */
+  public static final String SECRET_DECODER_PREFIX = "secret." + DECODER_PREFIX;
+
   private static final String BROKER = "(?:[\\w.-]+|\\[[0-9a-fA-F:.]+]):\\d{1,5}";
   private static final Pattern FORM =
       Pattern.compile("kafka://(" + BROKER + "(?:," + BROKER + ")*+)/([^?]*)(?:\\?(.*))?");
@@ -62,8 +65,7 @@ public record KafkaAddress(String bootstrap, String topic, Map<String, String> o
     for (String option :
         (query == null || query.isEmpty()) ? new String[0] : query.split("&", -1)) {
       String[] pair = option.split("=", 2);
-      if (pair.length < 2
-          || !known.contains(pair[0].startsWith(DECODER_PREFIX) ? "decoder" : pair[0])) {
+      if (pair.length < 2 || !known.contains(isForDecoder(pair[0]) ? "decoder" : pair[0])) {
         throw new IllegalArgumentException(
             ("unknown option%s in the address of topic '%s': it takes %s=... Kafka's own client"
                     + " settings go in the config file")
@@ -77,6 +79,10 @@ public record KafkaAddress(String bootstrap, String topic, Map<String, String> o
       }
     }
     return new KafkaAddress(parts.group(1), parts.group(2), Map.copyOf(options));
+  }
+
+  private static boolean isForDecoder(String name) {
+    return name.startsWith(DECODER_PREFIX) || name.startsWith(SECRET_DECODER_PREFIX);
   }
 
   public Optional<String> option(String name) {
@@ -125,8 +131,7 @@ public record KafkaAddress(String bootstrap, String topic, Map<String, String> o
     refuseOverridden(settings);
     options.forEach(
         (name, value) -> {
-          String setting =
-              name.startsWith(DECODER_PREFIX) ? name : RegistrySettings.OF_OPTION.get(name);
+          String setting = isForDecoder(name) ? name : RegistrySettings.OF_OPTION.get(name);
           if (setting != null) {
             settings.put(
                 setting, URLDecoder.decode(value.replace("+", "%2B"), StandardCharsets.UTF_8));

@@ -37,6 +37,11 @@ public final class GivenOptions implements Options {
     return value;
   }
 
+  /** The names that have been asked for so far, whether they were given or not. */
+  public Set<String> asked() {
+    return new TreeSet<>(asked);
+  }
+
   /**
    * @param owner names who was given them, as in {@code "job"}
    */

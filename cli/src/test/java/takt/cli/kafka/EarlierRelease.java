@@ -35,6 +35,17 @@ final class EarlierRelease {
 
   static ExportFolder export(KafkaCluster cluster, String job, Path folder) throws IOException {
     stop(cluster, List.of(job));
+    return withoutFields(cluster, job, folder, false);
+  }
+
+  /** As this release exports a stopped job that only an earlier one has run. */
+  static ExportFolder exportOfItsJob(KafkaCluster cluster, String job, Path folder)
+      throws IOException {
+    return withoutFields(cluster, job, folder, true);
+  }
+
+  private static ExportFolder withoutFields(
+      KafkaCluster cluster, String job, Path folder, boolean hasFacts) throws IOException {
     Export it = Exporter.export(cluster.client, job, folder, notice -> {});
     Export.CodeNote code = it.code();
     return new ExportFolder(
@@ -62,7 +73,7 @@ final class EarlierRelease {
             it.carry(),
             it.parameters(),
             it.chunks(),
-            null));
+            hasFacts ? it.connectors() : null));
   }
 
   private static void stop(KafkaCluster cluster, List<String> jobs) {

@@ -2,7 +2,6 @@ package takt.cli.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.math.BigInteger;
@@ -31,7 +30,6 @@ import takt.client.ExportFolder;
 import takt.engine.job.JobState;
 import takt.engine.job.Settings;
 import takt.engine.job.Submission;
-import takt.knownbugs.KnownBug;
 import takt.runtime.Drops;
 import takt.tools.bench.BenchCluster;
 
@@ -196,13 +194,20 @@ class IngestUpgradesTest {
 
   /** An export has no value of an option. */
   @Test
-  @KnownBug(id = "N128", failsWith = "the refusal of other fields")
-  void andWithTheFieldsThatItsOptionsChose() throws IOException {
-    ExportFolder export = earlierExport("chosen", Map.of("fields", "first"));
+  void optionsThatMayHaveChosenTheFieldsMustBeVouchedFor() throws IOException {
+    Map<String, String> swapped = Map.of("fields", "swapped");
+    Map<String, String> first = Map.of("fields", "first");
+    ExportFolder export = earlierExport("chosen", first);
 
-    assertThat(catchThrowable(() -> submitFrom(export, "rechosen", Map.of("fields", "swapped"))))
-        .as("the refusal of other fields")
-        .isNotNull();
+    Submission unaccepted = submission("rechosen", "chosen", "csv", swapped);
+    assertThatThrownBy(() -> cluster.client.submit(unaccepted, export, any -> {}))
+        .hasMessageContainingAll("the job's own options", "accept=unchecked_export");
+    submitFrom(export, "vouched", first);
+
+    ExportFolder withFacts = EarlierRelease.exportOfItsJob(cluster, "chosen", dir.resolve("again"));
+    assertThatThrownBy(() -> submitFrom(withFacts, "rechosen", swapped))
+        .hasMessageContainingAll("the options [fields] may choose", "--drop takt.layout");
+    submitFrom(withFacts, "sworn", Map.of("fields", "first", Drops.OPTION, Drops.LAYOUT));
   }
 
   private static ExportFolder earlierExport(String name, Map<String, String> options)
@@ -215,7 +220,8 @@ class IngestUpgradesTest {
 
   private static void submitFrom(ExportFolder from, String name, Map<String, String> options)
       throws IOException {
-    cluster.client.submit(submission(name, from.export().job(), "csv", options), from, any -> {});
+    String format = "csv&accept=unchecked_export";
+    cluster.client.submit(submission(name, from.export().job(), format, options), from, any -> {});
   }
 
   @Test

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import takt.cli.Main;
 import takt.client.TaktClient;
 import takt.console.cluster.LocalCluster;
@@ -67,7 +68,8 @@ final class KafkaCluster implements AutoCloseable {
   }
 
   HttpResponse<String> ingest(String job, String contentType, String body) {
-    return ingest(job, body, List.of("Content-Type", contentType));
+    String key = UUID.randomUUID().toString();
+    return ingest(job, body, List.of("Content-Type", contentType, "Idempotency-Key", key));
   }
 
   HttpResponse<String> ingestOnce(String job, String key, String body) {

@@ -300,6 +300,24 @@ class KafkaJobsTest {
     BenchCluster.await("the quota's end", () -> !hasQuotas());
   }
 
+  @Test
+  void aRequestNeedsAKeyUnlessItsSourceTakesTheRisk() {
+    String source = cluster.address("k-in?partitions=1");
+    cluster.submitFraud("k", source, "store");
+    List<String> keyless = List.of("Content-Type", JSON_LINES);
+    var refused = cluster.ingest("k", lines(0, 1), keyless);
+    assertThat(refused.statusCode()).isEqualTo(400);
+    assertThat(refused.body()).contains("Idempotency-Key", "accept=requests_without_key");
+
+    String where = "--cluster=" + cluster.local.folder();
+    takt("reconnect", where, "--name=k", "--source=" + source + "&accept=requests_without_key");
+    BenchCluster.await("room", () -> cluster.ingest("k", lines(1, 2), keyless).statusCode() == 200);
+    takt("reconnect", where, "--name=k", "--source=" + source);
+    assertThat(cluster.ingest("k", lines(2, 3), keyless).statusCode()).isEqualTo(400);
+    assertThat(cluster.consume("k-in", 1)).containsExactly(lines(1, 2).strip());
+    cluster.client.cancel("k");
+  }
+
   /** Their broker may be out of reach, and they then show old offsets or none. */
   @Test
   void ingestKnowsHowFarAJobIsWithoutItsConsumerGroups() throws Exception {

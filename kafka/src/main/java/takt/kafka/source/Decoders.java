@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import takt.api.Options;
 import takt.api.connector.Decoder;
@@ -14,13 +14,12 @@ import takt.connectors.format.Format;
 import takt.connectors.format.FramedDecoders;
 import takt.connectors.format.InputField;
 import takt.connectors.registry.SchemaRulings;
-import takt.kafka.KafkaAddress;
 import takt.kafka.KafkaConnection;
 import takt.kafka.RegistrySettings;
 
 /** Makes a topic's decoder: a format's, or one of the user's own. */
 final class Decoders {
-  private final KafkaConnection connection;
+  private final Map<String, String> given;
   private final Format format;
   private final String className;
   private final SourceContext job;
@@ -36,7 +35,7 @@ final class Decoders {
       String className,
       SourceContext job,
       @Nullable Map<String, String> timeUnits) {
-    this.connection = connection;
+    given = DecodingSettings.of(connection).ofDecoder();
     this.format = Format.named(format);
     this.className = className;
     this.job = job;
@@ -64,7 +63,7 @@ final class Decoders {
    * @return the units of the times in the topic's latest schema
    */
   Map<String, String> check(String topic) throws IOException {
-    if (className.isEmpty() && !options().isEmpty()) {
+    if (className.isEmpty() && !given.isEmpty()) {
       throw new IllegalArgumentException("options of the form decoder.NAME need decoder=CLASS");
     }
     if (framed != null) {
@@ -80,11 +79,20 @@ final class Decoders {
         framed != null ? framed.decoder(type, partition, rulings) : unframed(type));
   }
 
-  private <T> Decoder<T> unframed(Class<T> type) {
-    if (className.isEmpty()) {
-      return format.decoder(type, job);
+  /** The names of the options that the user's decoder asks for. */
+  Set<String> optionNames() {
+    GivenOptions options = new GivenOptions(given);
+    if (!className.isEmpty()) {
+      Decoder<?> unused = own(job.recordType(), options);
     }
-    GivenOptions options = new GivenOptions(options());
+    return options.asked();
+  }
+
+  private <T> Decoder<T> unframed(Class<T> type) {
+    return className.isEmpty() ? format.decoder(type, job) : own(type, new GivenOptions(given));
+  }
+
+  private <T> Decoder<T> own(Class<T> type, GivenOptions options) {
     Decoder<?> own;
     try {
       var found =
@@ -117,18 +125,5 @@ final class Decoders {
         return type.cast(own.decodeAt(offset, bytes, start, length));
       }
     };
-  }
-
-  private Map<String, String> options() {
-    Map<String, String> options = new TreeMap<>();
-    connection
-        .settings()
-        .forEach(
-            (name, value) -> {
-              if (name.startsWith(KafkaAddress.DECODER_PREFIX)) {
-                options.put(name.substring(KafkaAddress.DECODER_PREFIX.length()), value);
-              }
-            });
-    return options;
   }
 }

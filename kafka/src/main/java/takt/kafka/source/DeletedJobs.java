@@ -11,10 +11,9 @@ import org.apache.kafka.common.TopicPartition;
 import takt.kafka.Topics;
 
 /**
- * Removes what deleted jobs have left in a cluster's consumer groups, where it would keep input
- * from being trimmed. Offsets that others have committed stay, and so does a trace of how far each
- * topic was cut, by which later jobs know of {@link LostCuts}. It needs nothing of a job but its
- * id.
+ * Removes what deleted jobs have left in Takt's consumer groups, where it would keep input from
+ * being trimmed. Offsets that others have committed stay, and so does a trace of how far each topic
+ * was cut, by which later jobs know of {@link LostCuts}. It needs nothing of a job but its id.
  */
 final class DeletedJobs {
   private static final String TRACE_PREFIX = "takt-reached-";
@@ -30,6 +29,8 @@ final class DeletedJobs {
 
   static void forget(Topics topics, TopicIngest.Deletions deletions) throws IOException {
     var groups = Groups.all(topics);
+    // Earlier releases wrote to users' groups too. Their applications go on from those offsets.
+    groups.keySet().removeIf(group -> !Groups.hasOurPrefix(group));
     Set<Long> jobs = new HashSet<>();
     for (var group : groups.entrySet()) {
       for (OffsetAndMetadata at : group.getValue().values()) {

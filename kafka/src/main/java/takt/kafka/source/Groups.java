@@ -32,10 +32,27 @@ import takt.kafka.source.Subscriptions.Interest;
 
 /** Consumer groups without members, used to keep an offset and a few numbers for each partition. */
 final class Groups {
+  /** What starts the name of every group that Takt makes. It only reads any other. */
+  static final String PREFIX = "takt-";
+
   private static final Logger LOG = LoggerFactory.getLogger(Groups.class);
   private static final String VERSION = "takt1";
 
   private Groups() {}
+
+  static boolean hasOurPrefix(String group) {
+    return group.startsWith(PREFIX);
+  }
+
+  /** Whether something else than Takt has committed any of these offsets. */
+  static boolean haveStranger(Map<TopicPartition, OffsetAndMetadata> offsets) throws IOException {
+    for (OffsetAndMetadata at : offsets.values()) {
+      if (numbers(at).length == 0) {
+        return true;
+      }
+    }
+    return false;
+  }
 
   static OffsetAndMetadata noted(long offset, long... numbers) {
     return new OffsetAndMetadata(
@@ -176,7 +193,7 @@ final class Groups {
             topics.admin().alterConsumerGroupOffsets(group, offsets).all());
   }
 
-  /** For Takt's own groups. A login may be allowed only the one that an address names. */
+  /** For Takt's own groups, which a login may lack the ACL for. */
   static Map<TopicPartition, OffsetAndMetadata> offsetsIfAllowed(Topics topics, String group)
       throws IOException {
     try {

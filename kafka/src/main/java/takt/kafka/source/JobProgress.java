@@ -8,21 +8,26 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import takt.api.connector.Position;
 
 /**
- * Tells the brokers how far a job has read. The group that its address names is for people, and
- * others may use it too, so the job also has groups of its own. Thread-safe.
+ * Tells the brokers how far a job has read. Its {@link #lagGroup} is for people, and other jobs may
+ * have the same, so the job also has groups of its own. Thread-safe.
  */
 final class JobProgress {
   /** How often a job that runs gives a sign of life. */
   static final Duration ALIVE_EVERY = Duration.ofSeconds(10);
 
-  private static final String USUAL_PREFIX = "takt-";
+  private static final Logger LOG = LoggerFactory.getLogger(JobProgress.class);
+  private static final Pattern BOOKKEEPING =
+      Pattern.compile(Groups.PREFIX + "(hold|reach|reached|origin|census)-.*");
   private static final String OWN_PREFIX = "takt-reach-";
   private static final String ALIVE = ".alive";
   private static final String SEALS = ".seals";
@@ -31,9 +36,11 @@ final class JobProgress {
   private final PinnedTopic pinned;
   private final long jobId;
   private final String ownGroup;
+  private final String lagGroup;
   private final Uuid process = Uuid.randomUuid();
   private final CutTopic.@Nullable Pin cuts;
   private volatile long aliveAtNanos = System.nanoTime() - ALIVE_EVERY.toNanos();
+  private volatile boolean metStranger;
 
   JobProgress(InputTopic topic, String jobName, long jobId) {
     this.topic = topic;
@@ -41,6 +48,7 @@ final class JobProgress {
     pinned = topic.pinned;
     cuts = pinned.sharedCuts();
     ownGroup = ownGroup(jobName, jobId);
+    lagGroup = lagGroup(pinned.group(), jobName);
   }
 
   /** Whether a group only tells how far jobs have read, and so holds no input. */
@@ -50,13 +58,22 @@ final class JobProgress {
 
   /** The group that shows a job's progress unless its address names another. */
   static String usualGroup(String jobName) {
-    return USUAL_PREFIX + jobName;
+    return Groups.PREFIX + jobName;
+  }
+
+  /**
+   * The group that shows the progress of a job whose address names this one. The name gets Takt's
+   * prefix, since any other may be an application's, even if the brokers do not know it just now.
+   */
+  static String lagGroup(String named, String jobName) {
+    String group = Groups.hasOurPrefix(named) ? named : Groups.PREFIX + named;
+    return BOOKKEEPING.matcher(group).matches() ? usualGroup(jobName) : group;
   }
 
   /** Whether a group is the {@link #usualGroup} of the job with this id, by all groups' names. */
   static boolean isUsualGroupOf(String group, long jobId, Set<String> groups) {
-    return group.startsWith(USUAL_PREFIX)
-        && groups.contains(ownGroup(group.substring(USUAL_PREFIX.length()), jobId));
+    return Groups.hasOurPrefix(group)
+        && groups.contains(ownGroup(group.substring(Groups.PREFIX.length()), jobId));
   }
 
   private static String ownGroup(String jobName, long jobId) {
@@ -133,8 +150,22 @@ final class JobProgress {
         offsets.put(new TopicPartition(pinned.topic(), at.partition()), noted(at.offset()));
       }
       write(ownGroup, offsets);
-      Groups.commit(topic.topics(), pinned.group(), offsets);
+      show(offsets);
     }
+  }
+
+  /** An application may have a name with Takt's prefix too, and then keeps its group. */
+  private void show(Map<TopicPartition, OffsetAndMetadata> offsets) throws IOException {
+    boolean isTaken = Groups.haveStranger(Groups.offsets(topic.topics(), lagGroup));
+    if (!isTaken) {
+      Groups.commit(topic.topics(), lagGroup, offsets);
+    } else if (!metStranger) {
+      LOG.warn(
+          "Group '{}' has offsets that are not Takt's, so only '{}' shows the job's progress",
+          lagGroup,
+          ownGroup);
+    }
+    metStranger = isTaken;
   }
 
   /** By partition, for those in which the job has stored an offset. */
@@ -143,7 +174,7 @@ final class JobProgress {
     return own.isEmpty() ? shown() : own;
   }
 
-  /** The job's own offsets in the group that its address names. */
+  /** The job's offsets in the group that its address names, which is all that 0dc1a56 wrote. */
   private Map<TopicPartition, OffsetAndMetadata> shown() throws IOException {
     Map<TopicPartition, OffsetAndMetadata> ours = new HashMap<>();
     for (var each : Groups.offsets(topic.topics(), pinned.group()).entrySet()) {

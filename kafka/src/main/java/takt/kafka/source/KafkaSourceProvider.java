@@ -49,7 +49,7 @@ public final class KafkaSourceProvider implements SourceProvider {
 
   @Override
   public String facts(String pinned) throws IOException {
-    return TopicFacts.of(PinnedTopic.read(pinned)).write();
+    return TopicFacts.of(pinned).write();
   }
 
   @Override
@@ -66,19 +66,22 @@ public final class KafkaSourceProvider implements SourceProvider {
     KafkaAddress address = KafkaAddress.parse(text, OPTIONS);
     String format = address.format().toString();
     String decoder = address.option("decoder").orElse("");
-    Map<String, String> timeUnits =
-        new Decoders(address.connection(), format, decoder, job, null).check(address.topic());
+    Decoders decoders = new Decoders(address.connection(), format, decoder, job, null);
+    Map<String, String> timeUnits = decoders.check(address.topic());
     long graceMs = address.number("grace_ms", 0, 3_600_000, 50);
     long usualCap = CAP_BYTES_A_SECOND * Math.max(1, job.intervalMs() / 1000);
-    TopicReading before = TopicFacts.readingOf(exported);
+    TopicFacts known = exported == null || exported.isEmpty() ? null : TopicFacts.read(exported);
+    TopicReading before = known == null ? null : known.reading();
     long capBytes =
         address.number(
             "cap_bytes",
             1,
             1 << 30,
             before == null ? Math.min(usualCap, MAX_CAP_BYTES) : before.capBytes());
-    if (before != null && !address.accepted().contains(TopicReading.RISK)) {
-      TopicReading.of(decoder, address.connection(), capBytes).requireSameAs(before);
+    if (exported != null) {
+      DecodingSettings settings = DecodingSettings.of(address.connection());
+      TopicReading.check(
+          known, decoder, settings, decoders.optionNames(), capBytes, address.accepted());
     }
     long backlog = address.number("backlog", 1, Long.MAX_VALUE, UsualBacklog.CHOSEN);
     long keepMs = TimeUnit.HOURS.toMillis(address.number("keep_hours", 0, 1_000_000, 7 * 24));
@@ -90,7 +93,8 @@ public final class KafkaSourceProvider implements SourceProvider {
     try (Topics topics = new Topics(address.connection())) {
       TopicDescription topic = find(address, topics);
       new TopicRisks(topics, topic).asInput().refuseUnless(address.accepted());
-      String group = address.option("group").orElse(JobProgress.usualGroup(job.jobName()));
+      String usualGroup = JobProgress.usualGroup(job.jobName());
+      String group = address.option("group").orElse(usualGroup);
       boolean gaps = address.accepted().contains("cleanup.policy");
       boolean ours = topics.copiesIfOurs().isPresent();
       if (ours) {
@@ -132,7 +136,7 @@ public final class KafkaSourceProvider implements SourceProvider {
               facts.originMs() - facts.originMs() % job.intervalMs(),
               graceMs,
               capBytes,
-              group,
+              start == Beginning.Place.GROUP ? usualGroup : group,
               backlog,
               ours ? topics.clusterId() : "",
               keepMs,
@@ -143,7 +147,8 @@ public final class KafkaSourceProvider implements SourceProvider {
               facts.startMs(),
               facts.firstWitnesses(),
               exported == null ? timeUnits : facts.timeUnits(),
-              null);
+              null,
+              address.accepted().contains(TopicIngest.KEYLESS));
       return RegistryMoves.followed(pinned.write(), facts.registryAddress());
     }
   }

@@ -22,7 +22,7 @@ import takt.kafka.RegistrySettings;
  * @param firstOffsets of the partitions that there were; later ones start at 0
  * @param graceMs how long after its interval a batch waits for records in a quiet partition
  * @param capBytes the most that a batch takes from one partition
- * @param group the consumer group that shows the job's progress
+ * @param group gives its name to the job's {@link JobProgress#lagGroup}
  * @param backlog how many records may wait before producers are held back, or {@link
  *     UsualBacklog#CHOSEN}
  * @param ownCluster the brokers' cluster id if Takt runs them, or else empty
@@ -39,6 +39,7 @@ import takt.kafka.RegistrySettings;
  *     version 3
  * @param timeUnits by field, the unit in which the input had its times; null before version 3
  * @param firstRegistry the address under which the registry's answers are stored, if it has moved
+ * @param takesKeyless see {@link TopicIngest#KEYLESS}; false before version 4
  */
 record PinnedTopic(
     KafkaConnection connection,
@@ -62,8 +63,9 @@ record PinnedTopic(
     long startMs,
     @Nullable List<Integer> firstWitnesses,
     @Nullable Map<String, String> timeUnits,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String firstRegistry) {
-  private static final int VERSION = 3;
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String firstRegistry,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean takesKeyless) {
+  private static final int VERSION = 4;
 
   PinnedTopic {
     connection = ownCluster.isEmpty() ? connection : asTakt(connection);
@@ -79,6 +81,11 @@ record PinnedTopic(
 
   static PinnedTopic read(String pinned) throws IOException {
     return Pins.read(pinned, VERSION, PinnedTopic.class);
+  }
+
+  /** Whether a job was submitted before its decoder's secret options had to be marked. */
+  static boolean hasUnmarkedSecrets(String pinned) throws IOException {
+    return Pins.version(pinned) < 4;
   }
 
   String write() throws IOException {

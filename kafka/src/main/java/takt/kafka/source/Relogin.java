@@ -23,12 +23,12 @@ final class Relogin {
     if (!address.topic().equals(old.topic())) {
       throw new IllegalArgumentException("the job reads topic '" + old.topic() + "'; name that");
     }
-    if (!TopicReading.decodingSettings(connection)
-        .equals(TopicReading.decodingSettings(old.connection()))) {
-      throw new IllegalArgumentException(
-          "unknown_schema and the decoder's options decide what the job has read; give them as at submit, but for logins");
-    }
+    DecodingSettings.of(connection).requireSameAs(DecodingSettings.of(old.connection()));
     String next = Pins.with(pinned, "", "connection", connection);
+    boolean takesKeyless = address.accepted().contains(TopicIngest.KEYLESS);
+    if (takesKeyless != old.takesKeyless()) {
+      next = Pins.with(next, "", "takes_keyless", takesKeyless);
+    }
     try (InputTopic topic = new InputTopic(PinnedTopic.read(next))) {
       var unused = topic.verify();
     } catch (InputLostException e) {

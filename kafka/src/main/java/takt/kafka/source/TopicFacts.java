@@ -24,9 +24,10 @@ record TopicFacts(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String registryAddress,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TopicReading reading) {
 
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
-  static TopicFacts of(PinnedTopic pinned) {
+  static TopicFacts of(String text) throws IOException {
+    PinnedTopic pinned = PinnedTopic.read(text);
     return new TopicFacts(
         pinned.topicId(),
         pinned.firstOffsets(),
@@ -37,7 +38,7 @@ record TopicFacts(
         pinned.range(),
         pinned.timeUnits(),
         pinned.registryAddress(),
-        TopicReading.of(pinned.decoder(), pinned.connection(), pinned.capBytes()));
+        TopicReading.of(pinned, PinnedTopic.hasUnmarkedSecrets(text)));
   }
 
   static TopicFacts read(String text) throws IOException {
@@ -68,13 +69,6 @@ record TopicFacts(
             timeUnits,
             registryAddress,
             reading);
-  }
-
-  /**
-   * How the exported job read its topic, or null if there is no such job or its facts are empty.
-   */
-  static @Nullable TopicReading readingOf(@Nullable String text) throws IOException {
-    return text == null || text.isEmpty() ? null : read(text).reading();
   }
 
   String write() throws IOException {

@@ -35,6 +35,14 @@ public final class TopicIngest implements Closeable {
     Set<Long> among(Set<Long> jobs) throws IOException;
   }
 
+  /**
+   * For {@code accept=}: HTTP requests need no Idempotency-Key. That gains a round of replication a
+   * request, and lifts the bound of about 1,600 requests a second. Off because a request that is
+   * sent again, as after a timeout, is then stored twice. Turn it on if clients never send again,
+   * or the job drops repeats itself. See journal/W15-resend-without-key.md.
+   */
+  public static final String KEYLESS = "requests_without_key";
+
   /** What a slowed producer may send to each broker. */
   private static final double SLOWED_BYTES_A_SECOND = 128 << 10;
 
@@ -82,6 +90,11 @@ public final class TopicIngest implements Closeable {
   /** Whether the job reads only what the topic had at its submit. */
   public boolean isRange() {
     return pinned.range() != null;
+  }
+
+  /** Whether the source's address accepts {@link #KEYLESS}. */
+  public boolean takesKeyless() {
+    return pinned.takesKeyless();
   }
 
   /** The brokers' addresses, as the job was given them. */

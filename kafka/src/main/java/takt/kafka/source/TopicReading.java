@@ -1,58 +1,180 @@
 package takt.kafka.source;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static takt.kafka.KafkaAddress.DECODER_PREFIX;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.security.GeneralSecurityException;
+import java.util.HexFormat;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
+import javax.crypto.SecretKeyFactory;
+import javax.crypto.spec.PBEKeySpec;
+import org.jspecify.annotations.Nullable;
 import takt.connectors.Pins;
-import takt.kafka.KafkaAddress;
-import takt.kafka.KafkaConnection;
 
 /**
- * The options of an address that decide which records a job makes of its topic, and in which
- * batches. A job from an export must keep them.
+ * What an export says of the options that decide which records a job makes of its topic, and in
+ * which batches. A job from the export must keep them. It has no option's value, and no trace of a
+ * secret one.
  *
- * @param decoding a checksum of {@link #decodingSettings}, whose values an export may not hold
+ * @param decoding only in version 1: a checksum of the open {@link DecodingSettings} but for those
+ *     with names like a login's
+ * @param digests since version 2: of each open setting, or {@link #WITHHELD}
  */
-record TopicReading(String decoder, String decoding, long capBytes) {
-  /** What {@code accept=} names to let a job from an export have others. */
-  static final String RISK = "other_reading";
+record TopicReading(
+    String decoder,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String decoding,
+    long capBytes,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, String> digests) {
+  /**
+   * For {@code accept=}. It gains a job from an export that reads its topic in another way; there
+   * is no figure, since the job is otherwise refused. Off because the job may then give other
+   * output. Turn it on for a change that you mean. See journal/N170-export-with-another-decoder.md.
+   */
+  static final String OTHER = "other_reading";
 
-  private static final Pattern LOGIN = Pattern.compile("(?i)password|secret|token|key|auth|user");
+  /**
+   * Likewise, for a job from an export that lacks what the checks need. Turn it on once you have
+   * made sure that the job is given as it was. See journal/K11-unchecked-exports.md.
+   */
+  static final String UNCHECKED = "unchecked_export";
 
-  static TopicReading of(String decoder, KafkaConnection connection, long capBytes) {
-    return new TopicReading(
-        decoder, Pins.fingerprint(decodingSettings(connection).toString()), capBytes);
+  /**
+   * Earlier releases took options with such names for secrets, so their jobs have not marked them.
+   */
+  private static final Pattern LIKE_A_LOGIN =
+      Pattern.compile("(?i)password|secret|token|key|auth|user");
+
+  private static final String WITHHELD = "";
+
+  /** A digest takes about 0.1 s, which slows the guessing of a password that nobody has marked. */
+  private static final int DIGEST_ROUNDS = 100_000;
+
+  /**
+   * @param hasUnmarkedSecrets see {@link PinnedTopic#hasUnmarkedSecrets}
+   */
+  static TopicReading of(PinnedTopic pinned, boolean hasUnmarkedSecrets) {
+    Map<String, String> digests = new TreeMap<>();
+    DecodingSettings.of(pinned.connection())
+        .open()
+        .forEach(
+            (name, value) ->
+                digests.put(
+                    name,
+                    hasUnmarkedSecrets && isLikeALogin(name)
+                        ? WITHHELD
+                        : digest(pinned.topicId(), name, value)));
+    return new TopicReading(pinned.decoder(), null, pinned.capBytes(), digests);
   }
 
-  /** The decoder's options but for its logins, and the rule for unknown schemas. */
-  static Map<String, String> decodingSettings(KafkaConnection connection) {
-    Map<String, String> settings = new TreeMap<>(connection.settings());
-    settings
-        .keySet()
-        .removeIf(
-            name ->
-                name.startsWith(KafkaAddress.DECODER_PREFIX)
-                    ? LOGIN.matcher(name).find()
-                    : !name.endsWith("unknown.schema"));
-    return settings;
+  /**
+   * Throws a message for the user unless the new job is known to read as the exported job did, or
+   * they have accepted that it may not.
+   *
+   * @param exported null if the export has no facts
+   * @param asked see {@link Decoders#optionNames}
+   */
+  static void check(
+      @Nullable TopicFacts exported,
+      String decoder,
+      DecodingSettings settings,
+      Set<String> asked,
+      long capBytes,
+      Set<String> accepted) {
+    TopicReading before = exported == null ? null : exported.reading();
+    if (exported == null || before == null) {
+      requireAccepted(
+          "which decoder, options of a decoder, unknown_schema and cap_bytes its job had, or which"
+              + " values the job's own options had",
+          "",
+          accepted);
+    } else if (!accepted.contains(OTHER)) {
+      before.requireKept(decoder, capBytes);
+      Set<String> unknown = before.compare(exported.topicId(), settings, asked);
+      if (!unknown.isEmpty()) {
+        requireAccepted(
+            "which value its job had for " + String.join(", ", unknown),
+            DecodingSettings.howToMark(unknown.iterator().next()),
+            accepted);
+      }
+    }
   }
 
-  void requireSameAs(TopicReading exported) {
-    if (!decoder.equals(exported.decoder)) {
-      throw refusal(exported.decoder.isEmpty() ? "no decoder" : "decoder=" + exported.decoder);
+  private void requireKept(String newDecoder, long newCapBytes) {
+    if (!newDecoder.equals(decoder)) {
+      throw refusal(decoder.isEmpty() ? "no decoder" : "decoder=" + decoder, "");
     }
-    if (!decoding.equals(exported.decoding)) {
-      throw refusal("other options for its decoder, or another unknown_schema");
-    }
-    if (capBytes != exported.capBytes) {
-      throw refusal("cap_bytes=" + exported.capBytes);
+    if (newCapBytes != capBytes) {
+      throw refusal("cap_bytes=" + capBytes, "");
     }
   }
 
-  private static IllegalArgumentException refusal(String had) {
+  /** Refuses settings that differ, and gives the names of those that cannot be compared. */
+  private Set<String> compare(String topicId, DecodingSettings settings, Set<String> asked) {
+    Set<String> unknown = new TreeSet<>();
+    if (digests == null) {
+      Map<String, String> summed = new TreeMap<>(settings.open());
+      summed.putAll(settings.secret());
+      summed.keySet().removeIf(TopicReading::isLikeALogin);
+      if (!Pins.fingerprint(summed.toString()).equals(decoding)) {
+        throw refusal("other options for its decoder, or another unknown_schema", "");
+      }
+      // An option that is left out now may have been given then.
+      asked.forEach(name -> unknown.add(DECODER_PREFIX + name));
+      unknown.removeIf(name -> !isLikeALogin(name) || settings.secret().containsKey(name));
+      return unknown;
+    }
+    for (String name : settings.comparedWith(digests.keySet())) {
+      String had = digests.get(name);
+      String value = settings.open().get(name);
+      if (value == null) {
+        throw refusal(name, "");
+      } else if (had == null) {
+        throw refusal("no " + name, DecodingSettings.howToMark(name));
+      } else if (had.equals(WITHHELD)) {
+        unknown.add(name);
+      } else if (!had.equals(digest(topicId, name, value))) {
+        throw refusal("another " + name, DecodingSettings.howToMark(name));
+      }
+    }
+    return unknown;
+  }
+
+  private static boolean isLikeALogin(String name) {
+    return name.startsWith(DECODER_PREFIX) && LIKE_A_LOGIN.matcher(name).find();
+  }
+
+  private static String digest(String topicId, String name, String value) {
+    byte[] salt = (topicId + " " + name).getBytes(UTF_8);
+    try {
+      return HexFormat.of()
+          .formatHex(
+              SecretKeyFactory.getInstance("PBKDF2WithHmacSHA256")
+                  .generateSecret(new PBEKeySpec(value.toCharArray(), salt, DIGEST_ROUNDS, 64))
+                  .getEncoded());
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("every JDK has PBKDF2", e);
+    }
+  }
+
+  private static void requireAccepted(String what, String more, Set<String> accepted) {
+    if (!accepted.contains(UNCHECKED)) {
+      throw new IllegalArgumentException(
+          ("the export is of an earlier release's job, and does not say %s. With others, this job"
+                  + " could give other output. Give them as they were, and add accept=%s to the"
+                  + " source's address%s")
+              .formatted(what, UNCHECKED, more));
+    }
+  }
+
+  private static IllegalArgumentException refusal(String had, String more) {
     return new IllegalArgumentException(
         ("the exported job had %s, so this one could give other output; give the address as it was,"
-                + " or add accept=%s to it")
-            .formatted(had, RISK));
+                + " or add accept=%s to it%s")
+            .formatted(had, OTHER, more));
   }
 }

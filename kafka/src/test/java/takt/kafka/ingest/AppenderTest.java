@@ -41,7 +41,6 @@ import takt.api.connector.Source;
 import takt.api.connector.SourceContext;
 import takt.kafka.SharedBroker;
 import takt.kafka.source.KafkaSourceProvider;
-import takt.knownbugs.KnownBug;
 
 /** Each appender stands for one coordinator. A request of 100 records has more than six pieces. */
 class AppenderTest {
@@ -186,17 +185,6 @@ class AppenderTest {
           .hasMessageContaining("made anew");
     }
     assertThat(SharedBroker.values(topic)).isEmpty();
-  }
-
-  /** Nothing tells a repeat without a key from a second request with the same records. */
-  @Test
-  @KnownBug(id = "W15", failsWith = "Expected size: 1 but was: 2")
-  void aRequestThatIsSentAgainWithoutAKeyIsStoredOnce() throws IOException {
-    try (RequestAppender appender = appender()) {
-      appender.append(records("a", 1), 0);
-      appender.append(records("a", 1), 0);
-    }
-    assertThat(SharedBroker.values(topic)).hasSize(1);
   }
 
   @AfterEach

@@ -20,6 +20,8 @@ import takt.api.connector.Position;
 /** A job from an export reads what the exported job would have. */
 @Timeout(120)
 class ExportsTest {
+  private static final String UNCHECKED = "&accept=unchecked_export";
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aPartitionThatWasAddedSinceIsReadWhole(boolean withFacts) throws Exception {
@@ -29,7 +31,8 @@ class ExportsTest {
       ADMIN.createPartitions(Map.of(topic, NewPartitions.increaseTo(2))).all().get();
       send(topic, 0, System.currentTimeMillis(), "a");
       send(topic, 1, System.currentTimeMillis(), "b");
-      try (ReaderRun heir = old.heir("start=latest", withFacts).until(1).untilNow()) {
+      try (ReaderRun heir =
+          old.heir("start=latest" + (withFacts ? "" : UNCHECKED), withFacts).until(1).untilNow()) {
         assertThat(heir.values()).containsExactlyInAnyOrder("a", "b");
       }
     }
@@ -76,8 +79,7 @@ class ExportsTest {
       List<String> records = List.copyOf(live.until(1).records);
       try (ReaderRun heir = live.backAt(exported, batch).heir("end=latest", true).untilEnd()) {
         assertThat(heir.records).isEqualTo(records);
-        assertThat(TopicFacts.of(PinnedTopic.read(heir.pinned)).ending(null))
-            .isEqualTo(TopicFacts.of(PinnedTopic.read(live.pinned)));
+        assertThat(TopicFacts.of(heir.pinned).ending(null)).isEqualTo(TopicFacts.of(live.pinned));
       }
     }
   }
@@ -102,11 +104,11 @@ class ExportsTest {
       send(topic, 0, System.currentTimeMillis(), "a");
       send(topic, 0, System.currentTimeMillis(), "b");
       assertThatIllegalArgumentException()
-          .isThrownBy(() -> live.heir("end=latest", false).close())
+          .isThrownBy(() -> live.heir("end=latest" + UNCHECKED, false).close())
           .withMessageContainingAll("earlier release", "cuts=none");
-      try (ReaderRun heir = live.heir("end=latest&cuts=none", false).untilEnd();
+      try (ReaderRun heir = live.heir("end=latest&cuts=none" + UNCHECKED, false).untilEnd();
           ReaderRun range = new ReaderRun(topic, "end=latest&cuts=none&cap_bytes=1").until(1);
-          ReaderRun rest = range.heir("end=latest", false).untilEnd()) {
+          ReaderRun rest = range.heir("end=latest" + UNCHECKED, false).untilEnd()) {
         assertThat(heir.values()).containsExactly("a", "b");
         assertThat(rest.values()).containsExactly("b");
       }

@@ -24,6 +24,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import takt.api.connector.Position;
 import takt.api.connector.Source;
 import takt.api.connector.SourceContext;
@@ -159,20 +161,60 @@ class HoldsAndGroupsTest {
     }
   }
 
-  @Test
-  void deletingAJobKeepsWhatOthersHaveInItsGroup() throws Exception {
-    var other = new TopicPartition(newTopic(1), 0);
-    String group = "application-" + topic;
-    Groups.commit(
-        TOPICS,
-        group,
-        Map.of(partition, new OffsetAndMetadata(8), other, new OffsetAndMetadata(1)));
-    try (ReaderRun run = new ReaderRun(topic, "start=group&group=" + group).until(2).report()) {
+  @ParameterizedTest
+  @CsvSource({
+    "application-, start=group, 2",
+    "application-, start=earliest, 10",
+    "takt-application-, start=group, 2",
+    "takt-application-, start=earliest, 10"
+  })
+  void anApplicationsGroupIsNeitherMovedNorDeleted(String prefix, String start, int records)
+      throws Exception {
+    String group = prefix + topic;
+    var offsets = Map.of(partition, new OffsetAndMetadata(8));
+    ADMIN.alterConsumerGroupOffsets(group, offsets).all().get();
+    try (ReaderRun run = new ReaderRun(topic, start + "&group=" + group).until(records).report()) {
+      assertThat(Groups.offsets(TOPICS, group)).isEqualTo(offsets);
       run.delete();
       assertThat(ConsumerGroupList.list(TOPICS))
           .noneMatch(name -> name.endsWith(run.job.jobName() + "-" + run.job.jobId()));
     }
-    assertThat(Groups.offsets(TOPICS, group)).containsOnlyKeys(other);
+    assertThat(Groups.offsets(TOPICS, group)).isEqualTo(offsets);
+  }
+
+  @Test
+  void aJobThatBeginsAtAnotherJobsGroupShowsItsLagInItsOwn() throws Exception {
+    try (ReaderRun first = new ReaderRun(topic, "cap_bytes=1").until(2).report()) {
+      String group = "takt-" + first.job.jobName();
+      var offsets = Groups.offsets(TOPICS, group);
+      try (ReaderRun run = new ReaderRun(topic, "start=group&group=" + group).untilNow().report()) {
+        assertThat(shownOffset("takt-" + run.job.jobName())).isEqualTo(10);
+      }
+      assertThat(Groups.offsets(TOPICS, group)).isEqualTo(offsets);
+    }
+  }
+
+  /** Its pin does not say whether it began at the group, which has its notes by now. */
+  @Test
+  void aJobOfAnEarlierReleaseLetsGoOfTheGroupThatItHasWritten() throws Exception {
+    String group = "application-" + topic;
+    try (ReaderRun run =
+        new ReaderRun(
+            SharedBroker.address(topic, "group=" + group),
+            pin -> pin.replace("\"version\":4", "\"version\":3"))) {
+      var offsets = Map.of(partition, Groups.noted(3, run.job.jobId()));
+      ADMIN.alterConsumerGroupOffsets(group, offsets).all().get();
+      run.until(10).report();
+      assertThat(shownOffset("takt-" + group)).isEqualTo(10);
+      run.delete();
+      assertThat(Groups.offsets(TOPICS, group)).isEqualTo(offsets);
+      assertThat(Groups.offsets(TOPICS, "takt-" + group)).isEmpty();
+    }
+  }
+
+  @Test
+  void noAddressMakesAJobShowItsLagInAHold() {
+    assertThat(JobProgress.lagGroup("hold-pay-7", "other")).isEqualTo("takt-other");
   }
 
   @Test
@@ -210,7 +252,7 @@ class HoldsAndGroupsTest {
         TopicIngest inlet = new TopicIngest(one.pinned, one.job.jobName(), one.job.jobId())) {
       assertThat(inlet.backlog()).isZero();
       one.delete();
-      assertThat(Groups.offsets(TOPICS, "both-" + topic).get(partition))
+      assertThat(Groups.offsets(TOPICS, "takt-both-" + topic).get(partition))
           .extracting(OffsetAndMetadata::metadata)
           .asString()
           .startsWith("takt1 " + two.job.jobId());
@@ -236,6 +278,10 @@ class HoldsAndGroupsTest {
 
   private static InputHold hold(ReaderRun run) throws Exception {
     return new InputHold(TOPICS, PinnedTopic.read(run.pinned), run.job.jobName(), run.job.jobId());
+  }
+
+  private long shownOffset(String group) throws Exception {
+    return Groups.offsets(TOPICS, group).getOrDefault(partition, new OffsetAndMetadata(0)).offset();
   }
 
   private long firstOffset() throws Exception {

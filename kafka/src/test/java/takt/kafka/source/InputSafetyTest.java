@@ -284,7 +284,8 @@ class InputSafetyTest {
       inlet.appender().append(List.of(new byte[] {1}, new byte[] {2}), 0);
       assertThat(inlet.backlog()).isEqualTo(7);
       run.source.committed(run.positions());
-      var offsets = ADMIN.listConsumerGroupOffsets("lag-" + topic).partitionsToOffsetAndMetadata();
+      var offsets =
+          ADMIN.listConsumerGroupOffsets("takt-lag-" + topic).partitionsToOffsetAndMetadata();
       assertThat(offsets.get().get(new TopicPartition(topic, 0)).offset()).isEqualTo(5);
       assertThat(inlet.backlog()).isEqualTo(2);
     }
@@ -403,7 +404,7 @@ class InputSafetyTest {
         """;
     String added = ",\"start_ms\":0,\"first_witnesses\":null,\"time_units\":null}";
     assertThat(PinnedTopic.read(golden).write())
-        .isEqualTo(golden.replace("\"version\":2", "\"version\":3").replaceAll("}$", added));
+        .isEqualTo(golden.replace("\"version\":2", "\"version\":4").replaceAll("}$", added));
     CutEntry entry =
         new CutEntry(
             new TopicOrigin(3, 4), 2, 6, Map.of(1, new Seal(7, 100), 5, new Seal(0, 99)), 103, 50);
@@ -426,7 +427,8 @@ class InputSafetyTest {
         "origin_ms":100,"backlog_end_ms":456,"range":{"end_offsets":[9],"end_ms":800,\
         "submit_ms":900,"cuts":{"topic_id":"other","end_offsets":[4,6]}},"time_units":{}}\
         """;
-    assertThat(TopicFacts.read(golden).write()).isEqualTo(golden);
+    assertThat(TopicFacts.read(golden).write())
+        .isEqualTo(golden.replace("\"version\":1", "\"version\":2"));
     assertThat(TopicFacts.followsCuts(golden)).isTrue();
     assertThat(TopicFacts.followsCuts(golden.replaceFirst(",\"cuts\":[^}]*}", ""))).isFalse();
   }
@@ -443,13 +445,16 @@ class InputSafetyTest {
         "start_ms":150,"first_witnesses":[3,0],"time_units":{}}\
         """;
     PinnedTopic pinned = PinnedTopic.read(golden);
-    assertThat(pinned.write()).isEqualTo(golden);
+    String version4 = golden.replace("\"version\":3", "\"version\":4");
+    assertThat(pinned.write()).isEqualTo(version4);
+    String keyless = version4.replaceAll("}$", ",\"takes_keyless\":true}");
+    assertThat(PinnedTopic.read(keyless).write()).isEqualTo(keyless);
     assertThat(new KafkaSourceProvider().facts(golden))
         .isEqualTo(
             """
-            {"version":1,"topic_id":"id","first_offsets":[5,0],"first_witnesses":[3,0],\
+            {"version":2,"topic_id":"id","first_offsets":[5,0],"first_witnesses":[3,0],\
             "start_ms":150,"origin_ms":100,"backlog_end_ms":456,"range":null,"time_units":{},\
-            "reading":{"decoder":"","decoding":"checksum 297bd0aa","cap_bytes":9}}\
+            "reading":{"decoder":"","cap_bytes":9,"digests":{}}}\
             """);
     assertThat(pinned.start(0)).isEqualTo(new Position(0, 5, 0x0E00_0000_0000L));
     TopicRecord last = new TopicRecord(5, 150, "abc".getBytes(UTF_8), 0, 3);

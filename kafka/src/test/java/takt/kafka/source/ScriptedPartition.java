@@ -122,7 +122,8 @@ abstract class ScriptedPartition {
             0,
             List.of(),
             Map.of(),
-            null)
+            null,
+            false)
         .write();
   }
 

@@ -2,27 +2,33 @@ package takt.kafka.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static takt.kafka.SharedBroker.newTopic;
 
 import java.io.IOException;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import takt.api.Options;
 import takt.api.connector.Decoder;
-import takt.knownbugs.KnownBug;
+import takt.connectors.Pins;
+import takt.kafka.SharedBroker;
 
 /** A job from an export reads its topic as the exported job did, or is refused. */
 @Timeout(120)
 class TopicReadingTest {
   private static final String DECODER = "decoder=" + Marking.class.getName();
+  private static final String MARKED = DECODER + "&decoder.mark=stars";
+  private static final String KEYED = MARKED + "&decoder.key_column=card";
+  private static final String SECRET = "&secret.decoder.password=";
 
-  /** A decoder with an option and a login. */
+  private final KafkaSourceProvider provider = new KafkaSourceProvider();
+
+  /** A decoder with two options, one of which has a name like a login's, and a login. */
   public static final class Marking implements Decoder<ReaderRun.Word> {
     private final String mark;
 
     public Marking(Options options) {
-      mark = options.text("mark", "!");
+      mark = options.text("mark", "!") + options.text("key_column", "");
       String unused = options.text("password", "");
     }
 
@@ -33,18 +39,81 @@ class TopicReadingTest {
   }
 
   @Test
-  void itKeepsTheDecoderAndItsOptionsButForLogins() throws Exception {
-    try (ReaderRun run =
-        new ReaderRun(newTopic(1), DECODER + "&decoder.mark=stars&decoder.password=a")) {
-      assertThat(new KafkaSourceProvider().facts(run.pinned)).doesNotContain("stars");
+  void itKeepsTheDecoderAndItsOptionsButForSecrets() throws Exception {
+    try (ReaderRun run = new ReaderRun(newTopic(1), KEYED + SECRET + "a")) {
       assertThatThrownBy(() -> pinOfHeir(run, "")).hasMessageContaining("had " + DECODER);
-      assertThatThrownBy(() -> pinOfHeir(run, DECODER)).hasMessageContaining("other options");
-      assertThatThrownBy(() -> pinOfHeir(run, DECODER + "&decoder.mark=bars"))
-          .hasMessageContaining("accept=other_reading");
+      assertThatThrownBy(() -> pinOfHeir(run, MARKED))
+          .hasMessageContaining("had decoder.key_column");
+      assertThatThrownBy(() -> pinOfHeir(run, MARKED + "&decoder.key_column=shop"))
+          .hasMessageContainingAll("another decoder.key_column", "accept=other_reading");
+      assertThatThrownBy(() -> pinOfHeir(run, KEYED + "&decoder.password=a"))
+          .hasMessageContaining("write secret.decoder.password");
 
-      assertThat(pinOfHeir(run, DECODER + "&decoder.mark=stars&decoder.password=b").decoder())
-          .isEqualTo(Marking.class.getName());
+      assertThat(pinOfHeir(run, KEYED + SECRET + "b").decoder()).isEqualTo(Marking.class.getName());
       assertThat(pinOfHeir(run, "accept=other_reading").decoder()).isEmpty();
+    }
+  }
+
+  @Test
+  void soDoesAReconnect() throws Exception {
+    try (ReaderRun run = new ReaderRun(newTopic(1), KEYED + "&decoder.password=hunter2")) {
+      assertThatThrownBy(() -> repin(run, MARKED + "&decoder.key_column=shop" + SECRET + "b"))
+          .hasMessageContaining("decoder.key_column decides");
+      assertThatThrownBy(() -> repin(run, MARKED + SECRET + "b"))
+          .hasMessageContaining("decoder.key_column decides");
+      assertThatThrownBy(() -> repin(run, KEYED + "&decoder.password=hunter3"))
+          .hasMessageContaining("write secret.decoder.password")
+          .hasMessageNotContaining("hunter");
+      assertThatThrownBy(() -> repin(run, KEYED + "&decoder.password=a" + SECRET + "b"))
+          .hasMessageContaining("remove one");
+
+      PinnedTopic next = PinnedTopic.read(repin(run, KEYED + SECRET + "b"));
+      assertThat(DecodingSettings.of(next.connection()).ofDecoder()).containsEntry("password", "b");
+    }
+  }
+
+  @Test
+  void anExportHasNoValueAndNoTraceOfASecret() throws Exception {
+    try (ReaderRun run = new ReaderRun(newTopic(1), MARKED + SECRET + "a")) {
+      assertThat(provider.facts(Pins.with(run.pinned, "", "topic_id", "id")))
+          .endsWith("\"digests\":{\"decoder.mark\":\"ed99b7cfcc510167\"}}}")
+          .doesNotContain("stars", "password");
+      assertThat(provider.facts(repin(run, MARKED + SECRET + "b")))
+          .isEqualTo(provider.facts(run.pinned));
+    }
+  }
+
+  /** Such a job has marked no secret, so an option with a name like a login's may be one. */
+  @Test
+  void theExportOfAnEarlierReleasesJobWithholdsWhatMayBeSecret() throws Exception {
+    try (ReaderRun run = new ReaderRun(newTopic(1), MARKED + "&decoder.password=a")) {
+      String facts = provider.facts(Pins.with(run.pinned, "", "version", 3));
+      assertThat(facts).contains("\"decoder.password\":\"\"");
+
+      assertThatThrownBy(() -> pinFrom(run, facts, MARKED + "&decoder.password=a"))
+          .hasMessageContainingAll("for decoder.password", "accept=unchecked_export");
+      pinFrom(run, facts, MARKED + "&decoder.password=a&accept=unchecked_export");
+      pinFrom(run, facts, MARKED + SECRET + "b");
+    }
+  }
+
+  @Test
+  void factsOfVersion1CheckWhatTheyCanAndNameTheRest() throws Exception {
+    try (ReaderRun run = new ReaderRun(newTopic(1), KEYED)) {
+      var reading =
+          Map.of(
+              "decoder", Marking.class.getName(), "decoding", "checksum 0e5cae5e", "cap_bytes", 9);
+      String facts =
+          Pins.with(
+              Pins.with(provider.facts(run.pinned), "", "version", 1), "", "reading", reading);
+
+      for (String options : new String[] {KEYED, MARKED}) {
+        assertThatThrownBy(() -> pinFrom(run, facts, options + SECRET + "a"))
+            .hasMessageContainingAll("for decoder.key_column.", "accept=unchecked_export");
+      }
+      assertThatThrownBy(() -> pinFrom(run, facts, DECODER + "&accept=unchecked_export"))
+          .hasMessageContaining("other options");
+      assertThat(pinFrom(run, facts, KEYED + "&accept=unchecked_export").capBytes()).isEqualTo(9);
     }
   }
 
@@ -60,13 +129,27 @@ class TopicReadingTest {
 
   /** Nothing in such an export tells how its job was set up. */
   @Test
-  @KnownBug(id = "N170", failsWith = "the refusal of another decoder")
-  void soDoesOneFromAnExportOfAnEarlierRelease() throws Exception {
+  void anExportWithoutFactsIsRefusedUntilThatIsAccepted() throws Exception {
     try (ReaderRun run = new ReaderRun(newTopic(1), DECODER)) {
-      assertThat(catchThrowable(() -> run.heir("", false).close()))
-          .as("the refusal of another decoder")
-          .isNotNull();
+      for (String options : new String[] {"", DECODER}) {
+        assertThatThrownBy(() -> pinFrom(run, "", options))
+            .hasMessageContainingAll("which decoder", "cap_bytes", "accept=unchecked_export");
+      }
+      assertThat(pinFrom(run, "", DECODER + "&accept=unchecked_export").decoder())
+          .isEqualTo(Marking.class.getName());
     }
+  }
+
+  private String repin(ReaderRun run, String options) throws IOException {
+    return provider.repin(run.pinned, address(run, options), run.job);
+  }
+
+  private PinnedTopic pinFrom(ReaderRun run, String facts, String options) throws IOException {
+    return PinnedTopic.read(provider.pinFrom(address(run, options), facts, run.job));
+  }
+
+  private static String address(ReaderRun run, String options) throws IOException {
+    return SharedBroker.address(PinnedTopic.read(run.pinned).topic(), options);
   }
 
   private static PinnedTopic pinOfHeir(ReaderRun run, String options) throws IOException {

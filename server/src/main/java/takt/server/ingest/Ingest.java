@@ -76,6 +76,9 @@ public final class Ingest implements AutoCloseable {
       }
       Optional<String> key = idempotencyKey(request);
       SourceBacklog backlog = backlogOf(request.path("name"), request.query("source").orElse(""));
+      if (key.isEmpty() && !backlog.topicIngest.takesKeyless()) {
+        throw keyless();
+      }
       try {
         if (backlog.requests.incrementAndGet() > MAX_REQUESTS_A_JOB) {
           throw notNow("more than " + MAX_REQUESTS_A_JOB + " requests for the job are under way");
@@ -270,6 +273,15 @@ public final class Ingest implements AutoCloseable {
               .formatted(KEY_HEADER, key.get().length(), MAX_KEY_LENGTH));
     }
     return key;
+  }
+
+  private static HttpError keyless() {
+    return new HttpError(
+        400,
+        ("the request has no %1$s, so nothing was stored. Give each request its own, such as '%1$s:"
+                + " UUID', and the same one when you send it again. To have a repeat stored twice"
+                + " instead, add accept=%2$s to the source's address with 'takt reconnect'")
+            .formatted(KEY_HEADER, TopicIngest.KEYLESS));
   }
 
   private static boolean isCsv(Request request) {

@@ -70,21 +70,30 @@ final class EarlierFields {
   }
 
   /**
-   * Refuses other code than the exported job's if the export lacks fields that are needed. Its code
-   * cannot be loaded to tell them, since an export has no values of options.
+   * Refuses code that may read other fields than the exported job did, if the export lacks those.
+   * Its code cannot be loaded to tell them, since an export has no values of options.
    */
   static void requireFor(Submission submission, Export from, Endpoint source, JobLoader loader) {
     List<Endpoint.Member> parts = source.parts();
     List<Endpoint.Member> exported = parts.subList(0, Math.min(parts.size(), from.sourceCount()));
-    if (from.code().inputFields().isEmpty()
-        && !Drops.waivesLayout(submission.options())
-        && loader.needsFieldsOfCode(exported, false)
-        && !from.code().describes(submission)) {
+    if (!from.code().inputFields().isEmpty()
+        || Drops.waivesLayout(submission.options())
+        || !loader.needsFieldsOfCode(exported, false)) {
+      return;
+    }
+    String lack =
+        "the export is of an earlier release's job, and does not say which fields its code read."
+            + " The input's records have no names, ";
+    if (!from.code().describes(submission)) {
       throw new IllegalArgumentException(
-          "the export is of an earlier release's job, and does not say which fields its code read."
-              + " The input's records have no names, so submit the exported code with its options,"
-              + " and then upgrade it; or "
-              + WAY_ON);
+          lack + "so submit the exported code with its options, and then upgrade it; or " + WAY_ON);
+    }
+    // If the export has no facts either, its source has made the user vouch for the options.
+    List<String> options =
+        from.code().options().stream().filter(name -> !name.equals(Drops.OPTION)).toList();
+    if (from.connectors() != null && !options.isEmpty()) {
+      throw new IllegalArgumentException(
+          lack + "and the values of the options " + options + " may choose the fields; " + WAY_ON);
     }
   }
 }
