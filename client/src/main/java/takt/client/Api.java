@@ -2,6 +2,8 @@ package takt.client;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import takt.base.DamagedException;
@@ -15,6 +17,10 @@ public final class Api {
   public static final String JOB_ID_HEADER = "Takt-Job-Id";
 
   private Api() {}
+
+  /** The answer to a {@link Submit}, with what the user should know of the job's sources. */
+  public record Submitted(
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<String> notices) {}
 
   /**
    * Starts a job.

@@ -198,14 +198,21 @@ public final class TaktClient implements AutoCloseable {
 
   /** Returns once the job is stored. The source's and sink's paths must be absolute. */
   public void submit(Submission submission) {
-    var unused = submitWithToken(submission);
+    submit(submission, unused -> {});
   }
 
-  private String submitWithToken(Submission submission) {
+  /** The same, and tells {@code notices} what the user should know of the job's sources. */
+  public void submit(Submission submission, Consumer<String> notices) {
+    var unused = submitWithToken(submission, notices);
+  }
+
+  private String submitWithToken(Submission submission, Consumer<String> notices) {
     String token = submission.token().isEmpty() ? UUID.randomUUID().toString() : submission.token();
     Api.Submit body = Api.Submit.of(submission, token);
     // The token lets the leader tell a repeat from another job of the same name.
-    link().send("POST", "/v1/jobs", Json.text(body), Map.of(), Optional::empty);
+    String answer = link().send("POST", "/v1/jobs", Json.text(body), Map.of(), Optional::empty);
+    Optional.ofNullable(LeaderLink.parse(answer, Api.Submitted.class).notices())
+        .ifPresent(lines -> lines.forEach(notices));
     return token;
   }
 
@@ -216,7 +223,7 @@ public final class TaktClient implements AutoCloseable {
    */
   public void submit(Submission submission, ExportFolder from, Consumer<String> notices)
       throws IOException {
-    String token = submitWithToken(submission.startingFrom(from.export()));
+    String token = submitWithToken(submission.startingFrom(from.export()), notices);
     new Importer(this, from).complete(submission.name(), token, notices);
   }
 

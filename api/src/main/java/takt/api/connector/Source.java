@@ -107,6 +107,11 @@ public interface Source extends Closeable {
    */
   default void checkStart(List<Position> resumed) throws IOException {}
 
+  /** What the user should know of this source, a line each. Called once, at submit. */
+  default List<String> notices() throws IOException {
+    return List.of();
+  }
+
   /** Makes a decoder for one partition's records, for use by one thread. */
   <T> Decoder<T> decoder(int partition, Class<T> type) throws IOException;
 

@@ -83,7 +83,7 @@ public final class SubmitCommand extends JobCommand {
             .withSources(namedSources)
             .withSinks(namedSinks);
     if (folder == null) {
-      client.submit(submission);
+      client.submit(submission, this::notice);
       tell(name + ": submitted");
     } else {
       requireWhatExportsLack(folder.export());

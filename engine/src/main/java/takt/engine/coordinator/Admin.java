@@ -3,6 +3,7 @@ package takt.engine.coordinator;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import takt.engine.job.ChangeToken;
 import takt.engine.job.Export;
 import takt.engine.job.Submission;
@@ -22,7 +23,17 @@ public interface Admin {
   /** The same, but it refuses a request if the name is now that of another job than this one. */
   Admin about(long jobId);
 
-  CompletableFuture<Void> submit(Submission submission);
+  /**
+   * Stores a job.
+   *
+   * @param notices hears, on another thread and before the answer, what the user should know of the
+   *     job's sources. A repeat of a submission that was stored hears nothing.
+   */
+  CompletableFuture<Void> submit(Submission submission, Consumer<String> notices);
+
+  default CompletableFuture<Void> submit(Submission submission) {
+    return submit(submission, unused -> {});
+  }
 
   /** Starts a job that was submitted from an export, now that all its chunks are stored. */
   CompletableFuture<Void> imported(String job);

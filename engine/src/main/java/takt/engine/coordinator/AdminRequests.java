@@ -70,7 +70,7 @@ public final class AdminRequests implements Admin {
   }
 
   @Override
-  public CompletableFuture<Void> submit(Submission submission) {
+  public CompletableFuture<Void> submit(Submission submission, Consumer<String> notices) {
     return inTerm(
         (term, done) -> {
           String name = submission.name();
@@ -80,7 +80,7 @@ public final class AdminRequests implements Admin {
           if (!mayBeRepeated) {
             term.room().checkForNewJob();
           }
-          new JobAdmission(term).submit(submission, done);
+          new JobAdmission(term).submit(submission, notices, done);
         });
   }
 

@@ -183,6 +183,15 @@ public final class CombinedSource implements Source {
   }
 
   @Override
+  public List<String> notices() throws IOException {
+    List<String> notices = new ArrayList<>();
+    for (var member : members) {
+      notices.addAll(member.source().notices());
+    }
+    return notices.stream().distinct().toList();
+  }
+
+  @Override
   public void committed(List<Position> positions) throws IOException {
     report(positions, Source::committed);
   }

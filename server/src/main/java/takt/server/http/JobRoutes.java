@@ -7,9 +7,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import takt.client.Api;
 import takt.client.JobResult;
@@ -86,7 +88,10 @@ final class JobRoutes {
   }
 
   private void submit(Request request) throws IOException {
-    done(request, admin.submit(request.json(Api.Submit.class, MAX_WITH_JAR_BYTES).toSubmission()));
+    Submission submission = request.json(Api.Submit.class, MAX_WITH_JAR_BYTES).toSubmission();
+    List<String> notices = new CopyOnWriteArrayList<>();
+    Answers.toChange(admin.submit(submission, notices::add));
+    request.reply(200, new Api.Submitted(notices));
   }
 
   private void upgrade(Request request) throws IOException {

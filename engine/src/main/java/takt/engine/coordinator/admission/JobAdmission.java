@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import takt.base.Fence;
 import takt.base.Metastore;
@@ -34,12 +35,13 @@ import takt.engine.policy.SpreadTuning;
  * record.
  */
 public record JobAdmission(LeaderTerm term) {
-  public void submit(Submission submission, CompletableFuture<Void> done) {
+  public void submit(
+      Submission submission, Consumer<String> notices, CompletableFuture<Void> done) {
     String name = submission.name();
     if (term.reserved().containsValue(name)) {
       // Waits for the submission under way, since this may be a repeat of it, and it may yet be
       // refused.
-      term.scope().after(Intervals.QUICK_LOOK_MS, () -> submit(submission, done));
+      term.scope().after(Intervals.QUICK_LOOK_MS, () -> submit(submission, notices, done));
       return;
     }
     for (JobSupervisor job : term.jobs()) {
@@ -99,6 +101,7 @@ public record JobAdmission(LeaderTerm term) {
                     try {
                       job.source()
                           .checkStart(importer == null ? List.of() : importer.from().cuts());
+                      job.source().notices().forEach(notices);
                     } catch (IOException e) {
                       throw new IllegalArgumentException(e.getMessage(), e);
                     }
