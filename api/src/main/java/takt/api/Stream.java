@@ -49,7 +49,8 @@ public interface Stream<T> {
    *
    * @param lag how far a record may lie behind those before it without being late
    * @param idleAfter a partition that has had no record for this long on {@link Context#clockMs}
-   *     does not hold the watermark back, unless it has a backlog
+   *     does not hold the watermark back, unless it has a backlog. After a pause of all partitions,
+   *     each has this long again from when the first resumes.
    */
   Stream<T> watermarks(ToLongFunction<? super T> timeMs, Duration lag, Duration idleAfter);
 

@@ -18,31 +18,45 @@ import takt.runtime.Step;
  *     time 0
  */
 record AllowedWatermarks(
-    long slowestMs, long fastestMs, long doubtfulMs, long firstBatch, long patience, long startMs) {
+    long slowestMs,
+    long fastestMs,
+    long doubtfulMs,
+    long firstBatch,
+    long patience,
+    long startMs,
+    Silences silences) {
   private static final long ANY = Long.MAX_VALUE;
   static final AllowedWatermarks NOTHING =
-      new AllowedWatermarks(ANY, EventTime.NONE, EventTime.NONE, ANY, -1, ANY);
+      new AllowedWatermarks(ANY, EventTime.NONE, EventTime.NONE, ANY, -1, ANY, Silences.NONE);
   private static final int BYTES = 6 * Long.BYTES;
 
   static AllowedWatermarks ofHeard(boolean holds, long allowedMs, long firstBatch) {
     return new AllowedWatermarks(
-        holds ? allowedMs : ANY, allowedMs, EventTime.NONE, firstBatch, -1, ANY);
+        holds ? allowedMs : ANY, allowedMs, EventTime.NONE, firstBatch, -1, ANY, Silences.NONE);
   }
 
   static AllowedWatermarks ofDoubtful(long allowedMs, long firstBatch) {
-    return new AllowedWatermarks(ANY, EventTime.NONE, allowedMs, firstBatch, -1, ANY);
+    return new AllowedWatermarks(
+        ANY, EventTime.NONE, allowedMs, firstBatch, -1, ANY, Silences.NONE);
   }
 
   static AllowedWatermarks ofUnheard(long patience) {
-    return new AllowedWatermarks(ANY, EventTime.NONE, EventTime.NONE, ANY, patience, ANY);
+    return new AllowedWatermarks(
+        ANY, EventTime.NONE, EventTime.NONE, ANY, patience, ANY, Silences.NONE);
   }
 
   static AllowedWatermarks atMost(long ceilingMs) {
-    return new AllowedWatermarks(ceilingMs, EventTime.NONE, EventTime.NONE, ANY, -1, ANY);
+    return new AllowedWatermarks(
+        ceilingMs, EventTime.NONE, EventTime.NONE, ANY, -1, ANY, Silences.NONE);
   }
 
   static AllowedWatermarks startingAt(long startMs) {
-    return new AllowedWatermarks(ANY, EventTime.NONE, EventTime.NONE, ANY, -1, startMs);
+    return new AllowedWatermarks(
+        ANY, EventTime.NONE, EventTime.NONE, ANY, -1, startMs, Silences.NONE);
+  }
+
+  static AllowedWatermarks of(Silences silences) {
+    return new AllowedWatermarks(ANY, EventTime.NONE, EventTime.NONE, ANY, -1, ANY, silences);
   }
 
   static AllowedWatermarks of(byte[] partial) {
@@ -55,7 +69,8 @@ record AllowedWatermarks(
             bytes.getLong(),
             bytes.getLong(),
             bytes.getLong(),
-            bytes.getLong());
+            bytes.getLong(),
+            Silences.read(bytes));
   }
 
   AllowedWatermarks and(AllowedWatermarks other) {
@@ -65,7 +80,8 @@ record AllowedWatermarks(
         Math.max(doubtfulMs, other.doubtfulMs),
         Math.min(firstBatch, other.firstBatch),
         Math.max(patience, other.patience),
-        Math.min(startMs, other.startMs));
+        Math.min(startMs, other.startMs),
+        silences.and(other.silences));
   }
 
   /** The watermark after a batch, if this covers all partitions. */
@@ -73,7 +89,8 @@ record AllowedWatermarks(
     // A few records far ahead of all other partitions may be wrong, and silence does not confirm
     // them.
     boolean believed = fastestMs == EventTime.NONE || doubtfulMs <= fastestMs + Leap.SMALL_STEP_MS;
-    long allowedMs = Math.min(slowestMs, believed ? Math.max(fastestMs, doubtfulMs) : fastestMs);
+    long greatestMs = believed ? Math.max(fastestMs, doubtfulMs) : fastestMs;
+    long allowedMs = Math.min(Math.min(slowestMs, silences.ceilingMs()), greatestMs);
     boolean waits =
         (patience >= 0 && step.batch() - patience < firstBatch)
             || (!EventTime.of(step).hasBegun()
@@ -85,13 +102,15 @@ record AllowedWatermarks(
   byte[] toPartial() {
     return equals(NOTHING)
         ? new byte[0]
-        : ByteBuffer.allocate(BYTES)
-            .putLong(slowestMs)
-            .putLong(fastestMs)
-            .putLong(doubtfulMs)
-            .putLong(firstBatch)
-            .putLong(patience)
-            .putLong(startMs)
+        : silences
+            .write(
+                ByteBuffer.allocate(BYTES + silences.bytes())
+                    .putLong(slowestMs)
+                    .putLong(fastestMs)
+                    .putLong(doubtfulMs)
+                    .putLong(firstBatch)
+                    .putLong(patience)
+                    .putLong(startMs))
             .array();
   }
 }

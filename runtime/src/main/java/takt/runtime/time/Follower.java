@@ -44,6 +44,7 @@ class Follower {
   /** Whether a record of this batch has moved the front. */
   private boolean moved;
 
+  private final List<Resumption> resumptions;
   private final long plausibleMs;
   long frontMs;
   long lastMs;
@@ -67,6 +68,7 @@ class Follower {
     if (before.leaps() != null) {
       leaps.addAll(before.leaps());
     }
+    resumptions = new ArrayList<>(before.recentResumptions());
     followLeaps(step.batch() - 1, before.heardBatch());
     long byClock = frontMs + (step.batch() - movedBatch) * step.intervalMs();
     long byOthers = Math.min(Windows.MAX_MS, EventTime.of(step).watermarkMs()) + lagMs;
@@ -78,10 +80,25 @@ class Follower {
     return front;
   }
 
+  /** Notes the batch's first record before it is taken, and forgets pauses that have settled. */
+  final void resume(long timeMs, WatermarkRules rules) {
+    long pauseMs =
+        lastMs == UNKNOWN
+            ? Resumption.FOR_EVER
+            : (step.batch() - before.heardBatch() - 1) * step.intervalMs();
+    resumptions.add(
+        new Resumption(step.batch(), pauseMs, frontMs, Math.max(frontMs, bounded(timeMs))));
+    resumptions.removeIf(each -> rules.hasSettled(each, step));
+  }
+
+  private static long bounded(long timeMs) {
+    return Math.max(-Windows.MAX_MS, Math.min(Windows.MAX_MS, timeMs));
+  }
+
   final void take(long timeMs) {
     thirdMs = secondMs;
     secondMs = lastMs;
-    lastMs = Math.max(-Windows.MAX_MS, Math.min(Windows.MAX_MS, timeMs));
+    lastMs = bounded(timeMs);
     records = Math.min(MAX_COUNT, records + 1);
     widestStepMs -= widestStepMs / FADING;
     if (!leaps.isEmpty()) {
@@ -171,7 +188,8 @@ class Follower {
         leaps.isEmpty() ? Math.min(Front.MAX_RECORDS, records) : records,
         widestStepMs,
         List.copyOf(leaps),
-        Math.min(Leap.RECORDS_OF_A_HABIT, moves));
+        Math.min(Leap.RECORDS_OF_A_HABIT, moves),
+        List.copyOf(resumptions));
   }
 
   /** Lets the leaps count that have waited long enough at the end of this batch. */
@@ -234,6 +252,18 @@ class Follower {
     return !isProven() && lastMs + lagMs < frontMs && allowedMs() > Leap.SMALL_STEP_MS
         ? Math.min(allowedMs(), lastMs - lagMs)
         : allowedMs();
+  }
+
+  /** The most that it allows while a partition with this idle time is silent. */
+  final long settledMs(long idleMs) {
+    long settledMs = Long.MAX_VALUE;
+    for (Resumption each : resumptions) {
+      if (each.settledBatch(step, idleMs) > step.batch()) {
+        long allowedMs = each.frontMs() == UNKNOWN ? EventTime.NONE : each.frontMs() - lagMs;
+        settledMs = Math.min(settledMs, allowedMs);
+      }
+    }
+    return settledMs;
   }
 
   /** Whether the front has kept moving for as long as confirms a leap. */

@@ -43,7 +43,8 @@ public final class FollowerV2 extends Follower {
           records,
           widestStepMs,
           all,
-          0);
+          0,
+          null);
     }
   }
 

@@ -15,6 +15,8 @@ import takt.api.Windows;
  * @param leaps those that do not count yet, lowest first; null in state of version 1
  * @param moves how often it has gone forward, once for each batch and leap; only the first few
  *     count
+ * @param resumptions those that had not settled when its latest record came, oldest first; null in
+ *     state from before semantics V4
  */
 public record Front(
     long timeMs,
@@ -28,7 +30,8 @@ public record Front(
     int records,
     long widestStepMs,
     @Nullable List<Leap> leaps,
-    int moves) {
+    int moves,
+    @Nullable List<Resumption> resumptions) {
   /** Below every time, and far enough from the end of the range to add and subtract. */
   static final long UNKNOWN = -4 * Windows.MAX_MS;
 
@@ -36,6 +39,11 @@ public record Front(
   static final int MAX_RECORDS = 100_000;
 
   static Front firstHeardIn(long batch) {
-    return new Front(UNKNOWN, 0, 0, UNKNOWN, UNKNOWN, UNKNOWN, batch, 0, 0, 0, List.of(), 0);
+    return new Front(
+        UNKNOWN, 0, 0, UNKNOWN, UNKNOWN, UNKNOWN, batch, 0, 0, 0, List.of(), 0, List.of());
+  }
+
+  List<Resumption> recentResumptions() {
+    return resumptions == null ? List.of() : resumptions;
   }
 }

@@ -2,8 +2,11 @@ package takt.runtime.time;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +42,7 @@ public final class Fronts implements Operator.Task {
   private final Codec codec;
   private final WatermarkRules rules;
   private final boolean isV3;
+  private final boolean isV4;
   private final long lagMs;
   private final long idleMs;
   private final IntPredicate covers;
@@ -47,6 +51,10 @@ public final class Fronts implements Operator.Task {
   private @Nullable Follower follower;
   private AllowedWatermarks reach = AllowedWatermarks.NOTHING;
   private long nextBatch;
+
+  // This lane's part of the batch's Silences.
+  private boolean anySilent;
+  private final long[] settledMs;
 
   /**
    * @param codec of {@link #storedType}
@@ -59,6 +67,8 @@ public final class Fronts implements Operator.Task {
     this.codec = codec;
     this.rules = rules;
     isV3 = stage.semantics().atLeastV3();
+    isV4 = stage.semantics().atLeastV4();
+    settledMs = new long[rules.all().size()];
     lagMs = rules.own().lagMs();
     idleMs = rules.own().idleMs();
     fronts = StoreCursor.byPartition(stage.state(), shape, codec.type);
@@ -76,12 +86,18 @@ public final class Fronts implements Operator.Task {
     if (semantics == Semantics.V1) {
       return FollowerV1.Stored.class;
     }
-    return semantics.atLeastV3() ? Front.class : FollowerV2.Stored.class;
+    if (semantics.atLeastV4()) {
+      return Front.class;
+    }
+    return semantics.atLeastV3() ? FollowerV3.Stored.class : FollowerV2.Stored.class;
   }
 
   private void observe(Words times) {
     for (int at = 0; at < times.size; ) {
-      Follower open = times.array[at] == partition ? follower : openPartition(times.array[at]);
+      Follower open =
+          times.array[at] == partition
+              ? follower
+              : openPartition(times.array[at], times.array[at + 1]);
       at = observeRun(requireNonNull(open), times.array, at, times.size);
     }
   }
@@ -95,10 +111,13 @@ public final class Fronts implements Operator.Task {
     return at;
   }
 
-  private Follower openPartition(long next) {
+  private Follower openPartition(long next, long firstMs) {
     closePartition();
     partition = next;
     follower = follow((int) next, seek(next));
+    if (isV4) {
+      follower.resume(firstMs, rules);
+    }
     return follower;
   }
 
@@ -108,8 +127,11 @@ public final class Fronts implements Operator.Task {
       return new FollowerV1(front, step, lagMs);
     }
     boolean hasArrivalTimes = stage.hasArrivalTimes(number);
+    if (isV4) {
+      return new Follower(front, step, lagMs, hasArrivalTimes);
+    }
     return isV3
-        ? new Follower(front, step, lagMs, hasArrivalTimes)
+        ? new FollowerV3(front, step, lagMs, hasArrivalTimes)
         : new FollowerV2(front, step, lagMs, hasArrivalTimes);
   }
 
@@ -134,7 +156,10 @@ public final class Fronts implements Operator.Task {
     if (state instanceof FollowerV1.Stored old) {
       return old.front();
     }
-    return state instanceof FollowerV2.Stored old ? old.front() : (Front) state;
+    if (state instanceof FollowerV2.Stored old) {
+      return old.front();
+    }
+    return state instanceof FollowerV3.Stored old ? old.front() : (Front) state;
   }
 
   @Override
@@ -146,6 +171,8 @@ public final class Fronts implements Operator.Task {
     }
     reach = AllowedWatermarks.startingAt(beginsWhenDue() ? Long.MAX_VALUE : EventTime.NONE);
     nextBatch = Long.MAX_VALUE;
+    anySilent = false;
+    Arrays.fill(settledMs, EventTime.NONE);
     Map<Integer, Remainder> unheard = new HashMap<>(stage.remainders());
     unheard.keySet().removeIf(number -> !covers.test(number));
     if (isV3 && unheard.values().stream().anyMatch(remainder -> remainder != Remainder.NONE)) {
@@ -162,7 +189,19 @@ public final class Fronts implements Operator.Task {
       fronts.forEach(group, include);
     }
     unheard.values().forEach(this::includeUnheard);
+    if (isV4) {
+      reach = reach.and(AllowedWatermarks.of(silences()));
+    }
     stage.addWork(fronts.digest());
+  }
+
+  private Silences silences() {
+    List<Silences.Silence> bySource = new ArrayList<>();
+    for (int source = 0; source < settledMs.length; source++) {
+      boolean isOwn = rules.all().get(source).equals(rules.own());
+      bySource.add(new Silences.Silence(isOwn && anySilent, settledMs[source]));
+    }
+    return new Silences(bySource);
   }
 
   /**
@@ -178,6 +217,7 @@ public final class Fronts implements Operator.Task {
   }
 
   private void includeUnheard(Remainder remainder) {
+    anySilent |= remainder == Remainder.LIVE;
     if (remainder == Remainder.BACKLOG) {
       reach = reach.and(AllowedWatermarks.atMost(EventTime.NONE));
     }
@@ -209,13 +249,22 @@ public final class Fronts implements Operator.Task {
     now.followLeaps(step.batch(), front.heardBatch());
     // One partition with a wrong clock must not hold the others until its time has come.
     long heardBatch = now.beganInTheFuture() ? front.firstBatch() : front.heardBatch();
+    // Before V3, unheard partitions are waited for as long as the heard ones would be.
+    long firstBatch = front.firstBatch() + (isV3 ? 0 : step.batchesIn(idleMs));
+    for (Resumption resumption : front.recentResumptions()) {
+      long round = resumption.roundBatches(step, idleMs, now.frontMs, front.heardBatch());
+      if (round > 0) {
+        // Silence counts from when its next round is due, and so does the wait for first records.
+        heardBatch = Math.max(heardBatch, resumption.batch() + round);
+        firstBatch += resumption.pauseMs() == Resumption.FOR_EVER ? round : 0;
+      }
+    }
     long idleBatch = heardBatch + step.batchesIn(idleMs);
     boolean holds =
         remainder == Remainder.BACKLOG || (remainder != Remainder.NONE && step.batch() < idleBatch);
     EventTime time = EventTime.of(step);
     long allowedMs = beginsWhenDue() && !time.hasBegun() ? now.allowedAtFirstMs() : now.allowedMs();
-    // Before V3, unheard partitions are waited for as long as the heard ones would be.
-    long firstBatch = front.firstBatch() + (isV3 ? 0 : step.batchesIn(idleMs));
+    anySilent |= !holds && remainder != Remainder.NONE;
     boolean doubtful = isV3 && !holds && front.records() < Leap.RECORDS_OF_A_HABIT;
     reach =
         reach.and(
@@ -229,7 +278,13 @@ public final class Fronts implements Operator.Task {
     }
     wakeIn(idleBatch);
     wakeIn(now.nextLeapBatch());
-    rules.all().forEach(source -> wakeIn(front.firstBatch() + step.batchesIn(source.idleMs())));
+    for (int source = 0; source < settledMs.length; source++) {
+      long itsIdleMs = rules.all().get(source).idleMs();
+      settledMs[source] =
+          Math.max(settledMs[source], Math.min(allowedMs, now.settledMs(itsIdleMs)));
+      wakeIn((isV3 ? firstBatch : front.firstBatch()) + step.batchesIn(itsIdleMs));
+      front.recentResumptions().forEach(each -> wakeIn(each.settledBatch(step, itsIdleMs)));
+    }
   }
 
   /** Whether a source's lag behind the present may be all that keeps the watermark where it is. */

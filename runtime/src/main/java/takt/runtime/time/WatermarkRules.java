@@ -1,6 +1,7 @@
 package takt.runtime.time;
 
 import java.util.List;
+import takt.runtime.Step;
 
 /**
  * What the fronts of one source need to know of their job.
@@ -11,6 +12,16 @@ import java.util.List;
 public record WatermarkRules(Declared own, List<Declared> all, boolean shown) {
   /** The arguments of one call of {@link takt.api.Stream#watermarks}. */
   public record Declared(long lagMs, long idleMs) {}
+
+  /** Whether a resumption counts against the silent partitions of every source. */
+  boolean hasSettled(Resumption resumption, Step step) {
+    for (Declared source : all) {
+      if (resumption.settledBatch(step, source.idleMs()) > step.batch()) {
+        return false;
+      }
+    }
+    return true;
+  }
 
   long greatestLagMs() {
     return all.stream().mapToLong(Declared::lagMs).max().orElseThrow();

@@ -23,7 +23,11 @@ final class PlainWatermark {
     boolean isWayBack;
   }
 
+  /** A first record after a silence, with the front before it and the time that it went on from. */
+  private record Return(long atMs, long silentMs, long frontMs, long fromMs) {}
+
   private static final class Partition {
+    final List<Return> returns = new ArrayList<>();
     final List<Long> times = new ArrayList<>();
     final List<Leap> leaps = new ArrayList<>();
     long frontMs = NONE;
@@ -43,7 +47,6 @@ final class PlainWatermark {
   private final long idleMs;
   private final long intervalMs;
   private final Map<Integer, Partition> partitions = new TreeMap<>();
-  private long firstHeardAtMs = Long.MAX_VALUE;
   Map<Integer, Left> left = Map.of();
   long originMs;
 
@@ -74,11 +77,47 @@ final class PlainWatermark {
                 number -> allowedMs(partitions.getOrDefault(number, new Partition()), clockMs))
             .min()
             .orElseGet(() -> greatestMs(clockMs));
+    if (left.keySet().stream().anyMatch(number -> isSilent(number, clockMs))) {
+      frontMs = Math.min(frontMs, greatestSettledMs(clockMs));
+    }
     closedMs = nowMs;
     nowMs =
         frontMs == NONE || (waitsToBegin(frontMs) && frontMs - lagMs < firstDueMs)
             ? nowMs
             : Math.max(nowMs, frontMs - lagMs);
+  }
+
+  private boolean isSilent(int number, long clockMs) {
+    return left.get(number) == Left.WHATEVER_COMES
+        && !(partitions.containsKey(number) && holdsBack(number, clockMs));
+  }
+
+  /** The greatest front, of those that were reached before returns within the idle time. */
+  private long greatestSettledMs(long clockMs) {
+    long greatestMs = NONE;
+    for (Partition partition : partitions.values()) {
+      long frontMs = allowedMs(partition, clockMs);
+      for (Return each : partition.returns) {
+        if (clockMs + intervalMs - each.atMs < idleMs) {
+          frontMs = Math.min(frontMs, each.frontMs);
+        }
+      }
+      greatestMs = Math.max(greatestMs, frontMs);
+    }
+    return greatestMs;
+  }
+
+  /** How long the records of the partition's last return were held back, if they were one burst. */
+  private long roundMs(Partition partition) {
+    Return last = partition.returns.get(partition.returns.size() - 1);
+    long unixMs = originMs + last.atMs;
+    if (2 * (partition.heardAtMs - last.atMs) >= idleMs
+        || unixMs - last.fromMs >= 12 * idleMs
+        || partition.frontMs < last.fromMs) {
+      return 0;
+    }
+    long spanMs = Math.max(0, Math.min(unixMs, partition.frontMs) - last.fromMs);
+    return Math.min(spanMs, Math.min(last.silentMs, last.atMs)) / intervalMs * intervalMs;
   }
 
   private long greatestMs(long clockMs) {
@@ -118,16 +157,32 @@ final class PlainWatermark {
 
   private boolean holdsBack(int number, long clockMs) {
     Partition partition = partitions.get(number);
-    long silentMs = clockMs - firstHeardAtMs;
-    if (partition != null) {
-      silentMs =
-          clockMs - (beganInTheFuture(partition) ? partition.firstAtMs : partition.heardAtMs);
-    }
+    long silentMs = clockMs - (partition == null ? firstHeardAtMs() : silentSinceMs(partition));
     return left.get(number) == Left.BACKLOG
         || (left.get(number) == Left.WHATEVER_COMES && silentMs < idleMs);
   }
 
+  private long firstHeardAtMs() {
+    return partitions.values().stream()
+        .mapToLong(each -> each.firstAtMs + (each.returns.size() == 1 ? roundMs(each) : 0))
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private long silentSinceMs(Partition partition) {
+    long returnedAtMs = partition.returns.get(partition.returns.size() - 1).atMs;
+    return beganInTheFuture(partition)
+        ? partition.firstAtMs
+        : Math.max(partition.heardAtMs, returnedAtMs + roundMs(partition));
+  }
+
   private void hear(Partition partition, List<Long> times, long clockMs) {
+    long silentMs =
+        partition.times.isEmpty() ? Long.MAX_VALUE / 2 : clockMs - intervalMs - partition.heardAtMs;
+    if (2 * silentMs >= idleMs) {
+      long fromMs = Math.max(partition.frontMs, times.get(0));
+      partition.returns.add(new Return(clockMs, silentMs, partition.frontMs, fromMs));
+    }
     long beforeMs = partition.frontMs;
     long movedBeforeMs = partition.movedAtMs;
     long expectedMs = Math.max(beforeMs + (clockMs - partition.movedAtMs), nowMs + lagMs);
@@ -184,7 +239,6 @@ final class PlainWatermark {
     partition.usualStepMs = steps.size() >= 5 ? steps.get(steps.size() / 2) : partition.usualStepMs;
     partition.movedAtMs = partition.frontMs == beforeMs ? movedBeforeMs : clockMs;
     partition.heardAtMs = clockMs;
-    firstHeardAtMs = Math.min(firstHeardAtMs, clockMs);
   }
 
   private void addLeap(Partition partition, long timeMs, long nearMs, long clockMs) {
