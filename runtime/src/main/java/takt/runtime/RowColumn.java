@@ -2,10 +2,13 @@ package takt.runtime;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import takt.runtime.codec.ByteReader;
 import takt.runtime.codec.ByteWriter;
 import takt.runtime.codec.ColumnPacker;
+import takt.runtime.rows.Places;
 import takt.runtime.rows.RowFormat;
 
 /** One column of a block of rows, unpacked. It is reused for the next block. */
@@ -41,28 +44,46 @@ final class RowColumn {
     }
   }
 
-  /** Writes the column with only these rows. */
-  void write(int[] rows, ColumnPacker packer, ByteWriter out) {
-    out.putByte((hasNulls ? RowFormat.HAS_NULLS : 0) | (isText ? RowFormat.HAS_DICTIONARY : 0));
-    if (hasNulls) {
-      packer.pack(Arrays.stream(rows).mapToLong(i -> nulls[i]).toArray(), 0, 1, rows.length, out);
+  /** Gives the places what the block's second and third column say of them. */
+  static void addOrigins(List<RowColumn> columns, Places places, ByteReader block) {
+    if (places.lacksOrigins()) {
+      if (columns.size() < 3) {
+        throw block.damaged("a block has no origins, neither hidden nor shown");
+      }
+      places.takeOrigins(columns.get(1).values, columns.get(2).values);
     }
-    long[] kept = Arrays.stream(rows).mapToLong(i -> values[i]).toArray();
+  }
+
+  /** Writes one column of these rows. */
+  static void write(List<RowBlock.Row> rows, int column, ColumnPacker packer, ByteWriter out) {
+    long[] values = new long[rows.size()];
+    long[] nulls = new long[rows.size()];
+    Map<byte[], Integer> ids = new IdentityHashMap<>();
     List<byte[]> texts = new ArrayList<>();
-    int[] places = new int[dictionary.length];
-    Arrays.fill(places, -1);
-    for (int i = 0; isText && i < rows.length; i++) {
-      if (!isNull(rows[i])) {
-        int old = (int) kept[i];
-        if (places[old] < 0) {
-          places[old] = texts.size();
-          texts.add(dictionary[old]);
+    int flags = 0;
+    for (int i = 0; i < values.length; i++) {
+      RowColumn from = rows.get(i).block().columns().get(column);
+      int row = rows.get(i).index();
+      flags |= from.isText ? RowFormat.HAS_DICTIONARY : 0;
+      if (from.isNull(row)) {
+        flags |= RowFormat.HAS_NULLS;
+        nulls[i] = 1;
+      } else if (from.isText) {
+        byte[] text = from.dictionary[(int) from.values[row]];
+        values[i] = ids.computeIfAbsent(text, first -> texts.size());
+        if (values[i] == texts.size()) {
+          texts.add(text);
         }
-        kept[i] = places[old];
+      } else {
+        values[i] = from.values[row];
       }
     }
-    packer.pack(kept, 0, 1, rows.length, out);
-    if (isText) {
+    out.putByte(flags);
+    if ((flags & RowFormat.HAS_NULLS) != 0) {
+      packer.pack(nulls, 0, 1, nulls.length, out);
+    }
+    packer.pack(values, 0, 1, values.length, out);
+    if ((flags & RowFormat.HAS_DICTIONARY) != 0) {
       out.putUnsigned(texts.size());
       texts.forEach(out::putBytes);
     }

@@ -10,6 +10,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import takt.runtime.codec.ByteReader;
 import takt.runtime.codec.ColumnPacker;
+import takt.runtime.rows.Places;
 import takt.runtime.rows.RowFormat;
 
 /**
@@ -29,6 +30,8 @@ public final class RowReader {
   private final RowColumn[] columns;
   private final ByteReader block = new ByteReader("output rows");
   private final ColumnPacker packer = new ColumnPacker();
+  private @Nullable Places places;
+  private boolean hasPlaces;
   private ByteBuf input = Unpooled.EMPTY_BUFFER;
   private int nextBlock;
   private int end;
@@ -41,6 +44,13 @@ public final class RowReader {
     name = schema.name().getBytes(UTF_8);
     columns = new RowColumn[schema.columns().size()];
     Arrays.setAll(columns, i -> new RowColumn());
+  }
+
+  /** A reader that also unpacks the rows' {@link #places}. */
+  public static RowReader withPlaces(OutputSchema schema) {
+    RowReader reader = new RowReader(schema);
+    reader.places = new Places();
+    return reader;
   }
 
   /** Starts before the first row. The caller keeps the buffer, whose indexes stay as they are. */
@@ -77,6 +87,18 @@ public final class RowReader {
   /** Whether the row is of a revision with columns that the schema lacks. */
   public boolean hasUnknownColumns() {
     return block.remaining() > 0;
+  }
+
+  /**
+   * The places of the row's block, among which it has its {@link #index}. Null unless the reader
+   * was made {@link #withPlaces} and the block has them.
+   */
+  public @Nullable Places places() {
+    return hasPlaces ? places : null;
+  }
+
+  public int index() {
+    return row;
   }
 
   public boolean isNull(int column) {
@@ -131,7 +153,7 @@ public final class RowReader {
   static int loadBlock(ByteBuf input, int at, int end, ByteReader block) {
     block.load(input, at, Math.min(RowFormat.HEADER_BYTES, end - at));
     int version = block.getByte();
-    if (version != RowFormat.VERSION) {
+    if (version != RowFormat.VERSION && version != RowFormat.VERSION_WITHOUT_PLACES) {
       throw block.damaged("format version " + version + " is unknown to this release");
     }
     long length = block.getLow(Integer.BYTES);
@@ -146,11 +168,18 @@ public final class RowReader {
   private void readBlock() {
     rows = 0;
     row = 0;
+    hasPlaces = input.getByte(nextBlock) != RowFormat.VERSION_WITHOUT_PLACES;
     nextBlock = loadBlock(input, nextBlock, end, block);
     if (!Arrays.equals(block.getBytes(), name)) {
       return;
     }
     int count = block.getCount(RowFormat.MAX_ROWS);
+    Places wanted = places();
+    if (wanted != null) {
+      wanted.read(block, packer, count);
+    } else if (hasPlaces) {
+      Places.skip(block);
+    }
     for (int i = 0; i < columns.length; i++) {
       // The block's revision of the job may have had fewer columns than the reader knows, or more.
       if (i > 0 && block.remaining() == 0) {
@@ -159,6 +188,9 @@ public final class RowReader {
         columns[i].read(flagsOf(schema.columns().get(i).type()), block, packer, count);
         written = i + 1;
       }
+    }
+    if (wanted != null) {
+      RowColumn.addOrigins(Arrays.asList(columns), wanted, block);
     }
     rows = count;
   }

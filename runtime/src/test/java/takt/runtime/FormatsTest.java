@@ -185,8 +185,8 @@ class FormatsTest {
   void damagedRowsAreReportedOrStayInBounds() {
     byte[] rows = run.batch(INPUT).rows();
     assertThat(damage(rows, this::readRows)).isLessThan(8 * rows.length);
-    rows[0] = 2;
-    assertThatThrownBy(() -> readRows(rows)).hasMessageContaining("version 2 is unknown");
+    rows[0] = 3;
+    assertThatThrownBy(() -> readRows(rows)).hasMessageContaining("version 3 is unknown");
   }
 
   private Lane newLane() {

@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import takt.api.connector.Semantics;
 
+/** Rows without places, so that they can be alike. {@link PlacesTest} has those with places. */
 class RowDifferenceTest {
   record Row(@Nullable String word, @Nullable Long number, double half) {}
 
@@ -40,7 +42,8 @@ class RowDifferenceTest {
   }
 
   private static Lines.Run run() {
-    return new Lines.Run(Lines.job(lines -> lines.map(Row.class, (line, at) -> row(line))), 1);
+    return new Lines.Run(
+        Lines.job(lines -> lines.map(Row.class, (line, at) -> row(line))), 1, Semantics.V3);
   }
 
   private static Row row(Lines.Line line) {

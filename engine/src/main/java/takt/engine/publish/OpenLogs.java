@@ -23,6 +23,7 @@ import takt.engine.job.SinkRoute;
 import takt.engine.meta.Scope;
 import takt.engine.policy.PublishTuning;
 import takt.runtime.OutputSchema;
+import takt.runtime.rows.Places;
 
 /** A job's open logs on one worker, and the threads that encode and compress for them. */
 final class OpenLogs {
@@ -56,16 +57,23 @@ final class OpenLogs {
         boolean hasOrigin = shape.hasOrigin();
         RowCursor row = cursors.get(output).open(piece);
         while (row.next()) {
-          long partition = hasOrigin ? row.getLong(1) : 0;
-          long offset = hasOrigin ? row.getLong(2) : 0;
-          byte[] columns = hasOrigin ? RowOrder.NO_COLUMNS : RowOrder.spell(shape.columns(), row);
-          int log = logs.logOf(output, row, spread, RowOrder.hash(partition, offset, columns));
-          pile.counts[log]++;
-          if (isOwn.test(log)) {
-            RowOrder rank = new RowOrder(log, partition, offset, columns);
-            if (pile.mayTake(rank)) {
-              pile.add(rank, logs.encode(batch, output, row));
-            }
+          Places places = row.row.places();
+          RowOrder rank;
+          if (places != null) {
+            int index = row.row.index();
+            int log = logs.logOf(output, row, spread, RowOrder.hash(places, index));
+            pile.counts[log]++;
+            rank = isOwn.test(log) ? RowOrder.byPlace(log, output, places, index) : null;
+          } else {
+            long partition = hasOrigin ? row.getLong(1) : 0;
+            long offset = hasOrigin ? row.getLong(2) : 0;
+            byte[] columns = hasOrigin ? RowOrder.NO_BYTES : RowOrder.spell(shape.columns(), row);
+            int log = logs.logOf(output, row, spread, RowOrder.hash(partition, offset, columns));
+            pile.counts[log]++;
+            rank = isOwn.test(log) ? RowOrder.byContent(log, partition, offset, columns) : null;
+          }
+          if (rank != null && pile.mayTake(rank)) {
+            pile.add(rank, logs.encode(batch, output, row));
           }
         }
       }

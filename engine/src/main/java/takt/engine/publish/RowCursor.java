@@ -10,7 +10,7 @@ public abstract class RowCursor implements Rows {
   private boolean hadRows;
 
   protected RowCursor(OutputSchema schema) {
-    row = new RowReader(schema);
+    row = RowReader.withPlaces(schema);
   }
 
   /** Starts before the first row. */

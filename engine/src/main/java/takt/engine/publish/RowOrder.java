@@ -6,24 +6,45 @@ import java.util.Arrays;
 import java.util.List;
 import takt.api.connector.Rows;
 import takt.api.connector.SinkContext.Column;
+import takt.runtime.rows.Places;
 
 /**
- * Orders the rows of a batch by their content: by their origin if they have one, and else by their
- * columns. A batch that one release has half published may be finished by the next, so neither the
- * order nor the hash may ever change.
+ * Orders the rows of a batch: by their {@link Places}, or if they ran before semantics V4, by their
+ * content. That is their origin if they show one, and else their columns. A batch that one release
+ * has half published may be finished by the next, so neither the orders nor the hashes may ever
+ * change.
  *
- * @param columns bytes that sort as the columns' values do
+ * @param rest bytes that sort as the path does, or the columns' values
+ * @param output decides between equal places, in a log that takes several outputs
  */
-record RowOrder(int log, long partition, long offset, byte[] columns)
+record RowOrder(int log, long part, long partition, long offset, byte[] rest, int output)
     implements Comparable<RowOrder> {
-  static final byte[] NO_COLUMNS = {};
+  static final byte[] NO_BYTES = {};
 
   private static final long GOLDEN = 0x9E3779B97F4A7C15L;
 
+  static RowOrder byPlace(int log, int output, Places places, int row) {
+    return new RowOrder(
+        log, places.part(), places.partition(row), places.offset(row), path(places, row), output);
+  }
+
+  static RowOrder byContent(int log, long partition, long offset, byte[] columns) {
+    return new RowOrder(log, 0, partition, offset, columns, 0);
+  }
+
+  /**
+   * Needs only what the lane that makes the row knows. The rows of one input record stay together.
+   * Those of timers and windows do not, since all of one time have the same offset.
+   */
+  static long hash(Places places, int row) {
+    byte[] path = places.isOfFiring(row) ? path(places, row) : NO_BYTES;
+    return hash(places.partition(row), places.offset(row), path);
+  }
+
   /** Neighbouring offsets stay together, since they compress better. */
-  static long hash(long partition, long offset, byte[] columns) {
+  static long hash(long partition, long offset, byte[] rest) {
     long hash = (partition * GOLDEN + (offset >> 8)) * GOLDEN;
-    for (byte each : columns) {
+    for (byte each : rest) {
       hash = (hash ^ each) * GOLDEN;
     }
     return hash >>> 32;
@@ -64,12 +85,28 @@ record RowOrder(int log, long partition, long offset, byte[] columns)
     if (log != other.log) {
       return Integer.compare(log, other.log);
     }
+    if (part != other.part) {
+      return Long.compare(part, other.part);
+    }
     if (partition != other.partition) {
       return Long.compare(partition, other.partition);
     }
-    return offset != other.offset
-        ? Long.compare(offset, other.offset)
-        : Arrays.compareUnsigned(columns, other.columns);
+    if (offset != other.offset) {
+      return Long.compare(offset, other.offset);
+    }
+    int order = Arrays.compareUnsigned(rest, other.rest);
+    return order != 0 ? order : Integer.compare(output, other.output);
+  }
+
+  private static byte[] path(Places places, int row) {
+    if (places.pathWords(row) == 0) {
+      return NO_BYTES;
+    }
+    ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES * places.pathWords(row));
+    for (int i = 0; i < places.pathWords(row); i++) {
+      bytes.putLong(places.pathWord(row, i) ^ Long.MIN_VALUE);
+    }
+    return bytes.array();
   }
 
   private static void write(ByteArrayOutputStream out, long value) {

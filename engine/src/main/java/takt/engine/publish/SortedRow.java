@@ -26,7 +26,7 @@ record SortedRow(RowOrder rank, Entry entry, long copies) implements Comparable<
   long sizeBytes() {
     byte[] key = entry.key();
     return (long) ROW_BYTES
-        + rank.columns().length
+        + rank.rest().length
         + entry.value().length
         + (key == null ? 0 : key.length);
   }

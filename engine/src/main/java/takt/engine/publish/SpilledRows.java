@@ -42,9 +42,10 @@ final class SpilledRows implements SortedRun {
       page.writerIndex(HEADER_BYTES);
       for (; row != null && row.sizeBytes() <= page.writableBytes(); row = rows.next()) {
         RowOrder rank = row.rank();
-        page.writeInt(rank.log()).writeLong(rank.partition()).writeLong(rank.offset());
+        page.writeInt(rank.log()).writeInt(rank.output()).writeLong(rank.part());
+        page.writeLong(rank.partition()).writeLong(rank.offset());
         page.writeLong(row.copies()).writeLong(row.entry().batch());
-        put(page, rank.columns());
+        put(page, rank.rest());
         put(page, row.entry().key());
         put(page, row.entry().value());
       }
@@ -78,11 +79,14 @@ final class SpilledRows implements SortedRun {
       }
     }
     int log = page.readInt();
+    int output = page.readInt();
+    long part = page.readLong();
     long partition = page.readLong();
     long offset = page.readLong();
     long copies = page.readLong();
     long batch = page.readLong();
-    RowOrder rank = new RowOrder(log, partition, offset, Objects.requireNonNull(take()));
+    RowOrder rank =
+        new RowOrder(log, part, partition, offset, Objects.requireNonNull(take()), output);
     return new SortedRow(rank, new Entry(take(), Objects.requireNonNull(take()), batch), copies);
   }
 

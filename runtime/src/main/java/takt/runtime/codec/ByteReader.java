@@ -43,7 +43,7 @@ public final class ByteReader {
   }
 
   /** Passes over bytes, and returns where they start. */
-  int skip(int count) {
+  public int skip(int count) {
     if (count > remaining()) {
       throw damaged("the data ends early");
     }

@@ -6,11 +6,13 @@ import org.jspecify.annotations.Nullable;
 import takt.api.Context;
 import takt.api.Parameter;
 import takt.api.RejectedException;
+import takt.api.connector.Semantics;
 import takt.runtime.Errors;
 import takt.runtime.Lane;
 import takt.runtime.Step;
 import takt.runtime.codec.Words;
 import takt.runtime.shuffle.Envelope;
+import takt.runtime.time.FiringOrigins;
 
 /** The batch that a stage is running, and the origin of its current record. */
 public final class Frame implements Context {
@@ -25,6 +27,7 @@ public final class Frame implements Context {
 
   private @Nullable RecordGate blamed;
   private final List<Setting<?>> settings;
+  private final boolean mayHaveTimeInPath;
   private final Object[] sources;
   private final Object[] values;
   private final Step[] madeFor;
@@ -33,7 +36,8 @@ public final class Frame implements Context {
   private int partition;
   private long offset;
 
-  Frame(List<Setting<?>> settings) {
+  Frame(List<Setting<?>> settings, Semantics semantics) {
+    mayHaveTimeInPath = semantics.atLeastV4();
     this.settings = settings;
     sources = new Object[settings.size()];
     values = new Object[settings.size()];
@@ -139,9 +143,16 @@ public final class Frame implements Context {
     return partition > Envelope.MAX_PARTITION ? -1 : partition;
   }
 
+  /** The offset as an {@link Envelope} holds it. */
+  public long originOffset() {
+    return offset;
+  }
+
   @Override
   public long offset() {
-    return offset;
+    return mayHaveTimeInPath && FiringOrigins.hasTimeInPath(partition, offset)
+        ? path.array[FiringOrigins.TIME_WORD]
+        : offset;
   }
 
   @Override

@@ -22,7 +22,6 @@ public final class RowStep implements Receiver {
     int start = out.extend(RowEncoder.HEADER_WORDS);
     codec.write(record, out);
     Words.checkSize(out.size - start);
-    out.array[start] = frame.offset();
-    out.array[start + 1] = RowEncoder.header(frame.partition(), out.size - start);
+    RowEncoder.end(start, frame.originPartition(), frame.originOffset(), frame.path, out);
   }
 }

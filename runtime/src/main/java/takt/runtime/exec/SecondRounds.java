@@ -44,10 +44,12 @@ final class SecondRounds {
       if (!round.skipsStage) {
         round.frame.gates.countAs(stages.get(depth).frame.gates);
         rounds.put(depth, round);
-        stages.get(depth - 1).splitter = new Splitter(plan, scans, new Frame(plan.settings()));
+        stages.get(depth - 1).splitter =
+            new Splitter(plan, scans, new Frame(plan.settings(), plan.semantics()));
         Stage roundBefore = rounds.get(depth - 1);
         if (roundBefore != null) {
-          roundBefore.splitter = new Splitter(plan, scans, new Frame(plan.settings()));
+          roundBefore.splitter =
+              new Splitter(plan, scans, new Frame(plan.settings(), plan.semantics()));
         }
       }
     }

@@ -50,7 +50,7 @@ public class Sender {
   public void end(Words out) {
     int words = out.size - start;
     Words.checkSize(words);
-    out.array[start] = frame.offset();
+    out.array[start] = frame.originOffset();
     out.array[start + 1] = Envelope.header(frame.originPartition(), edge, frame.path.size, words);
   }
 }

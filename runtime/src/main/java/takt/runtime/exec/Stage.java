@@ -110,7 +110,7 @@ public final class Stage {
     this.classes = plan.classes();
     this.depth = depth;
     this.operators = operators;
-    frame = new Frame(plan.settings());
+    frame = new Frame(plan.settings(), semantics);
     tries = new Retries(plan.patience(), frame, wait -> errors = errors.plus(Errors.of(wait)));
     recordsByGroup = new long[lane.state.keyGroups()];
     rejectWriter = new RowEncoder(plan.rejects(), plan.semantics());
@@ -203,7 +203,9 @@ public final class Stage {
     return tape(
         words -> {
           long batch = feedback.shownBatch(frame.step());
-          outputDigest += writer.write(batch, words, lane.wantsRows() ? rows : null);
+          long part = frame.batch() - batch;
+          outputDigest += writer.write(batch, part, words, lane.wantsRows() ? rows : null);
+          addWork(writer.orderDigest());
         });
   }
 
@@ -319,7 +321,11 @@ public final class Stage {
     }
     rejects++;
     rejectWriter.add(
-        frame.partition(), frame.offset(), new Output.Reject(reason, record), rejectTape.append());
+        frame.originPartition(),
+        frame.originOffset(),
+        frame.path,
+        new Output.Reject(reason, record),
+        rejectTape.append());
     return false;
   }
 

@@ -175,8 +175,8 @@ final class IterationFlow<T, M> implements Iteration<T, M>, Feedback {
     for (Report<M> report : reports) {
       RowEncoder writer = new RowEncoder(report.output(), job.semantics);
       Words row = new Words();
-      writer.add(0, 0, UserCode.result(report.row().apply(next)), row);
-      digest += writer.write(step.batch(), row, rows);
+      writer.add(0, 0, new Words(), UserCode.result(report.row().apply(next)), row);
+      digest += writer.write(iteration, step.batch() - iteration, row, rows);
     }
     boolean last = iteration + 1 >= end.iterations() || done.test(next);
     return new Advance(carry, rows.toArray(), digest, last);

@@ -18,19 +18,27 @@ import takt.runtime.codec.ColumnPacker;
 import takt.runtime.codec.Trees;
 import takt.runtime.codec.Type;
 import takt.runtime.codec.Words;
+import takt.runtime.shuffle.Envelope;
+import takt.runtime.time.FiringOrigins;
 
 /**
  * Turns one output's encoded records into blocks of rows, a column at a time. Runs no code of the
- * user's. Each record is led by two words: its offset, and its {@link #header}.
+ * user's. Each record is led by two words, its offset and a header, and followed by its path.
  */
 public final class RowEncoder {
   public static final int HEADER_WORDS = 2;
+
+  // From the top, a header has the partition, the path's words, and in 32 bits the words in all.
+  private static final int PATH_SHIFT = 32;
+  private static final int PARTITION_SHIFT = 42;
 
   private final Output output;
   private final Semantics semantics;
   private final byte[] name;
   private final ColumnPacker packer = new ColumnPacker();
   private final List<byte[]> dictionary = new ArrayList<>();
+  private final Places places = new Places();
+  private long orderDigest;
 
   // One element for each row of the block.
   private int[] heads = {};
@@ -46,38 +54,64 @@ public final class RowEncoder {
     this.name = output.name().getBytes(UTF_8);
   }
 
-  /**
-   * @param words the record's size with its two leading words
-   */
-  public static long header(int partition, int words) {
-    return (long) partition << 32 | words;
+  /** Ends the record whose {@link #HEADER_WORDS} start here, and gives it its origin. */
+  public static void end(int start, int partition, long offset, Words path, Words records) {
+    if (path.size > 0) {
+      records.add(path.array, 0, path.size);
+    }
+    records.array[start] = offset;
+    records.array[start + 1] =
+        (long) partition << PARTITION_SHIFT
+            | (long) path.size << PATH_SHIFT
+            | (records.size - start);
   }
 
   /** Encodes one record, for a caller that has few. */
-  public void add(int partition, long offset, Object record, Words records) {
+  public void add(int partition, long offset, Words path, Object record, Words records) {
     int start = records.extend(HEADER_WORDS);
     output.codec().write(record, records);
-    records.array[start] = offset;
-    records.array[start + 1] = header(partition, records.size - start);
+    end(start, partition, offset, path, records);
   }
 
   /**
    * Writes all the records, and returns their digest.
    *
+   * @param batch as readers count them
+   * @param part see {@link Places#part}
    * @param out null if only the digest is wanted
    */
-  public long write(long batch, Words records, @Nullable ByteWriter out) {
+  public long write(long batch, long part, Words records, @Nullable ByteWriter out) {
     reserve(Math.min(RowFormat.MAX_ROWS, records.size / (HEADER_WORDS + 1)));
     long digest = 0;
+    orderDigest = 0;
     for (int at = 0; at < records.size; ) {
       int count = 0;
+      long headers = 0;
       for (; at < records.size && count < RowFormat.MAX_ROWS; at += (int) records.array[at + 1]) {
         heads[count++] = at + HEADER_WORDS;
+        headers |= records.array[at + 1];
       }
       rows = count;
-      digest += writeBlock(batch, records, out);
+      places.clear(part);
+      digest += writeBlock(batch, headers, records, out);
     }
     return digest;
+  }
+
+  /**
+   * Tells in which order one call emitted the rows of the last {@link #write}, as their digest does
+   * not. A block that is made again in another order must not stand in for a half published one.
+   */
+  public long orderDigest() {
+    return orderDigest;
+  }
+
+  private static int partition(long header) {
+    return (int) (header >>> PARTITION_SHIFT);
+  }
+
+  private static int pathWords(long header) {
+    return (int) (header >>> PATH_SHIFT) & Envelope.MAX_PATH_WORDS;
   }
 
   private void reserve(int count) {
@@ -91,30 +125,69 @@ public final class RowEncoder {
     }
   }
 
-  private long writeBlock(long batch, Words records, @Nullable ByteWriter out) {
-    int start = out == null ? 0 : beginBlock(out);
+  /**
+   * @param headers has every bit that some record's header has
+   */
+  private long writeBlock(long batch, long headers, Words records, @Nullable ByteWriter out) {
+    boolean hasPlaces = semantics.atLeastV4();
+    boolean hasPaths = hasPlaces && pathWords(headers) > 0;
+    boolean hasFirings = partition(headers) > Envelope.MAX_PARTITION;
+    if (hasPaths || (hasPlaces && out != null && (hasFirings || !output.withOrigin()))) {
+      gatherPlaces(records.array);
+    }
+    int start = out == null ? 0 : RowFormat.beginBlock(hasPlaces, name, rows, out);
+    if (hasPlaces && out != null) {
+      places.write(hiddenColumns(hasFirings), packer, out);
+    }
     Arrays.fill(digests, 0, rows, RowFormat.hash(name));
     if (output.withOrigin()) {
-      writeOrigins(batch, records.array, out);
+      writeOrigins(batch, hasFirings, hasPaths, records.array, out);
     }
     // A reason may differ from one JVM to the next, so the digest of a reject ends here.
     boolean reject = output.name().equals(Output.REJECTS);
     long originDigest = reject ? sumOfDigests() : 0;
     writeFields(records, out);
     if (out != null) {
-      out.setInt(start - Integer.BYTES, out.size() - start);
+      RowFormat.endBlock(start, out);
+    }
+    if (hasPaths && !reject) {
+      digestOrder();
     }
     return reject ? originDigest : sumOfDigests();
   }
 
-  /** Returns where the bytes start that the block's length covers. */
-  private int beginBlock(ByteWriter out) {
-    out.putByte(RowFormat.VERSION);
-    out.putLow(0, Integer.BYTES);
-    int start = out.size();
-    out.putBytes(name);
-    out.putUnsigned(rows);
-    return start;
+  private void gatherPlaces(long[] words) {
+    for (int i = 0; i < rows; i++) {
+      int start = heads[i] - HEADER_WORDS;
+      long header = words[start + 1];
+      int pathWords = pathWords(header);
+      places.add(
+          partition(header), words[start], words, start + (int) header - pathWords, pathWords);
+    }
+  }
+
+  /** What the columns that readers see do not say of the places. */
+  private int hiddenColumns(boolean hasFirings) {
+    boolean hidesOffsets = !output.withOrigin();
+    for (int i = 0; hasFirings && i < rows; i++) {
+      hidesOffsets |= hasTimeInPath(i);
+    }
+    return hidesOffsets ? Places.PARTITIONS | Places.OFFSETS : hasFirings ? Places.PARTITIONS : 0;
+  }
+
+  private boolean hasTimeInPath(int row) {
+    return FiringOrigins.hasTimeInPath(places.partition(row), places.offset(row));
+  }
+
+  private void digestOrder() {
+    for (int i = 0; i < rows; i++) {
+      long digest =
+          RowFormat.fold(RowFormat.fold(digests[i], places.partition(i)), places.offset(i));
+      for (int word = 0; word < places.pathWords(i); word++) {
+        digest = RowFormat.fold(digest, places.pathWord(i, word));
+      }
+      orderDigest += places.pathWords(i) == 0 ? 0 : digest;
+    }
   }
 
   private long sumOfDigests() {
@@ -125,12 +198,19 @@ public final class RowEncoder {
     return sum;
   }
 
-  private void writeOrigins(long batch, long[] words, @Nullable ByteWriter out) {
+  private void writeOrigins(
+      long batch, boolean hasFirings, boolean hasPaths, long[] words, @Nullable ByteWriter out) {
     Arrays.fill(values, 0, rows, batch);
     putNumbers(out);
-    tightGather(words, -1, 32, 32, true);
+    tightGather(words, -1, PARTITION_SHIFT, Long.SIZE - PARTITION_SHIFT, false);
+    for (int i = 0; hasFirings && i < rows; i++) {
+      values[i] = values[i] > Envelope.MAX_PARTITION ? -1 : values[i];
+    }
     putNumbers(out);
     tightGather(words, -2, 0, Long.SIZE, false);
+    for (int i = 0; hasFirings && hasPaths && i < rows; i++) {
+      values[i] = hasTimeInPath(i) ? places.pathWord(i, FiringOrigins.TIME_WORD) : values[i];
+    }
     putNumbers(out);
   }
 

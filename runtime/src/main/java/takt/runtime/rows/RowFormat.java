@@ -1,8 +1,14 @@
 package takt.runtime.rows;
 
-/** The constants of a row block and of its digest, which docs/formats/rows.md defines. */
+import takt.runtime.codec.ByteWriter;
+
+/** The frame of a row block and its digest, which docs/formats/rows.md defines. */
 public final class RowFormat {
-  public static final int VERSION = 1;
+  /** Has the rows' {@link Places}. */
+  public static final int VERSION = 2;
+
+  /** Is written under semantics before V4, whose rows a sink has in the order of their content. */
+  public static final int VERSION_WITHOUT_PLACES = 1;
 
   /** A block's version, and the length of the rest. */
   public static final int HEADER_BYTES = 5;
@@ -18,6 +24,20 @@ public final class RowFormat {
   public static final long NULL = Long.MIN_VALUE;
 
   private RowFormat() {}
+
+  /** Returns where the bytes start that the block's length covers. */
+  public static int beginBlock(boolean hasPlaces, byte[] output, int rows, ByteWriter out) {
+    out.putByte(hasPlaces ? VERSION : VERSION_WITHOUT_PLACES);
+    out.putLow(0, Integer.BYTES);
+    int start = out.size();
+    out.putBytes(output);
+    out.putUnsigned(rows);
+    return start;
+  }
+
+  public static void endBlock(int start, ByteWriter out) {
+    out.setInt(start - Integer.BYTES, out.size() - start);
+  }
 
   /** Takes one more column into a row's digest. */
   public static long fold(long digest, long value) {

@@ -181,7 +181,7 @@ public final class Timers {
       chain = time.inputEnded() ? requireNonNull(store.value()).next() + 1 : 0;
       firing = timer;
       store.clear();
-      origins.enter(kind, timer.timeMs(), key);
+      origins.enter(round, kind, timer.timeMs(), key);
       stage.frame.extendPath(round);
       callback.fire(timer, key);
     }

@@ -1,0 +1,235 @@
+package takt.runtime.rows;
+
+import java.util.Arrays;
+import takt.runtime.codec.ByteReader;
+import takt.runtime.codec.ByteWriter;
+import takt.runtime.codec.ColumnPacker;
+import takt.runtime.codec.Words;
+import takt.runtime.shuffle.Envelope;
+
+/**
+ * Where each row of one block stands among the rows of its batch: its origin, as an {@link
+ * Envelope} would have it. These are the block's hidden columns, which docs/formats/rows.md
+ * defines. It is reused for the next block.
+ */
+public final class Places {
+  /** Flags of a block. Each announces a section. */
+  static final int PARTITIONS = 1;
+
+  static final int OFFSETS = 2;
+  static final int PATHS = 4;
+
+  private final Words paths = new Words();
+  private long[] partitions = {};
+  private long[] offsets = {};
+
+  /** Where each row's path starts, and then where the last one ends. */
+  private int[] starts = {0};
+
+  private long[] column = {};
+  private long part;
+  private int count;
+  private int flags;
+
+  /** Starts on a block without rows. */
+  public void clear(long nextPart) {
+    part = nextPart;
+    count = 0;
+    paths.clearAndTrim();
+  }
+
+  void add(long partition, long offset, long[] words, int pathAt, int pathWords) {
+    reserve(count + 1);
+    partitions[count] = partition;
+    offsets[count] = offset;
+    if (pathWords > 0) {
+      paths.add(words, pathAt, pathWords);
+    }
+    starts[++count] = paths.size;
+  }
+
+  public void add(Places from, int row) {
+    add(
+        from.partitions[row],
+        from.offsets[row],
+        from.paths.array,
+        from.starts[row],
+        from.pathWords(row));
+  }
+
+  /**
+   * Rises with the batches that readers see as one: an iterative job's load, and its iteration 0.
+   */
+  public long part() {
+    return part;
+  }
+
+  public long partition(int row) {
+    return partitions[row];
+  }
+
+  public long offset(int row) {
+    return offsets[row];
+  }
+
+  /** Whether the row comes from a timer, a window or an aggregate. */
+  public boolean isOfFiring(int row) {
+    return partitions[row] > Envelope.MAX_PARTITION;
+  }
+
+  public int pathWords(int row) {
+    return starts[row + 1] - starts[row];
+  }
+
+  public long pathWord(int row, int index) {
+    return paths.array[starts[row] + index];
+  }
+
+  /** Orders two rows of one batch as a keyed step would see them. */
+  public int compare(int row, Places other, int its) {
+    int order = Long.compare(part, other.part);
+    order = order != 0 ? order : Long.compare(partitions[row], other.partitions[its]);
+    order = order != 0 ? order : Long.compare(offsets[row], other.offsets[its]);
+    return order != 0
+        ? order
+        : Arrays.compare(
+            paths.array,
+            starts[row],
+            starts[row + 1],
+            other.paths.array,
+            other.starts[its],
+            other.starts[its + 1]);
+  }
+
+  /** Writes all of the places, for a caller that does not know what the block's columns say. */
+  public void write(ColumnPacker packer, ByteWriter out) {
+    write(PARTITIONS | OFFSETS, packer, out);
+  }
+
+  /**
+   * @param hidden which of the partitions and offsets the block's own columns do not give
+   */
+  void write(int hidden, ColumnPacker packer, ByteWriter out) {
+    int written = hidden | (paths.size > 0 ? PATHS : 0);
+    out.putUnsigned(part);
+    out.putByte(written);
+    for (int left = written; left != 0; left &= left - 1) {
+      out.putLow(0, Integer.BYTES);
+      int start = out.size();
+      switch (Integer.lowestOneBit(left)) {
+        case PARTITIONS -> packer.pack(partitions, 0, 1, count, out);
+        case OFFSETS -> packer.pack(offsets, 0, 1, count, out);
+        default -> writePaths(packer, out);
+      }
+      out.setInt(start - Integer.BYTES, out.size() - start);
+    }
+  }
+
+  /** Passes over the hidden columns, also over those that this release does not know. */
+  public static void skip(ByteReader block) {
+    long unused = block.getUnsigned();
+    for (int left = block.getByte(); left != 0; left &= left - 1) {
+      block.skip(sectionBytes(block));
+    }
+  }
+
+  /** Reads the hidden columns. If it then {@link #lacksOrigins}, they are among the others. */
+  public void read(ByteReader block, ColumnPacker packer, int rows) {
+    clear(block.getUnsigned());
+    flags = block.getByte();
+    if ((flags & ~(PARTITIONS | OFFSETS | PATHS)) != 0) {
+      throw block.damaged("a block has hidden columns that are unknown to this release");
+    }
+    reserve(rows);
+    count = rows;
+    Arrays.fill(starts, 0, rows + 1, 0);
+    for (int left = flags; left != 0; left &= left - 1) {
+      int length = sectionBytes(block);
+      int after = block.remaining() - length;
+      switch (Integer.lowestOneBit(left)) {
+        case PARTITIONS -> packer.unpack(block, partitions, 0, 1, rows);
+        case OFFSETS -> packer.unpack(block, offsets, 0, 1, rows);
+        default -> readPaths(block, packer);
+      }
+      if (block.remaining() != after) {
+        throw block.damaged("a hidden column does not have its length");
+      }
+    }
+  }
+
+  public boolean lacksOrigins() {
+    return (~flags & (PARTITIONS | OFFSETS)) != 0;
+  }
+
+  /** Takes what was not hidden from the block's columns of these names. */
+  public void takeOrigins(long[] partition, long[] offset) {
+    if ((flags & PARTITIONS) == 0) {
+      System.arraycopy(partition, 0, partitions, 0, count);
+    }
+    if ((flags & OFFSETS) == 0) {
+      System.arraycopy(offset, 0, offsets, 0, count);
+    }
+  }
+
+  /** The paths' first words make one column, their second words the next, and so on. */
+  private void writePaths(ColumnPacker packer, ByteWriter out) {
+    int longest = 0;
+    for (int row = 0; row < count; row++) {
+      column[row] = pathWords(row);
+      longest = Math.max(longest, pathWords(row));
+    }
+    packer.pack(column, 0, 1, count, out);
+    for (int index = 0; index < longest; index++) {
+      int size = 0;
+      for (int row = 0; row < count; row++) {
+        if (index < pathWords(row)) {
+          column[size++] = pathWord(row, index);
+        }
+      }
+      packer.pack(column, 0, 1, size, out);
+    }
+  }
+
+  private void readPaths(ByteReader block, ColumnPacker packer) {
+    packer.unpack(block, column, 0, 1, count);
+    int longest = 0;
+    for (int row = 0; row < count; row++) {
+      if (column[row] < 0 || column[row] > Envelope.MAX_PATH_WORDS) {
+        throw block.damaged("a path has " + column[row] + " words");
+      }
+      starts[row + 1] = starts[row] + (int) column[row];
+      longest = Math.max(longest, (int) column[row]);
+    }
+    paths.extend(starts[count]);
+    for (int index = 0; index < longest; index++) {
+      int size = 0;
+      for (int row = 0; row < count; row++) {
+        size += index < pathWords(row) ? 1 : 0;
+      }
+      packer.unpack(block, column, 0, 1, size);
+      for (int row = 0, next = 0; row < count; row++) {
+        if (index < pathWords(row)) {
+          paths.array[starts[row] + index] = column[next++];
+        }
+      }
+    }
+  }
+
+  private static int sectionBytes(ByteReader block) {
+    long length = block.getLow(Integer.BYTES);
+    if (length > block.remaining()) {
+      throw block.damaged("a hidden column is longer than its block");
+    }
+    return (int) length;
+  }
+
+  private void reserve(int rows) {
+    if (partitions.length < rows) {
+      int capacity = Math.max(rows, 2 * partitions.length);
+      partitions = Arrays.copyOf(partitions, capacity);
+      offsets = Arrays.copyOf(offsets, capacity);
+      starts = Arrays.copyOf(starts, capacity + 1);
+      column = new long[capacity];
+    }
+  }
+}
