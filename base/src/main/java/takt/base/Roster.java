@@ -83,6 +83,13 @@ public record Roster(
     return new Roster(version, copies, members, new BitSet(), retiring, emptied, fewHolders);
   }
 
+  /** The same workers, as if those that are down were up. */
+  public Roster withNoneDown() {
+    List<Member> all =
+        members.stream().map(m -> m.standing() == Standing.DOWN ? m.with(Standing.UP) : m).toList();
+    return new Roster(version, copies, all, spares, retiring, emptied, fewHolders);
+  }
+
   /** An earlier release stored only the standing. */
   public boolean isRetiring(int seat) {
     return retiring.get(seat) || member(seat).standing() == Standing.LEAVING;

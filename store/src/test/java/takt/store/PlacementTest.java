@@ -78,19 +78,18 @@ class PlacementTest {
     turns.forEach(holders -> assertThat(grid.neighbours(holders[1])).contains(holders[2]));
   }
 
-  /** Ten of 600 workers form 120 of 35.8 million triples, so 1,800 of them means 0.6%. */
+  /** Ten of 600 workers form 120 of 35.8 million triples, so each 1,800 of them mean 0.6%. */
   @ParameterizedTest
   @CsvSource({"24,1,16", "100,1,12", "600,1,18", "613,1,18", "1000,8,18"})
   void fewTriplesHoldAllShelvesYetEachWorkerHasManyPartners(int workers, int perHost, int least) {
     Roster roster = roster(workers, perHost, seat -> Standing.UP);
     Blocks blocks = blocks(roster);
-    Set<Set<Integer>> triples =
-        IntStream.concat(
-                IntStream.range(0, 16_384),
-                IntStream.range(0, 16 * workers).map(i -> blocks.shelfOf(i / 16, i)))
-            .mapToObj(shelf -> Arrays.stream(blocks.holders(shelf)).boxed().collect(toSet()))
-            .collect(toSet());
+    int[] ofOutput = IntStream.range(0, 16 * workers).map(i -> blocks.shelfOf(i / 16, i)).toArray();
+    IntStream ofGroups = IntStream.range(0, 2 * 16_384).map(i -> Shelves.ofGroup(i / 2, i % 2));
+    Set<Set<Integer>> triples = holderSets(blocks, IntStream.of(ofOutput));
     assertThat(triples).hasSizeLessThanOrEqualTo(3 * workers);
+    assertThat(holderSets(blocks, IntStream.concat(IntStream.of(ofOutput), ofGroups)))
+        .hasSizeLessThanOrEqualTo(3 * workers * Shelves.SIDES);
     Grid grid = Grid.of(roster);
     for (int seat = 0; seat < workers; seat += 7) {
       int own = seat;
@@ -161,6 +160,12 @@ class PlacementTest {
       assertThat(tooFew.holders(shelf)).hasSize(3).endsWith(0);
     }
     assertThat(blocks(Roster.EMPTY).holders(0)).isEmpty();
+  }
+
+  private static Set<Set<Integer>> holderSets(Blocks blocks, IntStream shelves) {
+    return shelves
+        .mapToObj(shelf -> Arrays.stream(blocks.holders(shelf)).boxed().collect(toSet()))
+        .collect(toSet());
   }
 
   private static Roster roster(int workers, int perHost, IntFunction<Standing> standing) {

@@ -13,6 +13,7 @@ import takt.base.Roster.Standing;
 import takt.store.BlockId.Kind;
 import takt.store.StoreCluster.Reading;
 import takt.store.StoreCluster.Written;
+import takt.store.placement.Shelves;
 
 class PutAndGetTest {
   private static final int SHELF = 5;
@@ -32,8 +33,23 @@ class PutAndGetTest {
     any.awaitOnHolders(any.durable(), 0);
     any.requireReadable(any.durable());
     assertThat(any.disks().stream().mapToInt(disk -> disk.size()).sum())
-        .isEqualTo(203 * Math.min(size, copies));
+        .isEqualTo(any.durable().stream().mapToInt(ref -> holders(any, ref)).sum());
+    assertThat(any.durable())
+        .hasSize(203)
+        .allMatch(ref -> holders(any, ref) == Math.min(size, copies) || hasExtraCopy(any, ref));
     any.requireNoLeaks();
+  }
+
+  private static int holders(StoreCluster any, BlockRef ref) {
+    return any.holders(ref.id().shelf()).size();
+  }
+
+  /** A key group's shelf has one where a single worker is all that a set can leave out. */
+  private static boolean hasExtraCopy(StoreCluster any, BlockRef ref) {
+    int shelf = ref.id().shelf();
+    return shelf == Shelves.ofGroup(Shelves.groupOf(shelf), 0)
+        && any.workers.size() == any.roster.copies() + 1
+        && holders(any, ref) == any.workers.size();
   }
 
   @Test

@@ -15,6 +15,7 @@ import takt.base.Roster.Standing;
 import takt.simworld.SimDisk;
 import takt.store.BlockId.Kind;
 import takt.store.StoreCluster.Written;
+import takt.store.placement.Shelves;
 
 class RepairTest {
   private final StoreCluster cluster = new StoreCluster(1, 5);
@@ -80,6 +81,34 @@ class RepairTest {
     assertThat(cluster.sim.runUntil(() -> victim.server.health().blocksShort() == 0, 4000))
         .isTrue();
     cluster.awaitOnHolders(List.copyOf(victim.blocksOnDisk()), 0);
+  }
+
+  /** Release 721f7938 put chunks of both sides on the seats 0, 1 and 4 of six. */
+  @Test
+  void chunksOnOtherHoldersAreFoundAndMoveWithoutEverHavingFewerCopies() {
+    StoreCluster six = new StoreCluster(1, 6);
+    List<Roster.Member> former = new ArrayList<>(six.roster.members());
+    List.of(2, 3, 5).forEach(seat -> former.set(seat, former.get(seat).with(Standing.GONE)));
+    StoreNode writer = new StoreNode(six.sim.addMachine("writer"), "elsewhere", false);
+    writer.start();
+    writer.use(new Roster(1, 3, former));
+    for (int i = 0; i < 64; i++) {
+      six.put(writer, Kind.CHECKPOINT, Shelves.ofGroup(i / 2, i % 2), 1000);
+    }
+    six.awaitCopied(100);
+    six.workers.forEach(worker -> worker.machine.kill());
+    six.workers.forEach(six::restart);
+    List<StoreCluster.Reading> readings =
+        six.durable().stream().map(ref -> six.get(six.outsider, ref)).toList();
+    for (int step = 0; step < 400; step++) {
+      six.sim.runFor(step < 200 ? 5 : 200);
+      List<Set<BlockRef>> disks = six.disks();
+      for (BlockRef ref : six.durable()) {
+        assertThat(disks.stream().filter(disk -> disk.contains(ref)).count()).isGreaterThan(2);
+      }
+    }
+    assertThat(readings).allMatch(StoreCluster.Reading::isDone);
+    six.awaitOnHolders(six.durable(), 0);
   }
 
   @Test

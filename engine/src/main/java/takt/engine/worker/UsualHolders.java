@@ -7,7 +7,6 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import takt.base.Roster;
 import takt.base.Roster.Member;
-import takt.base.Roster.Standing;
 import takt.store.placement.BlockPlacement;
 import takt.store.placement.Shelves;
 
@@ -50,13 +49,14 @@ final class UsualHolders {
   }
 
   private static Roster allUp(Roster roster) {
-    List<Member> members = roster.members().stream().map(UsualHolders::up).toList();
+    List<Member> members =
+        roster.withNoneDown().members().stream().map(UsualHolders::anyProcess).toList();
     return new Roster(
         0, roster.copies(), members, roster.spares(), roster.retiring(), new BitSet(), List.of());
   }
 
-  private static Member up(Member member) {
-    Standing standing = member.standing() == Standing.DOWN ? Standing.UP : member.standing();
-    return new Member(member.id(), member.address(), member.host(), member.lanes(), 0, standing);
+  private static Member anyProcess(Member member) {
+    return new Member(
+        member.id(), member.address(), member.host(), member.lanes(), 0, member.standing());
   }
 }

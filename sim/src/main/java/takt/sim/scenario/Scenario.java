@@ -1,19 +1,13 @@
 package takt.sim.scenario;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import takt.base.Roster;
-import takt.engine.job.Settings;
 import takt.engine.log.Head;
 import takt.sim.check.Fallbacks;
 import takt.sim.cluster.SimNode;
 import takt.simworld.Simulation;
-import takt.store.placement.BlockPlacement;
-import takt.store.placement.Shelves;
 
 /**
  * One run, all of which follows from a seed: a cluster, its jobs, and a storm of some kinds of
@@ -110,12 +104,7 @@ public final class Scenario {
     if (shape.copies() == 1 || holders().size() <= shape.copies()) {
       return;
     }
-    List<SimNode> wiped = someHolders(shape.copies());
-    if (trial.owners().stream().anyMatch(o -> o.job().settings().retainMs() < Settings.DAY_MS)
-        && holdBothSides(wiped)) {
-      return;
-    }
-    restartWithout(wiped);
+    restartWithout(someHolders(shape.copies()));
     trial.owners().forEach(owner -> owner.request(Owner.Wish.RUN));
     trial.finish(limitMs);
     trial.owners().forEach(owner -> owner.request(Owner.Wish.CANCEL));
@@ -151,25 +140,6 @@ public final class Scenario {
       left.removeAll(some);
     }
     return some;
-  }
-
-  /** The sides can share holders where there are only two copies, or hosts are few or uneven. */
-  private boolean holdBothSides(List<SimNode> workers) {
-    Roster roster = trial.cluster().roster();
-    BlockPlacement placement = new BlockPlacement(roster);
-    List<Integer> seats = workers.stream().map(worker -> roster.seatOf(worker.id())).toList();
-    int groups =
-        trial.owners().stream()
-            .mapToInt(
-                owner -> requireNonNull(owner.ledger().record()).spec().settings().keyGroups())
-            .max()
-            .orElseThrow();
-    return IntStream.range(0, Shelves.SIDES)
-        .allMatch(
-            side ->
-                IntStream.range(0, groups)
-                    .mapToObj(group -> placement.holders(Shelves.ofGroup(group, side)))
-                    .anyMatch(holders -> IntStream.of(holders).allMatch(seats::contains)));
   }
 
   private void restartWithout(List<SimNode> wiped) {

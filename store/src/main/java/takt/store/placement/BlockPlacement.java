@@ -5,8 +5,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import takt.base.Grid;
 import takt.base.Roster;
 import takt.base.Roster.Standing;
@@ -42,6 +44,11 @@ public final class BlockPlacement {
   private final Map<Integer, int[]> lines = new HashMap<>();
   private final Map<Integer, int[]> holders = new HashMap<>();
 
+  /** The placement if no worker were down, once it is needed. */
+  private @Nullable BlockPlacement usual;
+
+  private final boolean isAnyDown;
+
   public BlockPlacement(Roster roster) {
     this.roster = roster;
     grid = Grid.of(roster);
@@ -59,6 +66,7 @@ public final class BlockPlacement {
     }
     standIn = standIns();
     holderSets = new HolderSets(grid, hostOf);
+    isAnyDown = roster.seats(s -> s == Standing.DOWN).length > 0;
     hostsUp = hosts(up);
     lacksSecondHost = roster.lacksSecondHost();
     quorum = quorumOf(roster);
@@ -123,7 +131,7 @@ public final class BlockPlacement {
 
   /** The seat that leads the making of a job's lost output, or -1. */
   public int remaker(long job) {
-    return best(Long.hashCode(job), up.length > 0 ? up : answering, new int[0], 0, false);
+    return best(Long.hashCode(job), up.length > 0 ? up : answering, any -> true);
   }
 
   public int[] holders(int shelf) {
@@ -156,6 +164,9 @@ public final class BlockPlacement {
 
   private int[] choose(int shelf) {
     int copies = roster.copies();
+    if (Shelves.isOfGroup(shelf) && copies > 1 && up.length > copies) {
+      return chooseOnSide(shelf);
+    }
     int[] spares = Shelves.isWide(shelf) ? sparesUp : new int[0];
     if (Shelves.isWide(shelf)) {
       copies = Math.max(copies, Math.min(2 * copies - 1, up.length + spares.length));
@@ -164,25 +175,82 @@ public final class BlockPlacement {
     if (chosen.length == 0) {
       return chosen;
     }
-    int home = home(shelf);
-    int[] near = neighboursUp(home);
-    int[] triple = triple(shelf, home);
-    boolean isOnGrid = triple.length > 1 && isSeated(home) && isSeated(triple[1]);
-    boolean inRow = isOnGrid ? grid.row(triple[1]) == grid.row(home) : weight(shelf, home) < 0;
-    int[] line = line(home, inRow);
+    Preference preference = new Preference(shelf);
     for (int n = 0; n < chosen.length; n++) {
-      int seat = n == 0 && isUp(home) ? home : -1;
       // Each copy takes a new host while there is one, so one is left exactly if n < hostsUp.
-      boolean newHost = n < hostsUp;
-      seat = seat >= 0 ? seat : first(triple, chosen, n, newHost);
-      seat = seat >= 0 ? seat : best(shelf, line, chosen, n, newHost);
-      seat = seat >= 0 ? seat : best(shelf, near, chosen, n, newHost);
-      seat = seat >= 0 ? seat : best(shelf, up, chosen, n, newHost);
-      seat = seat >= 0 ? seat : best(shelf, spares, chosen, n, false);
-      seat = seat >= 0 ? seat : best(shelf, leaving, chosen, n, true);
-      chosen[n] = seat >= 0 ? seat : best(shelf, leaving, chosen, n, false);
+      int seat = preference.firstUp(free(chosen, n, n < hostsUp));
+      seat = seat >= 0 ? seat : best(shelf, spares, free(chosen, n, false));
+      seat = seat >= 0 ? seat : best(shelf, leaving, free(chosen, n, true));
+      chosen[n] = seat >= 0 ? seat : best(shelf, leaving, free(chosen, n, false));
     }
     return chosen;
+  }
+
+  /**
+   * A set of the shelf's {@linkplain Sides side}, or else one holder more than there are copies.
+   * The usual holders stay as far as they are up, so a loss moves only the lost copies.
+   */
+  private int[] chooseOnSide(int shelf) {
+    int copies = roster.copies();
+    int side = Shelves.side(shelf);
+    int[] chosen = new int[copies + 1];
+    int n = 0;
+    for (int seat : isAnyDown ? usual().holders(shelf) : new int[0]) {
+      if (isUp(seat)) {
+        chosen[n++] = seat;
+      }
+    }
+    Preference preference = null;
+    for (; n <= copies; n++) {
+      int hosts = hosts(chosen, n);
+      if (n == copies && Sides.of(chosen, n) == side && hosts >= Math.min(copies, hostsUp)) {
+        break;
+      }
+      preference = preference == null ? new Preference(shelf) : preference;
+      IntPredicate free = free(chosen, n, hosts < hostsUp);
+      int colour = Sides.of(chosen, n) ^ side;
+      int seat =
+          n == copies - 1 ? preference.firstUp(s -> Sides.colour(s) == colour && free.test(s)) : -1;
+      chosen[n] = seat >= 0 ? seat : preference.firstUp(free);
+    }
+    return Arrays.copyOf(chosen, n);
+  }
+
+  private BlockPlacement usual() {
+    if (usual == null) {
+      usual = new BlockPlacement(roster.withNoneDown());
+    }
+    return usual;
+  }
+
+  /** The order in which the workers that are up are asked to hold a shelf. */
+  private final class Preference {
+    private final int shelf;
+    private final int home;
+    private final int[] triple;
+
+    Preference(int shelf) {
+      this.shelf = shelf;
+      home = home(shelf);
+      triple = triple(shelf, home);
+    }
+
+    /** The first that passes the test, or -1. */
+    int firstUp(IntPredicate fits) {
+      if (isUp(home) && fits.test(home)) {
+        return home;
+      }
+      for (int seat : triple) {
+        if (isUp(seat) && fits.test(seat)) {
+          return seat;
+        }
+      }
+      boolean isOnGrid = triple.length > 1 && isSeated(home) && isSeated(triple[1]);
+      boolean inRow = isOnGrid ? grid.row(triple[1]) == grid.row(home) : weight(shelf, home) < 0;
+      int seat = best(shelf, line(home, inRow), fits);
+      seat = seat >= 0 ? seat : best(shelf, neighboursUp(home), fits);
+      return seat >= 0 ? seat : best(shelf, up, fits);
+    }
   }
 
   /**
@@ -200,21 +268,11 @@ public final class BlockPlacement {
     }
     long choice = weight(Shelves.groupOf(shelf), 0) >>> 32;
     if (!Shelves.isOfGroup(shelf)) {
-      return holderSets.of(home, choice + Shelves.kind(shelf), 0);
+      return holderSets.of(home, choice + Shelves.kind(shelf));
     }
     int side = Shelves.side(shelf);
-    int[] triple = holderSets.of(home, choice, side);
+    int[] triple = holderSets.onSide(home, choice, side);
     return triple.length > 0 ? triple : holderSets.hashed(home, side, seat -> weight(shelf, seat));
-  }
-
-  /** The first of a triple that is up and not among the first n chosen, or -1. */
-  private int first(int[] triple, int[] chosen, int n, boolean newHost) {
-    for (int seat : triple) {
-      if (isUp(seat) && isFree(seat, chosen, n, newHost)) {
-        return seat;
-      }
-    }
-    return -1;
   }
 
   /**
@@ -230,13 +288,13 @@ public final class BlockPlacement {
                 .toArray());
   }
 
-  /** Rendezvous hashing: the heaviest candidate that is not among the first n chosen, or -1. */
-  private int best(int shelf, int[] candidates, int[] chosen, int n, boolean newHost) {
+  /** Rendezvous hashing: the heaviest candidate that passes the test, or -1. */
+  private static int best(int shelf, int[] candidates, IntPredicate fits) {
     int best = -1;
     long heaviest = Long.MIN_VALUE;
     for (int seat : candidates) {
       long weight = weight(shelf, seat);
-      if (weight >= heaviest && isFree(seat, chosen, n, newHost)) {
+      if (weight >= heaviest && fits.test(seat)) {
         best = seat;
         heaviest = weight;
       }
@@ -244,6 +302,11 @@ public final class BlockPlacement {
     return best;
   }
 
+  private IntPredicate free(int[] chosen, int n, boolean newHost) {
+    return seat -> isFree(seat, chosen, n, newHost);
+  }
+
+  /** Whether a seat, and if so asked its host, is not among the first n chosen. */
   private boolean isFree(int seat, int[] chosen, int n, boolean newHost) {
     for (int i = 0; i < n; i++) {
       if (chosen[i] == seat || (newHost && hostOf[chosen[i]] == hostOf[seat])) {
@@ -253,7 +316,7 @@ public final class BlockPlacement {
     return true;
   }
 
-  private static long weight(int shelf, int seat) {
+  static long weight(int shelf, int seat) {
     long h = (((long) shelf << 32) | seat) * 0x9E3779B97F4A7C15L;
     h = (h ^ (h >>> 32)) * 0xBF58476D1CE4E5B9L;
     return (h ^ (h >>> 29)) * 0x94D049BB133111EBL;
@@ -269,5 +332,14 @@ public final class BlockPlacement {
 
   private int hosts(int[] seats) {
     return (int) Arrays.stream(seats).map(seat -> hostOf[seat]).distinct().count();
+  }
+
+  /** The same for the first few seats. */
+  private int hosts(int[] seats, int n) {
+    int hosts = 0;
+    for (int i = 0; i < n; i++) {
+      hosts += isFree(seats[i], seats, i, true) ? 1 : 0;
+    }
+    return hosts;
   }
 }

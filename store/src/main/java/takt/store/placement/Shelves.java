@@ -6,7 +6,7 @@ package takt.store.placement;
  * group or a seat. A negative number encodes three seats.
  */
 public final class Shelves {
-  /** A key group has a shelf on each side. The sides share few sets of holders, or none. */
+  /** A key group has a shelf on each side. The {@link Sides} share no set of holders. */
   public static final int SIDES = 2;
 
   private static final int LOW_BITS = 16;
