@@ -68,8 +68,8 @@ class WatermarksTest {
   void theSlowestPartitionHoldsItBackUntilItIsIdle() {
     job.sendTo(0, at(5000, 5000)).sendTo(700, at(9000, 9000));
     assertThat(after(SECOND)).isEqualTo(4000);
-    job.advance(Duration.ofMillis(3900)).sendTo(700, at(9200));
-    job.advance(Duration.ofSeconds(4)).sendTo(700, at(9500));
+    job.advance(Duration.ofMillis(3400)).sendTo(700, at(9200));
+    job.advance(Duration.ofMillis(4500)).sendTo(700, at(9500));
     assertThat(after(Duration.ZERO)).isEqualTo(4000);
     assertThat(after(SECOND)).isEqualTo(8500);
   }
