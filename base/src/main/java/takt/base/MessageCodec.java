@@ -1,5 +1,7 @@
 package takt.base;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.Arrays;
@@ -63,6 +65,12 @@ public final class MessageCodec<M extends Record> {
           "a message with the tag " + tag + " is no " + type.getSimpleName());
     }
     return codec.readAfterTag(in);
+  }
+
+  /** The type of a message that this process has encoded. */
+  public static Class<? extends Record> typeOf(byte[] bytes) {
+    return requireNonNull(BY_TAG.get(readTag(Unpooled.wrappedBuffer(bytes))))
+        .asSubclass(Record.class);
   }
 
   /** Encodes and deflates a large, regular message that goes to many nodes. */

@@ -9,14 +9,14 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import picocli.CommandLine;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import takt.engine.job.Settings;
-import takt.sim.scenario.Drill;
+import takt.sim.drill.Drill;
+import takt.sim.drill.DrillOptions;
 import takt.sim.scenario.Scenario;
 import takt.sim.scenario.Seed;
-import takt.sim.scenario.Shape;
 import takt.sim.scenario.Soak;
 import takt.simworld.Simulation;
 
@@ -52,30 +52,8 @@ public final class SimMain implements Callable<Integer> {
   @Option(names = "--soak", paramLabel = "BATCHES", description = "Runs one long job, not a storm.")
   private long soakBatches;
 
-  @Option(
-      names = "--drill",
-      paramLabel = "FAULT",
-      split = ",",
-      description =
-          "Measures the fraud job on one-core machines through these faults in turn, and no storm:"
-              + " ${COMPLETION-CANDIDATES}.")
-  private List<Drill.Event> drill = List.of();
-
-  @Option(
-      names = "--twin",
-      description = "With --drill, the job's twins: ${COMPLETION-CANDIDATES} (default: AUTO).")
-  private Settings.Twin twin = Settings.Twin.AUTO;
-
-  @Option(
-      names = "--per-host",
-      description = "With --drill, how many workers share a host (default: 1).")
-  private int perHost = 1;
-
-  @Option(
-      names = "--start-within",
-      paramLabel = "MS",
-      description = "With --drill, the span in which the nodes start (default: 3000).")
-  private long startWithinMs = 3_000;
+  @ArgGroup(validate = false, heading = "%nDrills:%n")
+  private DrillOptions drill = new DrillOptions();
 
   private final AtomicLong started = new AtomicLong();
   private final LongAdder failed = new LongAdder();
@@ -94,11 +72,11 @@ public final class SimMain implements Callable<Integer> {
       new Soak(sim, soakBatches, System.out::println).run();
       return 0;
     }
-    if (!drill.isEmpty()) {
+    if (drill.hasEvents()) {
       Simulation sim = new Simulation(first);
       prepare(sim);
-      Shape shape = Shape.of(workers == Scenario.ANY_SIZE ? 600 : workers).onHostsOf(perHost);
-      new Drill(sim, shape, startWithinMs, System.out::println).run(drill, twin);
+      new Drill(sim, workers == Scenario.ANY_SIZE ? 600 : workers, drill, System.out::println)
+          .run();
       return 0;
     }
     long startedNanos = System.nanoTime();
@@ -138,7 +116,7 @@ public final class SimMain implements Callable<Integer> {
     if (log) {
       sim.logTo(System.out::println);
       sim.traceFrom(messagesFromMs);
-      if (drill.isEmpty()) {
+      if (!drill.hasEvents()) {
         sim.traceBuffers();
       }
     }

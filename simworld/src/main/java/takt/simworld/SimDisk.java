@@ -240,7 +240,7 @@ public final class SimDisk {
       @Override
       public void append(ByteBuf bytes) throws IOException {
         int length = bytes.readableBytes();
-        beforeWrite(10_000L + length);
+        beforeWrite(10_000 + copy(length));
         requireOpen();
         int fits = (int) Math.min(length, Math.max(0, capacityBytes - usedBytes()));
         file.makeRoom(fits);
@@ -253,7 +253,7 @@ public final class SimDisk {
 
       @Override
       public void read(long position, int length, ByteBuf into) throws IOException {
-        take(20_000L + length);
+        take(20_000 + copy(length));
         requireOpen();
         if (position + length > file.size) {
           throw new EOFException(
@@ -264,6 +264,7 @@ public final class SimDisk {
 
       @Override
       public void sync() throws IOException {
+        Simulation.charge(Work.DISK, Costs::syncNanos);
         beforeWrite(random.nextLong(200_000, 2_000_000));
         requireOpen();
         if (!ignoresSync) {
@@ -274,6 +275,13 @@ public final class SimDisk {
       @Override
       public void close() {
         closed = true;
+      }
+
+      /** Charges for bytes, and returns how long the disk takes for them, at 1 GB a second. */
+      private long copy(int length) {
+        long realBytes = sim.scale.inFile(name, length);
+        Simulation.charge(Work.DISK, costs -> realBytes * costs.diskByteNanos());
+        return realBytes;
       }
 
       private void requireOpen() throws IOException {

@@ -18,6 +18,7 @@ public final class SimMachine {
   private String refusal = "";
 
   final int index;
+  final @Nullable SimCpu cpu;
 
   /** As the last process has left them. */
   long[] lastingWords = new long[World.LASTING_WORDS];
@@ -25,8 +26,9 @@ public final class SimMachine {
   /** When the network card has sent all that it was given. */
   long sendsUntilNanos;
 
-  SimMachine(Simulation sim, int index, String address) {
+  SimMachine(Simulation sim, int index, String address, @Nullable SimCpu cpu) {
     this.sim = sim;
+    this.cpu = cpu;
     this.index = index;
     this.address = address;
     disk = new SimDisk(sim, sim.newRandom());
@@ -133,7 +135,7 @@ public final class SimMachine {
     skewMicros = aheadMs * 1000;
   }
 
-  /** Makes strands, and messages if they have a cost, take this many times as long; 1 is normal. */
+  /** Makes strands, and the loop if it has a CPU, take this many times as long; 1 is normal. */
   public void slowDown(double factor) {
     slowDown(factor, Long.MAX_VALUE / Simulation.MS);
   }
@@ -157,7 +159,7 @@ public final class SimMachine {
   }
 
   int stolenPercent() {
-    return stolenPercent;
+    return Math.max(stolenPercent, cpu == null ? 0 : cpu.stolenPercent());
   }
 
   boolean isPowered() {

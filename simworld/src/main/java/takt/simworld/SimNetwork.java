@@ -60,11 +60,10 @@ public final class SimNetwork {
   private double stragglingShare;
 
   private @Nullable ColdLinks coldLinks;
+  private long messagesSent;
+  private long bytesSent;
 
   final RandomGenerator random;
-
-  /** What a packet costs at each end. */
-  long packetNanos;
 
   SimNetwork(Simulation sim, RandomGenerator random) {
     this.sim = sim;
@@ -77,12 +76,13 @@ public final class SimNetwork {
     mostLatencyNanos = mostMicros * 1000;
   }
 
-  /**
-   * Gives each process one core, of which a message takes this much, sender and receiver together.
-   * Until then loop tasks take no time, and each strand has a core of its own.
-   */
-  public void setMessageCost(long micros) {
-    packetNanos = micros * 500;
+  public long messagesSent() {
+    return messagesSent;
+  }
+
+  /** By the {@link Scale}. */
+  public long bytesSent() {
+    return bytesSent;
   }
 
   /** From now on the first packet between two machines is slow; see {@link ColdLinks}. */
@@ -184,8 +184,16 @@ public final class SimNetwork {
     return isLost.test(message) || (lossShare > 0 && random.nextDouble() < lossShare);
   }
 
+  /** Counts a message that is sent, and returns its real size. */
+  long count(byte[] message) {
+    long realBytes = sim.scale.ofMessage(message);
+    messagesSent++;
+    bytesSent += realBytes;
+    return realBytes;
+  }
+
   /** When a message that is given to a machine's network card reaches the other end. */
-  long arrivalNanos(SimMachine from, long givenNanos, int sizeBytes) {
+  long arrivalNanos(SimMachine from, long givenNanos, long sizeBytes) {
     from.sendsUntilNanos = Math.max(from.sendsUntilNanos, givenNanos) + sizeBytes * NANOS_PER_BYTE;
     return from.sendsUntilNanos + latencyNanos();
   }

@@ -14,7 +14,10 @@ import takt.base.Network;
 /** One process's end of the network. */
 final class SimPort implements Network {
   /** Opens a link, and is not delivered. */
-  private static final byte[] GREETING = new byte[0];
+  private static final Sent GREETING = new Sent(new byte[0], 0);
+
+  /** A message, and its size by the {@link Scale}. */
+  private record Sent(byte[] bytes, long realBytes) {}
 
   private final Simulation sim;
   private final SimNetwork network;
@@ -53,7 +56,7 @@ final class SimPort implements Network {
     byte[] bytes = ByteBufUtil.getBytes(message);
     message.release();
     if (process.isAlive() && !network.sendsInVain(process.machine(), address, bytes)) {
-      link(address).send(bytes);
+      link(address).send(new Sent(bytes, network.count(bytes)));
     }
   }
 
@@ -122,7 +125,7 @@ final class SimPort implements Network {
   /** One connection from this process, which ends with the process that accepted it. */
   private final class Link {
     private final SimMachine to;
-    private final ArrayDeque<byte[]> held = new ArrayDeque<>(0);
+    private final ArrayDeque<Sent> held = new ArrayDeque<>(0);
     private @Nullable SimProcess peer;
     private long lastArrivalNanos;
     private long lostAfterNanos = Long.MAX_VALUE;
@@ -140,30 +143,37 @@ final class SimPort implements Network {
       return process.machine();
     }
 
-    void send(byte[] bytes) {
-      long givenNanos = charge(process, sentInTurn);
-      sentInTurn = process.core.turn();
-      lastArrivalNanos =
-          Math.max(lastArrivalNanos, network.arrivalNanos(from(), givenNanos, bytes.length));
-      sim.at(lastArrivalNanos + network.stragglingNanos(), () -> arrive(bytes));
+    void send(Sent message) {
+      sentInTurn = charge(process, sentInTurn, message);
+      process.onceReached(
+          givenNanos -> {
+            long arrivalNanos = network.arrivalNanos(from(), givenNanos, message.realBytes());
+            lastArrivalNanos = Math.max(lastArrivalNanos, arrivalNanos);
+            sim.at(lastArrivalNanos + network.stragglingNanos(), () -> arrive(message));
+          });
     }
 
-    /** A message that shares its packet with an earlier one costs a tenth. */
-    private long charge(SimProcess end, long lastTurn) {
-      long nanos = network.packetNanos / (lastTurn == end.core.turn() ? 10 : 1);
-      return end.core.spend(end.machine().nanosFor(nanos, sim.nanos()));
+    /** Returns the turn. A message that shares its packet with an earlier one costs a tenth. */
+    private long charge(SimProcess end, long lastTurn, Sent message) {
+      SimThread loop = end.loopThread;
+      if (loop == null) {
+        return lastTurn;
+      }
+      loop.compute(Work.PACKETS, loop.costs().packetNanos() / (lastTurn == loop.turn() ? 10 : 1));
+      loop.compute(Work.BYTES, (long) (message.realBytes() * loop.costs().wireByteNanos()));
+      return loop.turn();
     }
 
     private boolean passes() {
       return sim.nanos() >= upAtNanos && network.passes(from(), to);
     }
 
-    private void arrive(byte[] bytes) {
+    private void arrive(Sent message) {
       if (held.isEmpty() && passes()) {
-        deliver(bytes);
+        deliver(message);
         return;
       }
-      held.add(bytes);
+      held.add(message);
       if (held.size() == 1) {
         retry(sim.millis(), sim.millis() + network.random.nextLong(2_000, 10_000));
       }
@@ -185,7 +195,7 @@ final class SimPort implements Network {
     }
 
     @SuppressWarnings("ReferenceEquality")
-    private void deliver(byte[] bytes) {
+    private void deliver(Sent message) {
       if (sim.nanos() > lostAfterNanos) {
         return;
       }
@@ -198,12 +208,11 @@ final class SimPort implements Network {
       SimProcess target = peer;
       if (target == null || !target.isAlive()) {
         fail(target == null);
-      } else if (bytes != GREETING) {
+      } else if (message != GREETING) {
         target.runNow(
             () -> {
-              charge(target, receivedInTurn);
-              receivedInTurn = target.core.turn();
-              target.port.receive(address(), bytes);
+              receivedInTurn = charge(target, receivedInTurn, message);
+              target.port.receive(address(), message.bytes());
             });
       }
     }

@@ -4,6 +4,7 @@ import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import takt.base.Disk;
@@ -14,8 +15,8 @@ import takt.base.Strand;
 import takt.base.World;
 
 /**
- * One run of a node, from its start to its death. Loop tasks take no time but that of their
- * messages. A task that throws ends the simulation, since no fault excuses that.
+ * One run of a node, from its start to its death. Loop tasks take no time, unless its machine has a
+ * {@link SimCpu}. A task that throws ends the simulation, since no fault excuses that.
  */
 public final class SimProcess implements World {
   private static final long HANDOFF_NANOS = 1_000;
@@ -41,13 +42,15 @@ public final class SimProcess implements World {
   private final long uptimeNanos;
   private final long[] lastingWords;
   private final List<Task> heldBack = new ArrayList<>();
+  private final List<Runnable> frozenThreads = new ArrayList<>();
+  private final long[] busyNanos = new long[Work.values().length];
   private boolean alive = true;
   private boolean frozen;
   private boolean isBuilt;
   private int openStrands;
 
   final SimPort port;
-  final SimCore core;
+  final @Nullable SimThread loopThread;
 
   SimProcess(Simulation sim, SimMachine machine, SimMetastore store) {
     this.sim = sim;
@@ -57,7 +60,7 @@ public final class SimProcess implements World {
 
     uptimeNanos = scheduling.nextLong(1L << scheduling.nextInt(20, 52)) - sim.nanos();
     allocator = new CountingAllocator(sim.tracesBuffers);
-    core = new SimCore(sim);
+    loopThread = newThread();
     port = new SimPort(sim, this);
     disk = machine.disk().mount(this);
     lastingWords = machine.lastingWords.clone();
@@ -81,9 +84,9 @@ public final class SimProcess implements World {
         });
   }
 
-  /** How long its core has worked, where messages have a cost. */
-  public long busyNanos() {
-    return core.busyNanos();
+  /** How long its threads have had a core for this, if its machine has a CPU. */
+  public long busyNanos(Work kind) {
+    return busyNanos[kind.ordinal()];
   }
 
   /** The strands that were started after the node was built, and not closed. */
@@ -163,6 +166,50 @@ public final class SimProcess implements World {
     new Task(action, false).run();
   }
 
+  /** Null if its machine has no CPU. */
+  @Nullable SimThread newThread() {
+    return machine.cpu == null ? null : new SimThread(sim, this, machine.cpu);
+  }
+
+  /** Gives an effect the true time at which the running task has come this far. */
+  void onceReached(LongConsumer atNanos) {
+    if (sim.currentThread == null) {
+      atNanos.accept(trueNanos());
+    } else {
+      sim.currentThread.then(atNanos);
+    }
+  }
+
+  void noteBusy(Work kind, long nanos) {
+    busyNanos[kind.ordinal()] += nanos;
+  }
+
+  boolean runs() {
+    return alive && !frozen;
+  }
+
+  void whenThawed(Runnable resume) {
+    frozenThreads.add(resume);
+  }
+
+  /** Runs a task's code as this process. */
+  void perform(Runnable action) {
+    sim.current = this;
+    try {
+      action.run();
+    } catch (Stopped expected) {
+      // The process died in the middle of this task.
+    } catch (RuntimeException e) {
+      if (alive) {
+        throw new AssertionError(
+            machine + " crashed at " + sim.millis() + " ms of seed " + sim.seed() + ": " + e, e);
+      }
+    } finally {
+      sim.current = null;
+      sim.currentStrand = null;
+    }
+  }
+
   void requireLoop(String what) {
     if (sim.currentStrand != null) {
       throw new AssertionError(what + " belongs on the loop, not on " + sim.currentStrand);
@@ -187,6 +234,9 @@ public final class SimProcess implements World {
           heldBack.clear();
           int timersRank = scheduling.nextInt(-1, 2);
           due.sort(Comparator.comparingInt(task -> task.timer ? timersRank : 0));
+          List<Runnable> threads = List.copyOf(frozenThreads);
+          frozenThreads.clear();
+          threads.forEach(Runnable::run);
           due.forEach(Task::run);
         });
   }
@@ -221,34 +271,22 @@ public final class SimProcess implements World {
 
     @Override
     public void run() {
-      if (sim.network().packetNanos == 0) {
-        perform();
-      } else if (action != null) {
-        core.run(this::perform);
-      }
-    }
-
-    private void perform() {
       if (action == null || !alive) {
         return;
       }
       if (frozen) {
         heldBack.add(this);
-        return;
+      } else if (loopThread == null) {
+        perform(action);
+      } else {
+        loopThread.add(this::runUnlessCancelled);
+        loopThread.wake();
       }
-      sim.current = SimProcess.this;
-      try {
+    }
+
+    private void runUnlessCancelled() {
+      if (action != null) {
         action.run();
-      } catch (Stopped expected) {
-        // The process died in the middle of this task.
-      } catch (RuntimeException e) {
-        if (alive) {
-          throw new AssertionError(
-              machine + " crashed at " + sim.millis() + " ms of seed " + sim.seed() + ": " + e, e);
-        }
-      } finally {
-        sim.current = null;
-        sim.currentStrand = null;
       }
     }
   }
@@ -256,7 +294,7 @@ public final class SimProcess implements World {
   private final class SimLoop implements EventLoop {
     @Override
     public void execute(Runnable task) {
-      runAt(trueNanos() + HANDOFF_NANOS, task);
+      onceReached(atNanos -> runAt(atNanos + HANDOFF_NANOS, task));
     }
 
     @Override

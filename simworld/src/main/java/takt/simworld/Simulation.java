@@ -10,6 +10,8 @@ import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +57,9 @@ public final class Simulation {
   private long traceFromMs = Long.MAX_VALUE;
   private @Nullable Consumer<String> log;
 
+  private Function<String, @Nullable SimCpu> cpus = address -> null;
+
+  Scale scale = Scale.NONE;
   long taskNanos = 200_000;
   boolean tracesBuffers;
 
@@ -63,6 +68,9 @@ public final class Simulation {
 
   /** The strand whose task is running. */
   @Nullable SimStrand currentStrand;
+
+  /** The thread whose task is running, if its machine has a {@link SimCpu}. */
+  @Nullable SimThread currentThread;
 
   boolean allowsDefects;
 
@@ -84,6 +92,39 @@ public final class Simulation {
     if (sim != null && sim.currentStrand != null) {
       sim.currentStrand.compute(nanos);
     }
+  }
+
+  /** Charges the running task, on the loop too. Does nothing on a machine without a CPU. */
+  public static void charge(Work kind, ToDoubleFunction<Costs> nanos) {
+    Simulation sim = RUNNING.get();
+    SimThread thread = sim == null ? null : sim.currentThread;
+    if (thread != null) {
+      thread.compute(kind, (long) nanos.applyAsDouble(thread.costs()));
+    }
+  }
+
+  /** Like {@link #charge}, for each of the real records or rows that a simulated one stands for. */
+  public static void chargeRecord(Work kind, ToDoubleFunction<Costs> nanos) {
+    Simulation sim = RUNNING.get();
+    if (sim != null && sim.currentThread != null) {
+      charge(kind, costs -> nanos.applyAsDouble(costs) * sim.scale.factor());
+    }
+  }
+
+  /**
+   * Gives the machines that are added from now on their CPUs, by address. Without one, loop tasks
+   * take no time, and each strand has a core of its own.
+   */
+  public void setCpus(Function<String, @Nullable SimCpu> byAddress) {
+    cpus = byAddress;
+  }
+
+  public Scale scale() {
+    return scale;
+  }
+
+  public void setScale(Scale next) {
+    scale = next;
   }
 
   /** The time that the running strand task has reached, or 0 outside a strand. */
@@ -126,7 +167,7 @@ public final class Simulation {
 
   /** Adds a machine with an empty disk, on which no process runs yet. */
   public SimMachine addMachine(String address) {
-    SimMachine machine = new SimMachine(this, machines.size(), address);
+    SimMachine machine = new SimMachine(this, machines.size(), address, cpus.apply(address));
     if (byAddress.putIfAbsent(address, machine) != null) {
       throw new IllegalArgumentException("two machines are called " + address);
     }

@@ -31,6 +31,11 @@ public final class SimLog {
     LIVE
   }
 
+  /** Gives a record's bits. */
+  public interface Records {
+    long at(int partition, long offset);
+  }
+
   /** A cost that is chosen for the average record must not make one burst last for minutes. */
   private static final long LONGEST_CALM_READ_NANOS = 2_000_000_000;
 
@@ -42,6 +47,7 @@ public final class SimLog {
   private final List<SimMachine> cutOff = new ArrayList<>();
   private final Set<Runnable> waiting = new LinkedHashSet<>();
   private final List<SimMachine> misled = new ArrayList<>();
+  private Records records = this::randomRecord;
   private int partitions;
   private long answersForMs = 1;
   private long answersEveryMs = 1;
@@ -128,7 +134,16 @@ public final class SimLog {
     partitions = Math.min(traffic.partitions(), partitions + count);
   }
 
+  /** Replaces the random records, and with them all tampering. */
+  public void setRecords(Records chosen) {
+    records = chosen;
+  }
+
   public long record(int partition, long offset) {
+    return records.at(partition, offset);
+  }
+
+  private long randomRecord(int partition, long offset) {
     return new SplittableRandom(
             seed
                 + changes

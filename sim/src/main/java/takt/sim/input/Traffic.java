@@ -7,7 +7,8 @@ import takt.api.connector.Cut;
 
 /** In which batch each record of a log is due. */
 public final class Traffic {
-  private interface Schedule {
+  /** See {@link Traffic#batchOf}. */
+  public interface Schedule {
     long batchOf(int partition, long offset);
   }
 
@@ -23,6 +24,11 @@ public final class Traffic {
   public static Traffic steady(int partitions, long batches, int recordsPerBatch) {
     return new Traffic(
         alike(partitions, batches * recordsPerBatch), (p, offset) -> offset / recordsPerBatch);
+  }
+
+  /** More records than any run can read. */
+  public static Traffic endless(int partitions, Schedule schedule) {
+    return new Traffic(alike(partitions, 1L << 40), schedule);
   }
 
   /** Busy and quiet partitions, bursts, and runs of batches with no record at all. */

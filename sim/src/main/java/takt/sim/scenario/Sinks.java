@@ -12,10 +12,10 @@ import takt.sim.workload.Enriched;
 import takt.simworld.Simulation;
 
 /** Has a job that was submitted at this instant publish to simulated brokers. */
-final class Sinks {
+public final class Sinks {
   private Sinks() {}
 
-  static SimSink add(Trial trial, Owner owner, SimSink.Layout layout) {
+  public static SimSink add(Trial trial, Owner owner, SimSink.Layout layout) {
     return add(trial, owner, layout, routes(owner, List.of("")).get(0));
   }
 

@@ -13,7 +13,9 @@ import takt.api.connector.Logs;
 import takt.api.connector.Rows;
 import takt.api.connector.ShardProgress;
 import takt.api.connector.WholeBatch;
+import takt.simworld.Costs;
 import takt.simworld.Simulation;
+import takt.simworld.Work;
 
 /** One worker's connection to a {@link SimSink}. */
 record SimLogs(SimSink sink, String address) implements LogSink, Logs {
@@ -58,6 +60,7 @@ record SimLogs(SimSink sink, String address) implements LogSink, Logs {
 
   @Override
   public int logOf(int output, Rows row, Spread spread, long hash) {
+    Simulation.chargeRecord(Work.SIFTING, Costs::siftedRowNanos);
     int partition =
         sink.layout().keyed()
             ? Math.floorMod(Arrays.hashCode(row.json()), width())
@@ -67,6 +70,7 @@ record SimLogs(SimSink sink, String address) implements LogSink, Logs {
 
   @Override
   public Entry encode(long batch, int output, Rows row) {
+    Simulation.chargeRecord(Work.PUBLISHING, Costs::encodedRowNanos);
     sink.noteEncoded(batch);
     return new Entry(null, row.json(), batch);
   }
@@ -94,6 +98,8 @@ record SimLogs(SimSink sink, String address) implements LogSink, Logs {
 
   @Override
   public List<CompletableFuture<Tip>> append(List<Append> appends, long timeMs) {
+    // A request and its answer for each log, as if each had a broker of its own.
+    Simulation.charge(Work.PUBLISHING, costs -> 2 * costs.packetNanos() * appends.size());
     return appends.stream().map(append -> sink.append(address, append)).toList();
   }
 

@@ -56,6 +56,7 @@ public final class SimSink {
   private final Set<String> unheard = new HashSet<>();
   private final List<CommitJudge.Commit> fresh = new ArrayList<>();
   private final SinkCheck check;
+  private long appendMs;
   private long troubleUntilMs;
   private long lossAcceptedBefore;
   private boolean acceptsRepeats;
@@ -86,6 +87,11 @@ public final class SimSink {
             logs.size());
     sim.metastore().observe((writer, changes) -> noteWrite(Writes.dataByPath(changes)));
     ledger.onCommit(fresh::add);
+  }
+
+  /** Has the brokers take this much longer to replicate each append. */
+  public void setAppendTime(long millis) {
+    appendMs = millis;
   }
 
   /** Makes trouble for a while, in which logs also lose their ends. */
@@ -324,6 +330,7 @@ public final class SimSink {
             return;
           }
           travel(
+              appendMs,
               () -> {
                 if (partition.leaderEpoch() == epoch) {
                   replicate(append.log(), end);
@@ -360,13 +367,14 @@ public final class SimSink {
 
   private void send(String worker, Runnable arrive) {
     if (reaches(worker) && !unheard.contains(worker) && !strikes(100)) {
-      travel(arrive);
+      travel(0, arrive);
     }
   }
 
-  private void travel(Runnable arrive) {
+  private void travel(long extraMs, Runnable arrive) {
     sim.afterMicros(
-        random.nextLong(50, strikes(100) ? 4_000_000 : strikes(5) ? 30_000 : 500), arrive);
+        1000 * extraMs + random.nextLong(50, strikes(100) ? 4_000_000 : strikes(5) ? 30_000 : 500),
+        arrive);
   }
 
   private boolean strikes(int oneIn) {

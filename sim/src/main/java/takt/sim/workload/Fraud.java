@@ -5,11 +5,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 import takt.api.Job;
 import takt.jobs.FraudJob;
 import takt.reference.FraudLoop;
 import takt.reference.FraudRow.Decision;
+import takt.reference.Txn;
 import takt.reference.Weights;
 
 /** The fraud job, held to the reference loop. */
@@ -32,6 +34,10 @@ public record Fraud(int cards) implements Workload {
 
   @Override
   public PlainLoop newLoop(long intervalMs) {
+    return newLoop(intervalMs, bits -> Payments.plain(bits, cards));
+  }
+
+  static PlainLoop newLoop(long intervalMs, LongFunction<Txn> decode) {
     FraudLoop loop = new FraudLoop(intervalMs, Weights.DEFAULT);
     return (batch, records, parameters) -> {
       String json = parameters.get(FraudJob.WEIGHTS);
@@ -45,11 +51,7 @@ public record Fraud(int cards) implements Workload {
       for (Input record : records) {
         long partition = record.partition();
         rows.add(
-            loop.next(
-                        batch,
-                        record.partition(),
-                        record.offset(),
-                        Payments.plain(record.bits(), cards))
+            loop.next(batch, record.partition(), record.offset(), decode.apply(record.bits()))
                     instanceof Decision made
                 ? Row.of(
                     "decisions",

@@ -30,7 +30,10 @@ final class Payments {
 
   /** As the jobs take it. */
   static Transaction decode(long bits, int cards) {
-    Txn txn = plain(bits, cards);
+    return forJobs(plain(bits, cards));
+  }
+
+  static Transaction forJobs(Txn txn) {
     if (txn.equals(Txn.UNDECODABLE)) {
       throw new IllegalArgumentException("not a payment");
     }

@@ -258,8 +258,9 @@ public final class CheckpointTaker {
     if (order.spreadMs() > 0 && sizeBytes > 0) {
       long expectedBytes = expectedBytes(context);
       dueMs +=
-          (double) sizeBytes / bytesAMs(expectedBytes, Math.min(order.spreadMs(), slowestSpreadMs));
-      givingWayDueMs += sizeBytes / bytesAMs(expectedBytes, slowestSpreadMs);
+          (double) sizeBytes
+              / bytesAMs(context, expectedBytes, Math.min(order.spreadMs(), slowestSpreadMs));
+      givingWayDueMs += sizeBytes / bytesAMs(context, expectedBytes, slowestSpreadMs);
     }
   }
 
@@ -273,8 +274,8 @@ public final class CheckpointTaker {
     return isDelta() && lastDeltaBytes > 0 ? Math.min(wholeBytes, 2 * lastDeltaBytes) : wholeBytes;
   }
 
-  private static long bytesAMs(long expectedBytes, long spreadMs) {
-    return Math.max(CheckpointTuning.MIN_BYTES_A_MS, expectedBytes / spreadMs);
+  private static long bytesAMs(AttemptContext context, long expectedBytes, long spreadMs) {
+    return Math.max(context.node.config().leastCheckpointBytesAMs(), expectedBytes / spreadMs);
   }
 
   private void put(AttemptContext context, Parcel chunk) {
