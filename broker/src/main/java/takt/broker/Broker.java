@@ -147,8 +147,8 @@ public final class Broker implements Closeable {
   }
 
   /**
-   * Kafka may read sealed segments as it starts, for its memory of producers, and ends the process
-   * at their damage. It would do so at every start, unless the next one finds that damage first.
+   * Should Kafka meet damage that {@link StartReads} has not foreseen, it would end the process at
+   * every start, unless the next one finds that damage first.
    */
   private void doubtSealsIfStarting() {
     if (kafka == null) {

@@ -88,7 +88,13 @@ final class CatchUp {
 
   /** What a partition's folder is to become. */
   private record Plan(
-      Partition partition, FolderSurvey survey, Optional<Rebuild> rebuild, int rank) {}
+      Partition partition, FolderSurvey survey, Optional<Rebuild> rebuild, int rank) {
+    Set<Path> damageInKafkasWay() throws IOException {
+      return rebuild.isPresent()
+          ? rebuild.get().damageInKafkasWay(survey)
+          : survey.damageInKafkasWay(survey.sound(), survey.copy().start());
+    }
+  }
 
   /** One try, with what the other brokers say at that time. */
   private final class Attempt {
@@ -223,7 +229,7 @@ final class CatchUp {
       Map<String, Plan> plans = new HashMap<>();
       for (var each : ours.entrySet()) {
         boolean thinned = partitions.mayBeThinned(each.getValue());
-        plans.put(each.getKey(), plan(each.getKey(), each.getValue(), thinned));
+        plans.put(each.getKey(), checkedPlan(each.getKey(), each.getValue(), thinned));
       }
       losses.requireAccepted();
 
@@ -257,6 +263,18 @@ final class CatchUp {
       }
       if (room.get() == DiskReserve.NONE) {
         throw new IOException("the other brokers have given up nothing more");
+      }
+    }
+
+    /** A plan that rests on no seal of a damaged segment which Kafka will read. */
+    private Plan checkedPlan(String log, Partition partition, boolean thinned) throws IOException {
+      while (true) {
+        Plan plan = plan(log, partition, thinned);
+        Set<Path> damaged = plan.damageInKafkasWay();
+        if (damaged.isEmpty()) {
+          return plan;
+        }
+        folder.distrust(log, damaged);
       }
     }
 

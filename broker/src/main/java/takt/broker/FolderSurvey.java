@@ -32,6 +32,7 @@ final class FolderSurvey {
   private final List<Span> held = new ArrayList<>();
   private final NavigableSet<Long> gone = new TreeSet<>();
   private final Copy copy;
+  private final StartReads startReads;
 
   /** The segments with gaps that are not listed. */
   private final Set<Path> unlisted = new HashSet<>();
@@ -48,6 +49,7 @@ final class FolderSurvey {
       throws IOException {
     this.log = log;
     epochs = new Epochs(log);
+    startReads = new StartReads(log);
     seals = Seals.read(log);
     segments = KafkaSegment.list(log);
     findGone();
@@ -86,6 +88,11 @@ final class FolderSurvey {
   /** By base offset. */
   NavigableMap<Long, Sound> sound() {
     return sound;
+  }
+
+  /** See {@link StartReads#damaged}. It may take long, so no other broker waits for it. */
+  Set<Path> damageInKafkasWay(NavigableMap<Long, Sound> kept, long start) throws IOException {
+    return startReads.damaged(kept, start);
   }
 
   boolean isWhole() {

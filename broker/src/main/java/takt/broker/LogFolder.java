@@ -75,6 +75,12 @@ final class LogFolder implements Donor {
     return distrusted;
   }
 
+  /** Has the next survey of a log read these of its segments. */
+  void distrust(String log, Set<Path> segments) {
+    distrusted.addAll(segments);
+    forget(log);
+  }
+
   /** Takes the folder while Kafka is stopped, and finishes what a crash has left half done. */
   synchronized void takeOver() throws IOException {
     ledger.load();

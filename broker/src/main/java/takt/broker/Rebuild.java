@@ -74,6 +74,11 @@ final class Rebuild {
     return !whole || ours.end() != best.end() || agreed < ours.end() || start < ours.first();
   }
 
+  /** As {@link FolderSurvey#damageInKafkasWay}, for the folder that this would make. */
+  Set<Path> damageInKafkasWay(FolderSurvey survey) throws IOException {
+    return survey.damageInKafkasWay(kept, start);
+  }
+
   /** Returns the new copy, which leaves out what no donor has. */
   Copy run(String topic) throws IOException {
     long first = offered(start);

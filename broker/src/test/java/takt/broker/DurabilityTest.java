@@ -41,7 +41,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import takt.knownbugs.KnownBug;
 
 // -Dtakt.slow=true gains fault tests on real brokers' files. Off because they would lengthen every
 // build; their time was not measured. Turn it on after a change to the broker or to Kafka's
@@ -339,7 +338,6 @@ class DurabilityTest {
   /** Kafka indexes the mended segment, and then reads the sealed ones after it for producers. */
   @Test
   @EnabledIfSystemProperty(named = "takt.slow", matches = "true")
-  @KnownBug(id = "N186", failsWith = "[the first start has failed]")
   void aBrokerStartsWithAShortSegmentBeforeADamagedOne(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path root) throws Exception {
     try (BrokerProcesses brokers = new BrokerProcesses(root, 3)) {
