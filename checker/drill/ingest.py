@@ -79,7 +79,7 @@ def broken_bodies(site: Site, findings: Findings) -> None:
 def request_without_a_key(site: Site, findings: Findings) -> None:
     """While most brokers are frozen, a request without a key ends stored whole with a 200, or not at all."""
     job = Account(site, findings, "keyless")
-    job.submit(*job.source())
+    job.submit(*job.source(accept="requests_without_key"))
     for frozen in (site.brokers[:2], site.brokers[1:]):
         _post(job, _pays(job))
         site.send(signal.SIGSTOP, *frozen)
@@ -95,14 +95,12 @@ def request_without_a_key(site: Site, findings: Findings) -> None:
 
 
 def repeat_without_a_key(site: Site, findings: Findings) -> None:
-    """A request without a key is sent twice, as after a lost answer."""
+    """A request without a key is sent twice, as after a lost answer. It is refused, and stores nothing."""
     job = Account(site, findings, "resent")
     job.submit(*job.source())
     body = as_csv(_pays(job)).encode()
     statuses = [site.ask_leader("POST", f"/v1/ingest/{job.name}", body, {"Content-Type": "text/csv"}).status
                 for _ in range(2)]
     stored = len(job.consume(job.topic))
-    if (statuses, stored) == ([200, 200], 40):
-        findings.known((23,), "a request that is sent again without a key is stored again")
-    else:
-        findings.require((23,), stored == 20, f"20 records were sent twice, got {statuses}, and {stored} are stored")
+    findings.require((23,), (statuses, stored) == ([400, 400], 0),
+                     f"20 records were sent twice without a key, got {statuses}, and {stored} are stored")

@@ -32,8 +32,8 @@ def take_over(site: Site, findings: Findings) -> None:
         site.takt = site.setup.takt
         findings.insist((54,), not (unready := site.revive()), f"on the old folders, {unready} are not ready")
         running.must_move((54,), "on this build")
-        stopped.must("submit", "--from", export, *stopped.source(), "--sink", "store", *stopped.option_words(),
-                     name="heir", promises=(54,))
+        stopped.must("submit", "--from", export, *stopped.source(accept="unchecked_export"), "--sink", "store",
+                     *stopped.option_words(), name="heir", promises=(54,))
         stopped.must("resume", promises=(54,))
         stopped.must_move((54,), "on this build")
     running.finish((54,))

@@ -80,17 +80,20 @@ def export_latest(site: Site, findings: Findings) -> None:
 
 
 def shared_group(site: Site, findings: Findings) -> None:
-    """Deleting a job leaves what its consumer group has stored for other topics."""
+    """A job and its deletion leave the group that its address names as it was."""
     job = Account(site, findings, "grouped")
+    topics = (job.topic, "grouped-other")
     site.create("grouped-other", 1)
-    site.kafka("commit", "grouped-other", "ours", 0)
+    for topic in topics:
+        site.kafka("commit", topic, "ours", 0)
     job.submit(*job.source(group="ours"))
     job.feeder.burst(300)
     job.finish(())
     job.must("delete")
     time.sleep(10)
-    offset = site.kafka("committed", "grouped-other", "ours")
-    findings.require((26,), offset == "0", f"the group's offset in another topic was 0, and is now {offset}")
+    for topic in topics:
+        offset = site.kafka("committed", topic, "ours")
+        findings.require((26,), offset == "0", f"the group's offset in {topic} was 0, and is now {offset}")
 
 
 def lost_cuts(site: Site, findings: Findings) -> None:

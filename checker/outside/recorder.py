@@ -65,7 +65,8 @@ class Recorder:
 
     def start(self, backlog_s: int) -> None:
         cluster = self.cluster
-        source = cluster.address(INPUT_TOPIC, partitions=PARTITIONS, backlog=backlog_s * self.kafka_rate)
+        source = cluster.address(INPUT_TOPIC, partitions=PARTITIONS, backlog=backlog_s * self.kafka_rate,
+                                 accept="requests_without_key")
         cluster.run("submit", "--name", KAFKA_JOB, "fraud", "--source", source,
                     "--sink", cluster.address(SINK_TOPICS["decisions"]))
         cluster.run("submit", "--name", STORE_JOB, "fraud", "--source", log_of(self.folder, "profile"))
